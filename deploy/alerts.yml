@@ -47,6 +47,12 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "Leases have kept failing for half an hour"}
+      - alert: TallyfsServerSlow
+        # A slow server is tried again now and then, and isn't named until that has failed.
+        expr: max by (server) (count_over_time(tallyfs_server_slow[2m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Server {{ $labels.server }} is far slower than its peers"}
       - alert: TallyfsAppendsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(tallyfs_append_latency_seconds_bucket[5m]))) > 0.5
         for: 10m

@@ -7,9 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use protocol::messages::chunkserver_control::NotifyLease;
 use protocol::messages::data::Ping;
-use protocol::messages::heartbeat::{
-    DiskReport, Heartbeat, HeartbeatReply, Register, RegisterPartial, Registered,
-};
+use protocol::messages::heartbeat::{Heartbeat, HeartbeatReply, Register, RegisterPartial, Registered};
 use protocol::{ChunkSize, LeaderEpoch, Refusal};
 use rpc::{CallError, Connection, Identity};
 use runtime::Instant;
@@ -17,7 +15,6 @@ use store::Store;
 use tokio::sync::Notify;
 
 use crate::StartError;
-use crate::cpu_capacity::Usage;
 use crate::lease_reports::Reported;
 use crate::server::{COORDINATOR_TIMEOUT, Server};
 
@@ -196,34 +193,24 @@ fn apply_reply(
 
 /// With `reported`, the heartbeat reports on the leases.
 fn build_heartbeat(server: &Server, reported: Option<&mut Reported>) -> Heartbeat {
-    let (mut progress, mut demand) = (Vec::new(), Vec::new());
+    let (mut progress, mut leases) = (Vec::new(), Vec::new());
     if let Some(reported) = reported {
         progress = server.leases.progress();
-        demand = server.leases.demand();
-        reported.keep_news(&mut progress, &mut demand);
+        leases = server.leases.reports();
+        reported.keep_news(&mut progress, &mut leases);
     }
     let appends = server.meter.lock().take_recent(runtime::now());
     Heartbeat {
         incarnation: server.incarnation,
         log_position: server.newest_log_position(),
         leases_as_of: server.leases.complete_as_of(),
-        disks: report_disks(server),
+        disks: server.disks.iter().map(Store::report).collect(),
         progress,
-        demand,
+        leases,
         leaving: server.heartbeat.leaving.load(Ordering::Relaxed),
         appends,
         failed_disks: server.disks.failed(),
     }
-}
-
-/// The disks' reports, with no more capacity between them than the processors have.
-fn report_disks(server: &Server) -> Vec<DiskReport> {
-    let mut reports: Vec<_> = server.disks.iter().map(Store::report).collect();
-    let appended_bytes = server.disks.iter().map(Store::appended_bytes).sum();
-    let mut cpu_capacity = server.cpu_capacity.lock();
-    cpu_capacity.handle_usage(Usage { at: runtime::now(), appended_bytes, cpu_time: runtime::cpu_time() });
-    cpu_capacity.limit(&mut reports);
-    reports
 }
 
 pub(crate) async fn notify_lease(server: Arc<Server>, request: NotifyLease) -> Result<(), Refusal> {

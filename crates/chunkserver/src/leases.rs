@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use protocol::messages::heartbeat::{Assignment, HeartbeatReply, LeaseDemand, Phase, Progress};
+use protocol::messages::heartbeat::{Assignment, HeartbeatReply, LeaseReport, Phase, Progress};
 use protocol::{ChunkSize, Lease, LeaseId, LogIndex, LogPosition, Refusal};
 use runtime::{Instant, Task};
 
@@ -116,8 +116,8 @@ impl Leases {
             .collect()
     }
 
-    pub fn demand(&self) -> Vec<LeaseDemand> {
-        self.table.read().active.values().filter_map(|active| active.primary.as_ref()?.demand()).collect()
+    pub fn reports(&self) -> Vec<LeaseReport> {
+        self.table.read().active.values().filter_map(|active| active.primary.as_ref()?.report()).collect()
     }
 
     pub fn complete_as_of(&self) -> Option<LogPosition> {

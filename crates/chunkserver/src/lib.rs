@@ -7,7 +7,6 @@
 
 mod authorizer;
 mod config;
-mod cpu_capacity;
 mod disks;
 mod fence;
 mod heartbeat;

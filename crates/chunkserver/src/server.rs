@@ -15,7 +15,6 @@ use store::Store;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::authorizer::FileTokenAuthorizer;
-use crate::cpu_capacity::CpuCapacity;
 use crate::disks::Disks;
 use crate::heartbeat::HeartbeatState;
 use crate::leases::Leases;
@@ -52,7 +51,6 @@ pub(crate) struct Server {
     pub heartbeat: HeartbeatState,
     pub repair: RepairState,
     pub meter: Mutex<AppendMeter>,
-    pub cpu_capacity: Mutex<CpuCapacity>,
     /// How much of a lease's wait has lately been the load, and no one replica's fault.
     pub overload: Mutex<Peak>,
     pub primary_room: Arc<Semaphore>,
@@ -76,7 +74,6 @@ impl Server {
             heartbeat: HeartbeatState::default(),
             repair: RepairState::new(identity.clone(), &options.config),
             meter: Mutex::new(AppendMeter::new(runtime::now())),
-            cpu_capacity: Mutex::new(CpuCapacity::new(runtime::cpu_count())),
             overload: Mutex::new(Peak::new(OVERLOAD_HALF_LIFE)),
             primary_room: Arc::new(Semaphore::new(options.config.primary_queue_bytes)),
             writer_table_pool: Arc::new(Semaphore::new(options.config.server_writer_table_entries)),

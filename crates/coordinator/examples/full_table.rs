@@ -39,7 +39,7 @@ fn main() {
     timed("100,000 look-ups of 16 chunks", || {
         for n in 0..100_000 {
             let locate = Locate { file: FileId(1 + n % FILES), from: ChunkIndex(n as u32), limit: 16 };
-            catalog.layout(&locate, |disk| registry.is_responsive(disk)).unwrap();
+            catalog.layout(&locate, |disk| registry.read_order(disk)).unwrap();
         }
     });
     let holders = || catalog.table().pages().flat_map(|(_, rows)| rows).map(|row| row.holders.count());
@@ -99,7 +99,7 @@ fn lease_every_file(catalog: &mut Catalog, registry: &mut ServerRegistry) {
         let (commit, chunks) = (size.start_of(lease.limit), vec![chunk; CHUNKS_PER_LEASE as usize]);
         let progress = Progress { lease: lease.id, commit, first: lease.first, chunks };
         apply(catalog, Command::Release { progress, next: Vec::new() });
-        registry.refresh_lease_load(catalog, file);
+        registry.refresh_lease_rates(catalog, file);
     }
 }
 

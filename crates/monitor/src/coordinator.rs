@@ -58,6 +58,8 @@ fn describe_cluster(scrape: &mut Scrape, status: &ClusterStatus) {
     scrape.gauge("cluster_healthy", "Whether `tallyfs status` says so", status.healthy);
     let servers = [("up", status.servers_up), ("down", status.servers - status.servers_up)];
     scrape.gauges(("servers", "state"), "Chunkservers", servers);
+    let slow = status.slow_servers.iter().map(|addr| (&**addr, 1_u64));
+    scrape.gauges(("server_slow", "server"), "1 for each server that is far slower than its peers", slow);
     let width_max = status.widest_files.first().map_or(status.open_files.min(1), |file| file.width.into());
     for (name, help, value) in [
         ("cluster_size_bytes", "The size of the disks that are up", status.total_bytes),
@@ -83,7 +85,11 @@ fn describe_cluster(scrape: &mut Scrape, status: &ClusterStatus) {
     scrape.counter("lease_moves", "Leases that have ended, for any reason", status.lease_move_count);
     scrape.counter("lease_splits", "Leases that this leader has split", status.balance.splits);
     scrape.counter("lease_merges", "Merges of leases under this leader", status.balance.merges);
-    scrape.counter("lease_rebalances", "Leases that it has moved off busy disks", status.balance.moves);
+    scrape.counter(
+        "lease_rebalances",
+        "Leases that it has moved off slow or busy disks",
+        status.balance.moves,
+    );
 }
 
 fn describe_members(scrape: &mut Scrape, members: &[Member]) {

@@ -24,8 +24,6 @@ pub trait Host: Clock + Net + Disk {
         waker.wake_by_ref();
     }
 
-    fn cpu_count(&self) -> usize;
-
     fn random(&self) -> u64;
 
     fn cover(&self, name: &'static str);
@@ -56,11 +54,6 @@ impl Drop for Entered {
     fn drop(&mut self) {
         ENTERED.set(self.previous.take());
     }
-}
-
-/// How many processors this process can keep busy, given its affinity and its cgroup's quota. At least 1.
-pub fn cpu_count() -> usize {
-    with(|host| host.cpu_count())
 }
 
 /// A random number, which is unpredictable on a real machine, even across a `fork`.

@@ -18,7 +18,6 @@ pub(crate) struct Load {
 }
 
 pub(crate) struct LoadMeter {
-    pub total_bytes: u64,
     window_began: Instant,
     bytes: u64,
     syncs: usize,
@@ -32,7 +31,6 @@ pub(crate) struct LoadMeter {
 impl LoadMeter {
     pub fn new(now: Instant) -> Self {
         Self {
-            total_bytes: 0,
             window_began: now,
             bytes: 0,
             syncs: 0,
@@ -45,7 +43,6 @@ impl LoadMeter {
 
     pub fn record(&mut self, now: Instant, bytes: u64, latency: Duration) {
         self.roll(now);
-        self.total_bytes += bytes;
         self.bytes += bytes;
         match self.latencies.get_mut(self.syncs % MAX_SAMPLES) {
             Some(oldest) => *oldest = latency,

@@ -319,16 +319,10 @@ impl Store {
         self.unless_hung(run_to_completion(work)).await
     }
 
-    /// How much it has appended since it was opened.
-    pub fn appended_bytes(&self) -> u64 {
-        self.shared.meter.lock().total_bytes
-    }
-
     /// The disk's health, space and load, for a heartbeat. It never waits for the disk.
     pub fn report(&self) -> DiskReport {
         let (disk, load) = (self.disk(), self.shared.meter.lock().load(runtime::now()));
         let damaged = self.shared.table.lock().damaged().take(MAX_REPORTED_DAMAGED).collect();
-        let capacity_bytes_per_second = self.shared.capacity.lock().estimate(runtime::now());
         let health = self.shared.health.lock();
         DiskReport {
             disk,
@@ -337,7 +331,6 @@ impl Store {
             total_bytes: health.space.total_bytes,
             free_bytes: health.space.free_bytes,
             append_bytes_per_second: load.bytes_per_second,
-            capacity_bytes_per_second,
             append_latency: load.latency,
             damaged,
             stalled: self.is_stalled(),

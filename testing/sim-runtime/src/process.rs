@@ -112,10 +112,6 @@ impl Host for Process {
         self.spawn(task);
     }
 
-    fn cpu_count(&self) -> usize {
-        1
-    }
-
     fn random(&self) -> u64 {
         self.world.random().number()
     }

@@ -152,8 +152,9 @@ impl ConfigRandomizer<'_> {
     /// A run's files take a few kilobytes a second at most, which as shipped would never count as busy.
     fn vary_balance(&self, config: &mut coordinator::balance::Config) {
         if self.0.one_in(2) {
-            config.busy_share = self.0.spread(1..=10_000) as f64 * 1e-8;
-            config.settle_delay = self.time_ms(1, 2000);
+            config.split_rate_min = self.0.spread(1..=10_000) as u64;
+            config.delay_floor = self.time_ms(1, 10);
+            config.split_interval = self.time_ms(1, 2000);
             config.narrow_delay = self.time_ms(300, 10_000);
         }
     }

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::messages::heartbeat::LeaseDemand;
-use protocol::{LeaseId, WriterId};
+use protocol::WriterId;
 use runtime::Instant;
 
 /// A rate is taken over the last one to two of these. Over less, it is mostly noise.
@@ -19,6 +18,14 @@ pub(super) struct Queue {
     pub bytes: usize,
     /// How long the oldest has waited.
     pub delay: Duration,
+}
+
+/// The writers' part of a [`LeaseReport`](protocol::messages::heartbeat::LeaseReport).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Demand {
+    pub bytes_per_second: u64,
+    pub divisible_into: u32,
+    pub is_backlogged: bool,
 }
 
 pub(super) struct DemandMeter {
@@ -81,7 +88,7 @@ impl DemandMeter {
     }
 
     /// What to tell the coordinator, or `None` if the lease is too new to have a rate.
-    pub fn report(&mut self, lease: LeaseId, queue: Queue, now: Instant) -> Option<LeaseDemand> {
+    pub fn report(&mut self, queue: Queue, now: Instant) -> Option<Demand> {
         self.roll(now);
         let elapsed = now - self.previous.began;
         let surge = self.surge.take();
@@ -95,8 +102,7 @@ impl DemandMeter {
         if self.reported_bytes_per_second.replace(bytes_per_second).is_none() {
             self.end_burst(now);
         }
-        Some(LeaseDemand {
-            lease,
+        Some(Demand {
             bytes_per_second,
             divisible_into: effective_writers(&by_writer),
             is_backlogged: self.is_backlog(queue),
@@ -156,11 +162,8 @@ fn rate(bytes: u64, over: Duration) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use protocol::{FileId, Version};
-
     use super::*;
 
-    const LEASE: LeaseId = LeaseId { file: FileId(1), version: Version(1) };
     const MB: usize = 1_000_000;
 
     fn at(ms: u64) -> Instant {
@@ -187,7 +190,7 @@ mod tests {
         let table: [(&[usize], u32); 5] =
             [(&[], 1), (&[100], 1), (&[80, 10, 10], 1), (&[60, 20, 20], 2), (&[10; 8], 8)];
         for (writers, parts) in table {
-            let demand = after_a_second(writers).report(LEASE, Queue::default(), at(1000)).unwrap();
+            let demand = after_a_second(writers).report(Queue::default(), at(1000)).unwrap();
             assert_eq!(demand.divisible_into, parts, "{writers:?}");
             assert_eq!(demand.bytes_per_second, 10 * writers.iter().sum::<usize>() as u64);
         }
@@ -196,8 +199,8 @@ mod tests {
     #[test]
     fn a_lease_that_falls_idle_reports_no_demand() {
         let mut meter = after_a_second(&[MB]);
-        meter.report(LEASE, Queue::default(), at(2000));
-        assert_eq!(meter.report(LEASE, Queue::default(), at(3000)).unwrap().bytes_per_second, 0);
+        meter.report(Queue::default(), at(2000));
+        assert_eq!(meter.report(Queue::default(), at(3000)).unwrap().bytes_per_second, 0);
     }
 
     #[test]
@@ -205,9 +208,9 @@ mod tests {
         for (follows_hand_over, expected) in [(false, Some(40 * MB as u64)), (true, None)] {
             let mut meter = DemandMeter::new(2 * MB, follows_hand_over, at(0));
             meter.handle_append(WriterId(1), 4 * MB, at(0));
-            assert_eq!(meter.report(LEASE, queue(4 * MB, 10), at(10)), None);
+            assert_eq!(meter.report(queue(4 * MB, 10), at(10)), None);
             assert_eq!(meter.poll_surge(queue(4 * MB, 100), at(100)), expected.is_some());
-            let demand = meter.report(LEASE, queue(4 * MB, 100), at(100));
+            let demand = meter.report(queue(4 * MB, 100), at(100));
             assert_eq!(demand.map(|demand| demand.bytes_per_second), expected);
         }
     }
@@ -224,7 +227,7 @@ mod tests {
         ];
         for (mb_per_second, queue, expected) in table {
             let mut meter = after_a_second(&[MB]);
-            meter.report(LEASE, queue, at(1000));
+            meter.report(queue, at(1000));
             meter.poll_surge(queue, at(1000));
             let is_news = |ms: &u64| {
                 meter.handle_append(WriterId(1), mb_per_second * MB / 100, at(1100 + ms));
@@ -243,7 +246,7 @@ mod tests {
             meter.poll_surge(Queue::default(), at(*ms))
         };
         let ms = (900..1000).step_by(10).find(is_news).unwrap();
-        let demand = meter.report(LEASE, Queue::default(), at(ms)).unwrap();
+        let demand = meter.report(Queue::default(), at(ms)).unwrap();
         assert!(demand.bytes_per_second >= 40 * MB as u64, "{demand:?}");
     }
 }

@@ -106,11 +106,18 @@ impl Flights {
         round
     }
 
-    /// A replica's sync has returned. The mark passes a batch only when all three have, and in order (S5).
-    pub fn synced(&mut self, round: Round, slot: usize, now: Instant) {
+    /// When the oldest batch that this replica has yet to sync was sent.
+    pub fn oldest_unsynced(&self, slot: usize) -> Option<Instant> {
+        self.flights.iter().find(|flight| flight.synced_in[slot].is_none()).map(|flight| flight.sent)
+    }
+
+    /// A replica's sync has returned. The mark passes a batch only when all three have, and in order (S5). Returns when
+    /// the batch was sent.
+    pub fn synced(&mut self, round: Round, slot: usize, now: Instant) -> Instant {
         let flight =
             self.flights.iter_mut().find(|flight| flight.round == round).expect("a replica answers once");
-        flight.synced_in[slot] = Some(now - flight.sent);
+        let sent = flight.sent;
+        flight.synced_in[slot] = Some(now - sent);
         while let Some(flight) =
             self.flights.pop_front_if(|flight| flight.synced_in.iter().all(Option::is_some))
         {
@@ -121,6 +128,7 @@ impl Flights {
                 self.lagged = Duration::ZERO;
             }
         }
+        sent
     }
 
     /// Counts one tick of waiting, and names a replica to suspect if there has been too much. Counting ticks

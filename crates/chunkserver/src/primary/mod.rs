@@ -4,6 +4,7 @@
 //! task that carries batches between them and the replicas, and this file is where appends come in. Readers come in
 //! through [`mod@tail`].
 
+mod delays;
 mod demand;
 mod flights;
 mod pipeline;
@@ -20,13 +21,14 @@ use std::time::Duration;
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use protocol::messages::data::{Append, Appended};
-use protocol::messages::heartbeat::{LeaseDemand, Progress};
+use protocol::messages::heartbeat::{LeaseReport, Progress};
 use protocol::{Lease, Offset, Refusal, WriterId};
 use rpc::{CallError, InOrder, Responder};
 use runtime::{Instant, Task};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use self::demand::{DemandMeter, Queue};
+use self::delays::DelayMeter;
+use self::demand::{Demand, DemandMeter, Queue};
 use self::flights::{Flights, Round};
 use self::pipeline::Pipeline;
 use self::sequencer::{Records, Rejection, Sequencer};
@@ -56,6 +58,7 @@ struct State {
     sequencer: Sequencer,
     flights: Flights,
     demand: DemandMeter,
+    delays: DelayMeter,
     /// In order of `end`.
     unanswered: VecDeque<Unanswered>,
     /// The round that the latest read is waiting for.
@@ -139,6 +142,7 @@ impl Primary {
                 lease.follows_hand_over,
                 runtime::now(),
             ),
+            delays: DelayMeter::default(),
             unanswered: VecDeque::new(),
             round_wanted: Round::default(),
             failure: None,
@@ -209,7 +213,11 @@ impl Primary {
         }
         let commit_before = state.flights.commit();
         match outcome {
-            Ok(()) => state.flights.synced(round, slot, runtime::now()),
+            Ok(()) => {
+                let now = runtime::now();
+                let sent = state.flights.synced(round, slot, now);
+                state.delays.record(slot, now - sent);
+            }
             Err(error) => {
                 tracing::debug!(lease = %self.replica.lease, slot, %error, "a batch failed");
                 state.failure = Some((slot, error));
@@ -304,11 +312,21 @@ impl Primary {
         Progress { lease: self.replica.lease, commit: committed.end(), first: committed.first(), chunks }
     }
 
-    pub fn demand(&self) -> Option<LeaseDemand> {
-        let state = &mut *self.state.lock();
+    /// `None` if the lease is too new to have a rate, or takes no more appends.
+    pub fn report(&self) -> Option<LeaseReport> {
+        let (state, now) = (&mut *self.state.lock(), runtime::now());
         let queue = self.queue(state);
-        let demand = state.demand.report(self.replica.lease, queue, runtime::now());
-        demand.filter(|_| state.stage == Stage::Serving)
+        let demand = state.demand.report(queue, now).filter(|_| state.stage == Stage::Serving);
+        let Demand { bytes_per_second, divisible_into, is_backlogged } = demand?;
+        // A replica that has stopped would otherwise show no delay at all.
+        for slot in 0..3 {
+            if let Some(sent) = state.flights.oldest_unsynced(slot) {
+                state.delays.record(slot, now - sent);
+            }
+        }
+        let (batches, delays) = state.delays.take();
+        let lease = self.replica.lease;
+        Some(LeaseReport { lease, bytes_per_second, divisible_into, is_backlogged, batches, delays })
     }
 
     fn queue(&self, state: &State) -> Queue {

@@ -1,13 +1,10 @@
-//! When to split, merge and move leases, by what their writers send and what their disks can take.
+//! When to split, merge and move leases.
 //!
-//! [`width`] decides for one file at a time, [`backlogs`] tells a slow machine from a limit that any lease would meet,
-//! [`moves`] evens out the disks, and [`ranges`] sizes a concurrent lease.
-//! Each decision is a hand-over. No IO: loads and time are arguments, and `service/balancer.rs` carries it out.
+//! Rates decide how wide a file is, in [`width`]. Delay, judged against peers, decides which disks are used, in
+//! [`moves`]. [`ranges`] sizes a concurrent lease. Each decision is a hand-over.
 //!
-//! A lease's *share* is its rate over the capacity of its slowest disk. A disk's *utilisation* is the rate of all its
-//! leases over its capacity.
+//! No IO: loads and time are arguments, and `service/balancer.rs` carries the decisions out. Rates are in bytes a second.
 
-mod backlogs;
 mod moves;
 pub mod ranges;
 mod width;
@@ -16,49 +13,58 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::messages::width::WidthLimits;
-use protocol::{FileId, LeaseId, Version};
+use protocol::{FileId, Version};
 use runtime::Instant;
 
-use self::moves::Moves;
+use self::moves::Mover;
 use self::width::FileHistory;
-use crate::catalog::DiskNumber;
 use crate::lease::hand_over::HandOverCause;
+use crate::servers::ServerRegistry;
 
-/// A split or a move has to promise a utilisation of at most this part of the present one. Anything closer is noise.
-const GAIN: f64 = 0.85;
 /// Bounds the work of a round. A file that takes appends is reviewed at each report in any case.
 const FILES_PER_ROUND: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
-    /// A lease with a larger share is split into leases of half this, and a disk with a higher utilisation is busy.
-    /// Appends queue behind each other well before a disk is saturated, so it is far below 1.
-    pub busy_share: f64,
-    /// How long rates take to be trusted after a change, while writers catch up and primaries report.
-    pub settle_delay: Duration,
-    /// A file is as wide as its highest load in this time calls for, so that it isn't narrowed between bursts.
+    /// A lease is split once it takes half of the mean disk's rate, but not below this rate while it keeps up.
+    pub split_rate_min: u64,
+    /// Delays that are shorter than this are all good enough, so no disk counts as slow for one.
+    pub delay_floor: Duration,
+    /// The least time between two splits of a file, in which its writers catch up and its primaries report.
+    pub split_interval: Duration,
+    /// A file is as wide as its highest rate in this time calls for, so that it isn't narrowed between bursts.
     pub narrow_delay: Duration,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { busy_share: 0.3, settle_delay: Duration::from_secs(2), narrow_delay: Duration::from_secs(60) }
+        Self {
+            split_rate_min: (knob!("SPLIT_MB", 8.0) * 1e6) as u64,
+            delay_floor: Duration::from_millis(knob!("FLOOR", 10.0) as u64),
+            split_interval: Duration::from_secs_f64(knob!("SETTLE", 1.0)),
+            narrow_delay: Duration::from_secs(60),
+        }
+    }
+}
+
+impl Config {
+    /// Disks are compared as if the mean disk had at least this rate, or a trickle would look like a heavy load.
+    pub fn disk_rate_min(&self) -> f64 {
+        (self.split_rate_min as f64 / 2.0).max(1.0)
+    }
+
+    /// The rate above which a lease that keeps up is split.
+    pub fn split_rate(&self, mean_disk_rate: f64) -> f64 {
+        (knob!("SHARE", 0.5) * mean_disk_rate).max(self.split_rate_min as f64)
     }
 }
 
 /// The disks that can be given leases.
 #[derive(Clone, Copy, Debug)]
 pub struct ClusterLoad {
-    pub utilisation: f64,
+    pub mean_disk_rate: f64,
     /// Servers that share a device count once.
     pub device_count: u32,
-}
-
-impl ClusterLoad {
-    /// Whether a disk at this utilisation has markedly less room than the others, and there are others to go to.
-    fn has_more_room_than(self, utilisation: f64) -> bool {
-        self.device_count > 3 && self.utilisation < GAIN * utilisation
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -72,15 +78,15 @@ pub struct FileLoad {
 #[derive(Clone, Copy, Debug)]
 pub struct LeaseLoad {
     pub version: Version,
-    pub disks: [DiskNumber; 3],
     /// It takes appends, and isn't being handed over.
     pub is_active: bool,
     pub is_concurrent: bool,
-    pub share: f64,
-    /// That of the busiest of its disks.
-    pub utilisation: f64,
+    pub rate: f64,
+    /// How long its batches wait for its slowest replica.
+    pub delay: Duration,
     /// How many leases its writers could fill evenly. It is 1 until its primary has reported.
     pub divisible_into: u32,
+    /// Backpressure holds its writers back, so they offer more than its rate.
     pub is_backlogged: bool,
     /// Its range is fixed, and [nearly used up](ranges::is_running_out).
     pub is_running_out: bool,
@@ -98,16 +104,23 @@ pub struct HandOver {
 /// What a leader remembers in order to balance. A new one starts with nothing, which only puts narrowing off.
 pub struct Balancer {
     config: Config,
-    /// The files that are wide, on a busy disk, or lately backlogged.
+    /// The files that are wide, or are being widened.
     watched: BTreeMap<FileId, FileHistory>,
     /// The file at which the next round begins.
     round_from: FileId,
-    moves: Moves,
+    mover: Mover,
+    last_round: Instant,
 }
 
 impl Balancer {
-    pub fn new(config: Config) -> Self {
-        Self { config, watched: BTreeMap::new(), round_from: FileId(0), moves: Moves::default() }
+    pub fn new(config: Config, now: Instant) -> Self {
+        Self {
+            config,
+            watched: BTreeMap::new(),
+            round_from: FileId(0),
+            mover: Mover::default(),
+            last_round: now,
+        }
     }
 
     /// The files to [`review`](Self::review) before each [`poll_moves`](Self::poll_moves), even if their primaries have
@@ -122,23 +135,21 @@ impl Balancer {
     pub fn review(&mut self, load: &FileLoad, cluster: ClusterLoad, now: Instant) -> Vec<HandOver> {
         let mut history = self.watched.remove(&load.file).unwrap_or_else(|| FileHistory::new(now));
         let hand_overs = history.review(load, cluster, &self.config, now);
-        self.moves.review(load, &hand_overs, cluster, &self.config, now);
-        let is_notable = |lease: &LeaseLoad| {
-            lease.is_concurrent || lease.is_backlogged || lease.utilisation > self.config.busy_share
-        };
-        if load.leases.iter().any(is_notable) || history.is_on_trial() {
+        if load.leases.iter().any(|lease| lease.is_concurrent || !lease.is_active) || !hand_overs.is_empty() {
             self.watched.insert(load.file, history);
         }
         hand_overs
     }
 
-    /// The leases to move off disks that are busier than the rest. `utilisation_elsewhere` says how busy a lease's
-    /// busiest disk would be if it were placed afresh.
-    pub fn poll_moves(
-        &mut self,
-        utilisation_elsewhere: impl FnMut(LeaseId) -> f64,
-        now: Instant,
-    ) -> Vec<HandOver> {
-        self.moves.poll(utilisation_elsewhere, &self.config, now)
+    /// Has the registry learn from the latest reports, and returns the leases to move off slow or busy disks. Once a
+    /// move has committed or failed, call [`refresh_lease_rates`](ServerRegistry::refresh_lease_rates).
+    pub fn poll_moves(&mut self, registry: &mut ServerRegistry, now: Instant) -> Vec<HandOver> {
+        let elapsed = now - std::mem::replace(&mut self.last_round, now);
+        registry.survey(elapsed, now);
+        let moves = self.mover.poll(registry, &self.config, elapsed, now).into_iter();
+        let cause = HandOverCause::Move;
+        moves
+            .map(|lease| HandOver { file: lease.file, leases: vec![lease.version], successors: 1, cause })
+            .collect()
     }
 }

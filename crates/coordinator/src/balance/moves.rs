@@ -1,124 +1,105 @@
-//! Which leases are moved off a disk that is busy while others have room.
-//!
-//! A move stalls its writers for a moment, and leaves a short chunk. So a mild imbalance has to last, the lease has to
-//! have a better place to go, and a disk loses one lease at a time.
+//! Which leases are moved off a disk that is expected to be much slower than the rest, whether it is busy or sick.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use protocol::{FileId, LeaseId, Version};
+use protocol::LeaseId;
 use runtime::Instant;
 
-use super::{ClusterLoad, Config, FileLoad, GAIN, HandOver, LeaseLoad};
+use super::Config;
 use crate::catalog::DiskNumber;
-use crate::lease::hand_over::HandOverCause;
+use crate::servers::{PlacementRequest, ServerRegistry};
 
-/// The most moves, and the most trial placements, for each poll.
-const MOVES_MAX: usize = 8;
-const TRIALS_MAX: usize = 32;
+/// A disk loses leases while its expected delay is over this many times the median disk's.
+const IMBALANCE_MAX: f64 = 1.2;
+/// A move has to promise a delay that is shorter by this factor, and by more as the budget is spent.
+const GAIN_MIN: f64 = 1.1;
+/// A move counts against the budget for about this long.
+const BUDGET_MEMORY: Duration = Duration::from_secs(15);
+/// A cluster with fewer busy leases than this has the budget of one with this many.
+const BUDGET_LEASES_MIN: usize = 8;
+
+/// Bounds the work of a round.
+const TRIALS_PER_ROUND: usize = 32;
+/// Once this many of a disk's leases have had nowhere better to go, other disks get the trials for a while.
+const FAILED_TRIALS_MAX: usize = 3;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Moves {
-    candidates: BTreeMap<LeaseId, Candidate>,
-    /// The disks that are losing a lease, and since when. Until it has drained, their utilisation is out of date.
-    relieved: BTreeMap<DiskNumber, Instant>,
-    /// When each file's leases were moved, within the last `narrow_delay`.
-    moved: BTreeMap<FileId, Vec<Instant>>,
+pub(super) struct Mover {
+    /// The number of recent moves, each of which fades over [`BUDGET_MEMORY`].
+    spent: f64,
+    retry_at: BTreeMap<DiskNumber, Instant>,
 }
 
-#[derive(Clone, Copy)]
-struct Candidate {
-    load: LeaseLoad,
-    /// When it will have been badly placed for long enough to move.
-    due: Instant,
-    /// When it was last found to have nowhere better to go.
-    tried: Option<Instant>,
-}
-
-impl Moves {
-    /// Notes which of a file's leases are badly placed, apart from those that `hand_overs` end anyway.
-    pub fn review(
-        &mut self,
-        load: &FileLoad,
-        hand_overs: &[HandOver],
-        cluster: ClusterLoad,
-        config: &Config,
-        now: Instant,
-    ) {
-        let id = |version| LeaseId { file: load.file, version };
-        let before: BTreeMap<_, _> =
-            self.candidates.extract_if(id(Version(0))..=id(Version(u32::MAX)), |_, _| true).collect();
-        // A file that keeps finding its disks overloaded has bursts, which are over before a move could pay.
-        let is_restless = self.moved.get(&load.file).is_some_and(|moves| moves.len() >= load.leases.len());
-        for lease in load.leases.iter().filter(|lease| is_badly_placed(lease, cluster, config)) {
-            if hand_overs.iter().any(|it| it.leases.contains(&lease.version)) {
-                self.relieved.extend(lease.disks.map(|disk| (disk, now)));
-            } else {
-                // Noise doesn't take a disk this far, and its queue is building.
-                let is_urgent = lease.utilisation > 2.0 * config.busy_share && !is_restless;
-                let due = if is_urgent { now } else { now + config.settle_delay };
-                let (due, tried) =
-                    before.get(&id(lease.version)).map_or((due, None), |it| (it.due.min(due), it.tried));
-                self.candidates.insert(id(lease.version), Candidate { load: *lease, due, tried });
-            }
-        }
-    }
-
-    /// Tries the busiest disks first, and on each the busiest lease.
+impl Mover {
+    /// Picks the leases to move, and counts each in `registry` as if it had, so that the next sees the cluster as it will be.
     pub fn poll(
         &mut self,
-        mut utilisation_elsewhere: impl FnMut(LeaseId) -> f64,
+        registry: &mut ServerRegistry,
         config: &Config,
+        elapsed: Duration,
         now: Instant,
-    ) -> Vec<HandOver> {
-        self.relieved.retain(|_, since| now - *since < config.settle_delay / 4);
-        self.moved.retain(|_, moves| {
-            moves.retain(|at| now - *at < config.narrow_delay);
-            !moves.is_empty()
-        });
-        let mut due: Vec<_> = self
-            .candidates
-            .iter_mut()
-            .filter(|(_, it)| {
-                now >= it.due && it.tried.is_none_or(|tried| now - tried >= config.settle_delay)
-            })
-            .collect();
-        due.sort_by(|(_, Candidate { load: a, .. }), (_, Candidate { load: b, .. })| {
-            b.utilisation.total_cmp(&a.utilisation).then(b.share.total_cmp(&a.share))
-        });
-        let mut moves = Vec::new();
-        let mut trials = 0;
-        for (lease, Candidate { load, tried, .. }) in due {
-            if moves.len() == MOVES_MAX || trials == TRIALS_MAX {
-                break;
+    ) -> Vec<LeaseId> {
+        self.spent *= (-elapsed.as_secs_f64() / knob!("MEMORY", BUDGET_MEMORY.as_secs_f64())).exp();
+        self.retry_at.retain(|_, at| now < *at);
+        let lease_count = registry.busy_lease_count().max(BUDGET_LEASES_MIN);
+        let delay_max = knob!("IMBALANCE", IMBALANCE_MAX) * registry.median_expected_delay().max(1.0);
+        let expected_delay =
+            |registry: &ServerRegistry, disk| registry.expected_delay(disk, registry.staying_rate(disk));
+
+        let candidates = registry.disks().filter(|disk| would_gain_by_moves(registry, *disk, config));
+        let candidates = candidates.filter(|disk| !self.retry_at.contains_key(disk));
+        let mut candidates: Vec<_> = candidates.map(|disk| (expected_delay(registry, disk), disk)).collect();
+        candidates.retain(|(delay, _)| *delay > delay_max);
+        candidates.sort_by(|a, b| b.0.total_cmp(&a.0));
+
+        let (mut moves, mut trials) = (Vec::new(), 0);
+        for (_, disk) in candidates {
+            let mut failed_trials = 0;
+            while trials < TRIALS_PER_ROUND
+                && let here = expected_delay(registry, disk)
+                && here > delay_max
+                && let Some(lease) = { registry.busy_leases(disk).nth(failed_trials) }
+            {
+                trials += 1;
+                let request = PlacementRequest {
+                    predecessors: &[lease.version],
+                    ..PlacementRequest::new(lease.file, 1)
+                };
+                let gain = gain_needed(self.spent, lease_count);
+                if let Some(placement) =
+                    registry.plan(request, now).ok().filter(|it| it.expected_delay * gain < here)
+                {
+                    registry.reserve(request, &placement);
+                    self.spent += 1.0;
+                    moves.push(lease);
+                    continue;
+                }
+                failed_trials += 1;
+                if failed_trials == FAILED_TRIALS_MAX {
+                    break;
+                }
             }
-            if load.disks.iter().any(|disk| self.relieved.contains_key(disk)) {
-                continue;
-            }
-            trials += 1;
-            *tried = Some(now);
-            if utilisation_elsewhere(*lease) < GAIN * load.utilisation {
-                self.relieved.extend(load.disks.map(|disk| (disk, now)));
-                self.moved.entry(lease.file).or_default().push(now);
-                let leases = vec![lease.version];
-                moves.push(HandOver {
-                    file: lease.file,
-                    leases,
-                    successors: 1,
-                    cause: HandOverCause::Rebalance,
-                });
+            if failed_trials > 0 {
+                self.retry_at.insert(disk, now + RETRY_DELAY);
             }
         }
         moves
     }
 }
 
-/// Whether a move would relieve a disk that has clearly more than one busy lease's load. A lease that is too small to
-/// relieve it moves only for its own sake, from a disk that has two's.
-fn is_badly_placed(lease: &LeaseLoad, cluster: ClusterLoad, config: &Config) -> bool {
-    // A saturated disk takes appends in bursts, so by how much it seems to be over its capacity is noise.
-    let utilisation = lease.utilisation.min(1.0);
-    let relieves = lease.share >= (1.0 - GAIN) / 2.0 * utilisation;
-    let utilisation_max = config.busy_share * if relieves { 1.5 } else { 2.0 };
-    let is_in_use = lease.is_active && lease.share > 0.0;
-    is_in_use && utilisation > utilisation_max && cluster.has_more_room_than(utilisation)
+/// The budget is a price and not a quota: the gain that a move needs doubles for each time that every lease has lately
+/// been moved. So churn stops itself, and can never use up what a flight from a sick disk needs.
+fn gain_needed(spent: f64, lease_count: usize) -> f64 {
+    knob!("GAIN_MIN", GAIN_MIN) * (knob!("PRICE", 1.0) * spent / lease_count as f64).exp2()
+}
+
+/// Evening out load gains nothing if the disk answers quickly as it is, or if every lease would use the same devices.
+fn would_gain_by_moves(registry: &ServerRegistry, disk: DiskNumber, config: &Config) -> bool {
+    let is_quick = registry
+        .delays()
+        .delay(disk)
+        .is_none_or(|delay| delay < config.delay_floor.mul_f64(knob!("QUIET", 0.5)));
+    registry.delays().is_slow(disk) || (!is_quick && registry.device_count() > 3)
 }

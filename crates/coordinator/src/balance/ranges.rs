@@ -9,18 +9,18 @@ use protocol::ChunkSize;
 
 use crate::Config;
 
-/// A range for a lease of this rate, on disks of this capacity. It lasts until the lease is rotated, and an idle one
-/// lasts through an election at any rate that wouldn't have it split.
+/// A range for a lease of this rate. It lasts until the lease is rotated, and an idle one lasts through an election at
+/// several times the rate that would have it split.
 pub fn chunks_for(
     rate: u64,
-    capacity: u64,
+    mean_disk_rate: f64,
     lease_duration: Duration,
     size: ChunkSize,
     config: &Config,
 ) -> u32 {
     let until_rotation = rate as f64 * (2 * config.rotation_interval).as_secs_f64();
-    let through_election =
-        (rate as f64).max(capacity as f64 * config.balance.busy_share) * lease_duration.as_secs_f64();
+    let surge_rate = 4.0 * config.balance.split_rate(mean_disk_rate);
+    let through_election = (rate as f64).max(surge_rate) * lease_duration.as_secs_f64();
     let chunks = ((until_rotation + through_election) / f64::from(size.bytes())).ceil() as u32;
     chunks.clamp(2, config.chunk_allowance(size))
 }

@@ -31,32 +31,25 @@ impl Catalog {
         self.provisional.iter().map(|(lease, seal)| (*lease, seal))
     }
 
-    /// A row as a reader needs it. `is_up` says which holders go first.
-    pub fn chunk(&self, file: FileId, row: &Row, is_up: impl Fn(DiskNumber) -> bool) -> Chunk {
-        self.chunk_with_holders(file, row, self.holders_up_first(row.holders, is_up))
-    }
-
-    /// Like [`chunk`](Self::chunk), for many rows. Neighbours mostly share their holders, and looking those up is
-    /// most of the work.
-    fn chunks<'a>(
+    /// Describes rows to a reader, with each one's holders in the order of `read_order`. Neighbours mostly share their
+    /// holders, and looking those up is most of the work.
+    fn chunks<'a, K: Ord>(
         &self,
         file: FileId,
         rows: impl Iterator<Item = &'a Row>,
-        is_up: impl Fn(DiskNumber) -> bool,
+        read_order: impl Fn(DiskNumber) -> K,
     ) -> Vec<Chunk> {
         let (mut disks, mut holders) = (Holders::default(), Vec::new());
         let describe = |row: &Row| {
             if row.holders != disks {
-                (disks, holders) = (row.holders, self.holders_up_first(row.holders, &is_up));
+                let mut ordered: Vec<_> = row.holders.iter().collect();
+                ordered.sort_by_key(|disk| read_order(*disk));
+                disks = row.holders;
+                holders = ordered.into_iter().filter_map(|disk| self.holder(disk)).collect();
             }
             self.chunk_with_holders(file, row, holders.clone())
         };
         rows.map(describe).collect()
-    }
-
-    fn holders_up_first(&self, holders: Holders, is_up: impl Fn(DiskNumber) -> bool) -> Vec<Holder> {
-        let (up, down): (Vec<_>, Vec<_>) = holders.iter().partition(|disk| is_up(*disk));
-        up.into_iter().chain(down).filter_map(|disk| self.holder(disk)).collect()
     }
 
     fn chunk_with_holders(&self, file: FileId, row: &Row, holders: Vec<Holder>) -> Chunk {
@@ -71,7 +64,11 @@ impl Catalog {
     }
 
     /// Stops at the first unsealed lease from `locate.from` on, so that no reader passes over records that may be in it.
-    pub fn layout(&self, locate: &Locate, is_up: impl Fn(DiskNumber) -> bool) -> Result<Layout, Refusal> {
+    pub fn layout<K: Ord>(
+        &self,
+        locate: &Locate,
+        read_order: impl Fn(DiskNumber) -> K,
+    ) -> Result<Layout, Refusal> {
         let file = self.live_file(locate.file)?;
         let from = locate.from.max(self.chunk_size().index_of(file.start));
         // A current exclusive lease is ahead of the frontier, and its limit may yet rise past `from`.
@@ -84,7 +81,7 @@ impl Catalog {
         let unlisted = unlisted.filter(|start| *start <= until);
         let mut rows =
             self.table.rows(locate.file, from).take_while(|row| row.index < unlisted.unwrap_or(until));
-        let chunks = self.chunks(locate.file, rows.by_ref().take(locate.limit as usize), is_up);
+        let chunks = self.chunks(locate.file, rows.by_ref().take(locate.limit as usize), read_order);
         let more = rows.next().map(|row| row.index).or(unlisted);
         let concurrent = concurrent().take(CONCURRENT_LEASES_PER_LAYOUT);
         let concurrent =

@@ -240,7 +240,7 @@ impl ChunkRecovery {
             let place =
                 |excluded| registry.place_copy(catalog, &self.confirmed, |disk| Some(disk) != excluded);
             let mut sources = self.candidates(row);
-            sources.sort_by_key(|disk| !registry.is_responsive(*disk));
+            sources.sort_by_key(|disk| registry.read_order(*disk));
             (place(self.failed_target).or_else(|| place(None)), sources)
         });
         let target = target.ok_or(chunkserver_calls::NO_TARGET)?;

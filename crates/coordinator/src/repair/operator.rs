@@ -31,8 +31,9 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
             free_bytes: report.map_or(0, |report| report.free_bytes),
             replicas: usage.chunks,
             replica_bytes: usage.bytes,
-            capacity_bytes_per_second: registry.disk_capacity(*disk),
             load_bytes_per_second: registry.disk_rate(*disk),
+            delay: registry.delays().delay(*disk),
+            slowness_percent: (100.0 * registry.delays().slowness(*disk)).round() as u32,
         }
     };
     let info = catalog.servers().map(|(number, server)| {

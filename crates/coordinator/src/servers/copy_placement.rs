@@ -44,9 +44,9 @@ impl ServerRegistry {
             .or_else(|| pick(&|_| true, true))
     }
 
-    /// The load that a disk would have with a chunk a second more, against its free space.
+    /// The load that a disk would have with a chunk a second more, weighted by its slowness and against its free space.
     fn copy_cost(&self, disk: DiskNumber) -> (bool, u64) {
-        let rate = self.lease_load.disk_load(disk).rate + self.chunk_bytes;
-        (self.is_stalled(disk), (rate as f64 / self.space_weight(disk)) as u64)
+        let rate = self.disk_rate(disk) + self.chunk_bytes;
+        (self.is_stalled(disk), (rate as f64 * self.delays.slowness(disk) / self.space_weight(disk)) as u64)
     }
 }

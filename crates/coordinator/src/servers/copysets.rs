@@ -61,7 +61,7 @@ impl Copysets {
     pub fn around(&self, server: ServerNumber) -> impl Iterator<Item = [ServerNumber; 3]> {
         self.rings.iter().enumerate().flat_map(move |(nth, ring)| {
             let starts = ring.range(..=position(nth, server)).rev().chain(ring.iter().rev()).take(3);
-            starts.filter_map(move |(start, _)| self.at(nth, *start, |_| false))
+            starts.filter_map(move |(start, _)| self.at(nth, *start, |_| false, 3))
         })
     }
 
@@ -71,15 +71,16 @@ impl Copysets {
         ring.range(from..).chain(ring.range(..from)).map(|(_, (server, rack))| (*server, &**rack))
     }
 
-    /// The copyset that starts at a position. It is in three racks, or in as many as there are. If it `skips`
+    /// The copyset that starts at a position. It is in that many `racks`, or in as many as there are. If it `skips`
     /// any server, it is the one that there would be if that server were down.
     pub fn at(
         &self,
         ring: usize,
         from: u64,
         skips: impl Fn(ServerNumber) -> bool,
+        racks: usize,
     ) -> Option<[ServerNumber; 3]> {
-        let mut repeats_allowed = 3_usize.saturating_sub(self.racks());
+        let mut repeats_allowed = 3 - racks.min(self.racks());
         let mut chosen: Vec<(ServerNumber, &str)> = Vec::with_capacity(3);
         for (server, rack) in self.walk(ring, from).filter(|(server, _)| !skips(*server)) {
             if chosen.iter().any(|(_, taken)| *taken == rack) {

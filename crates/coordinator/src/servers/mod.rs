@@ -1,17 +1,17 @@
-//! What a leader knows of the servers beyond the catalog: which are up, which are penalized, and how loaded.
+//! What a leader knows of the servers beyond the catalog: which are up, which are penalized, how loaded, and how slow.
 //!
 //! Only [`downtime`] is replicated. A promise rests only on [`ServerState::last_heard`], from which a lease is taken to
 //! run out (S3). No IO: time is an argument.
 
-mod capacities;
 mod copy_placement;
 mod copysets;
+mod delays;
 mod downtime;
-mod lease_load;
+mod lease_rates;
+mod load;
 mod penalties;
 mod placement;
 mod planner;
-mod utilisation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -23,9 +23,10 @@ use protocol::messages::heartbeat::{DiskHealth, DiskReport, FailedDisk, Heartbea
 use runtime::Instant;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use self::capacities::{Capacities, Machine};
 use self::copysets::Copysets;
-use self::lease_load::LeaseLoad;
+pub use self::delays::Delays;
+use self::lease_rates::LeaseRates;
+use self::load::Survey;
 use self::penalties::FailureHistory;
 pub use self::placement::{Placement, PlacementRequest};
 use crate::Config;
@@ -44,10 +45,16 @@ pub struct ServerRegistry {
     copysets: Copysets,
     excluded: BTreeSet<ServerNumber>,
     low_on_space: BTreeSet<ServerNumber>,
-    lease_load: LeaseLoad,
-    /// As of the last tick.
-    capacities: Capacities,
+    lease_rates: LeaseRates,
+    /// The server that was last seen to have the highest rate as a primary.
+    busiest_primary: Option<ServerNumber>,
+    delays: Delays,
+    survey: Survey,
 }
+
+/// A hash of the host in a server's address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Machine(u64);
 
 /// One chunkserver, as this leader has found it.
 pub struct ServerState {
@@ -104,13 +111,15 @@ impl ServerRegistry {
             copysets: Copysets::default(),
             excluded: BTreeSet::new(),
             low_on_space: BTreeSet::new(),
-            lease_load: LeaseLoad::default(),
-            capacities: Capacities::new(&[]),
+            lease_rates: LeaseRates::default(),
+            busiest_primary: None,
+            delays: Delays::default(),
+            survey: Survey::default(),
         };
         catalog.servers().for_each(|(number, _)| registry.refresh_server(catalog, number, now));
         registry.inherit_downtime(catalog);
-        catalog.leases().for_each(|grant| registry.refresh_lease_load(catalog, grant.lease.id.file));
-        registry.survey_capacities();
+        catalog.leases().for_each(|grant| registry.refresh_lease_rates(catalog, grant.lease.id.file));
+        registry.survey(Duration::ZERO, now);
         registry
     }
 
@@ -120,6 +129,10 @@ impl ServerRegistry {
 
     pub fn states(&self) -> impl Iterator<Item = (ServerNumber, &ServerState)> {
         self.states.iter().map(|(number, state)| (*number, state))
+    }
+
+    pub fn delays(&self) -> &Delays {
+        &self.delays
     }
 
     /// From the last heartbeat of the process that now runs the disk.
@@ -194,9 +207,9 @@ impl ServerRegistry {
                 entry.report = report.cloned().map(DiskReport::clamped);
             }
         }
-        heartbeat.demand.iter().for_each(|demand| self.handle_demand(number, *demand));
+        self.handle_lease_reports(number, &heartbeat.leases, now);
         for progress in &heartbeat.progress {
-            if let Some((disks, since)) = self.lease_load.handle_progress(progress, now) {
+            if let Some((disks, since)) = self.lease_rates.handle_progress(progress, now) {
                 disks.into_iter().for_each(|disk| self.reset_failures(disk, since));
             }
         }
@@ -223,7 +236,6 @@ impl ServerRegistry {
         for number in self.excluded.iter().chain(&gone).copied().collect::<Vec<_>>() {
             self.update_eligibility(number, now);
         }
-        self.survey_capacities();
         gone
     }
 

@@ -4,7 +4,7 @@ use protocol::{FileId, Refusal, ReplicaSlot, Version};
 use runtime::Instant;
 
 use super::ServerRegistry;
-use super::lease_load::ReplicaDisks;
+use super::lease_rates::ReplicaDisks;
 use super::planner::Planner;
 use crate::catalog::{DiskNumber, ServerNumber};
 
@@ -18,8 +18,6 @@ pub struct PlacementRequest<'a> {
     pub count: u32,
     /// The leases that the new ones replace. Their load leaves their disks, and the new ones share it equally.
     pub predecessors: &'a [Version],
-    /// What each new lease is expected to carry, in bytes a second, if that isn't its share of its predecessors' rate.
-    pub rate: Option<u64>,
     /// Servers that the file's clients couldn't reach, oldest report first. One of them is a primary only if nobody
     /// else can be.
     pub unreachable_primaries: &'a [ServerNumber],
@@ -27,7 +25,7 @@ pub struct PlacementRequest<'a> {
 
 impl PlacementRequest<'_> {
     pub fn new(file: FileId, count: u32) -> Self {
-        Self { file, count, predecessors: &[], rate: None, unreachable_primaries: &[] }
+        Self { file, count, predecessors: &[], unreachable_primaries: &[] }
     }
 }
 
@@ -38,10 +36,8 @@ pub struct Placement {
     pub replicas: Vec<[ReplicaSlot; 3]>,
     /// What each is expected to carry, in bytes a second.
     pub rate: u64,
-    /// The utilisation that the busiest of their disks would have.
-    pub utilisation: f64,
-    /// The capacity of the slowest of their disks.
-    pub capacity: u64,
+    /// The highest [expected delay](ServerRegistry::expected_delay) that any of their disks would have.
+    pub expected_delay: f64,
     disks: Vec<ReplicaDisks>,
 }
 
@@ -59,11 +55,16 @@ impl ServerRegistry {
     }
 
     /// Picks the replicas of new leases, and counts their load in place of their predecessors'. Once their grant has
-    /// committed or failed, call [`refresh_lease_load`](Self::refresh_lease_load).
+    /// committed or failed, call [`refresh_lease_rates`](Self::refresh_lease_rates).
     pub fn place(&mut self, request: PlacementRequest, now: Instant) -> Result<Placement, Refusal> {
         let placement = self.plan(request, now)?;
-        self.lease_load.reserve(request.file, request.predecessors, &placement.disks, placement.rate);
+        self.reserve(request, &placement);
         Ok(placement)
+    }
+
+    /// Counts what was [planned](Self::plan), as [`place`](Self::place) does.
+    pub fn reserve(&mut self, request: PlacementRequest, placement: &Placement) {
+        self.lease_rates.reserve(request.file, request.predecessors, &placement.disks, placement.rate);
     }
 
     /// What [`place`](Self::place) might do, with nothing counted. It samples at random, so two answers can differ.
@@ -74,8 +75,11 @@ impl ServerRegistry {
         Ok(Placement {
             replicas: disks.iter().map(|disks| disks.map(|disk| self.replica_slot(disk))).collect(),
             rate: planner.rate,
-            utilisation: disks.iter().flatten().map(|disk| planner.utilisation(*disk)).fold(0.0, f64::max),
-            capacity: disks.iter().flatten().map(|disk| self.disk_capacity(*disk)).min().unwrap_or(0),
+            expected_delay: disks
+                .iter()
+                .flatten()
+                .map(|disk| planner.expected_delay(*disk))
+                .fold(0.0, f64::max),
             disks,
         })
     }

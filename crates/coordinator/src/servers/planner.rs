@@ -4,26 +4,28 @@ use protocol::LeaseId;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
-use super::capacities::Machine;
 use super::copysets::{RINGS, position};
-use super::lease_load::{DiskLoad, ReplicaDisks};
-use super::{PlacementRequest, ServerRegistry};
+use super::delays::load_factor;
+use super::lease_rates::{DiskLoad, ReplicaDisks, links};
+use super::{Machine, PlacementRequest, ServerRegistry};
 use crate::catalog::{DiskNumber, ServerNumber};
 
 /// The search tries the copysets of this many servers, each the least loaded of `DRAWS_PER_ANCHOR`. That is nearly as
 /// good as a free choice of any three servers, and its cost doesn't grow with the cluster.
 const ANCHOR_COUNT: usize = 3;
 const DRAWS_PER_ANCHOR: usize = 8;
-/// How many trios are tried that step round the servers of the file's other leases, if no copyset is clear of them.
+/// How many trios are tried that step round slow servers and those of the file's other leases, if no copyset is clear.
 const DETOUR_COUNT: usize = 32;
 
 /// What a lease weighs on top of its rate, in bytes a second, so that idle leases are spread too.
-const LEASE_WEIGHT: u64 = 256 << 10;
-/// Well below this utilisation, free space decides where leases go. Well above it, only utilisation does.
-const UTILISATION_NOTICED: f64 = 0.25;
-/// A machine that has another of the file's leases costs as much as a disk at this utilisation, and a server as much
-/// again. So a file's leases stay apart, unless the machines that are left have next to no room.
-const SIBLING_UTILISATION: f64 = 0.75;
+const LEASE_WEIGHT: f64 = 32_000.0;
+/// An append waits for the slowest of its three disks. A sum of such high powers of their expected delays is decided by
+/// the slowest, while the other two still break ties. A healthy disk at the mean rate costs 1.
+const DELAY_POWER: i32 = 6;
+/// What a replica of another of the file's leases costs on the same machine, and as much again on the same server.
+const SIBLING_COST: f64 = 0.5;
+/// What it costs to be the primary of the mean disk's rate. A primary has clients to serve, and sends every byte twice.
+const PRIMARY_COST: f64 = 0.1;
 
 /// Places one request's leases in turn, each on the cluster as it would be after those before.
 pub struct Planner<'a> {
@@ -34,6 +36,9 @@ pub struct Planner<'a> {
     now: Instant,
     /// The disks whose load differs from the registry's.
     changed: FxHashMap<DiskNumber, DiskLoad>,
+    changed_links: FxHashMap<(DiskNumber, DiskNumber), u64>,
+    /// The registry's, which takes a few lookups to compute.
+    mean_disk_rate: f64,
     /// How many replicas of the file's other leases each machine has, and each server.
     siblings_by_machine: FxHashMap<Machine, u32>,
     siblings_by_server: FxHashMap<ServerNumber, u32>,
@@ -51,21 +56,23 @@ struct Cost {
 impl<'a> Planner<'a> {
     pub fn new(registry: &'a ServerRegistry, request: PlacementRequest<'a>, now: Instant) -> Self {
         let PlacementRequest { file, predecessors, count, .. } = request;
-        let lease_load = &registry.lease_load;
+        let lease_rates = &registry.lease_rates;
         let mut planner = Self {
             registry,
             request,
-            rate: request.rate.unwrap_or_else(|| lease_load.successor_rate(file, predecessors, count)),
+            rate: lease_rates.successor_rate(file, predecessors, count),
             now,
             changed: FxHashMap::default(),
+            changed_links: FxHashMap::default(),
+            mean_disk_rate: registry.mean_disk_rate(),
             siblings_by_machine: FxHashMap::default(),
             siblings_by_server: FxHashMap::default(),
         };
-        let predecessor = |&version| lease_load.lease(LeaseId { file, version });
+        let predecessor = |&version| lease_rates.lease(LeaseId { file, version });
         for lease in predecessors.iter().filter_map(predecessor).filter(|lease| !lease.is_replaced) {
             planner.add_load(lease.disks, lease.rate, -1);
         }
-        for disks in lease_load.disks_of(file, predecessors) {
+        for disks in lease_rates.disks_of(file, predecessors) {
             planner.add_sibling(disks);
         }
         planner
@@ -87,9 +94,9 @@ impl<'a> Planner<'a> {
         disks
     }
 
-    /// What the disk's utilisation would be, with the leases that have been placed so far.
-    pub fn utilisation(&self, disk: DiskNumber) -> f64 {
-        self.load(disk).rate as f64 / self.registry.disk_capacity(disk) as f64
+    /// The delay to expect of the disk, with the leases that have been placed so far.
+    pub fn expected_delay(&self, disk: DiskNumber) -> f64 {
+        self.registry.expected_delay(disk, self.load(disk).rate)
     }
 
     fn search(&self) -> ReplicaDisks {
@@ -102,71 +109,96 @@ impl<'a> Planner<'a> {
         let best =
             cheapest(trios.map(|servers| self.arrange(servers))).expect("three servers make a copyset");
 
-        let has_sibling = |server| self.siblings_by_server.contains_key(&server);
+        let is_slow =
+            |server| self.registry.disks_with_space(server).all(|disk| self.registry.delays.is_slow(disk));
         let has_three_left = copysets.len() >= self.siblings_by_server.len() + 3;
-        if !has_three_left || !best.1.iter().any(|disk| has_sibling(self.server_of(*disk))) {
-            return best.1;
+        let has_sibling = |server| has_three_left && self.siblings_by_server.contains_key(&server);
+        let servers = best.1.map(|disk| self.server_of(disk));
+        if servers.into_iter().any(is_slow) {
+            // All of a rack may be slow. Two racks are all that is promised.
+            self.detour(best, is_slow, 2)
+        } else if servers.into_iter().any(has_sibling) {
+            self.detour(best, has_sibling, 3)
+        } else {
+            best.1
         }
-        let detour = |ring| copysets.at(ring, position(ring, copysets.random_server()), has_sibling);
-        let detours = (0..DETOUR_COUNT).filter_map(|nth| detour(nth % RINGS)).map(|trio| self.arrange(trio));
+    }
+
+    /// Tries to do better than `best` with trios that leave out some servers, and are in this many racks if possible.
+    fn detour(
+        &self,
+        best: (Cost, ReplicaDisks),
+        skips: impl Fn(ServerNumber) -> bool + Copy,
+        racks: usize,
+    ) -> ReplicaDisks {
+        let copysets = &self.registry.copysets;
+        let trio = |ring| {
+            let from = position(ring, copysets.random_server());
+            (racks..=3).rev().find_map(|racks| copysets.at(ring, from, skips, racks))
+        };
+        let detours = (0..DETOUR_COUNT).filter_map(|nth| trio(nth % RINGS)).map(|trio| self.arrange(trio));
         cheapest([best].into_iter().chain(detours)).unwrap_or(best).1
     }
 
-    /// Takes each server's best disk, and puts first the one whose server is the least busy as a primary. A primary has
-    /// its clients to serve, and sends every byte twice, so its share of that is a cost as well.
+    /// Takes each server's best disk, and puts first the one that makes the cheapest primary.
     fn arrange(&self, servers: [ServerNumber; 3]) -> (Cost, ReplicaDisks) {
-        let mut replicas = servers.map(|server| {
-            let (cost, disk) = self.best_disk(server);
-            (Cost { unreachable_rank: self.unreachable_rank(disk), ..cost }, self.primary_cost(disk), disk)
-        });
-        replicas.sort_by(|a, b| a.0.unreachable_rank.cmp(&b.0.unreachable_rank).then(a.1.total_cmp(&b.1)));
-        let (Cost { unreachable_rank, .. }, primary_cost, _) = replicas[0];
-        let cost = Cost {
-            unreachable_rank,
-            stalled_count: replicas.iter().map(|(cost, ..)| cost.stalled_count).sum(),
-            load: replicas.iter().map(|(cost, ..)| cost.load).sum::<f64>() + primary_cost,
-        };
-        (cost, replicas.map(|(.., disk)| disk))
+        let [a, b, c] = servers.map(|server| self.best_disk(server).1);
+        let orders = [[a, b, c], [b, a, c], [c, a, b]].into_iter();
+        cheapest(orders.map(|disks| (self.lease_cost(disks), disks))).expect("there are three")
     }
 
-    fn best_disk(&self, server: ServerNumber) -> (Cost, DiskNumber) {
-        let costed = self.registry.disks_with_space(server).map(|disk| (self.replica_cost(disk), disk));
-        cheapest(costed).expect("the server has a disk with space")
-    }
-
-    /// The cost of one more replica on this disk: how it would queue, and how fast it would fill.
-    ///
-    /// A failure counts as one more lease, and only towards filling: enough to decide in a quiet cluster, and nothing in
-    /// a busy one.
-    fn replica_cost(&self, disk: DiskNumber) -> Cost {
-        let registry = self.registry;
-        let server = self.server_of(disk);
-        let state = &registry.states[&server];
-        let capacity = registry.disk_capacity(disk) as f64;
-        let load = self.load(disk);
-
-        let failures = state.history.failures.count(self.now, &registry.config);
-        let added = (self.rate + LEASE_WEIGHT) * (1 + u64::from(failures.min(8)));
-        let weight = load.rate + load.lease_count * LEASE_WEIGHT + added;
-        let filling = weight as f64 / capacity / registry.space_weight(disk);
-
-        let queueing = queueing_cost((load.rate + self.rate) as f64 / capacity);
-        let siblings = [self.siblings_by_machine.get(&state.machine), self.siblings_by_server.get(&server)];
-        let sharing =
-            f64::from(siblings.into_iter().flatten().sum::<u32>()) * queueing_cost(SIBLING_UTILISATION);
+    /// The link between two machines fills up as a disk does, so what the primary already sends to a secondary counts
+    /// twice on the secondary's disk.
+    fn lease_cost(&self, disks: ReplicaDisks) -> Cost {
+        let [first, second] = links(disks)
+            .map(|link| self.replica_cost(link.1, (knob!("LINK", 1.0) * self.link_rate(link) as f64) as u64));
+        let costs = [self.replica_cost(disks[0], 0), first, second];
         Cost {
-            unreachable_rank: None,
-            stalled_count: registry.is_stalled(disk).into(),
-            load: queueing + filling + sharing,
+            unreachable_rank: self.unreachable_rank(disks[0]),
+            stalled_count: costs.iter().map(|cost| cost.stalled_count).sum(),
+            load: costs.iter().map(|cost| cost.load).sum::<f64>() + self.primary_cost(disks[0]),
         }
     }
 
-    /// The weight of the leases that the disk's server would be the primary of, against the capacity of its disks.
+    fn best_disk(&self, server: ServerNumber) -> (Cost, DiskNumber) {
+        let costed = self.registry.disks_with_space(server).map(|disk| (self.replica_cost(disk, 0), disk));
+        cheapest(costed).expect("the server has a disk with space")
+    }
+
+    /// The cost of one more replica on this disk.
+    ///
+    /// Free space and failures change only what the leases weigh apart from their rates. That is enough to decide in a
+    /// quiet cluster, and nothing in a busy one.
+    fn replica_cost(&self, disk: DiskNumber, extra_rate: u64) -> Cost {
+        let registry = self.registry;
+        let server = self.server_of(disk);
+        let state = &registry.states[&server];
+        let load = self.load(disk);
+
+        let failures = state.history.failures.count(self.now, &registry.config).min(8);
+        let lease_count = load.lease_count + 1 + u64::from(failures);
+        let weight = lease_count as f64 * LEASE_WEIGHT / registry.space_weight(disk);
+        let rate = (load.rate + self.rate + extra_rate) as f64 + weight;
+        let delay = registry.delays.slowness(disk) * load_factor(rate, self.mean_disk_rate);
+
+        let siblings = [self.siblings_by_machine.get(&state.machine), self.siblings_by_server.get(&server)];
+        let sibling_count = siblings.into_iter().flatten().sum::<u32>();
+        Cost {
+            unreachable_rank: None,
+            stalled_count: registry.is_stalled(disk).into(),
+            load: delay.powi(DELAY_POWER) + f64::from(sibling_count) * knob!("SIBLING", SIBLING_COST),
+        }
+    }
+
     fn primary_cost(&self, disk: DiskNumber) -> f64 {
-        let disks = || self.registry.disks_with_space(self.server_of(disk));
-        let weight = |load: DiskLoad| load.primary_rate + load.primary_count * LEASE_WEIGHT;
-        let weight = disks().map(|disk| weight(self.load(disk))).sum::<u64>() + self.rate + LEASE_WEIGHT;
-        weight as f64 / disks().map(|disk| self.registry.disk_capacity(disk)).sum::<u64>() as f64
+        let weight = |load: DiskLoad| load.primary_rate as f64 + load.primary_count as f64 * LEASE_WEIGHT;
+        let weights: Vec<_> = self
+            .registry
+            .disks_with_space(self.server_of(disk))
+            .map(|disk| weight(self.load(disk)))
+            .collect();
+        let weight = (weights.iter().sum::<f64>() + self.rate as f64 + LEASE_WEIGHT) / weights.len() as f64;
+        knob!("PRIMARY", PRIMARY_COST) * self.registry.delays.slowness(disk) * weight / self.mean_disk_rate
     }
 
     fn unreachable_rank(&self, disk: DiskNumber) -> Option<usize> {
@@ -178,13 +210,21 @@ impl<'a> Planner<'a> {
     }
 
     fn load(&self, disk: DiskNumber) -> DiskLoad {
-        self.changed.get(&disk).copied().unwrap_or_else(|| self.registry.lease_load.disk_load(disk))
+        self.changed.get(&disk).copied().unwrap_or_else(|| self.registry.lease_rates.disk_load(disk))
+    }
+
+    fn link_rate(&self, link: (DiskNumber, DiskNumber)) -> u64 {
+        let changed = self.changed_links.get(&link).copied();
+        changed.unwrap_or_else(|| self.registry.lease_rates.link_rate(link.0, link.1))
     }
 
     fn add_load(&mut self, disks: ReplicaDisks, rate: u64, sign: i64) {
         for (slot, disk) in disks.into_iter().enumerate() {
-            let load = self.changed.entry(disk).or_insert_with(|| self.registry.lease_load.disk_load(disk));
+            let load = self.changed.entry(disk).or_insert_with(|| self.registry.lease_rates.disk_load(disk));
             load.add(rate, slot == 0, sign);
+        }
+        for link in links(disks) {
+            self.changed_links.insert(link, self.link_rate(link).strict_add_signed(sign * rate as i64));
         }
     }
 
@@ -194,12 +234,6 @@ impl<'a> Planner<'a> {
             *self.siblings_by_server.entry(entry.server).or_default() += 1;
         }
     }
-}
-
-/// An append waits for the slowest of its three disks. This rises so steeply that a sum over them is decided by the
-/// busiest, while the other two still break ties.
-fn queueing_cost(utilisation: f64) -> f64 {
-    (utilisation / UTILISATION_NOTICED).powi(4)
 }
 
 /// The first of the choices with the least cost.

@@ -76,6 +76,14 @@ impl Alarms {
         self.notices.extend(first_few(out, "servers that are down, and hold nothing"));
     }
 
+    /// A slow server is no cause for alarm, since its leases have been moved if others could take them.
+    pub fn add_slow_servers(&mut self, registry: &ServerRegistry) {
+        let sentences = registry.slow_servers().map(|state| {
+            format!("server {} is far slower than its peers, so leases avoid it", state.server.addr)
+        });
+        self.notices.extend(first_few(sentences, "servers that are slow"));
+    }
+
     pub fn add_failed_disks(&mut self, registry: &ServerRegistry) {
         let up = registry.states().map(|(_, state)| state).filter(|state| state.is_up());
         let failed = up.flat_map(|it| it.failed_disks.iter().map(|disk| (&it.server.addr, disk)));

@@ -4,16 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use protocol::FileId;
 use protocol::messages::admin::BalanceTotals;
-use protocol::messages::heartbeat::LeaseDemand;
-use protocol::{FileId, LeaseId};
+use protocol::messages::heartbeat::LeaseReport;
 use tokio::sync::Notify;
 
-use super::{Leader, leases};
+use super::{Leader, leases, placement};
 use crate::balance::{Balancer, ClusterLoad, FileLoad, HandOver, LeaseLoad, ranges};
 use crate::catalog::{Catalog, Grant, Stage};
 use crate::lease::hand_over::HandOverCause;
-use crate::servers::{PlacementRequest, ServerRegistry};
+use crate::servers::ServerRegistry;
 
 /// Reports are reviewed in at most this many batches in each heartbeat interval.
 const REVIEWS_PER_INTERVAL: u32 = 50;
@@ -30,10 +30,10 @@ pub(super) struct BalancerHandle {
 }
 
 impl BalancerHandle {
-    /// To be called once the registry has the demand.
-    pub fn handle_demand(&self, demand: &[LeaseDemand]) {
-        for demand in demand.iter().filter(|demand| demand.bytes_per_second > 0) {
-            self.reported.lock().insert(demand.lease.file);
+    /// To be called once the registry has the reports.
+    pub fn handle_reports(&self, reports: &[LeaseReport]) {
+        for report in reports.iter().filter(|report| report.bytes_per_second > 0) {
+            self.reported.lock().insert(report.lease.file);
             self.report_arrived.notify_one();
         }
     }
@@ -46,7 +46,7 @@ impl BalancerHandle {
 /// Reviews each file as it is reported, and the watched files in rounds.
 pub(super) async fn run(leader: Arc<Leader>) {
     let interval = leader.config.heartbeat_interval;
-    let mut balancer = Balancer::new(leader.config.balance);
+    let mut balancer = Balancer::new(leader.config.balance, runtime::now());
     let mut next_round = runtime::now();
     loop {
         let _ = runtime::timeout_at(next_round, leader.balancer.report_arrived.notified()).await;
@@ -60,7 +60,23 @@ pub(super) async fn run(leader: Arc<Leader>) {
             balancer.review(&load, cluster, now).into_iter().for_each(|it| propose(&leader, it));
         }
         if now >= next_round {
-            let moves = balancer.poll_moves(|lease| utilisation_elsewhere(&leader, lease), now);
+            let moves = balancer.poll_moves(&mut leader.registry.write(), now);
+            if knob!("TRACE", 0.0) > 0.0 {
+                let registry = leader.registry.read();
+                let mut disks: Vec<_> = registry.disks().collect();
+                disks.sort();
+                let delays = registry.delays();
+                let disks = disks.into_iter().map(|disk| {
+                    let delay = delays.delay(disk).unwrap_or_default().as_millis();
+                    format!("{}/{delay}/{:.1}", registry.disk_rate(disk) / 1_000_000, delays.slowness(disk))
+                });
+                tracing::info!(
+                    "disks: {} moves, mean {:.0}: {}",
+                    moves.len(),
+                    registry.mean_disk_rate() / 1e6,
+                    disks.collect::<Vec<_>>().join(" ")
+                );
+            }
             moves.into_iter().for_each(|it| propose(&leader, it));
             next_round = now + interval / ROUNDS_PER_INTERVAL;
         }
@@ -71,37 +87,33 @@ pub(super) async fn run(leader: Arc<Leader>) {
 fn snapshot(catalog: &Catalog, registry: &ServerRegistry, file: FileId) -> (FileLoad, ClusterLoad) {
     let leases = catalog.current_leases(file).map(|grant| lease_load(catalog, registry, grant)).collect();
     let load = FileLoad { file, limits: catalog.attainable_width_limits(file), leases };
-    (load, ClusterLoad { utilisation: registry.cluster_utilisation(), device_count: registry.device_count() })
+    (
+        load,
+        ClusterLoad {
+            mean_disk_rate: registry.measured_mean_disk_rate(),
+            device_count: registry.device_count(),
+        },
+    )
 }
 
 fn lease_load(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant) -> LeaseLoad {
     let id = grant.lease.id;
-    let rate = registry.lease_rate(id).unwrap_or(0);
-    let demand = registry.lease_demand(id);
+    let rate = registry.lease_rate(id).map_or(0, |lease| lease.rate);
+    let report = registry.lease_rate(id).and_then(|lease| lease.report);
     let is_concurrent = catalog.concurrent_lease(grant).is_some();
     let used_bytes = grant.commit.0 - catalog.chunk_size().start_of(grant.lease.first).0;
     let left_bytes = catalog.chunk_size().start_of(grant.lease.limit).0 - grant.commit.0;
     LeaseLoad {
         version: id.version,
-        disks: grant.disks,
         is_active: grant.stage == Stage::Active,
         is_concurrent,
-        share: registry.lease_capacity(id).map_or(0.0, |capacity| rate as f64 / capacity as f64),
-        utilisation: registry.lease_utilisation(id).unwrap_or(0.0),
-        divisible_into: demand.map_or(1, |demand| demand.divisible_into),
-        is_backlogged: demand.is_some_and(|demand| demand.is_backlogged),
+        rate: rate as f64,
+        delay: report.and_then(|report| report.delays.into_iter().max()).unwrap_or_default(),
+        divisible_into: report.map_or(1, |report| report.divisible_into),
+        is_backlogged: report.is_some_and(|report| report.is_backlogged),
         is_running_out: is_concurrent
             && ranges::is_running_out(used_bytes, left_bytes, rate, catalog.settings().lease_duration),
     }
-}
-
-fn utilisation_elsewhere(leader: &Leader, lease: LeaseId) -> f64 {
-    let request = PlacementRequest { predecessors: &[lease.version], ..PlacementRequest::new(lease.file, 1) };
-    leader
-        .registry
-        .read()
-        .plan(request, runtime::now())
-        .map_or(f64::INFINITY, |placement| placement.utilisation)
 }
 
 /// A hand-over that is refused isn't retried, since the balancer asks again if it is still needed.
@@ -110,7 +122,9 @@ fn propose(leader: &Arc<Leader>, HandOver { file, leases, successors, cause }: H
     leader.spawn(async move {
         let leader = task_leader;
         let predecessors = leases.len();
-        if leases::hand_over(&leader, file, leases, successors, cause).await.is_err() {
+        let outcome = leases::hand_over(&leader, file, leases, successors, cause).await;
+        placement::refresh_lease_rates(&leader, file);
+        if outcome.is_err() {
             return;
         }
         let path = leader.read(|catalog| catalog.path_of(file));
@@ -138,7 +152,7 @@ fn propose(leader: &Arc<Leader>, HandOver { file, leases, successors, cause }: H
                 );
                 totals.merges += 1;
             }
-            HandOverCause::Rebalance | HandOverCause::Backlog => {
+            HandOverCause::Move => {
                 runtime::cover("the balancer moves a lease");
                 totals.moves += 1;
             }

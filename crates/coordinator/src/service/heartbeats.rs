@@ -26,7 +26,7 @@ impl Leader {
             })
         });
         if is_known {
-            self.balancer.handle_demand(&heartbeat.demand);
+            self.balancer.handle_reports(&heartbeat.leases);
         }
         if let Some(appends) = heartbeat.appends.as_ref().filter(|_| is_known) {
             self.traffic_history.lock().record(appends, self.began.elapsed());

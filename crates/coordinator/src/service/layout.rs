@@ -63,7 +63,7 @@ impl Leader {
     fn layout(&self, locate: &Locate) -> Result<Layout, Refusal> {
         self.read(|catalog| {
             let registry = self.registry.read();
-            catalog.layout(locate, |disk| registry.is_responsive(disk))
+            catalog.layout(locate, |disk| registry.read_order(disk))
         })
     }
 

@@ -27,12 +27,11 @@ pub fn grant_terms(leader: &Leader, file: FileId) -> Result<Vec<LeaseTerms>, Ref
     place(leader, file, &[], leader.read(|catalog| catalog.grant_count(file)))
 }
 
-/// The share of arriving writers that a lease should get, relative to the others that are offered with it: its
-/// slowest disk's capacity in MiB a second, so that all of them take the same share of theirs.
+/// The share of arriving writers that a lease should get, relative to the others that are offered with it. It falls with
+/// the slowness of its slowest disk.
 pub fn offer_weight(leader: &Leader, grant: &Grant) -> u32 {
     let registry = leader.registry.read();
-    let capacity = grant.disks.iter().map(|disk| registry.disk_capacity(*disk)).min().unwrap_or(0);
-    u32::try_from(capacity >> 20).unwrap_or(u32::MAX)
+    (100.0 / grant.disks.iter().map(|disk| registry.delays().slowness(*disk)).fold(1.0, f64::max)) as u32
 }
 
 fn place(
@@ -47,10 +46,11 @@ fn place(
         let staying = catalog.current_leases(file).filter(|it| !predecessors.contains(&it.lease.id.version));
         Ok::<_, Refusal>((catalog.chunk_size(), catalog.settings().lease_duration, staying.count() as u32))
     })?;
-    let request = PlacementRequest { file, count, predecessors, rate: None, unreachable_primaries };
+    let request = PlacementRequest { file, count, predecessors, unreachable_primaries };
     let placement = leader.registry.write().place(request, runtime::now())?;
+    let mean_disk_rate = leader.registry.read().mean_disk_rate();
     let chunk_allowance = if staying + count > 1 {
-        ranges::chunks_for(placement.rate, placement.capacity, lease_duration, chunk_size, &leader.config)
+        ranges::chunks_for(placement.rate, mean_disk_rate, lease_duration, chunk_size, &leader.config)
     } else {
         leader.config.chunk_allowance(chunk_size)
     };
@@ -60,10 +60,10 @@ fn place(
 /// Proposes a command that may start or finish one of a file's leases, and updates the load that results.
 pub async fn propose_placed(leader: &Arc<Leader>, file: FileId, command: Command) -> Result<(), Refusal> {
     let answer = leader.propose(command).await;
-    refresh_lease_load(leader, file);
+    refresh_lease_rates(leader, file);
     answer.map(drop)
 }
 
-pub fn refresh_lease_load(leader: &Leader, file: FileId) {
-    leader.read(|catalog| leader.registry.write().refresh_lease_load(catalog, file));
+pub fn refresh_lease_rates(leader: &Leader, file: FileId) {
+    leader.read(|catalog| leader.registry.write().refresh_lease_rates(catalog, file));
 }

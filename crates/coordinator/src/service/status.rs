@@ -66,6 +66,7 @@ impl Leader {
             alarms,
             servers: racks.iter().map(|rack| rack.servers).sum(),
             servers_up: racks.iter().map(|rack| rack.servers_up).sum(),
+            slow_servers: registry.slow_servers().map(|state| state.server.addr.clone()).collect(),
             racks,
             total_bytes: sum(|it| it.total_bytes),
             free_bytes: sum(|it| it.free_bytes),
@@ -109,6 +110,7 @@ impl Leader {
         alarms.add_chunks(replication);
         alarms.add_servers(catalog, registry, now, runtime::wall_time());
         alarms.add_failed_disks(registry);
+        alarms.add_slow_servers(registry);
         alarms.add_coordinators(members);
         alarms.warnings.extend(self.cloned_disk_alarm());
         if let Some(count) =

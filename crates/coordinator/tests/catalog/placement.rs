@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, LeaseDemand};
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, LeaseReport};
 use runtime::Instant;
 use tallyfs_coordinator::Config;
 use tallyfs_coordinator::catalog::ServerNumber;
@@ -51,7 +51,7 @@ impl Harness {
         self.send(server, free_bytes, progress, Vec::new());
     }
 
-    fn send(&mut self, server: u64, free_bytes: u64, progress: Vec<Progress>, demand: Vec<LeaseDemand>) {
+    fn send(&mut self, server: u64, free_bytes: u64, progress: Vec<Progress>, demand: Vec<LeaseReport>) {
         let report = DiskReport {
             disk: DiskId(server),
             health: DiskHealth::Healthy,
@@ -133,7 +133,7 @@ impl Harness {
     }
 
     fn report_demand(&mut self, server: u64, lease: LeaseId, bytes_per_second: u64) {
-        let demand = LeaseDemand { lease, bytes_per_second, divisible_into: 1, is_backlogged: false };
+        let demand = LeaseReport { lease, bytes_per_second, divisible_into: 1, is_backlogged: false };
         self.send(server, TERABYTE, Vec::new(), vec![demand]);
     }
 

@@ -35,6 +35,8 @@ pub struct ClusterStatus {
     pub servers: usize,
     /// The servers that this leader has heard from lately.
     pub servers_up: usize,
+    /// The servers that have a disk which is far slower than its peers, and which leases therefore avoid.
+    pub slow_servers: Vec<Addr>,
     pub racks: Vec<RackStatus>,
     /// The capacity of the disks that are up.
     pub total_bytes: u64,

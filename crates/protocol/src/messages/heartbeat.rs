@@ -58,7 +58,7 @@ pub struct Heartbeat {
     /// leases, the server reports on them all again. A heartbeat that only fetches a lease reports on none.
     pub progress: Vec<Progress>,
     /// Likewise, those that take appends or have just stopped, unless they are too new to have a rate.
-    pub demand: Vec<LeaseDemand>,
+    pub leases: Vec<LeaseReport>,
     /// The server is about to stop. It wants no new leases, and to have those it is part of handed over.
     pub leaving: bool,
     /// Append stats since the last heartbeat. Unlike the rest, they aren't sent again if this one is lost.
@@ -82,8 +82,6 @@ pub struct DiskReport {
     pub total_bytes: u64,
     pub free_bytes: u64,
     pub append_bytes_per_second: u64,
-    /// The most that it could append, judging by its recent syncs and its server's CPU time. `None` if it has had too few.
-    pub capacity_bytes_per_second: Option<u64>,
     /// How long the slower appends have lately taken to sync here. Zero if there were none.
     pub append_latency: Duration,
     /// Replicas that failed verification, for as long as they are on the disk.
@@ -118,9 +116,9 @@ pub struct Progress {
     pub chunks: Vec<ChunkDigest>,
 }
 
-/// What a lease's writers have lately been sending to its primary.
+/// What a lease's writers have lately been sending to its primary, and how long its replicas have taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LeaseDemand {
+pub struct LeaseReport {
     pub lease: LeaseId,
     /// Over about the last second, or since a surge began. Padding isn't counted.
     pub bytes_per_second: u64,
@@ -128,6 +126,11 @@ pub struct LeaseDemand {
     pub divisible_into: u32,
     /// Its queue is large, and has waited long. The writers may have more to send than the rate shows.
     pub is_backlogged: bool,
+    /// How many batches it has had in flight since the last report.
+    pub batches: u32,
+    /// For each replica, the fourth root of the mean fourth power of those batches' times, from being sent to being synced.
+    /// The oldest that is still out counts with its time so far.
+    pub delays: [Duration; 3],
 }
 
 /// The unsealed leases that name this incarnation, as of a log position that the leader confirmed with its

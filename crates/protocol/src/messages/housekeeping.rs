@@ -54,9 +54,12 @@ pub struct DiskInfo {
     /// How many replicas the chunk table has on this disk.
     pub replicas: u64,
     pub replica_bytes: u64,
-    /// The most that placement takes it to be able to append, and what its leases append now.
-    pub capacity_bytes_per_second: u64,
+    /// The sum of the rates of its leases.
     pub load_bytes_per_second: u64,
+    /// How long batches have lately waited for it, if there were any.
+    pub delay: Option<Duration>,
+    /// 100 if it is like its peers, and more if its delay is longer than its load explains.
+    pub slowness_percent: u32,
 }
 
 /// A server that isn't in service gets no new leases or copies, and hands over the leases that it has.

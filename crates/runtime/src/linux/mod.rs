@@ -31,10 +31,6 @@ impl Host for Linux {
         let _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(waker));
     }
 
-    fn cpu_count(&self) -> usize {
-        std::thread::available_parallelism().map_or(1, usize::from)
-    }
-
     fn random(&self) -> u64 {
         // Asking the kernel each time leaves no state for a forked child to share with its parent (S8).
         rand::rngs::SysRng.try_next_u64().expect("the kernel gives random bytes")

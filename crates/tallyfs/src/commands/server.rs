@@ -188,7 +188,8 @@ fn to_json(server: &ServerInfo) -> Value {
         json!({
             "id": disk.disk.to_string(), "health": health(disk), "replicas": disk.replicas,
             "replica_bytes": disk.replica_bytes, "free_bytes": disk.free_bytes, "total_bytes": disk.total_bytes,
-            "capacity_bytes_per_second": disk.capacity_bytes_per_second, "load_bytes_per_second": disk.load_bytes_per_second,
+            "load_bytes_per_second": disk.load_bytes_per_second, "slowness": f64::from(disk.slowness_percent) / 100.0,
+            "delay_ms": disk.delay.map(|delay| delay.as_secs_f64() * 1e3),
         })
     };
     json!({

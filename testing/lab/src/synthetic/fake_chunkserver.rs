@@ -141,7 +141,6 @@ impl FakeChunkserver {
             damaged: Vec::new(),
             stalled: false,
             device: 0,
-            capacity_bytes_per_second: None,
         };
         let (incarnation, log_position) = (self.incarnation, *self.log_position.lock());
         let request = Heartbeat {
@@ -152,7 +151,7 @@ impl FakeChunkserver {
             progress: Vec::new(),
             leaving: false,
             appends: None,
-            demand: Vec::new(),
+            leases: Vec::new(),
             failed_disks: Vec::new(),
         };
         let reply = self.coordinators.call(&request, TIMEOUT).await?;

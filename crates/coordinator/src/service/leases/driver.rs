@@ -121,7 +121,7 @@ fn act_for_lease(leader: &Arc<Leader>, calls: &mut Calls, lease: LeaseId, action
         LeaseAction::Audit(disks) => leader.repair.request_audits(disks),
         LeaseAction::Closed => {
             calls.remove(&lease);
-            placement::refresh_lease_load(leader, lease.file);
+            placement::refresh_lease_rates(leader, lease.file);
         }
     }
 }

@@ -3,10 +3,11 @@
 //! A disk's own figure is a heartbeat old, so a burst of grants would all pick the same idle disk. A lease is
 //! counted here the moment it is placed, at its share of the rate that its predecessors had.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use protocol::messages::heartbeat::{LeaseDemand, Progress};
+use protocol::messages::heartbeat::{LeaseReport, Progress};
 use protocol::{FileId, LeaseId, Offset, Version};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
@@ -24,18 +25,18 @@ const SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(500);
 pub type ReplicaDisks = [DiskNumber; 3];
 
 #[derive(Default)]
-pub struct LeaseLoad {
-    files: FxHashMap<FileId, FileLoad>,
+pub struct LeaseRates {
+    files: FxHashMap<FileId, FileRates>,
     totals: Totals,
 }
 
 #[derive(Default)]
-struct FileLoad {
+struct FileRates {
     leases: BTreeMap<Version, LeaseRate>,
     /// Leases that have been placed, and whose grants have yet to commit.
     placed: Vec<LeaseRate>,
     /// The rate of leases that have ended, which the next to be granted will share.
-    bequeathed: Option<u64>,
+    unassigned_rate: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -43,7 +44,10 @@ pub struct LeaseRate {
     pub disks: ReplicaDisks,
     /// In bytes a second.
     pub rate: u64,
-    pub demand: Option<LeaseDemand>,
+    /// Its primary's latest report.
+    pub report: Option<LeaseReport>,
+    /// `false` once it is being handed over or failed over.
+    is_active: bool,
     /// Its successors have been placed, and count on the disks instead of it.
     pub is_replaced: bool,
     last_sample: Option<(Offset, Instant)>,
@@ -51,13 +55,24 @@ pub struct LeaseRate {
 
 impl LeaseRate {
     fn new(disks: ReplicaDisks, rate: u64) -> Self {
-        Self { disks, rate: rate.min(RATE_MAX), demand: None, is_replaced: false, last_sample: None }
+        Self {
+            disks,
+            rate: rate.min(RATE_MAX),
+            report: None,
+            is_active: true,
+            is_replaced: false,
+            last_sample: None,
+        }
     }
 }
 
 #[derive(Default)]
 struct Totals {
     by_disk: FxHashMap<DiskNumber, DiskLoad>,
+    /// What each primary's disk sends to each secondary's.
+    by_link: FxHashMap<(DiskNumber, DiskNumber), u64>,
+    /// The leases that take appends and aren't ending, by disk and then by rate.
+    busy: BTreeSet<(DiskNumber, Reverse<u64>, LeaseId)>,
     rate: u64,
     lease_count: u64,
 }
@@ -67,6 +82,8 @@ struct Totals {
 pub struct DiskLoad {
     pub rate: u64,
     pub lease_count: u64,
+    /// The part of the rate that belongs to leases which are ending.
+    pub leaving_rate: u64,
     /// The part for which this disk's server is the primary.
     pub primary_rate: u64,
     pub primary_count: u64,
@@ -84,9 +101,22 @@ impl DiskLoad {
     }
 }
 
-impl LeaseLoad {
+impl LeaseRates {
     pub fn disk_load(&self, disk: DiskNumber) -> DiskLoad {
         self.totals.by_disk.get(&disk).copied().unwrap_or_default()
+    }
+
+    pub fn link_rate(&self, primary: DiskNumber, secondary: DiskNumber) -> u64 {
+        self.totals.by_link.get(&(primary, secondary)).copied().unwrap_or(0)
+    }
+
+    pub fn busy_leases(&self, disk: DiskNumber) -> impl Iterator<Item = LeaseId> {
+        let first = (disk, Reverse(u64::MAX), LeaseId { file: FileId(0), version: Version(0) });
+        self.totals.busy.range(first..).take_while(move |it| it.0 == disk).map(|(.., lease)| *lease)
+    }
+
+    pub fn busy_lease_count(&self) -> usize {
+        self.totals.busy.len() / 3
     }
 
     /// The sum of all leases' rates.
@@ -109,8 +139,8 @@ impl LeaseLoad {
     /// The rate that each of `count` successors is expected to have. With nothing to inherit, it is the average.
     pub fn successor_rate(&self, file: FileId, predecessors: &[Version], count: u32) -> u64 {
         let rates = predecessors.iter().filter_map(|&version| self.lease(LeaseId { file, version }));
-        let bequeathed = self.files.get(&file).and_then(|load| load.bequeathed);
-        match rates.map(|lease| lease.rate).chain(bequeathed).reduce(|sum, rate| sum + rate) {
+        let unassigned_rate = self.files.get(&file).and_then(|load| load.unassigned_rate);
+        match rates.map(|lease| lease.rate).chain(unassigned_rate).reduce(|sum, rate| sum + rate) {
             Some(sum) => (sum / u64::from(count.max(1))).min(RATE_MAX),
             None => self.totals.rate.checked_div(self.totals.lease_count).unwrap_or(0),
         }
@@ -126,35 +156,44 @@ impl LeaseLoad {
     ) {
         let load = self.files.entry(file).or_default();
         for version in predecessors {
-            load.leases.entry(*version).and_modify(|lease| self.totals.set_replaced(lease, true));
+            if let Some(lease) = load.leases.get_mut(version) {
+                self.totals.change(LeaseId { file, version: *version }, lease, |it| it.is_replaced = true);
+            }
         }
         for lease in successors.iter().map(|disks| LeaseRate::new(*disks, rate)) {
-            self.totals.add(&lease, 1);
+            self.totals.add(None, &lease, 1);
             load.placed.push(lease);
         }
     }
 
-    /// Makes `current`, which is in order of version, the file's leases. A new one has the rate that it was placed with,
-    /// or failing that a share of the rate of those that have gone.
-    pub fn refresh(&mut self, file: FileId, current: &[(Version, ReplicaDisks)]) {
+    /// Makes `current` the file's leases. It is in order of version, and says which are active. A new lease has the rate
+    /// that it was placed with, or failing that a share of the rate of those that have gone.
+    pub fn refresh(&mut self, file: FileId, current: &[(Version, ReplicaDisks, bool)]) {
+        let id = |version| LeaseId { file, version };
         let load = self.files.entry(file).or_default();
         let placed = std::mem::take(&mut load.placed);
-        placed.iter().for_each(|lease| self.totals.add(lease, -1));
-        load.leases.values_mut().for_each(|lease| self.totals.set_replaced(lease, false));
-        let is_gone = |version: &Version| current.binary_search_by_key(version, |(it, _)| *it).is_err();
-        for (_, lease) in load.leases.extract_if(.., |version, _| is_gone(version)) {
-            self.totals.add(&lease, -1);
-            load.bequeathed = Some((load.bequeathed.unwrap_or(0) + lease.rate).min(RATE_MAX));
+        placed.iter().for_each(|lease| self.totals.add(None, lease, -1));
+        let is_gone = |version: &Version| current.binary_search_by_key(version, |it| it.0).is_err();
+        for (version, lease) in load.leases.extract_if(.., |version, _| is_gone(version)) {
+            self.totals.add(Some(id(version)), &lease, -1);
+            load.unassigned_rate = Some((load.unassigned_rate.unwrap_or(0) + lease.rate).min(RATE_MAX));
         }
-        let new: Vec<_> = current.iter().filter(|(version, _)| !load.leases.contains_key(version)).collect();
-        let share = self.successor_rate(file, &[], new.len() as u32);
+        let new_count = current.len() - load.leases.len();
+        let share = self.successor_rate(file, &[], new_count as u32);
         let load = self.files.entry(file).or_default();
-        for &(version, disks) in new {
-            let as_placed = placed.iter().rfind(|lease| lease.disks == disks);
-            let lease = LeaseRate::new(disks, as_placed.map_or(share, |lease| lease.rate));
-            self.totals.add(&lease, 1);
-            load.leases.insert(version, lease);
-            load.bequeathed = None;
+        for &(version, disks, is_active) in current {
+            let lease = load.leases.entry(version).or_insert_with(|| {
+                let as_placed = placed.iter().rfind(|lease| lease.disks == disks);
+                let lease = LeaseRate::new(disks, as_placed.map_or(share, |lease| lease.rate));
+                self.totals.add(Some(id(version)), &lease, 1);
+                load.unassigned_rate = None;
+                lease
+            });
+            if lease.is_replaced || lease.is_active != is_active {
+                self.totals.change(id(version), lease, |it| {
+                    *it = LeaseRate { is_active, is_replaced: false, ..*it }
+                });
+            }
         }
         if current.is_empty() {
             self.files.remove(&file);
@@ -173,34 +212,52 @@ impl LeaseLoad {
     }
 
     /// Updates the lease's rate. The first report replaces what it inherited.
-    pub fn handle_demand(&mut self, demand: LeaseDemand) {
-        let file = self.files.get_mut(&demand.lease.file);
-        let Some(lease) = file.and_then(|file| file.leases.get_mut(&demand.lease.version)) else { return };
-        let reported = demand.bytes_per_second.min(RATE_MAX);
+    pub fn handle_report(&mut self, report: LeaseReport) {
+        let file = self.files.get_mut(&report.lease.file);
+        let Some(lease) = file.and_then(|file| file.leases.get_mut(&report.lease.version)) else { return };
+        let reported = report.bytes_per_second.min(RATE_MAX);
         let is_near = (lease.rate / STEADY_FACTOR..=lease.rate * STEADY_FACTOR).contains(&reported);
-        let is_steady = is_near && lease.demand.is_some();
-        self.totals.add(lease, -1);
-        lease.rate = if is_steady { lease.rate.midpoint(reported) } else { reported };
-        lease.demand = Some(demand);
-        self.totals.add(lease, 1);
+        let is_steady = is_near && lease.report.is_some();
+        self.totals.change(report.lease, lease, |lease| {
+            lease.rate = if is_steady { lease.rate.midpoint(reported) } else { reported };
+            lease.report = Some(report);
+        });
     }
 }
 
 impl Totals {
-    fn set_replaced(&mut self, lease: &mut LeaseRate, is_replaced: bool) {
-        self.add(lease, -1);
-        lease.is_replaced = is_replaced;
-        self.add(lease, 1);
+    fn change(&mut self, id: LeaseId, lease: &mut LeaseRate, change: impl FnOnce(&mut LeaseRate)) {
+        self.add(Some(id), lease, -1);
+        change(lease);
+        self.add(Some(id), lease, 1);
     }
 
-    fn add(&mut self, lease: &LeaseRate, sign: i64) {
+    /// Counts a lease, or with a `sign` of -1 takes it away. One that is only placed has no id.
+    fn add(&mut self, id: Option<LeaseId>, lease: &LeaseRate, sign: i64) {
         if lease.is_replaced {
             return;
         }
-        self.rate = self.rate.strict_add_signed(sign * lease.rate as i64);
+        let rate_change = sign * lease.rate as i64;
+        self.rate = self.rate.strict_add_signed(rate_change);
         self.lease_count = self.lease_count.strict_add_signed(sign);
-        for (slot, disk) in lease.disks.iter().enumerate() {
-            self.by_disk.entry(*disk).or_default().add(lease.rate, slot == 0, sign);
+        for (slot, &disk) in lease.disks.iter().enumerate() {
+            let load = self.by_disk.entry(disk).or_default();
+            load.add(lease.rate, slot == 0, sign);
+            if !lease.is_active {
+                load.leaving_rate = load.leaving_rate.strict_add_signed(rate_change);
+            } else if let Some(id) = id.filter(|_| lease.rate > 0) {
+                let entry = (disk, Reverse(lease.rate), id);
+                _ = if sign > 0 { self.busy.insert(entry) } else { self.busy.remove(&entry) };
+            }
+        }
+        for link in links(lease.disks) {
+            let rate = self.by_link.remove(&link).unwrap_or(0).strict_add_signed(rate_change);
+            self.by_link.extend((rate > 0).then_some((link, rate)));
         }
     }
+}
+
+/// A lease's two links, from its primary to each secondary.
+pub fn links([primary, first, second]: ReplicaDisks) -> [(DiskNumber, DiskNumber); 2] {
+    [(primary, first), (primary, second)]
 }
