@@ -165,10 +165,10 @@ impl Disk {
             let ratio = delay.max(delay_floor) / typical_delay;
             // Load may account for a difference from the peers, but never makes one.
             let explained = self.ratio_due_to_load(typical.rate).clamp(ratio.min(1.0), ratio.max(1.0));
-            let ratio_max =
-                (knob!("CAP_MS", 1e9) / 1e3 / typical_delay).clamp(knob!("CAP_MIN", 1.3), RATIO_MAX);
-            let unexplained = (ratio / explained).clamp(RATIO_MIN, ratio_max);
-            let error = knob!("GAIN", 2.0) * unexplained.ln() - level;
+            let sample = (ratio / explained).max(RATIO_MIN).powf(knob!("GAIN", 2.0));
+            let expected_max = (knob!("CAP_MS", 60.0) / 1e3 / typical_delay).clamp(knob!("CAP_MIN", 1.4), RATIO_MAX * RATIO_MAX / 2.0);
+            let sample_max = (expected_max / load_factor(self.peak_rate, typical.rate)).max(1.0);
+            let error = sample.min(sample_max).ln() - level;
             let trust = f64::from(batches.min(BATCHES_TRUSTED)) / f64::from(BATCHES_TRUSTED);
             let time = if error > 0.0 { knob!("RISE", RISE_TIME) } else { knob!("FALL", FALL_TIME) };
             level += error * (1.0 - decay(elapsed * trust * error.abs(), time));
