@@ -17,7 +17,7 @@ New writers wait in a sender for "no lease", and leave it as they would any leas
 |---|---|---|
 | When does a writer pick? | At its first record | When it is opened. One that never wrote would be bound by W2 to a lease that may lapse, and would then need a grant |
 | From which leases? | The client's exclusive lease, without asking. Otherwise it asks the coordinator | Those that the client knows, which may be a few of the file's, or stale. The price is that a first record on a wide file waits out an election |
-| Who waits at a hand-over? | Each writer, for its own records' answers, for up to 1 s | All of them for the slowest, as before |
+| Who waits at a hand-over? | Each writer, for its own records' answers | All of them for the slowest, as before |
 | One lock for a file, or one for each lease? | For a file, as before, so a move is a step between two maps | Contention in one client on a very wide file isn't measured |
 
 ### What it costs a narrow file
@@ -46,8 +46,11 @@ That is 1 to 2% of the client's instructions, and none of the servers'. It hasn'
 - **No need to ping a primary whose lease has ended.** A failed ping is what closes the connection, and so ends the wait for answers that can't come. A writer also waited for the answer to an
   empty request, which stores nothing. The lab saw a stall of 2,253 ms when a server that clients couldn't reach was the primary of two leases in a row, and both were handed over. A scripted test shows both causes, and they are mended (655e044).
   That they were the lab's is inferred: two later runs of `wide-partitions.toml` at a quarter scale, on a busy machine, stalled for 856 and 1,313 ms in that window.
+- **A second is long enough for a former primary's answers.** A writer resent after that long, and `speed/flood` once stored 0.01% of its records twice with no failover. A scripted story holds one
+  acknowledgement up for 2 s, and had its record stored twice in every seed. There was a second way: a writer didn't wait at all if its next lease had been granted on request, and not in the hand-over's own entry.
+  Now a writer waits unless the offer says that its lease was fenced, and only a failed connection or a failed ping ends that wait. The lab's run left no trace, so which of the two it met is unknown.
 
-A hand-over can still store a record twice if the old primary's answer is lost, or takes over a second. Readers drop the second copy.
+A hand-over can still store a record twice if the old primary's answer is lost. Readers drop the second copy.
 
 ## The gateway
 

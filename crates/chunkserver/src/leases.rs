@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use protocol::messages::heartbeat::{Assignment, HeartbeatReply, LeaseDemand, Phase, Progress};
-use protocol::{ChunkSize, Lease, LeaseId, LogIndex, LogPosition, Refusal};
+use protocol::{ChunkSize, LeaseId, LogIndex, LogPosition, Refusal};
 use runtime::{Instant, Task};
 
 use crate::peers::{self, KeepaliveMode};
@@ -41,7 +41,8 @@ pub(crate) struct ActiveLease {
 }
 
 impl ActiveLease {
-    fn activate(server: &Arc<Server>, lease: &Lease, chunk_size: ChunkSize) -> Option<Self> {
+    fn activate(server: &Arc<Server>, assignment: &Assignment, chunk_size: ChunkSize) -> Option<Self> {
+        let lease = &assignment.lease;
         let slot = lease.replicas.iter().find(|slot| slot.incarnation == server.incarnation)?;
         let replica = Arc::new(Replica::new(lease, chunk_size, server.disk(slot.disk).ok()?.clone()));
         let mode = if *slot == lease.replicas[1] { KeepaliveMode::Always } else { KeepaliveMode::WhileInUse };
@@ -50,7 +51,7 @@ impl ActiveLease {
         if slot != lease.primary() {
             return Some(Self { _tasks: vec![watch(lease.primary())], replica, primary: None });
         }
-        let (primary, pipeline) = Primary::start(server, lease, replica.clone());
+        let (primary, pipeline) = Primary::start(server, assignment, replica.clone());
         let tasks = lease.secondaries().map(watch).into_iter().chain([pipeline]).collect();
         Some(Self { replica, primary: Some(primary), _tasks: tasks })
     }
@@ -146,7 +147,7 @@ impl Leases {
             let id = assignment.lease.id;
             let active = table.active.get(&id).cloned().or_else(|| {
                 server.note_log_position(reply.log_position);
-                ActiveLease::activate(server, &assignment.lease, chunk_size).map(Arc::new)
+                ActiveLease::activate(server, assignment, chunk_size).map(Arc::new)
             });
             let Some(active) = active else {
                 table.complete_as_of = None;

@@ -50,8 +50,6 @@ pub struct Lease {
     pub unrecorded: ChunkIndex,
     /// The first chunk that the lease doesn't cover.
     pub limit: ChunkIndex,
-    /// The lease that its writers come from was given back by a primary that had answered every append it took.
-    pub follows_hand_over: bool,
 }
 
 impl Lease {

@@ -10,6 +10,7 @@ use protocol::frame::{Header, Kind};
 use protocol::messages::admin::Status;
 use protocol::messages::chunkserver_control::{Adopt, MakeCopy, Pace};
 use protocol::messages::data::{Append, Tail};
+use protocol::messages::width::{SetWidth, WidthLimits};
 use protocol::{
     ChunkDigest, ChunkIndex, FileId, LeaderEpoch, Lease, LeaseId, LogIndex, LogPosition, Offset, Refusal,
     Sequence, WriterId,
@@ -145,7 +146,7 @@ async fn overtake_an_acknowledgement(cluster: &Rc<Cluster>, client: &Client, bac
 
 #[test]
 fn news_of_a_hand_over_that_overtakes_an_acknowledgement_stores_nothing_twice() {
-    // The acknowledgement is held for 0.1 to 0.95 s after the hand-over, and a writer waits for one second.
+    // The acknowledgement is held for 0.1 to 0.95 s after the hand-over, and the primary exits after one second.
     for back_off in [Duration::ZERO, SECOND * 4 / 10, SECOND * 85 / 100] {
         tell(async move |cluster, client| {
             overtake_an_acknowledgement(cluster, &client, back_off).await;
@@ -156,13 +157,39 @@ fn news_of_a_hand_over_that_overtakes_an_acknowledgement_stores_nothing_twice() 
 }
 
 #[test]
-fn an_acknowledgement_that_is_later_than_a_writer_waits_costs_only_a_marked_duplicate() {
+fn an_acknowledgement_that_its_primary_exits_before_delivering_costs_only_a_marked_duplicate() {
     tell(async |cluster, client| {
         overtake_an_acknowledgement(cluster, &client, 2 * SECOND).await;
         assert_eq!(read(&client, true).await, "a b pad (b)");
         assert_eq!(read(&client, false).await, "a b");
         cluster.run_liveness_phase().await;
     });
+}
+
+#[test]
+fn a_writer_waits_for_a_former_primary_that_answers_pings_however_late_its_acknowledgement_is() {
+    for back_off in [2 * SECOND, 6 * SECOND] {
+        tell(async move |cluster, client| {
+            let appender = client.appender(PATH).await.unwrap();
+            cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+            let (old, network) = (lease(cluster), cluster.world.network());
+            let [primary, ..] = cluster.replicas(&old);
+
+            // The acknowledgement of "b" is held up in its connection, as it is behind a flood. Pings use another.
+            network.cut(&primary.machine, &cluster.operator);
+            let ack = cluster.append(&appender, "b".into()).await.unwrap();
+            sleep(SECOND / 20).await;
+            network.heal_link_with_back_off(&primary.machine, &cluster.operator, back_off);
+
+            // The lease is split, and the writer hears of that long before it hears of "b".
+            let limits = Some(WidthLimits { min: 2, max: 2 });
+            client.change(&SetWidth { path: PATH.parse().unwrap(), limits }).await.unwrap();
+            ack.await.unwrap();
+            assert_ne!(lease(cluster).id, old.id);
+            assert_eq!(read(&client, true).await, "a b pad");
+            cluster.run_liveness_phase().await;
+        });
+    }
 }
 
 #[test]

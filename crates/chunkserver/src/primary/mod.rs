@@ -20,7 +20,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use protocol::messages::data::{Append, Appended};
-use protocol::messages::heartbeat::{LeaseDemand, Progress};
+use protocol::messages::heartbeat::{Assignment, LeaseDemand, Progress};
 use protocol::{Lease, Offset, Refusal, WriterId};
 use rpc::{CallError, InOrder, Responder};
 use runtime::{Instant, Task};
@@ -126,7 +126,8 @@ impl InOrder<Append> for Server {
 
 impl Primary {
     /// It accepts nothing until it is first [renewed](Self::renew).
-    pub fn start(server: &Arc<Server>, lease: &Lease, replica: Arc<Replica>) -> (Arc<Self>, Task) {
+    pub fn start(server: &Arc<Server>, assignment: &Assignment, replica: Arc<Replica>) -> (Arc<Self>, Task) {
+        let lease = &assignment.lease;
         let writers = DedupTable::new(&server.config, server.writer_table_pool.clone());
         let state = State {
             stage: Stage::Serving,
@@ -136,7 +137,7 @@ impl Primary {
             flights: Flights::new(replica.chunk_size, lease.first),
             demand: DemandMeter::new(
                 server.config.lease_queue_bytes / 8,
-                lease.follows_hand_over,
+                assignment.follows_hand_over,
                 runtime::now(),
             ),
             unanswered: VecDeque::new(),

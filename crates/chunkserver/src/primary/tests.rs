@@ -42,7 +42,6 @@ fn sequencer_sharing(limit: u32, config: &Config, pool: &Arc<Semaphore>) -> Sequ
         first: ChunkIndex(0),
         unrecorded: ChunkIndex(0),
         limit: ChunkIndex(limit),
-        follows_hand_over: false,
     };
     Sequencer::new(&lease, chunk_size(), config, DedupTable::new(config, pool.clone()))
 }

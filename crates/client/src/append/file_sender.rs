@@ -168,7 +168,7 @@ impl FileSender {
         if let Err(cause @ (Error::Removed | Error::Unauthenticated(_) | Error::Forbidden(_))) = &reply {
             state.fatal_error.get_or_insert((cause.clone(), now));
         }
-        state.lease_mut(past).handle_offers(reply, now, self.client.config())
+        state.lease_mut(past).handle_offers(reply)
     }
 
     /// For one lease: fails the records that have timed out, sends what a back-off had delayed, moves its writers on if
@@ -201,7 +201,7 @@ impl FileSender {
         let old = state.lease_mut(from);
         let Some(Successors { offers, .. }) = old.route.successors().cloned() else { return };
         let flood = old.flood.for_next_lease();
-        for (id, entry) in old.take_leavers(now) {
+        for (id, entry) in old.take_leavers() {
             let picker =
                 if from == Version(0) { &mut state.first_picker } else { &mut state.lease_mut(from).picker };
             let offer = picker.pick(&offers);

@@ -165,14 +165,9 @@ impl LeaseSender {
     }
 
     /// Takes the coordinator's reply to `AwaitLease`, and returns whether it shows that the lease has ended.
-    pub fn handle_offers(
-        &mut self,
-        reply: Result<Vec<LeaseOffer>, Error>,
-        now: Instant,
-        config: &Config,
-    ) -> bool {
+    pub fn handle_offers(&mut self, reply: Result<Vec<LeaseOffer>, Error>) -> bool {
         self.last_coordinator_error = reply.as_ref().err().cloned();
-        self.route.handle_offers(reply.unwrap_or_default(), now, config)
+        self.route.handle_offers(reply.unwrap_or_default())
     }
 
     /// Fails the records that have timed out. After a fatal error that is all of them, though requests in flight get a
@@ -191,11 +186,11 @@ impl LeaseSender {
     }
 
     /// Takes out the writers that are ready to leave a lease that has ended, each set to resend what is outstanding.
-    pub fn take_leavers(&mut self, now: Instant) -> Vec<(WriterId, WriterEntry)> {
+    pub fn take_leavers(&mut self) -> Vec<(WriterId, WriterEntry)> {
         let Some(successors) = self.route.successors() else { return Vec::new() };
         let mut leavers = Vec::new();
         for id in self.queue.writer_ids() {
-            if now < successors.drain_until && self.queue.writer(id).is_some_and(|it| it.awaits_replies()) {
+            if !successors.was_fenced && self.queue.writer(id).is_some_and(|it| it.awaits_replies()) {
                 runtime::cover("an appender waits for a former primary's answers");
             } else if let Some(mut entry) = self.queue.remove(id) {
                 entry.writer.resend_outstanding();

@@ -34,9 +34,10 @@ pub struct Route {
 pub struct Successors {
     /// Never empty. The coordinator gave them for this very lease, so it precedes each (W2).
     pub offers: Vec<LeaseOffer>,
-    /// Until then, a writer that has records in flight waits for their replies. A primary that hands over replies to
-    /// every request first, but the offers can overtake those replies, and a record resent then would be stored twice.
-    pub drain_until: Instant,
+    /// Unless the lease was fenced, a writer that has records in flight waits for their replies, or for the connection to
+    /// fail. A primary that hands over replies to every request, but the offers can overtake those replies by any length
+    /// of time, and a record resent then would be stored twice.
+    pub was_fenced: bool,
 }
 
 /// The checks that the supervisor should be running for a lease that has records outstanding.
@@ -91,13 +92,12 @@ impl Route {
     }
 
     /// Takes the reply to an `AwaitLease` for this lease, and returns whether it shows that the lease has ended.
-    pub fn handle_offers(&mut self, mut offers: Vec<LeaseOffer>, now: Instant, config: &Config) -> bool {
+    pub fn handle_offers(&mut self, mut offers: Vec<LeaseOffer>) -> bool {
         // Going back would put a writer's records out of order.
         offers.retain(|offer| offer.lease.id.version > self.version());
         if !offers.is_empty() {
-            let was_handed_over = offers.iter().any(|offer| offer.lease.follows_hand_over);
-            let drain_until = if was_handed_over { now + config.ping_interval } else { now };
-            self.successors = Some(Successors { offers, drain_until });
+            let was_fenced = offers.iter().any(|offer| offer.past_was_fenced);
+            self.successors = Some(Successors { offers, was_fenced });
         }
         self.successors.is_some()
     }
@@ -127,9 +127,9 @@ impl Route {
     pub fn stall_checks(&self, now: Instant, config: &Config) -> StallChecks {
         let waited = now - self.last_progress;
         let check_primary = self.offer.is_some() && waited >= config.ping_delay;
-        if let Some(Successors { drain_until, .. }) = self.successors {
+        if self.successors.is_some() {
             // A failed ping closes the connection, which ends the wait for replies that can't come.
-            let next_check = drain_until.min(now + config.stall_timeout);
+            let next_check = now + config.stall_timeout;
             return StallChecks { await_lease: false, check_primary, next_check };
         }
         let stalled = waited >= config.stall_timeout;

@@ -161,20 +161,19 @@ fn offer(version: u32, first: u32) -> LeaseOffer {
         first: ChunkIndex(first),
         unrecorded: ChunkIndex(first),
         limit: ChunkIndex(first + 100),
-        follows_hand_over: false,
     };
-    LeaseOffer { lease, weight: 1, is_exclusive: true }
+    LeaseOffer { lease, past_was_fenced: false, weight: 1, is_exclusive: true }
 }
 
 #[test]
 fn a_route_only_moves_forward() {
     let config = Config::default();
     let mut route = Route::new(Some(offer(3, 7)), ChunkSize::try_from(1000).unwrap(), at(0));
-    assert!(!route.handle_offers(vec![offer(3, 7), offer(1, 0)], at(0), &config));
+    assert!(!route.handle_offers(vec![offer(3, 7), offer(1, 0)]));
     let (lease, mark) = route.poll_lease(at(0), &config).unwrap();
     assert_eq!((lease.id.version, mark.offset), (Version(3), Offset(7000)));
 
-    assert!(route.handle_offers(vec![offer(1, 0), offer(4, 9)], at(0), &config));
+    assert!(route.handle_offers(vec![offer(1, 0), offer(4, 9)]));
     assert_eq!(route.successors().unwrap().offers, [offer(4, 9)]);
     assert!(route.poll_lease(at(0), &config).is_none() && !route.takes_new_writers());
 }

@@ -104,7 +104,6 @@ impl FakeLease {
             first: self.first,
             unrecorded: self.chunk_of(self.committed),
             limit: self.chunks().end,
-            follows_hand_over: false,
         }
     }
 

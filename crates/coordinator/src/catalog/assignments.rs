@@ -89,7 +89,11 @@ impl Indices {
 }
 
 fn assignment(grant: &Grant) -> Assignment {
-    Assignment { lease: grant.lease.clone(), phase: phase(grant.stage) }
+    Assignment {
+        lease: grant.lease.clone(),
+        phase: phase(grant.stage),
+        follows_hand_over: grant.follows_hand_over,
+    }
 }
 
 fn phase(stage: Stage) -> Phase {

@@ -83,13 +83,10 @@ impl Catalog {
         if is_concurrent {
             let overlaps = self.current_leases(file).map(|other| other.lease.id.version).collect();
             let lease = ConcurrentLease { version: id.version, chunks: first..limit, overlaps };
-            self.concurrent.insert(
-                (file, limit),
-                Arc::new(ConcurrentRecord { lease, was_handed_over: false, payload_bytes: 0 }),
-            );
+            self.concurrent.insert((file, limit), Arc::new(ConcurrentRecord { lease, payload_bytes: 0 }));
             self.advance_frontier(file, limit);
         }
-        let lease = Lease { id, replicas, first, unrecorded: first, limit, follows_hand_over: false };
+        let lease = Lease { id, replicas, first, unrecorded: first, limit };
         self.ledgers.leases.charge(id, owner, 1);
         let grant = Grant {
             lease,
@@ -99,6 +96,7 @@ impl Catalog {
             open_chunk: ChunkDigest::default(),
             predecessors: predecessors.to_vec(),
             follows_every_end: true,
+            follows_hand_over: false,
             succession: Succession { group: vec![id.version], successors: 1 },
         };
         self.indices.insert_lease(&grant);

@@ -34,6 +34,8 @@ pub struct Grant {
     pub predecessors: Vec<Version>,
     /// None of the file's leases has ended since it was granted, so any writer may move to it (W2).
     pub follows_every_end: bool,
+    /// It was granted at a hand-over.
+    pub follows_hand_over: bool,
     pub succession: Succession,
 }
 
@@ -172,12 +174,9 @@ impl Catalog {
             self.record_lease_end(progress.lease);
         }
         self.raise_version(progress.lease.file);
-        let Lease { unrecorded, limit, .. } = self.leases[&progress.lease].lease;
-        if self.concurrent_lease(&self.leases[&progress.lease]).is_some() {
-            Arc::make_mut(&mut self.concurrent[&(progress.lease.file, limit)]).was_handed_over = true;
-        }
+        let unrecorded = self.leases[&progress.lease].lease.unrecorded;
         for successor in self.close_lease(progress.lease, unrecorded, next) {
-            self.grant_mut(successor).lease.follows_hand_over = true;
+            self.grant_mut(successor).follows_hand_over = true;
         }
         Ok(())
     }

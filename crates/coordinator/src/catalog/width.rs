@@ -13,7 +13,6 @@ use super::{Catalog, Command, Grant, Stage};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ConcurrentRecord {
     pub lease: ConcurrentLease,
-    pub was_handed_over: bool,
     /// What the rows in its range hold.
     pub payload_bytes: u64,
 }
@@ -102,12 +101,6 @@ impl Catalog {
         };
         self.current_leases(past.file).all(leaves_room)
             && !self.leases_after(past).any(|grant| grant.stage.is_open())
-    }
-
-    /// Whether `past` was handed over, if it is one of the file's latest concurrent leases.
-    pub fn was_handed_over(&self, past: LeaseId) -> Option<bool> {
-        let mut latest = self.concurrent_records(past.file, ChunkIndex(0)).rev().take(4 * MAX_WIDTH as usize);
-        latest.find(|record| record.lease.version == past.version).map(|record| record.was_handed_over)
     }
 
     /// How many leases to grant when the group of this one has ended.

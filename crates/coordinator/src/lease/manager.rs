@@ -3,6 +3,7 @@
 //! An event costs a few lookups, and a walk of one file's leases at most, however many leases the cluster has.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use protocol::messages::admin::Reason;
 use protocol::{Chunk, FileId, LeaseId, Version};
@@ -20,10 +21,17 @@ use crate::catalog::{Command, DiskNumber, Grant, ServerNumber, Stage, Uptime};
 
 /// Heartbeats and the log wait for a sweep, so it looks at no more wide files than this.
 const FILES_PER_SWEEP: usize = 1024;
+/// How long the leader remembers how a lease ended. A writer that has appends unanswered asks long before that. One that
+/// isn't told of a fence finds out from its primary, or by a ping.
+const SEAL_MEMORY: Duration = Duration::from_secs(10);
 
 pub struct LeaseManager {
     leases: BTreeMap<LeaseId, Entry>,
     timers: BTreeSet<(Instant, LeaseId)>,
+    /// The leases that were sealed lately, and whether each had been fenced.
+    sealed: BTreeMap<LeaseId, bool>,
+    /// When each of those is forgotten, oldest first.
+    sealed_until: VecDeque<(Instant, LeaseId)>,
     pub(super) by_disk: LeasesByDisk,
     /// The files that have concurrent leases, which alone can be too wide.
     wide_files: BTreeSet<FileId>,
@@ -53,6 +61,8 @@ impl LeaseManager {
         let mut manager = Self {
             leases: BTreeMap::new(),
             timers: BTreeSet::new(),
+            sealed: BTreeMap::new(),
+            sealed_until: VecDeque::new(),
             by_disk: LeasesByDisk::default(),
             wide_files: BTreeSet::new(),
             granting: BTreeSet::new(),
@@ -183,6 +193,12 @@ impl LeaseManager {
         self.lifecycle(lease).is_some_and(|lifecycle| lifecycle.is_announced)
     }
 
+    /// Whether a lease was fenced, if it is unsealed, or this leader sealed it lately.
+    pub fn was_fenced(&self, lease: LeaseId) -> Option<bool> {
+        let unsealed = self.lifecycle(lease).map(|lifecycle| lifecycle.failover().is_some());
+        unsealed.or_else(|| self.sealed.get(&lease).copied())
+    }
+
     /// When this leader began to fence the lease.
     pub fn fenced_at(&self, lease: LeaseId) -> Option<Instant> {
         Some(self.lifecycle(lease)?.failover()?.began)
@@ -261,6 +277,8 @@ impl LeaseManager {
         let Some(entry) = self.leases.remove(&id) else { return };
         entry.timer.inspect(|due| _ = self.timers.remove(&(*due, id)));
         entry.listing.inspect(|listing| self.by_disk.remove(listing));
+        self.sealed.insert(id, entry.lifecycle.failover().is_some());
+        self.sealed_until.push_back((cx.now + SEAL_MEMORY, id));
         // A seal at a chunk's edge has nothing to finalize, but may leave replicas of the chunk beyond it.
         if entry.lifecycle.failover().is_some() && cx.catalog.provisional(id).is_none() {
             self.actions.push_back(Action::Lease(id, LeaseAction::Audit(entry.disks)));
@@ -272,6 +290,9 @@ impl LeaseManager {
     fn sweep(&mut self, cx: Context) {
         self.sweep_at = cx.now + cx.servers.tick_interval();
         self.limiter.prune(cx.now, cx.config);
+        while let Some((_, lease)) = self.sealed_until.pop_front_if(|(until, _)| *until <= cx.now) {
+            self.sealed.remove(&lease);
+        }
         let mut unswept = self.wide_files.range(self.sweep_from..).copied();
         let files: Vec<_> = unswept.by_ref().take(FILES_PER_SWEEP).collect();
         self.sweep_from = unswept.next().unwrap_or(FileId(0));

@@ -43,7 +43,7 @@ impl WaitingWriter {
         }
         let open: Vec<_> = catalog.leases_after(self.past).filter(|grant| grant.stage.is_open()).collect();
         if open.is_empty() && catalog.needs_grant(self.past) {
-            return self.grant_unless_one_is_coming(catalog, now);
+            return self.grant_unless_one_is_coming(catalog, leases, now);
         }
         self.grant_at = None;
 
@@ -88,9 +88,14 @@ impl WaitingWriter {
     }
 
     /// A grant widens the file, so a merge or a failover that is about to give this writer a lease gets a moment.
-    fn grant_unless_one_is_coming(&mut self, catalog: &Catalog, now: Instant) -> Decision<'static> {
+    fn grant_unless_one_is_coming(
+        &mut self,
+        catalog: &Catalog,
+        leases: &LeaseManager,
+        now: Instant,
+    ) -> Decision<'static> {
         // A `past` that isn't known to be a lease waits for any merge, so that making one up can't undo merges.
-        let is_known = catalog.was_handed_over(self.past).is_some();
+        let is_known = leases.was_fenced(self.past).is_some();
         let is_merging = catalog.current_leases(self.past.file).any(|grant| {
             let group = &grant.succession.group;
             group.contains(&self.past.version) || (group.len() > 1 && !is_known)

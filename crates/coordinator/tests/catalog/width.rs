@@ -114,7 +114,7 @@ fn a_split_grants_its_successors_with_the_seal_and_from_where_the_data_ended() {
     };
     assert_eq!(log.concurrent_leases(file), [lease(low, 3, vec![]), lease(high, 13, vec![low.version])]);
     assert_eq!(log.offers(alone), [low, high]);
-    assert!(log.current_leases(file).all(|grant| grant.lease.follows_hand_over));
+    assert!(log.current_leases(file).all(|grant| grant.follows_hand_over));
 }
 
 #[test]
@@ -143,7 +143,6 @@ fn a_merge_grants_an_exclusive_lease_when_the_last_of_its_group_ends_however_it_
     let [merged] = log.current(file).try_into().unwrap();
     assert_eq!(log.concurrent_lease(log.lease(merged).unwrap()), None);
     assert_eq!([log.offers(low), log.offers(high)], [[merged]; 2]);
-    assert_eq!([log.was_handed_over(low), log.was_handed_over(high)], [Some(false), Some(true)]);
 }
 
 #[test]

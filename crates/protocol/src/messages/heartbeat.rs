@@ -154,6 +154,8 @@ pub struct HeartbeatReply {
 pub struct Assignment {
     pub lease: Lease,
     pub phase: Phase,
+    /// Its writers come from a hand-over, so its first appends are what they held back meanwhile.
+    pub follows_hand_over: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,6 +34,9 @@ pub struct AwaitLease {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseOffer {
     pub lease: Lease,
+    /// The asker's lease was fenced, so its writers resend at once. Otherwise they first wait for the answers to what
+    /// they have sent, since a record that they resent could be stored twice.
+    pub past_was_fenced: bool,
     pub weight: u32,
     /// The file can have no other lease until this one ends.
     pub is_exclusive: bool,

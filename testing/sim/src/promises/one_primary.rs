@@ -44,8 +44,8 @@ fn on_grant(cluster: &Cluster, catalog: &Catalog, lease: &Lease) {
     let was_wide = previous.map(|previous| file.concurrent.contains_key(&previous));
     let concurrent = catalog.concurrent_lease(grant);
     match (was_wide, concurrent) {
-        (Some(false), Some(_)) if lease.follows_hand_over => runtime::cover("a lease is split"),
-        (Some(true), None) if lease.follows_hand_over => runtime::cover("leases are merged into one"),
+        (Some(false), Some(_)) if grant.follows_hand_over => runtime::cover("a lease is split"),
+        (Some(true), None) if grant.follows_hand_over => runtime::cover("leases are merged into one"),
         _ => {}
     }
     let mut skipped = catalog.leases_of(id.file).filter(|other| other.stage == Stage::Skipped);

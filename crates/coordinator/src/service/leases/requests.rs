@@ -6,7 +6,7 @@ use protocol::messages::LONG_POLL;
 use protocol::messages::admin::{FailOver, Reason};
 use protocol::messages::heartbeat::{Release, ReportFailure};
 use protocol::messages::layout::{AwaitLease, CannotReach, LeaseOffer};
-use protocol::{Access, FileId, Lease, LeaseId, Principal, Refusal, Rights, TokenId, Version};
+use protocol::{Access, FileId, LeaseId, Principal, Refusal, Rights, TokenId, Version};
 use runtime::Instant;
 
 use super::step;
@@ -60,12 +60,10 @@ pub async fn await_lease(
 }
 
 fn offers(leader: &Leader, catalog: &Catalog, past: LeaseId, grants: &[&Grant]) -> Vec<LeaseOffer> {
-    let was_handed_over = catalog.was_handed_over(past);
+    let past_was_fenced = leader.leases.manager().was_fenced(past).unwrap_or(false);
     let offer = |grant: &&Grant| LeaseOffer {
-        lease: Lease {
-            follows_hand_over: was_handed_over.unwrap_or(grant.lease.follows_hand_over),
-            ..grant.lease.clone()
-        },
+        lease: grant.lease.clone(),
+        past_was_fenced,
         weight: placement::offer_weight(leader, grant),
         is_exclusive: catalog.concurrent_lease(grant).is_none(),
     };

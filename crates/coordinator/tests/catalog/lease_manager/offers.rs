@@ -151,3 +151,18 @@ fn a_made_up_past_waits_for_a_merge_like_the_true_one() {
     let version = leader.log.file(leader.file).unwrap().version;
     assert_eq!(leader.ask(LeaseId { file: leader.file, version }), Wait);
 }
+
+#[test]
+fn each_lease_of_a_merge_is_remembered_for_a_while_as_fenced_or_not() {
+    let (mut leader, [fenced, released]) = Leader::with_leases();
+    leader.hand_over(&[fenced, released], 1);
+    leader.release(released, 1);
+    leader.end(fenced, Reason::Requested, None);
+    let were_fenced = |leader: &Leader| [fenced, released].map(|lease| leader.manager.was_fenced(lease));
+    assert_eq!(were_fenced(&leader), [Some(true), Some(false)]);
+    leader.release(fenced, 1);
+    leader.advance(9_000);
+    assert_eq!(were_fenced(&leader), [Some(true), Some(false)]);
+    leader.advance(2_000);
+    assert_eq!(were_fenced(&leader), [None, None]);
+}
