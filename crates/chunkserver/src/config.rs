@@ -23,6 +23,7 @@ pub struct Config {
     pub writer_table_entries: usize,
     /// Each lease has this many entries to itself. It borrows more, as many at a time, from the server's pool.
     pub own_writer_table_entries: usize,
+    /// The size of that pool. No one token gets more than half of what the others leave.
     pub server_writer_table_entries: usize,
     /// A lease with no appends for this long is given back.
     pub idle_timeout: Duration,

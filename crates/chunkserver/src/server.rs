@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use protocol::messages::data::{MAX_READ_BYTES, Read};
 use protocol::messages::heartbeat::{Cause, ReportFailure};
 use protocol::{Addr, DiskId, Handle, Incarnation, LeaseId, LogIndex, LogPosition, Refusal};
-use rpc::{CallError, Identity};
+use rpc::{CallError, Identity, MemoryBudget};
 use store::Store;
 use tokio::sync::{Notify, Semaphore};
 
@@ -57,7 +57,7 @@ pub(crate) struct Server {
     pub overload: Mutex<Peak>,
     pub primary_room: Arc<Semaphore>,
     /// The entries that its primaries' tables of writers can borrow.
-    pub writer_table_pool: Arc<Semaphore>,
+    pub writer_table_pool: Arc<MemoryBudget>,
     pub secondary_room: Arc<Semaphore>,
     newest_log_position: Mutex<Option<LogPosition>>,
     log_position_unsaved: Notify,
@@ -79,7 +79,7 @@ impl Server {
             cpu_capacity: Mutex::new(CpuCapacity::new(runtime::cpu_count())),
             overload: Mutex::new(Peak::new(OVERLOAD_HALF_LIFE)),
             primary_room: Arc::new(Semaphore::new(options.config.primary_queue_bytes)),
-            writer_table_pool: Arc::new(Semaphore::new(options.config.server_writer_table_entries)),
+            writer_table_pool: MemoryBudget::new(options.config.server_writer_table_entries),
             secondary_room: Arc::new(Semaphore::new(options.config.secondary_queue_bytes)),
             newest_log_position: Mutex::new(disks.iter().filter_map(Store::log_position).max()),
             log_position_unsaved: Notify::new(),

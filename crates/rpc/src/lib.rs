@@ -23,6 +23,7 @@ pub use credentials::{AuthorizationSource, Authorizer, Credentials, TransportSec
 pub use fair_mutex::{FairMutex, FairMutexGuard, WeakMap};
 pub use handshake::Identity;
 pub use limiter::{ConnectionLimiter, ConnectionPermit, Limits};
+pub use memory_budget::{Account, MemoryBudget, Reservation};
 pub use outbox::Payload;
 pub use peer::{HttpConnection, Peer};
 pub use pool::Pool;

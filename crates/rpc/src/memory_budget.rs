@@ -1,4 +1,4 @@
-//! A node's memory for clients' payloads, or for their replies, shared so that nobody can take it all.
+//! A node's memory for one thing that clients make it hold, such as payloads, shared so that nobody can take it all.
 //!
 //! The rule is a network switch's "dynamic threshold" for shared buffers: a reservation is granted while what its
 //! principal holds, plus what that principal holds for the same file, is less than what is free. So one principal gets
@@ -25,12 +25,12 @@ pub(crate) const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Whom a reservation is charged to. It names the file so that a hot file can't starve its token's other files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Account {
+pub struct Account {
     pub principal: Principal,
     pub file: Option<FileId>,
 }
 
-pub(crate) struct MemoryBudget(Mutex<Usage>);
+pub struct MemoryBudget(Mutex<Usage>);
 
 struct Usage {
     capacity: usize,
@@ -51,7 +51,7 @@ struct Waiter {
 }
 
 /// Memory taken from a budget, which is given back when this is dropped.
-pub(crate) struct Reservation {
+pub struct Reservation {
     budget: Arc<MemoryBudget>,
     account: Account,
     bytes: usize,

@@ -216,6 +216,10 @@ impl<R: Request> Responder<R> {
         Self { replies, envelope, principal, charge: Some(charge), request: PhantomData }
     }
 
+    pub fn principal(&self) -> Principal {
+        self.principal
+    }
+
     /// The token that the request was allowed by. `None` for a certificate, and in an open cluster.
     pub fn token(&self) -> Option<TokenId> {
         self.principal.token()

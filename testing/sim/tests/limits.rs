@@ -1,9 +1,17 @@
 //! Limits that are small next to each other, in ways that few seeds draw.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
+use client::Client;
 use futures::future::join_all;
+use protocol::frame::Header;
 use protocol::messages::admin::Status;
+use protocol::messages::data::Append;
+use protocol::messages::housekeeping::ListServers;
+use protocol::{Rights, Sequence, WriterId};
+use rpc::{Connection, Identity};
 use tallyfs_sim::{Cluster, Settings};
 
 #[test]
@@ -51,5 +59,66 @@ fn an_idle_file_is_not_handed_from_lease_to_lease_for_ever() {
         let appender = cluster.client().appender("/queues/0").await.unwrap();
         cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
         cluster.run_liveness_phase().await;
+    });
+}
+
+#[test]
+fn appends_that_store_nothing_are_no_demand() {
+    // A record that leaves a gap is refused, and one that the primary has taken already is only answered.
+    for (sequence, is_refused) in [(5, true), (0, false)] {
+        sim_runtime::run(0, move |world| async move {
+            let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
+            let operator = cluster.operator.clone();
+            let telling = async move {
+                let (client, file) = (cluster.client(), cluster.files()[0].id);
+                let appender = client.appender("/queues/0").await.unwrap();
+                cluster.append(&appender, "r".into()).await.unwrap().await.unwrap();
+                let lease = cluster.lease(file).unwrap();
+                let primary = Connection::open(lease.primary().addr.clone(), Identity::client());
+                let (writer, record) = (WriterId(1), Bytes::from(vec![1; 10_000]));
+                cluster.note_append(file, writer, Sequence(0), record.clone());
+                let request = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0) };
+                let header = Header::record(writer, Sequence(sequence), &record).encode();
+                let frame = [Bytes::copy_from_slice(&header), record];
+                for _ in 0..100 {
+                    assert_eq!(primary.send(&request, &frame).await.is_err(), is_refused);
+                    runtime::sleep(Duration::from_millis(100)).await;
+                }
+                for disk in client.call(&ListServers).await.unwrap().iter().flat_map(|server| &server.disks) {
+                    assert!(disk.load_bytes_per_second < 10_000, "{disk:?}");
+                }
+            };
+            operator.run(telling).await;
+        });
+    }
+}
+
+#[test]
+fn one_token_cannot_take_the_entries_that_another_needs_in_its_table_of_writers() {
+    sim_runtime::run(0, |world| async move {
+        let mut settings =
+            Settings { secured: true, disks_by_server: vec![1; 3], ..Settings::plain(1 << 20) };
+        settings.chunkserver.own_writer_table_entries = 4;
+        settings.chunkserver.server_writer_table_entries = 64;
+        let cluster = Cluster::start(&world, settings).await;
+        let operator = cluster.operator.clone();
+        let telling = async move {
+            // A writer and its record are two entries. This gives the chunks that the records went to.
+            let write = async |client: &Client, path: &str, writers| {
+                let mut chunks = BTreeSet::new();
+                for _ in 0..writers {
+                    let appended = client.appender(path).await.unwrap().append("r").await.unwrap();
+                    chunks.insert(cluster.chunk_size().index_of(appended.await.unwrap()));
+                }
+                chunks
+            };
+            let greedy = cluster.client_of(cluster.create_token(Rights::APPEND, "/greedy").await);
+            for file in 0..100 {
+                write(&greedy, &format!("/greedy/{file}"), 3).await;
+            }
+            let other = cluster.client_of(cluster.create_token(Rights::APPEND, "/other").await);
+            assert_eq!(write(&other, "/other/file", 6).await.len(), 1, "its lease was handed over");
+        };
+        operator.run(telling).await;
     });
 }

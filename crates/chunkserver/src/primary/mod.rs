@@ -167,7 +167,6 @@ impl Primary {
         room: Room,
         responder: Responder<Append>,
     ) {
-        let frame_bytes = frames.len();
         let records = match Records::verify(request, frames, self.replica.chunk_size) {
             Ok(records) => records.stored_as(writer),
             Err(refusal) => return responder.reply(Err(refusal)),
@@ -181,10 +180,13 @@ impl Primary {
         if records.is_empty() {
             return responder.reply(Ok(Appended { offsets: Vec::new(), commit: state.flights.commit() }));
         }
-        state.demand.handle_append(writer, frame_bytes, now);
         let payload_bytes = records.payload_bytes();
-        match state.sequencer.place(request, records) {
+        let taken_before = state.sequencer.taken_bytes;
+        match state.sequencer.place(request, responder.principal(), records) {
             Ok(offsets) => {
+                // Only what is stored counts, or a writer could move others' leases with appends that load no disk.
+                let taken_bytes = state.sequencer.taken_bytes - taken_before;
+                state.demand.handle_append(writer, taken_bytes as usize, now);
                 let end = state.sequencer.end();
                 state.unanswered.push_back(Unanswered { end, offsets, payload_bytes, responder, room });
                 if state.flights.len() > 0 && !state.sequencer.is_worth_sending(state.flights.len()) {

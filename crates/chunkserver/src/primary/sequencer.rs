@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes, BytesMut};
 use protocol::frame::{BadFrame, HEADER_BYTES, Header, Kind};
 use protocol::messages::data::{Append, MAX_APPEND_BYTES};
-use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, WriterId};
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Principal, Refusal, WriterId};
+use rpc::Account;
 
 use super::writers::DedupTable;
 use crate::Config;
@@ -64,7 +65,6 @@ pub(super) enum Rejection {
     Exhausted,
 }
 
-#[derive(Debug)]
 pub(super) struct Sequencer {
     lease: LeaseId,
     chunk_size: ChunkSize,
@@ -77,6 +77,8 @@ pub(super) struct Sequencer {
     index: ChunkIndex,
     chunk: ChunkDigest,
     unsent: VecDeque<Batch>,
+    /// The frames of all the records that it has taken. Repeats and pads aren't counted.
+    pub taken_bytes: u64,
 }
 
 impl Sequencer {
@@ -92,6 +94,7 @@ impl Sequencer {
             index: lease.first,
             chunk: ChunkDigest::default(),
             unsent: VecDeque::new(),
+            taken_bytes: 0,
         }
     }
 
@@ -105,9 +108,14 @@ impl Sequencer {
     }
 
     /// Gives every record its offset, or takes none of them. A repeat gets the offset that it got before.
-    pub fn place(&mut self, request: &Append, records: Records) -> Result<Vec<Offset>, Rejection> {
+    pub fn place(
+        &mut self,
+        request: &Append,
+        sender: Principal,
+        records: Records,
+    ) -> Result<Vec<Offset>, Rejection> {
         let Records { headers, mut frames } = records;
-        if !self.writers.make_room() {
+        if !self.writers.make_room(Account { principal: sender, file: Some(self.lease.file) }) {
             runtime::cover("a table of writers fills up");
             return Err(Rejection::Exhausted);
         }
@@ -119,6 +127,7 @@ impl Sequencer {
             return Err(Rejection::Exhausted);
         }
         frames.advance(repeated.iter().map(Header::frame_bytes).sum());
+        self.taken_bytes += frames.len() as u64;
         for record in fresh {
             if !self.fits(self.chunk.length, record) {
                 self.pad();

@@ -5,11 +5,11 @@ use bytes::BytesMut;
 use protocol::frame::{self, HEADER_BYTES, Header};
 use protocol::messages::data::Append;
 use protocol::{
-    ChunkDigest, ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, Lease, LeaseId, Offset, Refusal,
-    ReplicaSlot, Sequence, Version, WriterId,
+    ChunkDigest, ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, Lease, LeaseId, Offset, Principal,
+    Refusal, ReplicaSlot, Sequence, Version, WriterId,
 };
+use rpc::MemoryBudget;
 use runtime::Instant;
-use tokio::sync::Semaphore;
 
 use super::flights::Flights;
 use super::sequencer::{Records, Rejection, Sequencer};
@@ -27,10 +27,10 @@ fn chunk_size() -> ChunkSize {
 }
 
 fn sequencer(limit: u32, config: &Config) -> Sequencer {
-    sequencer_sharing(limit, config, &Arc::new(Semaphore::new(config.server_writer_table_entries)))
+    sequencer_sharing(limit, config, &MemoryBudget::new(config.server_writer_table_entries))
 }
 
-fn sequencer_sharing(limit: u32, config: &Config, pool: &Arc<Semaphore>) -> Sequencer {
+fn sequencer_sharing(limit: u32, config: &Config, pool: &Arc<MemoryBudget>) -> Sequencer {
     let replicas = [1, 2, 3].map(|n| ReplicaSlot {
         addr: "server".into(),
         disk: DiskId(n),
@@ -62,7 +62,11 @@ fn append(
         frames.extend(payload);
     }
     let records = Records::verify(&request, frames, chunk_size()).map_err(Rejection::Refused)?;
-    Ok(sequencer.place(&request, records)?.iter().map(|offset| offset.0).collect())
+    Ok(sequencer
+        .place(&request, Principal::at([127, 0, 0, 1].into()), records)?
+        .iter()
+        .map(|offset| offset.0)
+        .collect())
 }
 
 fn next_batch(sequencer: &mut Sequencer) -> Batch {
@@ -135,9 +139,8 @@ fn a_full_table_of_writers_ends_the_lease_rather_than_forget_one() {
 
 #[test]
 fn a_servers_tables_of_writers_share_a_limit_and_each_keeps_its_own_part() {
-    let (config, pool) =
-        (Config { own_writer_table_entries: 4, ..Config::default() }, Arc::new(Semaphore::new(8)));
-    // A writer and its record are two entries.
+    let (config, pool) = (Config { own_writer_table_entries: 4, ..Config::default() }, MemoryBudget::new(24));
+    // A writer and its record are two entries. One sender may borrow a third of the pool for one file.
     let fill = |sequencer: &mut Sequencer| {
         (0..).take_while(|writer| append(sequencer, *writer, 0, 0, &[50]).is_ok()).count()
     };

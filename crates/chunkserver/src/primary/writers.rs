@@ -7,21 +7,20 @@ use std::sync::Arc;
 use protocol::frame::Header;
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 use protocol::{Offset, Refusal, Sequence, WriterId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use rpc::{Account, MemoryBudget, Reservation};
 
 use crate::Config;
 
-#[derive(Debug)]
 pub(super) struct DedupTable {
     /// Not a hash map, since clients choose the ids and could make them collide.
     writers: BTreeMap<WriterId, Writer>,
     records: usize,
     entries_max: usize,
     own_entries: usize,
-    /// Shared by all of a server's tables, so that many leases can't each have a full one.
-    pool: Arc<Semaphore>,
-    /// Each permit is for another `own_entries`.
-    borrowed: Vec<OwnedSemaphorePermit>,
+    /// Shared by all of a server's tables, so that many leases can't each have a full one. It counts entries, not bytes.
+    pool: Arc<MemoryBudget>,
+    /// Each is for another `own_entries`.
+    borrowed: Vec<Reservation>,
 }
 
 #[derive(Debug, Default)]
@@ -39,16 +38,16 @@ struct Taken {
 }
 
 impl DedupTable {
-    pub fn new(config: &Config, pool: Arc<Semaphore>) -> Self {
+    pub fn new(config: &Config, pool: Arc<MemoryBudget>) -> Self {
         let (entries_max, own_entries) = (config.writer_table_entries, config.own_writer_table_entries);
         Self { writers: BTreeMap::new(), records: 0, entries_max, own_entries, pool, borrowed: Vec::new() }
     }
 
-    /// Whether the table can take another request, once it has borrowed what it needs.
-    pub fn make_room(&mut self) -> bool {
+    /// Whether the table can take another request, once it has borrowed what it needs from the sender's share.
+    pub fn make_room(&mut self, sender: Account) -> bool {
         let entries = self.writers.len() + self.records;
         while entries >= self.own_entries * (1 + self.borrowed.len()) {
-            let Ok(more) = self.pool.clone().try_acquire_many_owned(self.own_entries as u32) else {
+            let Some(more) = self.pool.try_reserve(sender, self.own_entries) else {
                 return false;
             };
             self.borrowed.push(more);
@@ -107,7 +106,7 @@ impl DedupTable {
 /// A search tree has no hash for a client's ids to collide in, and only a search tree lists them in order.
 #[test]
 fn the_table_of_writers_is_a_search_tree() {
-    let mut table = DedupTable::new(&Config::default(), Arc::new(Semaphore::new(0)));
+    let mut table = DedupTable::new(&Config::default(), MemoryBudget::new(0));
     table.writers.extend((0..100).rev().map(|id| (WriterId(id), Writer::default())));
     assert!(table.writers.keys().is_sorted());
 }
