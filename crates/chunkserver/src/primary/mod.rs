@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use protocol::messages::data::{Append, Appended};
-use protocol::messages::heartbeat::{LeaseReport, Progress};
+use protocol::messages::heartbeat::{Assignment, LeaseReport, Progress};
 use protocol::{Lease, Offset, Refusal, WriterId};
 use rpc::{CallError, InOrder, Responder};
 use runtime::{Instant, Task};
@@ -129,7 +129,8 @@ impl InOrder<Append> for Server {
 
 impl Primary {
     /// It accepts nothing until it is first [renewed](Self::renew).
-    pub fn start(server: &Arc<Server>, lease: &Lease, replica: Arc<Replica>) -> (Arc<Self>, Task) {
+    pub fn start(server: &Arc<Server>, assignment: &Assignment, replica: Arc<Replica>) -> (Arc<Self>, Task) {
+        let lease = &assignment.lease;
         let writers = DedupTable::new(&server.config, server.writer_table_pool.clone());
         let state = State {
             stage: Stage::Serving,
@@ -139,7 +140,7 @@ impl Primary {
             flights: Flights::new(replica.chunk_size, lease.first),
             demand: DemandMeter::new(
                 server.config.lease_queue_bytes / 8,
-                lease.follows_hand_over,
+                assignment.follows_hand_over,
                 runtime::now(),
             ),
             delays: DelayMeter::default(),
@@ -170,7 +171,6 @@ impl Primary {
         room: Room,
         responder: Responder<Append>,
     ) {
-        let frame_bytes = frames.len();
         let records = match Records::verify(request, frames, self.replica.chunk_size) {
             Ok(records) => records.stored_as(writer),
             Err(refusal) => return responder.reply(Err(refusal)),
@@ -184,10 +184,13 @@ impl Primary {
         if records.is_empty() {
             return responder.reply(Ok(Appended { offsets: Vec::new(), commit: state.flights.commit() }));
         }
-        state.demand.handle_append(writer, frame_bytes, now);
         let payload_bytes = records.payload_bytes();
-        match state.sequencer.place(request, records) {
+        let taken_before = state.sequencer.taken_bytes;
+        match state.sequencer.place(request, responder.principal(), records) {
             Ok(offsets) => {
+                // Only what is stored counts, or a writer could move others' leases with appends that load no disk.
+                let taken_bytes = state.sequencer.taken_bytes - taken_before;
+                state.demand.handle_append(writer, taken_bytes as usize, now);
                 let end = state.sequencer.end();
                 state.unanswered.push_back(Unanswered { end, offsets, payload_bytes, responder, room });
                 if state.flights.len() > 0 && !state.sequencer.is_worth_sending(state.flights.len()) {
