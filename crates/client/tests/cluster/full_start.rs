@@ -89,7 +89,7 @@ fn a_discard_that_is_refused_does_not_keep_back_the_deletions_that_would_make_ro
             progress,
             leaving: false,
             appends: None,
-            demand: Vec::new(),
+            leases: Vec::new(),
             failed_disks: Vec::new(),
         };
         let log_position = client.call(&beat).await.unwrap().log_position;

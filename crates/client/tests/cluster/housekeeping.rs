@@ -91,7 +91,7 @@ fn a_late_discard_spares_a_replica_that_was_asked_for_since() {
             progress: vec![],
             leaving: false,
             appends: None,
-            demand: Vec::new(),
+            leases: Vec::new(),
             failed_disks: Vec::new(),
         };
         let latest = client.call(&heartbeat).await.unwrap().log_position;

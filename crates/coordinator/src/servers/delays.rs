@@ -32,8 +32,8 @@ const PEAK_RATE_TIME: f64 = 2.0;
 const USUAL_RATE_TIME: f64 = 5.0;
 
 /// Operators are told of a disk from the first of these values of slowness, until it falls to the second.
-const SLOW_FROM: f64 = 2.5;
-const SLOW_UNTIL: f64 = 1.25;
+const SLOW_FROM: f64 = 2.0;
+const SLOW_UNTIL: f64 = 1.2;
 
 #[derive(Default)]
 pub struct Delays {
@@ -153,7 +153,19 @@ impl Disk {
         self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFETIME);
         let reports = || self.reports.values().map(|(_, seen)| seen);
         let batches = reports().map(|seen| seen.batches).fold(0, u32::saturating_add);
-        let delay = median(reports().map(|seen| seen.delay).collect());
+        let mut delays: Vec<_> = reports().map(|seen| seen.delay).collect();
+        delays.sort_by(f64::total_cmp);
+        let delay = if knob!("POOL", 0.0) > 0.0 {
+            let mut all: Vec<_> = reports().copied().collect();
+            all.sort_by(|a, b| a.delay.total_cmp(&b.delay));
+            all.truncate(all.len().max(2) - 1);
+            all.into_iter()
+                .map(|it| Observation { batches: it.batches.min(100), ..it })
+                .reduce(Observation::merge)
+                .map(|it| it.delay)
+        } else {
+            delays.get((delays.len().saturating_sub(1) as f64 * knob!("QUANTILE", 0.5)) as usize).copied()
+        };
         self.observed = delay.map(|delay| Observation { batches, delay });
     }
 
@@ -165,8 +177,11 @@ impl Disk {
             let ratio = delay.max(delay_floor) / typical_delay;
             // Load may account for a difference from the peers, but never makes one.
             let explained = self.ratio_due_to_load(typical.rate).clamp(ratio.min(1.0), ratio.max(1.0));
+            let band = knob!("BAND", 1.0);
+            let explained = explained * (ratio / explained).clamp(1.0 / band, band);
             let sample = (ratio / explained).max(RATIO_MIN).powf(knob!("GAIN", 2.0));
-            let expected_max = (knob!("CAP_MS", 60.0) / 1e3 / typical_delay).clamp(knob!("CAP_MIN", 1.4), RATIO_MAX * RATIO_MAX / 2.0);
+            let expected_max = (knob!("CAP_MS", 60.0) / 1e3 / typical_delay)
+                .clamp(knob!("CAP_MIN", 1.4), RATIO_MAX * RATIO_MAX / 2.0);
             let sample_max = (expected_max / load_factor(self.peak_rate, typical.rate)).max(1.0);
             let error = sample.min(sample_max).ln() - level;
             let trust = f64::from(batches.min(BATCHES_TRUSTED)) / f64::from(BATCHES_TRUSTED);

@@ -4,6 +4,7 @@ mod holders;
 mod lease_manager;
 mod leases;
 mod limits;
+mod moves;
 mod namespace;
 mod placement;
 mod retention;

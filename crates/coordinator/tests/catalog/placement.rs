@@ -8,24 +8,22 @@ use tallyfs_coordinator::servers::{PlacementRequest, ServerRegistry};
 
 use super::*;
 
-const MB: u64 = 1_000_000;
+pub const MB: u64 = 1_000_000;
 const TERABYTE: u64 = 1 << 40;
 
 /// A leader's registry, with a clock of its own.
-struct Harness {
-    log: Log,
-    registry: ServerRegistry,
-    now: Instant,
+pub struct Harness {
+    pub log: Log,
+    pub registry: ServerRegistry,
+    pub now: Instant,
     /// The servers whose heartbeats say that their disks have stalled.
     stalled: Vec<u64>,
-    /// What servers' heartbeats say that their disks can do.
-    capacities: BTreeMap<u64, u64>,
     /// Stands in for the free space in these servers' heartbeats.
     free_bytes: BTreeMap<u64, u64>,
 }
 
 /// Placement draws at random, so each test runs on a few fixed seeds.
-fn with_servers(servers: u64, racks: u64, test: impl Fn(&mut Harness) + Copy + 'static) {
+pub fn with_servers(servers: u64, racks: u64, test: impl Fn(&mut Harness) + Copy + 'static) {
     for seed in 0..5 {
         sim_runtime::run(seed, move |_| async move {
             let log = Log::new(servers, racks);
@@ -35,7 +33,6 @@ fn with_servers(servers: u64, racks: u64, test: impl Fn(&mut Harness) + Copy + '
                 registry,
                 now: Instant::BOOT,
                 stalled: Vec::new(),
-                capacities: BTreeMap::new(),
                 free_bytes: BTreeMap::new(),
             });
         });
@@ -51,7 +48,7 @@ impl Harness {
         self.send(server, free_bytes, progress, Vec::new());
     }
 
-    fn send(&mut self, server: u64, free_bytes: u64, progress: Vec<Progress>, demand: Vec<LeaseReport>) {
+    fn send(&mut self, server: u64, free_bytes: u64, progress: Vec<Progress>, leases: Vec<LeaseReport>) {
         let report = DiskReport {
             disk: DiskId(server),
             health: DiskHealth::Healthy,
@@ -62,7 +59,6 @@ impl Harness {
             damaged: Vec::new(),
             stalled: self.stalled.contains(&server),
             device: 0,
-            capacity_bytes_per_second: self.capacities.get(&server).copied(),
         };
         let (incarnation, disks) = (Incarnation(server), vec![report]);
         let heartbeat = Heartbeat {
@@ -73,7 +69,7 @@ impl Harness {
             progress,
             leaving: false,
             appends: None,
-            demand,
+            leases,
             failed_disks: Vec::new(),
         };
         assert!(self.registry.handle_heartbeat(self.number(server), &heartbeat, self.now));
@@ -91,7 +87,7 @@ impl Harness {
     }
 
     /// Moves the file named by this number to a new lease.
-    fn place(&mut self, file: u64) -> [u64; 3] {
+    pub fn place(&mut self, file: u64) -> [u64; 3] {
         self.hand_over(file, 1)[0]
     }
 
@@ -114,33 +110,43 @@ impl Harness {
         for lease in leases {
             let progress = progress(lease.id, lease.first.0, u64::from(lease.first.0) * CHUNK);
             self.log.apply(Command::Release { progress, next: terms.clone() }).unwrap();
-            self.registry.refresh_lease_load(&self.log, file);
+            self.registry.refresh_lease_rates(&self.log, file);
         }
-        self.registry.refresh_lease_load(&self.log, file);
+        self.registry.refresh_lease_rates(&self.log, file);
         placed.into_iter().map(|replicas| replicas.map(|replica| replica.incarnation.0)).collect()
     }
 
-    fn leases(&self, file: u64) -> Vec<LeaseId> {
+    pub fn leases(&self, file: u64) -> Vec<LeaseId> {
         let file = self.log.resolve(&path(&format!("/{file}"))).unwrap();
         self.log.current_leases(file).map(|grant| grant.lease.id).collect()
     }
 
     /// Has each lease's primary report that its writers send so many bytes a second.
-    fn run_at(&mut self, rates: &[(LeaseId, u64)]) {
+    pub fn run_at(&mut self, rates: &[(LeaseId, u64)]) {
         for &(lease, rate) in rates {
-            self.report_demand(self.log.lease(lease).unwrap().lease.primary().incarnation.0, lease, rate);
+            self.report_rate(self.log.lease(lease).unwrap().lease.primary().incarnation.0, lease, rate);
         }
     }
 
-    fn report_demand(&mut self, server: u64, lease: LeaseId, bytes_per_second: u64) {
-        let demand = LeaseReport { lease, bytes_per_second, divisible_into: 1, is_backlogged: false };
-        self.send(server, TERABYTE, Vec::new(), vec![demand]);
+    fn report_rate(&mut self, server: u64, lease: LeaseId, bytes_per_second: u64) {
+        let delays = [Duration::ZERO; 3];
+        let report = LeaseReport {
+            lease,
+            bytes_per_second,
+            divisible_into: 1,
+            is_backlogged: false,
+            batches: 0,
+            delays,
+        };
+        self.report(server, vec![report]);
     }
 
-    /// Has every server report a capacity, in MB a second, and the registry take it in.
-    fn report_capacities(&mut self, servers: u64, capacity: impl Fn(u64) -> u64) {
-        self.capacities = (0..servers).map(|server| (server, capacity(server).saturating_mul(MB))).collect();
-        self.advance(1, &Vec::from_iter(0..servers));
+    pub fn report(&mut self, server: u64, leases: Vec<LeaseReport>) {
+        self.send(server, TERABYTE, Vec::new(), leases);
+    }
+
+    fn rate(&self, lease: LeaseId) -> u64 {
+        self.registry.lease_rate(lease).unwrap().rate
     }
 
     /// Gives each of some files a lease with this rate, and returns how many replicas each server has.
@@ -207,11 +213,11 @@ fn successors_share_their_predecessors_rate_and_go_on_different_servers() {
     with_servers(30, 5, |harness| {
         harness.place(0);
         harness.run_at(&[(harness.leases(0)[0], 120_000_000)]);
-        let rate = harness.registry.lease_rate(harness.leases(0)[0]).unwrap();
+        let rate = harness.rate(harness.leases(0)[0]);
         assert_eq!(tally(harness.hand_over(0, 4).into_iter().flatten()).len(), 12);
-        assert!(harness.leases(0).iter().all(|lease| harness.registry.lease_rate(*lease) == Some(rate / 4)));
+        assert!(harness.leases(0).iter().all(|lease| harness.rate(*lease) == rate / 4));
         harness.hand_over(0, 1);
-        assert!(harness.registry.lease_rate(harness.leases(0)[0]).unwrap().abs_diff(rate) < 100);
+        assert!(harness.rate(harness.leases(0)[0]).abs_diff(rate) < 100);
     });
 }
 
@@ -224,14 +230,14 @@ fn a_file_that_needs_three_quarters_of_the_servers_has_one_replica_on_each() {
 }
 
 #[test]
-fn servers_get_load_in_proportion_to_what_they_can_do() {
-    with_servers(36, 4, |harness| {
-        let capacity = |server| [20, 40, 80][server as usize % 3];
-        harness.report_capacities(36, capacity);
-        for (server, replicas) in harness.load(280, MB) {
-            let utilisation = replicas as f64 / capacity(server) as f64;
-            assert!((0.35..=0.65).contains(&utilisation), "server {server} is at {utilisation}");
-        }
+fn busy_leases_keep_off_each_other_s_links() {
+    with_servers(6, 3, |harness| {
+        let links = (0..12).flat_map(|file| {
+            let [primary, first, second] = harness.place(file);
+            harness.run_at(&[(harness.leases(file)[0], 20 * MB)]);
+            [10 * primary + first, 10 * primary + second]
+        });
+        assert!(tally(links).into_values().all(|leases| leases <= 2));
     });
 }
 
@@ -239,23 +245,21 @@ fn servers_get_load_in_proportion_to_what_they_can_do() {
 fn an_empty_server_is_not_made_the_bottleneck_of_a_busy_cluster() {
     with_servers(12, 3, |harness| {
         harness.free_bytes = (1..12).map(|server| (server, TERABYTE / 16)).collect();
-        harness.report_capacities(12, |_| 40);
+        harness.advance(1, &Vec::from_iter(0..12));
         assert!(harness.load(100, MB)[&0] <= 28, "the mean is 25");
     });
 }
 
 #[test]
-fn a_server_cannot_claim_every_lease_or_misreport_anothers() {
+fn a_server_can_misreport_neither_another_s_lease_nor_the_mean_rate() {
     with_servers(30, 5, |harness| {
-        harness.report_capacities(30, |server| if server == 0 { u64::MAX } else { 40 });
-        assert!(harness.load(300, MB)[&0] <= 8 * 30);
-
+        harness.load(300, MB);
         let [primary, secondary, _] = harness.place(0);
         let lease = harness.leases(0)[0];
-        harness.report_demand(secondary, lease, 100 * MB);
-        assert_eq!(harness.registry.lease_rate(lease), Some(MB));
-        harness.report_demand(primary, lease, u64::MAX);
-        assert_eq!(harness.registry.lease_rate(lease), Some(16 * 40 * MB));
+        harness.report_rate(secondary, lease, 100 * MB);
+        assert_eq!(harness.rate(lease), MB);
+        harness.report_rate(primary, lease, u64::MAX);
+        assert!((27e6..=30e6).contains(&harness.registry.mean_disk_rate()));
     });
 }
 
@@ -266,18 +270,18 @@ fn a_placement_that_is_never_granted_leaves_the_load_as_it_was() {
         harness.hand_over(0, 2);
         let leases = harness.leases(0);
         harness.run_at(&[(leases[0], 30 * MB), (leases[1], MB)]);
-        let utilisations = |it: &Harness| -> Vec<_> {
-            it.log.disks().map(|(disk, _)| it.registry.disk_utilisation(disk)).collect()
+        let rates = |it: &Harness| -> Vec<_> {
+            it.log.disks().map(|(disk, _)| it.registry.disk_rate(disk)).collect()
         };
-        let before = utilisations(harness);
+        let before = rates(harness);
         for (lease, rate) in leases.iter().zip([10 * MB, MB / 3]) {
             let request =
                 PlacementRequest { predecessors: &[lease.version], ..PlacementRequest::new(lease.file, 3) };
             assert_eq!(harness.registry.place(request, harness.now).unwrap().rate, rate);
         }
-        assert_ne!(utilisations(harness), before);
-        harness.registry.refresh_lease_load(&harness.log, leases[0].file);
-        assert_eq!(utilisations(harness), before);
+        assert_ne!(rates(harness), before);
+        harness.registry.refresh_lease_rates(&harness.log, leases[0].file);
+        assert_eq!(rates(harness), before);
     });
 }
 

@@ -13,7 +13,6 @@ fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -
     let disk = DiskReport {
         stalled: false,
         device: 0,
-        capacity_bytes_per_second: None,
         disk: replica.disk,
         health: DiskHealth::Healthy,
         total_bytes: count,
@@ -32,7 +31,7 @@ fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -
     let appends = RecentAppends { over: time, tally, busiest: vec![(lease.id.file, count)] };
     Heartbeat {
         leases_as_of: None,
-        demand: Vec::new(),
+        leases: Vec::new(),
         failed_disks: Vec::new(),
         incarnation: replica.incarnation,
         log_position: None,

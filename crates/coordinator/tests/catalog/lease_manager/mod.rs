@@ -160,7 +160,6 @@ fn heartbeat(server: u64) -> Heartbeat {
         damaged: Vec::new(),
         stalled: false,
         device: server,
-        capacity_bytes_per_second: None,
     };
     Heartbeat {
         incarnation: Incarnation(server),
@@ -168,7 +167,7 @@ fn heartbeat(server: u64) -> Heartbeat {
         leases_as_of: None,
         disks: vec![disk],
         progress: Vec::new(),
-        demand: Vec::new(),
+        leases: Vec::new(),
         leaving: false,
         appends: None,
         failed_disks: Vec::new(),

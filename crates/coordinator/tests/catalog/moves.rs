@@ -1,0 +1,237 @@
+//! The loop from reports to moves, closed over disks that queue. Each test is a fault, or its absence, and what follows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use protocol::messages::heartbeat::LeaseReport;
+use tallyfs_coordinator::balance::{Balancer, Config};
+
+use super::placement::{Harness, MB, with_servers};
+use super::*;
+
+const ROUNDS_PER_SECOND: u64 = 5;
+
+#[derive(Clone, Copy)]
+struct Disk {
+    capacity: u64,
+    /// Its delay when it is idle.
+    sync: Duration,
+}
+
+const HEALTHY: Disk = Disk { capacity: 100 * MB, sync: Duration::from_millis(7) };
+const SLOW_SYNCS: Disk = Disk { sync: Duration::from_millis(30), ..HEALTHY };
+const THIN: Disk = Disk { capacity: 10 * MB, ..HEALTHY };
+
+struct Cluster<'a> {
+    harness: &'a mut Harness,
+    balancer: Balancer,
+    disks: Vec<Disk>,
+    /// Each file's rate. The files have one lease each.
+    rates: Vec<u64>,
+    /// A server, and what it makes of each of its reports.
+    liar: Option<(u64, fn(LeaseReport) -> LeaseReport)>,
+}
+
+impl<'a> Cluster<'a> {
+    /// Starts files of uneven popularity, which load the mean disk to this rate, and lets their placement settle.
+    fn settled(harness: &'a mut Harness, disks: Vec<Disk>, disk_rate: u64) -> Self {
+        let popularity = |file: usize| 1.0 / (file as f64 + 3.0).sqrt();
+        let files = 0..8 * disks.len();
+        let unit = (disk_rate * disks.len() as u64 / 3) as f64 / files.clone().map(popularity).sum::<f64>();
+        let rates: Vec<_> = files.map(|file| (unit * popularity(file)) as u64).collect();
+        (0..rates.len() as u64).for_each(|file| _ = harness.place(file));
+        let balancer = Balancer::new(Config::default(), harness.now);
+        let mut cluster = Self { harness, balancer, disks, rates, liar: None };
+        cluster.run(30);
+        cluster
+    }
+
+    /// Each file's lease, its servers, and its rate.
+    fn leases(&self) -> Vec<(LeaseId, [u64; 3], u64)> {
+        let describe = |(file, rate): (u64, &u64)| {
+            let lease = &self.harness.log.lease(self.harness.leases(file)[0]).unwrap().lease;
+            (lease.id, lease.replicas.each_ref().map(|replica| replica.incarnation.0), *rate)
+        };
+        (0..).zip(&self.rates).map(describe).collect()
+    }
+
+    fn loads(&self) -> Vec<u64> {
+        let mut loads = vec![0; self.disks.len()];
+        for (_, servers, rate) in self.leases() {
+            servers.into_iter().for_each(|server| loads[server as usize] += rate);
+        }
+        loads
+    }
+
+    fn delays(&self) -> Vec<Duration> {
+        let delay = |(disk, load): (&Disk, u64)| {
+            disk.sync.div_f64((1.0 - load as f64 / disk.capacity as f64).max(0.02))
+        };
+        self.disks.iter().zip(self.loads()).map(delay).collect()
+    }
+
+    /// The delay within which 99% of the bytes are acknowledged.
+    fn p99(&self) -> Duration {
+        let delays = self.delays();
+        let delay_of =
+            |servers: [u64; 3]| servers.map(|server| delays[server as usize]).into_iter().max().unwrap();
+        let mut leases: Vec<_> =
+            self.leases().into_iter().map(|(_, servers, rate)| (delay_of(servers), rate)).collect();
+        leases.sort();
+        let (total, mut so_far) = (self.rates.iter().sum::<u64>(), 0);
+        let reaches_99 = |(_, rate): &(Duration, u64)| {
+            so_far += rate;
+            100 * so_far >= 99 * total
+        };
+        leases.into_iter().find(reaches_99).unwrap().0
+    }
+
+    /// Has each server report once a second, with a tenth of noise either way. Returns how many leases were moved.
+    fn run(&mut self, seconds: u64) -> usize {
+        let noise = || 0.9 + runtime::random_below(200) as f64 / 1000.0;
+        let mut moves = 0;
+        for round in 0..seconds * ROUNDS_PER_SECOND {
+            self.harness.now = self.harness.now + Duration::from_secs(1) / ROUNDS_PER_SECOND as u32;
+            let (leases, delays) = (self.leases(), self.delays());
+            let mut reports = BTreeMap::<u64, Vec<_>>::new();
+            for &(lease, servers, rate) in &leases {
+                let report = LeaseReport {
+                    lease,
+                    bytes_per_second: (rate as f64 * noise()) as u64,
+                    divisible_into: 1,
+                    is_backlogged: false,
+                    batches: 20,
+                    delays: servers.map(|server| delays[server as usize].mul_f64(noise())),
+                };
+                let lie = self.liar.filter(|(liar, _)| *liar == servers[0]);
+                reports.entry(servers[0]).or_default().push(lie.map_or(report, |(_, lie)| lie(report)));
+            }
+            for server in
+                (round % ROUNDS_PER_SECOND..self.disks.len() as u64).step_by(ROUNDS_PER_SECOND as usize)
+            {
+                self.harness.report(server, reports.remove(&server).unwrap_or_default());
+            }
+            for hand_over in self.balancer.poll_moves(&mut self.harness.registry, self.harness.now) {
+                self.harness.registry.refresh_lease_rates(&self.harness.log, hand_over.file);
+                self.harness.place(leases.iter().position(|(lease, ..)| lease.file == hand_over.file).unwrap() as u64);
+                moves += 1;
+            }
+        }
+        moves
+    }
+
+    fn slow_servers(&self) -> BTreeSet<u64> {
+        self.harness.registry.slow_servers().map(|state| state.server.incarnation.0).collect()
+    }
+}
+
+#[test]
+fn steady_load_on_equal_disks_moves_nothing() {
+    for disk_rate in [MB, 30 * MB, 70 * MB] {
+        with_servers(12, 4, move |harness| {
+            let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], disk_rate);
+            assert_eq!(cluster.run(60), 0, "at {disk_rate}");
+            assert_eq!(cluster.slow_servers(), BTreeSet::new());
+        });
+    }
+}
+
+#[test]
+fn a_sick_disk_is_left_within_three_seconds_and_is_named() {
+    for sick in [SLOW_SYNCS, THIN] {
+        with_servers(12, 4, move |harness| {
+            let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
+            let healthy = cluster.p99();
+            cluster.disks[5] = sick;
+            cluster.run(3);
+            assert!(cluster.p99() < healthy.mul_f64(1.3), "{:?}", cluster.delays());
+            assert_eq!(cluster.slow_servers(), BTreeSet::from([5]));
+        });
+    }
+}
+
+#[test]
+fn a_disk_that_has_recovered_is_used_again_as_leases_rotate() {
+    with_servers(12, 4, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
+        cluster.disks[5] = SLOW_SYNCS;
+        cluster.run(5);
+        cluster.disks[5] = HEALTHY;
+        for file in 0..60 {
+            cluster.harness.place(file);
+            cluster.run(1);
+        }
+        assert!(cluster.loads()[5] > 15 * MB, "{:?}", cluster.loads());
+        assert_eq!(cluster.slow_servers(), BTreeSet::new());
+    });
+}
+
+#[test]
+fn a_sick_disk_is_left_even_if_it_is_the_only_one_in_its_rack() {
+    with_servers(5, 3, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![HEALTHY; 5], 20 * MB);
+        cluster.disks[2] = SLOW_SYNCS;
+        cluster.run(10);
+        assert_eq!(cluster.loads()[2], 0);
+    });
+}
+
+#[test]
+fn unequal_disks_settle_and_are_left_one_after_another_as_they_fall_sick() {
+    with_servers(24, 4, |harness| {
+        let disk = |nth: usize| Disk { capacity: [50, 100, 200][nth / 4 % 3] * MB, ..HEALTHY };
+        let mut cluster = Cluster::settled(harness, (0..24).map(disk).collect(), 35 * MB);
+        assert_eq!(cluster.run(30), 0);
+        let healthy = cluster.p99();
+        assert!(healthy < 3 * HEALTHY.sync, "{:?}", cluster.delays());
+        // The fastest go first. They have the most load, which must not hide their sickness.
+        for (server, sick) in [(8, SLOW_SYNCS), (9, THIN), (22, SLOW_SYNCS), (7, THIN)] {
+            cluster.disks[server] = sick;
+            cluster.run(5);
+            assert!(cluster.p99() < healthy.mul_f64(1.5), "{server}: {:?}", cluster.delays());
+        }
+    });
+}
+
+#[test]
+fn a_cluster_that_is_slow_or_overloaded_everywhere_goes_on_using_every_disk() {
+    for disk in [SLOW_SYNCS, Disk { capacity: 32 * MB, ..HEALTHY }] {
+        with_servers(12, 4, move |harness| {
+            let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
+            cluster.disks.fill(disk);
+            assert!(cluster.run(60) < cluster.rates.len());
+            assert!(cluster.loads().iter().all(|load| *load > 15 * MB), "{:?}", cluster.loads());
+        });
+    }
+}
+
+#[test]
+fn a_lying_server_can_neither_condemn_its_peers_nor_hide_its_own_sickness() {
+    with_servers(12, 4, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
+        let accuse = |report| LeaseReport {
+            batches: u32::MAX,
+            delays: [Duration::ZERO, Duration::MAX, Duration::MAX],
+            ..report
+        };
+        cluster.liar = Some((5, accuse));
+        assert_eq!(cluster.run(30), 0);
+
+        cluster.liar =
+            Some((5, |report| LeaseReport { batches: u32::MAX, delays: [Duration::ZERO; 3], ..report }));
+        cluster.disks[5] = SLOW_SYNCS;
+        cluster.run(5);
+        assert_eq!(cluster.slow_servers(), BTreeSet::from([5]));
+    });
+}
+
+#[test]
+fn a_server_that_claims_absurd_rates_leaves_the_others_as_evenly_loaded() {
+    with_servers(24, 4, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![HEALTHY; 24], 30 * MB);
+        let healthy = cluster.p99();
+        cluster.liar = Some((5, |report| LeaseReport { bytes_per_second: u64::MAX, ..report }));
+        cluster.run(30);
+        assert!(cluster.p99() < healthy.mul_f64(1.3), "{:?}", cluster.loads());
+        assert_eq!(cluster.run(30), 0);
+    });
+}
