@@ -27,6 +27,11 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Part of a file can't be sealed, and its readers are waiting"}
+      - alert: TallyfsFrameUnreadable
+        expr: max(tallyfs_frames_unreadable) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "A seal is waiting for a frame that no disk can read"}
       - alert: TallyfsTooFewServers
         expr: max(tallyfs_servers{state="up"}) < 3
         for: 1m

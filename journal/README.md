@@ -9,7 +9,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Incremental heartbeats](incremental-heartbeats.md): a reply gives only what has changed, so a new lease costs the same with 20,000 open.
 - [The lease manager](lease-manager.md): a lease's life as a state machine, which leases a writer is offered, and why lying gains it nothing.
 - [Sealing again needs a fence](sealing-again-needs-a-fence.md): a flaw in S13, which the model found.
-- [Sealing from slow disks and bad sectors](sealing-from-disks.md): one scan a replica, and a read error is silence before it is loss.
+- [Sealing from slow disks and bad sectors](sealing-from-disks.md): one scan a replica, and a read error is silence until an operator says otherwise.
 - [Hung disks](hung-disks.md): judged by calls that finish, and not by how long any one takes.
 - [Suspicion time](suspicion-time.md): 250 ms of silence, or half that under load, with keepalives that outrun TCP's timer.
 - [Failure reports](failure-reports.md): a failure counts against all three servers, and repeated timeouts back off.

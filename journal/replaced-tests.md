@@ -476,3 +476,16 @@ An independent reading agrees that the count was wrong, and that asking the tabl
 
 **The failure was also real, and isn't fixed.** That run was still copying to the server at 120 s. The new form passes because none of its five runs goes that way, and
 not because the system was mended. [The weakness](simulator.md#each-bug-has-a-scripted-test) is still open.
+
+## Tests of the timer on unreadable frames
+
+These asserted that a frame is given up on after a time. That rule [lost acknowledged records](sealing-from-disks.md#bad-sectors), and is gone. Nobody else has read these changes yet.
+
+| Test | What was wrong | The new one |
+|---|---|---|
+| `a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_is_given_up_on` | It expected a healthy cluster after 30 s, with no operator | Renamed `…waits_for_an_operator`. The cluster must still have an alarm after those 30 s, and 10 s after `GiveUp` it must pass the old assertions |
+| `a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening` | It expected the seal between 19 and 25 s after the restart, with no operator | The same two limits, with a `GiveUp` at 19 s |
+| `each_unreadable_frame_has_a_timeout_of_its_own` | Only its name, and a setting | The same steps, as `a_seal_waits_for_one_unreadable_frame_after_another` |
+| `a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone` | It ran under a long timer and a short one | It runs once, with the same steps |
+| `a_chunk_ends_only_where_no_replica_might_have_the_next_frame` | Two assertions were about the answer of a replica whose timer had run out | That answer no longer exists |
+| The simulator's liveness phase | It relied on a timer of 20 s to get past sectors that stay bad | Every 20 s its operator gives up on the frames that the alarms name, but only on replicas that the loss budget counts as lost. Its limits and checks are the same |

@@ -1,7 +1,7 @@
 # Sealing from slow disks and bad sectors
 
 **Chosen.** A restarted replica reads each replica once, and remembers what it found for the fence's retries and for adoption. A sector
-that can't be read is silence for 10 minutes, and a loss after that. It matters only if it is in the first frame that no other replica has.
+that can't be read is silence for as long as that lasts, and only an operator gives up on it. It matters only if it is in the first frame that no other replica has.
 
 ## One scan
 
@@ -34,21 +34,38 @@ The disks look the same in both, so any rule gives something up.
 | Rule | |
 |---|---|
 | An error is rot | A loose cable and two losses cut off acknowledged records. The model shows it, as `TakeUnreadableForLoss` |
-| An error is silence, for ever | Built first, in 7389e51. It loses nothing, but one bad sector can block a file until an operator comes. The simulator found that twice in its standing sweep |
-| Silence for 10 minutes, and then a loss | Kept. To lose a record takes two other losses, an error that lasts that long on a disk that passes its probes and then goes away, and an acknowledgement that no heartbeat had reported |
+| An error is silence, for ever | Built first, in 7389e51, and chosen again. It loses nothing, but one bad sector can block a file's readers until an operator comes. The simulator found that twice in its standing sweep |
+| Silence for 10 minutes, and then a loss | Shipped up to c92d183, and removed. One flipped bit and two read errors that passed after 11 minutes turned `abcdef` into `ab`, with no alarm and no line in a log |
 
-A replica that has given a frame up never says that the chunk ends there. If the other two disks are destroyed, the lease stays unsealed.
+We had guessed that the timer could cost a record only after two other losses and with no live replica. Both were wrong. Each error that outlasted the timer was itself a loss, so one
+real loss was enough. And adoption used the same timer, so it also removed a live replica that was the chunk's only holder. All that the timer bought was to spare an operator one command.
+
+## Giving up
+
+| How | |
+|---|---|
+| The catalog marks the replica as destroyed | Not built. It needs new replicated state, and throws away the replica's readable frames, which may be the only copies and which readers have already seen |
+| The disk moves the replica to quarantine, and keeps a copy with zeros for what it can't read | Chosen. The bad sector becomes rot, for which the seal already has a rule, so the seal lost a case and gained none. The original is never truncated or swept |
+
+The copy needs room on the disk. A crash between its two renames leaves the disk with no replica, and the original in quarantine.
+
+## Other timers
+
+We looked for any other passing of time that can give up acknowledged data, and found none. The grace period only starts copies. A stale replica is deleted only once three holders have verified
+theirs. A hung disk gives up only syncs that it never acknowledged. The trash and retention expire what somebody asked them to. The quarantine's sweep takes what lies beyond a seal, which is
+acknowledged only after three losses.
+
+One read error did act like a loss, with no timer. A replica whose end was in an unreadable part of the journal was asked to adopt its finished chunk, found itself short, and was removed as a
+holder. Nothing replayed it after that. Adoption now tries the replay again, and gives no answer while it fails.
 
 ## The journal
 
 The journal has the same rule. At first it had a weaker one: a segment was given up for good after three tries in 0.75 s, so as not to block every open
 file on the disk. An independent check showed that an error that passed a second later could then cut off acknowledged records. Now the segment is kept,
 and tried again when a seal asks what follows a replica's frames. The price is that after all three servers restart, a lasting bad sector in one journal keeps
-that disk's open leases unsealed for 10 minutes.
+that disk's open leases unsealed until an operator gives up on its replicas of them.
 
 A retry in the background wasn't built. It could lengthen a replica that a seal had cut under the same name, and would need a durable record of each cut.
-So a replica that no seal asks about stays short, and is repaired from the others like any damaged one.
-
-The timer was at first per replica, so one old bad sector made a passing error anywhere else in it a loss at once. It is now per frame.
+So a replica that no seal or adoption asks about stays short, and is repaired from the others like any damaged one.
 
 The bundles after the bad sector aren't replayed. A replay takes a gap between a replica's entries to mean that its file was synced there.

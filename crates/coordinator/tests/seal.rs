@@ -120,8 +120,7 @@ fn a_chunk_ends_only_where_no_replica_might_have_the_next_frame() {
     assert_eq!(extend(prefix, &[ends, ends, ends]), Some(prefix));
     assert_eq!(extend(prefix, &[ends, Continuation::Unknown, goes_on]), Some(longer));
     assert_eq!(extend(prefix, &[ends, ends, Continuation::Unknown]), None);
-    assert_eq!(extend(prefix, &[ends, Continuation::Lost, Continuation::Lost]), Some(prefix));
-    assert_eq!(extend(prefix, &[Continuation::Lost]), None);
+    assert_eq!(extend(prefix, &[Continuation::Unknown]), None);
 }
 
 proptest! {

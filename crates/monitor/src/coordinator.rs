@@ -97,7 +97,7 @@ fn describe_members(scrape: &mut Scrape, members: &[Member]) {
 
 fn describe_repair(
     scrape: &mut Scrape,
-    RepairInfo { replication, totals, stuck, copies_under_way, .. }: &RepairInfo,
+    RepairInfo { replication, totals, stuck, copies_under_way, unreadable_frames, .. }: &RepairInfo,
 ) {
     scrape.gauge("chunks_with_one_copy", "Chunks with a single copy within reach", replication.one_copy);
     scrape.gauge(
@@ -107,6 +107,11 @@ fn describe_repair(
     );
     scrape.gauge("chunks_to_drain", "Chunks on draining servers", replication.to_drain);
     scrape.gauge("repair_copies_under_way", "Copies being made", *copies_under_way);
+    scrape.gauge(
+        "frames_unreadable",
+        "Unreadable frames that seals are waiting for",
+        unreadable_frames.len(),
+    );
     let held_up = stuck.iter().map(|(_, chunks)| chunks).sum::<u64>();
     scrape.gauge("repair_stuck_chunks", "Chunks that need work and can't get it", held_up);
     for (name, help, value) in [

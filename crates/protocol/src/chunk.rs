@@ -1,11 +1,12 @@
 //! Chunks: how they are named, measured and described.
 
 use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{HEADER_BYTES, Header, Kind, MAX_RECORD_BYTES};
-use crate::{Addr, ChunkIndex, DiskId, LeaseId, Offset, Version};
+use crate::{Addr, ChunkIndex, DiskId, FileId, LeaseId, Offset, Version};
 
 /// The most bytes that a chunk holds. Fixed for the life of a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +72,20 @@ pub struct Handle {
 impl fmt::Display for Handle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.lease, self.index)
+    }
+}
+
+impl FromStr for Handle {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (file, rest) = text.split_once('-')?;
+            let (version, index) = rest.split_once('-')?;
+            let lease = LeaseId { file: FileId(file.parse().ok()?), version: Version(version.parse().ok()?) };
+            Some(lease.handle(ChunkIndex(index.parse().ok()?)))
+        };
+        parse().ok_or("expected three numbers, such as 7-2-31")
     }
 }
 

@@ -61,8 +61,6 @@ pub enum Refusal {
     Forbidden(String),
     #[error("the file token for this file has run out, or isn't the coordinator's")]
     BadFileToken(FileId),
-    #[error("the replica has no more frames, but may have lost some to a bad sector")]
-    Incomplete,
     /// The request named a file or directory by its path and its id, and the path now leads to another (S20).
     #[error("{0} has been replaced since it was looked up, and what is there now was left alone")]
     Replaced(FilePath),

@@ -44,9 +44,6 @@ pub struct Config {
     pub stall_timeout: Duration,
     /// After a stall of this long, the disk counts as failed. A hard disk may take 7 s to give up on a bad sector.
     pub hang_timeout: Duration,
-    /// A frame that can't be read for this long, from its replica or the journal, on a disk that otherwise works, is
-    /// lost. Until then a seal that may need it waits (S10).
-    pub bad_sector_timeout: Duration,
     /// How long to wait for the directory's lock, which a process that was just killed may still hold.
     pub lock_timeout: Duration,
 }
@@ -75,7 +72,6 @@ impl Default for Config {
             check_interval: Duration::from_secs(1),
             stall_timeout: Duration::from_millis(400),
             hang_timeout: Duration::from_secs(8),
-            bad_sector_timeout: Duration::from_secs(600),
             lock_timeout: Duration::from_secs(1),
         }
     }

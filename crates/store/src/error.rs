@@ -34,8 +34,6 @@ pub enum StoreError {
         "the end of replica {0} is in the journal, and the disk is too full to replay it; free some space"
     )]
     Unreplayed(Handle),
-    #[error("replica {0} may have lost frames to a bad sector")]
-    Incomplete(Handle),
     #[error("{0}")]
     Failed(String),
     #[error("replica {handle} takes no append at position {position}")]
@@ -56,7 +54,6 @@ impl From<StoreError> for Refusal {
             StoreError::NoReplica => Self::NoReplica,
             StoreError::Full => Self::Full,
             StoreError::Unreplayed(_) => Self::Unavailable(error.to_string()),
-            StoreError::Incomplete(_) => Self::Incomplete,
             StoreError::Failed(reason) => Self::DiskFailed(reason),
             StoreError::NotAppendable { .. } => Self::OutOfOrder,
             StoreError::Damaged { .. } | StoreError::BadCopy(_) => Self::Corrupt,

@@ -1,15 +1,12 @@
 //! Noticing that the disk is full or has failed, and that it has recovered.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use protocol::Handle;
 use protocol::messages::heartbeat::DiskHealth;
-use runtime::Instant;
 use runtime::disk::{self, Mode, Space};
 
 use crate::StoreError;
@@ -30,21 +27,12 @@ pub(crate) struct Health {
     cause: String,
     /// A read failed. That may be one bad sector, so a probe decides whether it is the whole disk.
     has_read_error: bool,
-    /// When reads of the frame at each position began to fail, and when they last did. A failure of the whole disk
-    /// forgets them all.
-    failing_reads: BTreeMap<(Handle, u32), (Instant, Instant)>,
     pub space: Space,
 }
 
 impl Health {
     pub fn new(space: Space) -> Self {
-        Self {
-            write_error: None,
-            cause: String::new(),
-            has_read_error: false,
-            failing_reads: BTreeMap::new(),
-            space,
-        }
+        Self { write_error: None, cause: String::new(), has_read_error: false, space }
     }
 
     pub fn state(&self) -> DiskHealth {
@@ -87,9 +75,6 @@ impl Shared {
             let before = health.state();
             health.write_error = Some(write_error.clone());
             health.cause = error.to_string();
-            if !is_full {
-                health.failing_reads.clear();
-            }
             if health.state() != before {
                 tracing::error!(dir = %self.dir.display(), %error, "the disk takes no writes until a probe succeeds");
             }
@@ -106,29 +91,6 @@ impl Shared {
             }
         }
         self.describe(error)
-    }
-
-    /// Starts or continues the bad-sector timer of the frame at `position`. Failures that are half a timeout apart
-    /// don't add up.
-    pub fn note_unreadable_frame(&self, handle: Handle, position: u32) {
-        let (now, mut health) = (runtime::now(), self.health.lock());
-        health.has_read_error = true;
-        health.failing_reads.retain(|_, (_, last)| now - *last < self.config.bad_sector_timeout / 2);
-        health.failing_reads.entry((handle, position)).or_insert((now, now)).1 = now;
-    }
-
-    /// Stops the timers of frames that have been read after all.
-    pub fn note_readable_frames(&self, handle: Handle, read: Range<u32>) {
-        self.health
-            .lock()
-            .failing_reads
-            .retain(|(of, position), _| *of != handle || !read.contains(position));
-    }
-
-    /// Whether the frame at `position`, which has just failed to read, has done so for `bad_sector_timeout`.
-    pub fn has_lasting_bad_sector(&self, handle: Handle, position: u32) -> bool {
-        let failing = self.health.lock().failing_reads.get(&(handle, position)).copied();
-        failing.is_some_and(|(first, last)| last - first >= self.config.bad_sector_timeout)
     }
 
     pub fn describe(&self, error: &io::Error) -> StoreError {

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
+use protocol::{Handle, Version};
 
 pub(crate) const LOCK: &str = "lock";
 pub(crate) const IDENTITY: &str = "identity";
@@ -56,10 +56,7 @@ pub(crate) fn replica_name(handle: Handle, version: Version) -> String {
 
 pub fn parse_replica_name(name: &str) -> Option<(Handle, Version)> {
     let (handle, version) = name.split_once(".v")?;
-    let (file, rest) = handle.split_once('-')?;
-    let (lease_version, index) = rest.split_once('-')?;
-    let lease = LeaseId { file: FileId(file.parse().ok()?), version: Version(lease_version.parse().ok()?) };
-    let (handle, version) = (lease.handle(ChunkIndex(index.parse().ok()?)), Version(version.parse().ok()?));
+    let (handle, version) = (handle.parse().ok()?, Version(version.parse().ok()?));
     // "07" parses too, but isn't where we would look for it.
     (replica_name(handle, version) == name).then_some((handle, version))
 }

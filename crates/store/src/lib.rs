@@ -13,6 +13,7 @@ mod chunk_locks;
 mod config;
 mod directory_sync;
 mod error;
+mod give_up;
 mod health;
 mod identity;
 mod inspect;

@@ -47,7 +47,7 @@ impl Incoming {
     ) -> Result<Self, StoreError> {
         shared.check_writable()?;
         shared.check_not_superseded(handle, version)?;
-        let path = shared.dir.join(CHUNKS).join(format!("{INCOMING}{handle}-{:016x}", runtime::random()));
+        let path = shared.draft_path(handle);
         let file = disk::open(&path, Mode::Create).await.map_err(|error| shared.write_failed(&error))?;
         Ok(Self {
             shared,
@@ -180,6 +180,11 @@ impl Drop for Incoming {
 }
 
 impl Shared {
+    /// A fresh name for a copy that isn't whole yet.
+    pub fn draft_path(&self, handle: Handle) -> PathBuf {
+        self.dir.join(CHUNKS).join(format!("{INCOMING}{handle}-{:016x}", runtime::random()))
+    }
+
     fn check_not_superseded(&self, handle: Handle, version: Version) -> Result<(), StoreError> {
         match self.table.lock().get(handle) {
             Some(ours) if ours.name_version > version => {

@@ -45,6 +45,11 @@ impl Replica {
         ReplicaInfo { handle, version: self.version, length: self.length, open: self.open }
     }
 
+    /// Whether a journal segment that is still to be replayed may have frames for it.
+    pub fn may_be_short(&self, handle: Handle) -> bool {
+        self.incomplete && self.name_version == handle.lease.version
+    }
+
     pub fn check_replayed(&self, handle: Handle) -> Result<(), StoreError> {
         self.unreplayed_from.map_or(Ok(()), |_| Err(StoreError::Unreplayed(handle)))
     }

@@ -25,7 +25,10 @@ impl Shared {
         if version < replica.name_version {
             return Ok(false);
         }
-        if !self.begins_with(handle, replica, sealed).await? {
+        if replica.may_be_short(handle) {
+            self.complete_replay(handle, sealed.length).await?;
+        }
+        if !self.begins_with(handle, self.locked_replica(handle), sealed).await? {
             runtime::cover("a replica didn't match its seal");
             if version == replica.version {
                 // It claims the very version that it doesn't match.
@@ -87,13 +90,23 @@ impl Shared {
         }
         let source = if self.table.lock().is_damaged(handle) { ScanSource::Disk } else { ScanSource::Cache };
         let scan = self.scan_replica(handle, replica, ChunkDigest::default(), sealed.length, source).await?;
-        match scan.read_error {
-            Some(error)
-                if scan.digest != sealed && !self.has_lasting_bad_sector(handle, scan.digest.length) =>
-            {
-                Err(error)
+        if scan.digest == sealed { Ok(true) } else { scan.unless_unreadable().map(|_| false) }
+    }
+
+    /// Replays what the journal couldn't give a replica before. While that fails, the replica can't say whether it has
+    /// the chunk, so it stays a holder, and is listed as damaged until repair replaces it.
+    async fn complete_replay(self: &Arc<Self>, handle: Handle, length: u32) -> Result<(), StoreError> {
+        let mut verified = ChunkDigest::default();
+        loop {
+            let scan = self.scan_next_frames(handle, self.locked_replica(handle), verified, length).await;
+            match scan {
+                Ok(longer) if longer != verified => verified = longer,
+                Ok(_) => return Ok(()),
+                Err(error) => {
+                    self.table.lock().note_damage(handle, Damage::Mismatched);
+                    return Err(error);
+                }
             }
-            _ => Ok(scan.digest == sealed),
         }
     }
 

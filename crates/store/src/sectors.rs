@@ -53,10 +53,14 @@ impl Shared {
             };
             readable = bytes;
             runtime::sleep(RETRY_DELAY).await;
-            // Only an answer from the drive shows that it reads, and the identity was cached a moment ago.
-            disk::open(&identity_path(&self.dir), Mode::Read).await?.evict().await?;
-            self.check_identity().await?;
+            self.check_drive_reads().await?;
         }
         Ok(Some(readable))
+    }
+
+    pub async fn check_drive_reads(&self) -> io::Result<()> {
+        // Only an answer from the drive shows that it reads, and the identity was cached a moment ago.
+        disk::open(&identity_path(&self.dir), Mode::Read).await?.evict().await?;
+        self.check_identity().await.map(drop)
     }
 }

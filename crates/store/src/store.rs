@@ -210,6 +210,12 @@ impl Store {
         self.run(self.shared.clone().examine_rest(handle, after, at_most)).await
     }
 
+    /// Gives up on the frame that follows `after`, unless it can be read after all (S10). The replica is moved whole to
+    /// quarantine, for good, and a copy that lacks its unreadable bytes takes its place.
+    pub async fn give_up(&self, handle: Handle, after: ChunkDigest) -> Result<(), StoreError> {
+        self.run(self.shared.clone().give_up(handle, after)).await
+    }
+
     /// Closes the replica, and takes `version` if that isn't older than its own and its frames begin with exactly
     /// `sealed` (S11). What lies beyond goes to quarantine. Returns whether it took it. Safe to repeat.
     pub async fn adopt(
@@ -382,6 +388,11 @@ impl Shared {
         self.table.lock().get(handle)?;
         let guard = self.chunk_locks.lock(handle).await;
         Some((guard, self.table.lock().get(handle)?))
+    }
+
+    /// A replica that the caller has locked, as it is now.
+    pub fn locked_replica(&self, handle: Handle) -> Replica {
+        self.table.lock().get(handle).expect("a replica stays while it is locked")
     }
 
     pub async fn lock_drained_replica(&self, handle: Handle) -> Option<(ChunkGuard<'_>, Replica)> {

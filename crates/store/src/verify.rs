@@ -10,7 +10,6 @@ use protocol::{ChunkDigest, Handle};
 use runtime::disk::{self, File, Mode};
 
 use crate::StoreError;
-use crate::health::is_resource_exhaustion;
 use crate::replica_table::{Damage, RecentScan, Replica};
 use crate::sectors::read_until_error;
 use crate::store::Shared;
@@ -167,24 +166,27 @@ impl Shared {
         at_most: u32,
     ) -> Result<ChunkDigest, StoreError> {
         let Some((_guard, replica)) = self.lock_replica(handle).await else { return Ok(after) };
+        self.scan_next_frames(handle, replica, after, at_most).await
+    }
+
+    /// [`examine_rest`](Self::examine_rest) for a locked replica. It fails if the next frame can't be read, from the
+    /// replica or from the journal, however long that has been so (S10).
+    pub async fn scan_next_frames(
+        self: &Arc<Self>,
+        handle: Handle,
+        replica: Replica,
+        after: ChunkDigest,
+        at_most: u32,
+    ) -> Result<ChunkDigest, StoreError> {
         let mut scan = self.scan_replica(handle, replica, after, at_most, ScanSource::Cache).await?;
-        let may_be_short = replica.incomplete && replica.name_version == handle.lease.version;
-        if may_be_short && scan.digest == after && after.length < at_most {
+        if replica.may_be_short(handle) && scan.digest == after && after.length < at_most {
             let unreplayed = self.replay_again(handle, after.length).await?;
-            let replica = self.table.lock().get(handle).expect("a replica stays while it is locked");
-            scan = self.scan_replica(handle, replica, after, at_most, ScanSource::Cache).await?;
-            if scan.digest == after && unreplayed.is_some() {
-                self.note_unreadable_frame(handle, after.length);
-                scan.read_error = unreplayed;
-            }
+            scan = self
+                .scan_replica(handle, self.locked_replica(handle), after, at_most, ScanSource::Cache)
+                .await?;
+            scan.read_error = unreplayed.or(scan.read_error);
         }
-        match scan.read_error.filter(|_| scan.digest == after) {
-            Some(_) if self.has_lasting_bad_sector(handle, after.length) => {
-                Err(StoreError::Incomplete(handle))
-            }
-            Some(error) => Err(error),
-            None => Ok(scan.digest),
-        }
+        scan.read_error.filter(|_| scan.digest == after).map_or(Ok(scan.digest), Err)
     }
 
     pub async fn verify(self: Arc<Self>, handle: Handle) -> Result<ChunkDigest, StoreError> {
@@ -259,10 +261,6 @@ impl Shared {
         let (verifier, drive_lock) = (Verifier::new(handle, after), is_from_drive.then_some(&self.scan_lock));
         let Scan { digest, fault, read_error } =
             scan(&*file, &self.watchdog, drive_lock, verifier, length, piece_bytes, |_, _, _| ()).await;
-        self.note_readable_frames(handle, after.length..digest.length);
-        if read_error.as_ref().is_some_and(|error| !is_resource_exhaustion(error)) {
-            self.note_unreadable_frame(handle, digest.length);
-        }
         if source == ScanSource::Disk && !self.is_hot(handle) {
             // Otherwise a scrub would push everything that is wanted out of the cache.
             file.evict().await.map_err(unreadable)?;

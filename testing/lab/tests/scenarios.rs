@@ -5,6 +5,7 @@
 mod fault_effects;
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
@@ -15,6 +16,7 @@ use local::{LocalCluster, Plan, Shape};
 use parking_lot::{Condvar, Mutex};
 use serde_json::Value;
 use tallyfs_lab::rig::Requirements;
+use tallyfs_lab::rig::shim::{self, Knobs};
 use tallyfs_lab::scenario::{Metric, Scenario};
 
 const LAB: &str = env!("CARGO_BIN_EXE_tallyfs-lab");
@@ -254,4 +256,61 @@ fn a_secured_cluster_is_loaded_with_a_token_and_read_back_in_shares() {
     assert!(tool.args(["rm", "/lab/queue/0.0"]).status().unwrap().success());
     run(&["gather", "history", "--share", "1/2", "--out", "second"]);
     assert!(check(&["first", "second"]).to_string().contains("lost record"));
+}
+
+#[test]
+fn an_operator_gives_up_on_a_frame_that_no_disk_can_read() {
+    let (_permit, dir) = (ClusterPermit::take(), tempfile::tempdir().unwrap());
+    let root = dir.path().canonicalize().unwrap();
+    let shape = Shape { coordinators: 1, servers: 3, chunk_bytes: 4 << 20, ..Shape::default() };
+    let mut plan = Plan::new(&TALLYFS, &root.join("cluster"), shape).unwrap();
+    let (servers, disk) = ([1, 2, 3], plan.nodes[1].dir.clone());
+    let mut knobs = Knobs::create(&shim::install(&root).unwrap(), &root.join("knobs")).unwrap();
+    knobs.set_disk(&disk);
+    plan.nodes[1].env.clone_from(&knobs.env);
+    let mut cluster = LocalCluster::start(plan).unwrap();
+    let addrs = cluster.addrs();
+    let tallyfs = |line: &str| {
+        let mut shell = Command::new("sh");
+        let output =
+            shell.args(["-c", line]).env("T", &*TALLYFS).env("TALLYFS_CLUSTER", &addrs).output().unwrap();
+        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+    assert!(tallyfs("echo first | $T append /log").0);
+
+    // One disk has more than was acknowledged, and can't read it.
+    cluster.kill_together(&servers);
+    let replica = std::fs::read_dir(disk.join(store::CHUNKS)).unwrap().next().unwrap().unwrap().path();
+    let mut bytes = std::fs::read(&replica).unwrap();
+    bytes.resize(8192, b'x');
+    std::fs::write(&replica, bytes).unwrap();
+    knobs.add_bad_sector(replica.metadata().unwrap().ino(), 0).unwrap();
+    servers.into_iter().for_each(|server| cluster.restart(server).unwrap());
+
+    let eventually = |line: &str, words: &str| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            let (_, said) = tallyfs(line);
+            if said.contains(words) {
+                return said;
+            }
+            assert!(Instant::now() < deadline, "`{line}` says {said}");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    };
+    let status = eventually("$T status --json", "repair give-up");
+    let command =
+        status.split('`').find(|it| it.contains("repair give-up")).unwrap().replace("tallyfs", "$T");
+    let (went_ahead, said) = tallyfs(&command);
+    assert!(!went_ahead && said.contains("/log") && said.contains("--yes"), "{said}");
+    assert!(tallyfs("echo second | $T append /log").0);
+    assert!(tallyfs("$T repair status").1.contains("UNREADABLE"));
+
+    let (went_ahead, said) = tallyfs(&format!("{command} --yes"));
+    assert!(went_ahead, "{said}");
+    eventually("$T status && $T cat /log", "first\nsecond\n");
+    let kept = std::fs::read_dir(disk.join(store::QUARANTINE)).unwrap().map(Result::unwrap);
+    let kept: Vec<_> =
+        kept.filter(|it| it.file_name().to_string_lossy().starts_with("unreadable_")).collect();
+    assert_eq!(kept.iter().map(|it| it.metadata().unwrap().len()).collect::<Vec<_>>(), [8192]);
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use client::{AppendOptions, Client, Error, Start};
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::{Forget, ListServers, Mode, SetMode};
+use protocol::messages::housekeeping::{Forget, GetRepairInfo, GiveUp, ListServers, Mode, SetMode};
 use protocol::messages::layout::{LayoutTail, Locate};
 use protocol::{Chunk, ChunkIndex, FileId};
 use sim_runtime::Volume;
@@ -21,6 +21,8 @@ use crate::{Cluster, Fault, QueueFile};
 
 /// How long each step of the recovery may take.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+/// How often the operator looks for frames that can't be read.
+const GIVE_UP_DELAY: Duration = Duration::from_secs(20);
 
 impl Cluster {
     /// Fails if the coordinators have said that they lost history, which would stall the liveness phase and name no
@@ -36,7 +38,11 @@ impl Cluster {
         self.append_now.notify_waiters();
         let cluster = self.clone();
         self.operator
-            .run(async move { LivenessPhase { cluster: &cluster, client: cluster.operator_client() }.run().await })
+            .run(async move {
+                let phase = LivenessPhase { cluster: &cluster, client: cluster.operator_client() };
+                futures::future::select(Box::pin(phase.run()), Box::pin(phase.give_up_on_bad_sectors()))
+                    .await;
+            })
             .await;
     }
 }
@@ -80,7 +86,21 @@ impl LivenessPhase<'_> {
         }
     }
 
-    /// Forgets the destroyed servers, which is the one thing that needs a person (S10), and finishes the removals and
+    /// Does as the alarm says for each frame that a seal waits for (S10). Read errors that pass have passed by now, so
+    /// only a sector that was counted as a loss is ever given up on.
+    async fn give_up_on_bad_sectors(&self) {
+        loop {
+            runtime::sleep(GIVE_UP_DELAY).await;
+            let Ok(info) = self.client.call(&GetRepairInfo).await else { continue };
+            for frame in info.unreadable_frames {
+                if self.cluster.loss_budget.borrow().has_lost(&frame.addr, frame.handle) {
+                    let _ = self.client.change(&GiveUp { handle: frame.handle, disk: frame.disk }).await;
+                }
+            }
+        }
+    }
+
+    /// Forgets the destroyed servers, which needs a person (S10), and finishes the removals and
     /// mode changes that the operator began.
     async fn finish_operator_work(&self) -> Result<(), Error> {
         for file in self.cluster.files() {

@@ -30,6 +30,11 @@ impl LossBudget {
         self.rotten.get(&handle).map_or(self.servers.len(), |rotten| rotten.union(&self.servers).count())
     }
 
+    /// Whether this server's replica of `handle` was counted as lost.
+    pub fn has_lost(&self, addr: &Addr, handle: Handle) -> bool {
+        self.servers.contains(addr) || self.rotten.get(&handle).is_some_and(|rotten| rotten.contains(addr))
+    }
+
     /// Counts all of a server's replicas as lost, unless that would be more than is tolerated.
     pub fn try_lose_server(&mut self, addr: &Addr) -> bool {
         let mut servers = self.servers.clone();

@@ -209,7 +209,6 @@ impl ConfigRandomizer<'_> {
 
     fn vary_store(&self, config: &mut store::Config, chunk_bytes: usize) {
         config.reserve_bytes = self.0.spread(1..=2048) as u64;
-        config.bad_sector_timeout = Duration::from_secs(20);
         self.vary(&mut config.concurrent_syncs, 1, 4);
         self.vary(&mut config.least_window_syncs, 1, 2);
         self.vary_ms(&mut config.window_duration, 1, 200);

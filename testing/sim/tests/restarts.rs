@@ -8,6 +8,7 @@ use client::{Client, ReadOptions};
 use futures::future::join_all;
 use protocol::Lease;
 use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use runtime::{now, sleep};
 use sim_runtime::Volume;
 use tallyfs_sim::{Cluster, Node, Settings, Stop};
@@ -32,12 +33,10 @@ fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
     tell_on(|| Settings::plain(1 << 20), story);
 }
 
-const BAD_SECTOR_TIMEOUT: Duration = Duration::from_secs(20);
-
-fn with_short_timeout() -> Settings {
-    let mut settings = Settings::plain(1 << 20);
-    settings.chunkserver.store.bad_sector_timeout = BAD_SECTOR_TIMEOUT;
-    settings
+/// Does as the alarm says, for the one frame that a seal is waiting for.
+async fn give_up(client: &Client) {
+    let [frame] = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.try_into().unwrap();
+    client.change(&GiveUp { handle: frame.handle, disk: frame.disk }).await.unwrap();
 }
 
 /// Appends a record for each letter, one at a time.
@@ -260,10 +259,10 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
 }
 
 #[test]
-fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_is_given_up_on() {
+fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_waits_for_an_operator() {
     // If it stays up, the primary is a live replica, and becomes the only holder.
     for first_down in [0, 1] {
-        tell_on(with_short_timeout, async move |cluster, client| {
+        tell(async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "ab").await;
             wait_for_checkpoint().await;
             replicas[1..].iter().for_each(|replica| replica.machine.pause());
@@ -272,6 +271,9 @@ fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_is_given_up_on
             sleep(SECOND / 20).await;
             while_down(&replicas[first_down..], || make_frame_unreadable(&replicas[0], &lease, 2));
             sleep(30 * SECOND).await;
+            assert!(!client.call(&Status).await.unwrap().healthy);
+            give_up(&client).await;
+            sleep(10 * SECOND).await;
             assert!(client.call(&Status).await.unwrap().healthy);
             assert_eq!(read(&client).await, "abc");
         });
@@ -309,14 +311,14 @@ async fn restart_with_two_old_images(
 }
 
 #[test]
-fn each_unreadable_frame_has_a_timeout_of_its_own() {
-    tell_on(with_short_timeout, async |cluster, client| {
+fn a_seal_waits_for_one_unreadable_frame_after_another() {
+    tell(async |cluster, client| {
         let damage = |server: &Node, lease: &Lease| make_frame_unreadable(server, lease, 2);
         let (lease, server) = restart_with_two_old_images(cluster, &client, true, damage).await;
-        assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT * 3 / 4).await);
+        assert!(!is_sealed_within(&client, 15 * SECOND).await);
         disk(&server).clear_bad_sectors();
         make_frame_unreadable(&server, &lease, 4);
-        assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT * 3 / 4).await);
+        assert!(!is_sealed_within(&client, 15 * SECOND).await);
         disk(&server).clear_bad_sectors();
         assert!(is_sealed_within(&client, 5 * SECOND).await);
         wait_for_checkpoint().await;
@@ -364,7 +366,7 @@ fn a_replay_that_a_passing_error_kept_out_of_a_replica_is_made_again() {
 #[test]
 fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
     // Three disks, so that no append can do without the one that has the bad sector.
-    let settings = || Settings { disks_by_server: vec![1; 3], files: 2, ..with_short_timeout() };
+    let settings = || Settings { disks_by_server: vec![1; 3], files: 2, ..Settings::plain(1 << 20) };
     for frame in [1, 3] {
         tell_on(settings, async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "abcde").await;
@@ -376,8 +378,9 @@ fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
             // The file itself goes on once its lease has run out, without waiting for the seal.
             append(cluster, &client, "f").await;
             assert!(restarted.elapsed() <= 15 * SECOND);
-            assert!(!is_sealed_within(&client, BAD_SECTOR_TIMEOUT - SECOND - restarted.elapsed()).await);
-            assert!(is_sealed_within(&client, BAD_SECTOR_TIMEOUT + 5 * SECOND - restarted.elapsed()).await);
+            assert!(!is_sealed_within(&client, 19 * SECOND - restarted.elapsed()).await);
+            give_up(&client).await;
+            assert!(is_sealed_within(&client, 25 * SECOND - restarted.elapsed()).await);
             assert_eq!(read(&client).await, "abcdef");
             cluster.run_liveness_phase().await;
         });
@@ -401,20 +404,17 @@ fn a_bad_sector_where_the_journal_is_replayed_does_not_keep_a_disk_from_opening(
 
 #[test]
 fn a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone() {
-    let story = async |cluster: &Rc<Cluster>, client: Client| {
+    tell(async |cluster, client| {
         let (_, replicas) = append(cluster, &client, "abcde").await;
         while_down(&replicas, || {
             make_journal_unreadable(&replicas[0], 3);
             replicas[1..].iter().for_each(|replica| disk(replica).wipe());
         });
-        assert!(!is_sealed_within(&client, 2 * BAD_SECTOR_TIMEOUT).await);
+        assert!(!is_sealed_within(&client, 40 * SECOND).await);
         // The disk still knows after a restart that it may have lost frames.
         while_down(&replicas[..1], || {});
-        assert!(!is_sealed_within(&client, 2 * BAD_SECTOR_TIMEOUT).await);
-    };
-    // Before the sector is given up on, and after.
-    tell(story);
-    tell_on(with_short_timeout, story);
+        assert!(!is_sealed_within(&client, 40 * SECOND).await);
+    });
 }
 
 #[test]

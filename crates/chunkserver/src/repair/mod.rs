@@ -14,7 +14,9 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use protocol::inventory::{Bucket, Item, Listing};
-use protocol::messages::chunkserver_control::{Adopt, Audit, Discard, DiscardMode, Examine, ExamineRest};
+use protocol::messages::chunkserver_control::{
+    Adopt, Audit, Discard, DiscardMode, Examine, ExamineRest, SetAside,
+};
 use protocol::{ChunkDigest, DiskId, Handle, Refusal};
 use rpc::{Call, Identity, Pool, Router};
 use tokio::sync::Semaphore;
@@ -57,6 +59,7 @@ pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
         .call(server, adopt)
         .call(server, examine)
         .call(server, examine_rest)
+        .call(server, set_aside)
         .call(server, discard)
         .call(server, audit)
         .call(server, copy::make_copy)
@@ -102,6 +105,12 @@ async fn examine(server: Arc<Server>, request: Examine) -> Result<ChunkDigest, R
 
 async fn examine_rest(server: Arc<Server>, request: ExamineRest) -> Result<ChunkDigest, Refusal> {
     Ok(server.disk(request.disk)?.examine_rest(request.handle, request.after, request.at_most).await?)
+}
+
+async fn set_aside(server: Arc<Server>, request: SetAside) -> Result<(), Refusal> {
+    let store = server.disk(request.disk)?;
+    store.unless_hung(server.persist_log_position(request.log_position, store)).await?;
+    Ok(store.give_up(request.handle, request.after).await?)
 }
 
 async fn discard(server: Arc<Server>, request: Discard) -> Result<(), Refusal> {

@@ -90,18 +90,16 @@ pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
 pub enum Continuation {
     /// They verify this far, which is the prefix itself if it has no good frame there.
     Verified(ChunkDigest),
-    /// It has none, but it knows that it may have lost some. That says as little as a destroyed disk does.
-    Lost,
-    /// It is silent, or can't read there. Either may be temporary.
+    /// It is silent, or can't read there. However long that lasts, it may pass.
     Unknown,
 }
 
 /// The furthest that any replica carries `prefix`. That is `prefix` itself only if the chunk ends there, and `None`
-/// while some replica might have the next frame, or none can say that there never was one.
+/// while some replica might have the next frame.
 pub fn extend(prefix: ChunkDigest, answers: &[Continuation]) -> Option<ChunkDigest> {
     let verified = answers.iter().filter_map(|answer| match answer {
         Continuation::Verified(digest) => Some(*digest),
-        Continuation::Lost | Continuation::Unknown => None,
+        Continuation::Unknown => None,
     });
     let longest = verified.max_by_key(|digest| digest.length)?;
     if longest.length > prefix.length {

@@ -18,8 +18,9 @@ use super::disk_status::Liveness;
 use super::plan::Move;
 use super::priority::ChunkHealth;
 use super::propose;
-use crate::catalog::{Catalog, DiskNumber, HolderChange, Housekeeping, Reseal, Row};
+use crate::catalog::{Catalog, DiskNumber, DiskState, HolderChange, Housekeeping, Reseal, Row};
 use crate::service::Leader;
+use crate::service::leases::combined_prefix;
 
 const CONCURRENT_COPIES_PER_LEASE: usize = 4;
 
@@ -90,6 +91,7 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
             break;
         }
         leader.repair.pending_seals.lock().0.insert(lease, stuck_reason);
+        join_all(chunks.values_mut().map(|chunk| chunk.look_for_unreadable_frame(&leader))).await;
         runtime::sleep(runtime::jitter(backoff.delay(failures))).await;
         failures += 1;
     }
@@ -283,14 +285,7 @@ impl ChunkRecovery {
         let disks: Vec<_> =
             (0..3).filter_map(|slot| verified[slot].map(|_| self.lease_disks[slot])).collect();
         let longest = verified.into_iter().flatten().max_by_key(|it| it.length).unwrap_or_default();
-        let Some(merged) = crate::service::leases::combined_prefix(
-            leader,
-            self.handle,
-            &disks,
-            longest,
-            row.digest().length,
-        )
-        .await
+        let Some(merged) = combined_prefix(leader, self.handle, &disks, longest, row.digest().length).await
         else {
             return "a disk that has part of a sealed chunk doesn't answer".to_owned();
         };
@@ -307,6 +302,23 @@ impl ChunkRecovery {
         let outcome = propose(leader, Housekeeping::Reseal(reseal)).await;
         outcome
             .map_or_else(|refusal| refusal.to_string(), |_| "a chunk has just been sealed again".to_owned())
+    }
+
+    /// A holder that can't read a frame neither confirms its chunk nor is removed. If every disk is up and still none
+    /// has confirmed, this finds the frame that is missing, for the alarm (S10).
+    async fn look_for_unreadable_frame(&mut self, leader: &Leader) {
+        let Ok(row) = self.row(leader) else { return };
+        if !self.confirmed.is_empty() {
+            return leader.repair.unreadable_frames.lock().forget(self.handle);
+        }
+        let mut disks = self.candidates(&row);
+        disks.retain(|disk| leader.read(|catalog| catalog.disk(*disk).state != DiskState::Destroyed));
+        if !row.holders.iter().any(|disk| disks.contains(&disk))
+            || !disks.iter().all(|disk| leader.registry.read().is_responsive(*disk))
+        {
+            return;
+        }
+        combined_prefix(leader, self.handle, &disks, ChunkDigest::default(), row.digest().length).await;
     }
 
     async fn examine(&self, leader: &Leader, disk: DiskNumber, row: &Row) -> Option<ChunkDigest> {

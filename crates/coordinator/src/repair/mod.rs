@@ -33,6 +33,7 @@ mod scan;
 mod scrub;
 #[cfg(test)]
 mod tests;
+pub(crate) mod unreadable_frames;
 
 use std::sync::Arc;
 
@@ -51,6 +52,7 @@ use self::disk_status::{DiskStatusTable, LivenessClocks};
 use self::finalize_seals::PendingSeals;
 pub use self::scan::ReplicationScan;
 pub(crate) use self::scan::replication_stats;
+use self::unreadable_frames::UnreadableFrames;
 use crate::catalog::{Answer, Catalog, Command, DiskNumber, Housekeeping};
 use crate::service::Leader;
 
@@ -60,6 +62,7 @@ const SCAN_PAUSE_FACTOR: u32 = 4;
 /// What repair keeps in memory for one leader epoch.
 pub(crate) struct Repair {
     pub connections: Pool,
+    pub unreadable_frames: Mutex<UnreadableFrames>,
     status_table: Mutex<Option<(Instant, Arc<DiskStatusTable>)>>,
     pending_seals: Mutex<PendingSeals>,
     scheduler: Mutex<CopyScheduler>,
@@ -78,6 +81,7 @@ impl Repair {
     pub fn new(identity: Identity, limits: Limits, config: &Config) -> Self {
         Self {
             connections: Pool::new(identity),
+            unreadable_frames: Mutex::default(),
             status_table: Mutex::default(),
             pending_seals: Mutex::default(),
             scheduler: Mutex::default(),

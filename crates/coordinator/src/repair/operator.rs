@@ -108,6 +108,7 @@ pub async fn get_repair_info(
     let copies_under_way = repair.scheduler.lock().copies_under_way() as u64;
     let disks_to_reconcile = repair.audits.lock().outstanding() as u64;
     let yielded_to = repair.budget.lock().yielded_to();
+    let unreadable_frames = repair.unreadable_frames.lock().list(&catalog);
     Ok(RepairInfo {
         replication,
         provisional_seals: catalog.provisional_seals().count() as u64,
@@ -119,6 +120,7 @@ pub async fn get_repair_info(
         yielded_to,
         totals: *repair.totals.lock(),
         stuck: stuck.into_iter().collect(),
+        unreadable_frames,
     })
 }
 

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use protocol::ChunkIndex;
 use protocol::messages::heartbeat::FailedDisk;
-use protocol::messages::housekeeping::{Mode, ReplicationStats};
+use protocol::messages::housekeeping::{Mode, ReplicationStats, UnreadableFrame};
 use protocol::messages::members::{Condition, Member};
 use runtime::Instant;
 
@@ -85,6 +85,10 @@ impl Alarms {
         self.warnings.extend(first_few(failed.map(describe), "disks that are out of use"));
     }
 
+    pub fn add_unreadable_frames(&mut self, frames: &[UnreadableFrame]) {
+        self.outages.extend(first_few(frames.iter().map(describe_unreadable), "frames that can't be read"));
+    }
+
     /// `is_overdue` says whether a lease has been waiting for its seal for too long.
     pub fn add_leases(
         &mut self,
@@ -149,6 +153,22 @@ fn is_destroyed(catalog: &Catalog, disk: DiskNumber) -> bool {
 
 fn is_lost(catalog: &Catalog, grant: &Grant) -> bool {
     grant.disks.iter().all(|disk| is_destroyed(catalog, *disk))
+}
+
+fn describe_unreadable(frame: &UnreadableFrame) -> String {
+    let UnreadableFrame { path, handle, offset, addr, disk, is_committed } = frame;
+    let last_resort = if *is_committed {
+        "it was acknowledged, so if it never reads, see TallyfsLeaseUnsealed in docs/guide/operations.md"
+            .to_owned()
+    } else {
+        format!(
+            "it may have been acknowledged, so only if it never reads, run `tallyfs repair give-up {handle} --disk {disk}`"
+        )
+    };
+    format!(
+        "disk {disk} of {addr} can't read the frame at offset {offset} of {path}, in chunk {handle}, and no other disk \
+         can give it; check the disk and its cable, since the seal goes on as soon as the frame reads; {last_resort}"
+    )
 }
 
 /// What to say of a lease that can't be sealed (S10).

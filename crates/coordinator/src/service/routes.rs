@@ -16,7 +16,7 @@ use super::relay::Relay;
 use super::{Leader, width};
 use crate::Config;
 use crate::catalog::Catalog;
-use crate::repair::operator;
+use crate::repair::{operator, unreadable_frames};
 
 pub(crate) struct CoordinatorService {
     /// `None` once the coordinator is dropped. Connections outlive it, and mustn't keep the member running.
@@ -83,6 +83,7 @@ impl CoordinatorService {
         self.route(router, operator::list_servers);
         self.route(router, operator::set_mode);
         self.route(router, operator::forget);
+        self.route(router, unreadable_frames::give_up);
         self.route(router, operator::get_repair_info);
         self.route(router, operator::set_limits);
         self.route(router, operator::rebalance);

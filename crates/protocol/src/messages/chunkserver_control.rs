@@ -20,6 +20,7 @@ requests! {
     606: Audit => Listing, |_| Coordinator;
     607: Scrub => Scrubbed, |_| Coordinator;
     608: ExamineRest => ChunkDigest, |_| Coordinator;
+    609: SetAside => (), |_| Coordinator;
 }
 
 /// Has the server send a heartbeat now, and succeeds once it holds `lease`.
@@ -109,13 +110,23 @@ pub struct Examine {
 /// others hold.
 ///
 /// The answer is `after` only if the replica has no next frame. One that can't be read there refuses with `DiskFailed`,
-/// and one that has given such frames up for lost with `Incomplete` (S10).
+/// for as long as that lasts (S10).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExamineRest {
     pub disk: DiskId,
     pub handle: Handle,
     pub after: ChunkDigest,
     pub at_most: u32,
+}
+
+/// Carries out an operator's [`GiveUp`](super::housekeeping::GiveUp), if the frame that follows `after` still can't be
+/// read. The replica goes to quarantine whole, and a copy that lacks its unreadable bytes takes its place (S10).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetAside {
+    pub log_position: LogPosition,
+    pub disk: DiskId,
+    pub handle: Handle,
+    pub after: ChunkDigest,
 }
 
 /// Takes replicas off a disk (S20). The connection's handshake has named the cluster.

@@ -5,9 +5,11 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 
 use super::heartbeat::DiskHealth;
-use crate::{Addr, DiskId, FileId, FilePath, Nonce, Offset, Rights};
+use crate::{Addr, DiskId, FileId, FilePath, Handle, Nonce, Offset, Rights};
 
 const HEARTBEAT_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Giving up reads and writes a whole replica, on a disk that may take seconds over each bad sector.
+pub const GIVE_UP_WAIT_MAX: Duration = Duration::from_secs(60);
 
 requests! {
     720: ListServers => Vec<ServerInfo>, |_| Observer, reads super::REPORT_BYTES;
@@ -27,6 +29,7 @@ requests! {
         PreviewDrop::SetRetention { path, .. } => Path(Rights::ADMIN, path),
         PreviewDrop::Rename { from, to } | PreviewDrop::Undelete { from, to } => Move(from, to),
     }, waits HEARTBEAT_WAIT_MAX, reads 0;
+    733: GiveUp => (), |_| Admin, waits GIVE_UP_WAIT_MAX;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +87,27 @@ pub struct Forget {
     pub disk: Option<DiskId>,
 }
 
+/// Gives up on one disk's replica of a chunk, so that its seal stops waiting for an [`UnreadableFrame`] (S10). Refused
+/// unless the seal is waiting for such a frame there, and the frame isn't known to have been acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GiveUp {
+    pub handle: Handle,
+    pub disk: DiskId,
+}
+
+/// A frame that a seal is waiting for: this disk can't read it, and no other has it (S10).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnreadableFrame {
+    pub path: String,
+    pub handle: Handle,
+    /// Where the frame begins in its file.
+    pub offset: Offset,
+    pub addr: Addr,
+    pub disk: DiskId,
+    /// It is below a reported commit mark, so no seal may end before it. Other frames may have been acknowledged too.
+    pub is_committed: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetRepairInfo;
 
@@ -102,6 +126,8 @@ pub struct RepairInfo {
     pub totals: RepairTotals,
     /// Why chunks that need work aren't getting it, and how many each reason holds up.
     pub stuck: Vec<(String, u64)>,
+    /// The first thousand of the frames that seals are waiting for.
+    pub unreadable_frames: Vec<UnreadableFrame>,
 }
 
 /// Counts of chunks. One chunk may be in several.

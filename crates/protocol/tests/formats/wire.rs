@@ -133,10 +133,10 @@ proptest! {
             data: Append Read Tail Ping ReportDamage Check;
             replication: Replicate Confirm Fetch;
             heartbeat: Register Heartbeat ReportFailure Release RegisterPartial;
-            chunkserver_control: NotifyLease Fence Adopt MakeCopy Examine ExamineRest Discard Audit Scrub;
+            chunkserver_control: NotifyLease Fence Adopt MakeCopy Examine ExamineRest SetAside Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens GetFileToken;
             admin: Status FailOver;
-            housekeeping: ListServers SetMode Forget GetRepairInfo SetLimits Trim SetRetention GetRetention ListTrash Undelete
+            housekeeping: ListServers SetMode Forget GiveUp GetRepairInfo SetLimits Trim SetRetention GetRetention ListTrash Undelete
                 PreviewDrop;
         } {
             decode(&bytes);

@@ -62,6 +62,17 @@ impl Shared {
 
     pub(super) async fn note_incomplete(&self, mut handles: BTreeSet<Handle>) -> io::Result<()> {
         handles.extend(self.listed_incomplete().await?);
+        self.save_incomplete(&handles).await
+    }
+
+    /// Stops waiting for the kept segments on behalf of a replica that an operator has given up on.
+    pub async fn unlist_incomplete(&self, handle: Handle) -> io::Result<()> {
+        let _only_writer = self.journal.last_retry.lock().await;
+        let mut handles = self.listed_incomplete().await?;
+        if handles.remove(&handle) { self.save_incomplete(&handles).await } else { Ok(()) }
+    }
+
+    async fn save_incomplete(&self, handles: &BTreeSet<Handle>) -> io::Result<()> {
         let lines = handles.iter().map(|handle| replica_name(*handle, handle.lease.version) + "\n");
         disk::replace(&self.incomplete_path(), lines.collect::<String>().into()).await
     }
@@ -77,7 +88,7 @@ impl Shared {
             remove_leftover(&self.incomplete_path()).await;
         }
         for path in self.kept_segments().await? {
-            // No sweep takes a file of this name. It may hold the last copy of records that a seal gave up on.
+            // No sweep takes a file of this name. It may hold the last copy of records that an operator gave up on.
             let name = format!("lost_journal_{:08x}", runtime::random() as u32);
             if disk::rename(&path, &self.dir.join(QUARANTINE).join(name)).await.is_ok() {
                 self.sync_quarantine().await?;

@@ -1,7 +1,7 @@
 //! Trying again the segments that a bad sector kept from being replayed, since the error may pass (S10).
 //!
-//! It is done for one replica at a time, when a seal asks what follows its frames. A replay that came unasked could
-//! lengthen a replica that has since been cut.
+//! It is done for one replica at a time, when a seal asks what follows its frames or it is asked to adopt a chunk. A
+//! replay that came unasked could lengthen a replica that has since been cut.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -1,8 +1,14 @@
 use anyhow::Result;
 use client::Client;
-use protocol::messages::housekeeping::{GetRepairInfo, Limits, Rebalance, RepairInfo, SetLimits};
+use protocol::messages::housekeeping::{
+    GetRepairInfo, GiveUp, Limits, Rebalance, RepairInfo, SetLimits, UnreadableFrame,
+};
+use protocol::{DiskId, Handle};
 use serde_json::{Value, json};
 
+use crate::consent::Consent;
+use crate::exit::Exit;
+use crate::output::say;
 use crate::progress::{Progress, describe_stuck};
 use crate::units::{self, show_bytes, show_count};
 use crate::{Global, output};
@@ -22,6 +28,20 @@ pub enum Repair {
         /// Return at once, and let it go on by itself
         #[arg(long)]
         no_wait: bool,
+    },
+    /// Stop waiting for a frame that a disk can't read, and seal its chunk without it
+    ///
+    /// The frame, and all that follows it in its lease, may have been acknowledged. The replica is kept whole in the
+    /// disk's quarantine. `status` and `repair status` name the chunk and the disk.
+    GiveUp {
+        /// The chunk's id, such as 7-2-31: its file's id, its lease and its index
+        #[arg(value_name = "CHUNK", required = true)]
+        chunks: Vec<Handle>,
+        /// The disk that can't read it
+        #[arg(long, value_name = "ID", value_parser = super::server::disk_id)]
+        disk: DiskId,
+        #[command(flatten)]
+        consent: Consent,
     },
 }
 
@@ -75,8 +95,37 @@ impl Repair {
                 client.change(&Rebalance).await?;
                 follow(&client, |info| no_wait || !info.rebalancing).await.map(drop)
             }
+            Self::GiveUp { chunks, disk, consent } => give_up(&client, &chunks, disk, consent).await,
         }
     }
+}
+
+async fn give_up(client: &Client, chunks: &[Handle], disk: DiskId, consent: Consent) -> Result<()> {
+    let frames = client.call(&GetRepairInfo).await?.unreadable_frames;
+    let mut warning = String::new();
+    for &handle in chunks {
+        let frame = frames.iter().find(|frame| (frame.handle, frame.disk) == (handle, disk)).ok_or_else(|| {
+            Exit::Failed.because(format!(
+                "no seal is waiting for an unreadable frame of chunk {handle} on disk {disk}; see `repair status`"
+            ))
+        })?;
+        warning += &format!("{}.\n", show_frame(frame));
+    }
+    warning += "Unless another disk can still read such a frame, it is given up for good, with all that follows it in its \
+                lease. Those records may have been acknowledged.";
+    consent.ask(&warning)?;
+    for &handle in chunks {
+        client.change(&GiveUp { handle, disk }).await?;
+        say!("The seal of chunk {handle} no longer waits for disk {disk}.");
+    }
+    Ok(())
+}
+
+fn show_frame(UnreadableFrame { path, handle, offset, addr, disk, .. }: &UnreadableFrame) -> String {
+    let file = handle.lease.file;
+    format!(
+        "{path} (file {file}) at offset {offset}, in chunk {handle}, can't be read from disk {disk} of {addr}"
+    )
 }
 
 impl Limit {
@@ -104,6 +153,7 @@ fn is_done(info: &RepairInfo) -> bool {
     let replication = info.replication;
     let chunks = replication.under_replicated + replication.to_drain + replication.to_spread;
     chunks + info.provisional_seals + info.copies_under_way + info.disks_to_reconcile == 0
+        && info.unreadable_frames.is_empty()
         && !info.rebalancing
 }
 
@@ -181,7 +231,8 @@ fn print(info: &RepairInfo) -> Result<()> {
         ),
     ];
     let stuck = info.stuck.iter().map(|(reason, chunks)| ("STUCK", describe_stuck(reason, *chunks)));
-    output::info(lines.into_iter().chain(stuck))
+    let unreadable = info.unreadable_frames.iter().map(|frame| ("UNREADABLE", show_frame(frame)));
+    output::info(lines.into_iter().chain(stuck).chain(unreadable))
 }
 
 /// The counts of chunks and the totals are at the top level, beside the rest.
@@ -196,5 +247,12 @@ fn to_json(info: &RepairInfo) -> Value {
     described["done"] = json!(is_done(info));
     described["stuck"] =
         info.stuck.iter().map(|(why, chunks)| json!({ "reason": why, "chunks": chunks })).collect();
+    let frame = |UnreadableFrame { path, handle, offset, addr, disk, is_committed }: &UnreadableFrame| {
+        json!({
+            "path": path, "chunk": handle.to_string(), "offset": offset, "addr": addr, "disk": disk.to_string(),
+            "committed": is_committed,
+        })
+    };
+    described["unreadable_frames"] = info.unreadable_frames.iter().map(frame).collect();
     described
 }

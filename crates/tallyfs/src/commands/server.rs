@@ -54,7 +54,7 @@ pub enum Server {
     },
 }
 
-fn disk_id(text: &str) -> Result<DiskId, String> {
+pub fn disk_id(text: &str) -> Result<DiskId, String> {
     u64::from_str_radix(text, 16).map(DiskId).map_err(|_| "expected 16 hexadecimal digits".to_owned())
 }
 

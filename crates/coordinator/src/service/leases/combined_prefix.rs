@@ -30,7 +30,7 @@ pub async fn merge_chunks(
 }
 
 /// Extends a verified prefix through whichever of `disks` has the next frame, until none has, or it is
-/// `at_most` long. `None` while that can't be known.
+/// `at_most` long. `None` while that can't be known. If a frame can't be read, it is noted for the alarm.
 pub async fn combined_prefix(
     leader: &Leader,
     handle: Handle,
@@ -40,22 +40,28 @@ pub async fn combined_prefix(
 ) -> Option<ChunkDigest> {
     while !disks.is_empty() && !prefix.padded {
         let ask = async |disk: &DiskNumber| {
-            let Some(holder) = leader.read(|catalog| catalog.holder(*disk)) else {
-                return Continuation::Unknown;
-            };
+            let holder = leader.read(|catalog| catalog.holder(*disk))?;
             let request = ExamineRest { disk: holder.disk, handle, after: prefix, at_most };
-            match leader.leases.fences.call(&holder.addr, &request, EXAMINE_TIMEOUT).await {
-                Ok(verified) => Continuation::Verified(verified),
-                Err(CallError::Refused(Refusal::Incomplete)) => Continuation::Lost,
-                Err(_) => Continuation::Unknown,
-            }
+            Some(leader.leases.fences.call(&holder.addr, &request, EXAMINE_TIMEOUT).await)
         };
-        let longer = seal::extend(prefix, &join_all(disks.iter().map(ask)).await)?;
+        let replies = join_all(disks.iter().map(ask)).await;
+        let continuation = |reply: &Option<_>| match reply {
+            Some(Ok(verified)) => Continuation::Verified(*verified),
+            Some(Err(_)) | None => Continuation::Unknown,
+        };
+        let Some(longer) = seal::extend(prefix, &replies.iter().map(continuation).collect::<Vec<_>>()) else {
+            let unreadable = disks.iter().zip(&replies).filter_map(|(disk, reply)| {
+                matches!(reply, Some(Err(CallError::Refused(Refusal::DiskFailed(_))))).then_some(*disk)
+            });
+            leader.repair.unreadable_frames.lock().note(handle, prefix, unreadable.collect());
+            return None;
+        };
         if longer == prefix {
             break;
         }
         runtime::cover("a chunk is merged from rotten replicas");
         prefix = longer;
     }
+    leader.repair.unreadable_frames.lock().forget(handle);
     Some(prefix)
 }
