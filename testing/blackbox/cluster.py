@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -46,6 +47,10 @@ class Node:
         self.image = root / "images" / self.name
         self.former = root / f"former-{self.name}"
         self.process = None
+        # Bound but not listening, so that no other cluster on this machine takes the port while the node is down.
+        self.reservation = socket.socket()
+        self.reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.reservation.bind(("127.0.0.1", int(self.port)))
 
     def start(self):
         if self.process is None:

@@ -1,9 +1,12 @@
 //! Installing the programs that tests and benchmarks need.
 
 use anyhow::Result;
-use xshell::cmd;
+use xshell::{Cmd, cmd};
 
 use crate::workspace::Workspace;
+
+pub const CARGO_SUBCOMMANDS: &str = "xtask/requirements.txt";
+pub const INTEROP_REQUIREMENTS: &str = "testing/interop/requirements.txt";
 
 /// Installs the Debian packages that are missing, if that needs no password. Otherwise it warns and carries on: a test
 /// whose program is missing is skipped loudly, or fails if `CI=true`.
@@ -28,17 +31,8 @@ pub fn debian_packages(Workspace { sh, .. }: &Workspace, packages: &[&str]) {
     }
 }
 
-/// Installs a cargo subcommand, such as `deny`, unless it is there already.
-pub fn cargo_subcommand(Workspace { sh, .. }: &Workspace, name: &str) -> Result<()> {
-    if cmd!(sh, "cargo {name} --version").ignore_stderr().read().is_err() {
-        cmd!(sh, "cargo install --locked --quiet cargo-{name}").env_remove("CARGO_TARGET_DIR").run()?;
-    }
-    Ok(())
-}
-
-/// Makes a virtual environment in `target/venv`, with the tests' requirements and this checkout's Python package built
-/// under a cargo `profile`, and puts it first on the path.
-pub fn python_environment(workspace: &Workspace, profile: &str) -> Result<()> {
+/// Installs a file of requirements into a virtual environment in `target/venv`, and puts that first on the path.
+pub fn python_packages(workspace: &Workspace, requirements: &str) -> Result<()> {
     let (sh, venv) = (&workspace.sh, workspace.target.join("venv"));
     if !venv.join("bin/pip").exists() {
         if cmd!(sh, "python3 -c 'import ensurepip'").ignore_stderr().read().is_err() {
@@ -46,13 +40,16 @@ pub fn python_environment(workspace: &Workspace, profile: &str) -> Result<()> {
         }
         cmd!(sh, "python3 -m venv {venv}").run()?;
     }
-    sh.set_var("PATH", format!("{}/bin:{}", venv.display(), sh.var("PATH")?));
+    sh.set_var("PATH", format!("{}/bin:{}", venv.display(), std::env::var("PATH")?));
     sh.set_var("PIP_DISABLE_PIP_VERSION_CHECK", "1");
-    cmd!(sh, "{venv}/bin/pip install --quiet --requirement testing/interop/requirements.txt").run()?;
-    cmd!(sh, "{venv}/bin/pip install --quiet --no-build-isolation ./crates/python")
+    Ok(cmd!(sh, "{venv}/bin/pip install --quiet --requirement {requirements}").run()?)
+}
+
+/// The command that builds this checkout's Python package under a cargo `profile`, and installs it beside
+/// [`INTEROP_REQUIREMENTS`].
+pub fn wheel<'a>(Workspace { sh, target, .. }: &'a Workspace, profile: &str) -> Cmd<'a> {
+    cmd!(sh, "{target}/venv/bin/pip install --quiet --no-build-isolation ./crates/python")
         .env("MATURIN_PEP517_ARGS", format!("--profile {profile} --locked"))
-        .run()?;
-    Ok(())
 }
 
 /// Unpacks `promtool` into the virtual environment. Installing its package would start a Prometheus server.

@@ -63,7 +63,8 @@ impl Benchmark {
             Self::Edges { options } => {
                 cmd!(sh, "cargo build --release --locked --package tallyfs --example plain").run()?;
                 let binary = workspace.build_release("tallyfs")?;
-                install::python_environment(workspace, "release")?;
+                install::python_packages(workspace, install::INTEROP_REQUIREMENTS)?;
+                install::wheel(workspace, "release").run()?;
                 cmd!(sh, "python testing/interop/costs.py {options...}")
                     .env("TALLYFS_BINARY", binary)
                     .run()?;

@@ -20,20 +20,21 @@ use crate::workspace::Workspace;
 const LIST: &str = "testing/sim/mutants.toml";
 /// Each file here is a checker, and its complaints begin with its name.
 const CHECKERS: &str = "testing/sim/src/promises";
-/// The cargo commands that build the mutants' tests.
-const TEST_BUILDS: [&str; 2] = [
+/// The cargo command that builds the mutants' tests. A second command would build the crates again, with other features.
+const TEST_BUILD: &str =
     "test --no-run -p tallyfs-sim -p tallyfs-client -p tallyfs-coordinator -p tallyfs-consensus
-        --test traps --test limits --test scripted --test catalog --test simulated",
-    "test --no-run -p tallyfs-client --lib",
-];
+    --lib --test traps --test limits --test scripted --test catalog --test simulated";
 
-#[derive(Default, clap::Args)]
+#[derive(clap::Args)]
 pub struct Options {
     /// Mutants in testing/sim/mutants.toml [default: all]
     names: Vec<String>,
     /// Try up to this many random seeds on each mutant that has a story, in place of its story
     #[arg(long)]
     seeds: Option<usize>,
+    /// Only build the mutants' tests
+    #[arg(long, conflicts_with_all = ["names", "seeds"])]
+    no_run: bool,
 }
 
 #[derive(Deserialize)]
@@ -66,12 +67,15 @@ pub fn check_anchors(workspace: &Workspace) -> Result<()> {
     tree::mutate(&workspace.root, &load(workspace)?).map(drop)
 }
 
-pub fn run(workspace: &Workspace, Options { names, seeds }: &Options) -> Result<()> {
+pub fn run(workspace: &Workspace, Options { names, seeds, no_run }: &Options) -> Result<()> {
     let mut mutants = load(workspace)?;
     for name in names {
         ensure!(mutants.contains_key(name), "there is no mutant named {name} in {LIST}");
     }
     let tree = Tree::update(workspace, &mutants)?;
+    if *no_run {
+        return tree.build(TEST_BUILD).map(drop);
+    }
     let is_wanted = |mutant: &Mutant| seeds.is_none() || mutant.story.is_some();
     mutants.retain(|name, mutant| if names.is_empty() { is_wanted(mutant) } else { names.contains(name) });
     let files = workspace.sh.read_dir(CHECKERS)?;
@@ -123,14 +127,12 @@ type Tests = BTreeMap<String, (PathBuf, String)>;
 
 fn list_tests(tree: &Tree) -> Result<Tests> {
     let mut tests = Tests::new();
-    for command in TEST_BUILDS {
-        for program in tree.build(command)? {
-            for path in
-                execute(&program, "--list", "")?.text.lines().filter_map(|line| line.strip_suffix(": test"))
-            {
-                let name = path.rsplit_once("::").map_or(path, |(_, name)| name);
-                tests.insert(name.to_owned(), (program.clone(), path.to_owned()));
-            }
+    for program in tree.build(TEST_BUILD)? {
+        for path in
+            execute(&program, "--list", "")?.text.lines().filter_map(|line| line.strip_suffix(": test"))
+        {
+            let name = path.rsplit_once("::").map_or(path, |(_, name)| name);
+            tests.insert(name.to_owned(), (program.clone(), path.to_owned()));
         }
     }
     Ok(tests)

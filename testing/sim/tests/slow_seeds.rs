@@ -12,6 +12,11 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }
 
+/// `cargo xtask test` keeps these tests to some of the cores, and says how many the whole machine has.
+fn machine_cores() -> usize {
+    std::env::var("MACHINE_CORES").map_or_else(|_| cores(), |count| count.parse().unwrap()).max(2)
+}
+
 fn all_pass(seeds: impl Iterator<Item = u64> + Send) -> Totals {
     let totals = sweep(seeds, cores(), 5, |_| {});
     let failures: Vec<_> = totals.failures.iter().map(ToString::to_string).collect();
@@ -29,7 +34,7 @@ fn a_seed_run_twice_gives_the_same_trace() {
 
 #[test]
 fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
-    let totals = all_pass(0..SEEDS_PER_CORE * cores().max(2) as u64);
+    let totals = all_pass(0..SEEDS_PER_CORE * machine_cores() as u64);
     for mark in [
         "a restarted replica reports from its disk",
         "a lease that can't be sealed is skipped",
@@ -58,7 +63,7 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
 
 #[test]
 fn every_promise_is_kept_in_a_secured_cluster() {
-    let totals = all_pass((FIRST_SECURED_SEED..).take(SEEDS_PER_CORE as usize / 4 * cores().max(2)));
+    let totals = all_pass((FIRST_SECURED_SEED..).take(SEEDS_PER_CORE as usize / 4 * machine_cores()));
     for mark in ["a client renews a file token", "a chunkserver refuses a file token"] {
         assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
     }

@@ -1,0 +1,75 @@
+//! One command of the suite. Its output goes to a log, which is printed if it fails.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+
+use super::tally::{Outcome, Tally};
+use crate::workspace::Workspace;
+
+pub fn logs(workspace: &Workspace) -> PathBuf {
+    workspace.target.join("test-logs")
+}
+
+pub struct Job {
+    name: String,
+    command: Command,
+    log: PathBuf,
+    kind: Kind,
+}
+
+enum Kind {
+    /// The tests can't run if this fails.
+    Build,
+    /// It counts as one test.
+    Check,
+    /// It writes a JUnit report here, of many tests.
+    Runner(PathBuf),
+}
+
+impl Job {
+    pub fn new(workspace: &Workspace, name: &str, command: xshell::Cmd) -> Self {
+        let log = logs(workspace).join(format!("{name}.log"));
+        Self { name: name.to_owned(), command: command.into(), log, kind: Kind::Check }
+    }
+
+    pub fn builds(self) -> Self {
+        Self { kind: Kind::Build, ..self }
+    }
+
+    pub fn reports_to(self, report: PathBuf) -> Self {
+        Self { kind: Kind::Runner(report), ..self }
+    }
+
+    pub fn run(mut self, tally: &Tally) {
+        let began = Instant::now();
+        let outcome = self.execute().unwrap_or_else(|error| Outcome::failure(format!("{error:#}")));
+        let log = String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned();
+        tally.add(&self.name, began.elapsed(), outcome, &log, matches!(self.kind, Kind::Build));
+    }
+
+    fn execute(&mut self) -> Result<Outcome> {
+        fs::create_dir_all(self.log.parent().expect("a log is in a directory"))?;
+        let log = File::create(&self.log)?;
+        if let Kind::Runner(stale) = &self.kind {
+            _ = fs::remove_file(stale);
+        }
+        let command = self.command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let status = command.status().with_context(|| format!("can't run {:?}", command.get_program()))?;
+        let mut outcome = match &self.kind {
+            Kind::Build => Outcome::default(),
+            Kind::Check => Outcome { passed: status.success().into(), ..Outcome::default() },
+            Kind::Runner(report) => {
+                let report = fs::read_to_string(report);
+                Outcome::from_junit(&report.with_context(|| format!("{status}, and no report"))?)?
+            }
+        };
+        if !status.success() && outcome.failed.is_empty() {
+            outcome.failed.push(status.to_string());
+        }
+        Ok(outcome)
+    }
+}
