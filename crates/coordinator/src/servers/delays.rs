@@ -179,7 +179,7 @@ impl Disk {
             let explained = self.ratio_due_to_load(typical.rate).clamp(ratio.min(1.0), ratio.max(1.0));
             let band = knob!("BAND", 1.0);
             let explained = explained * (ratio / explained).clamp(1.0 / band, band);
-            let sample = (ratio / explained).max(RATIO_MIN).powf(knob!("GAIN", 2.0));
+            let sample = (ratio / explained).powf(knob!("GAIN", 2.0)).max(RATIO_MIN * RATIO_MIN);
             let expected_max = (knob!("CAP_MS", 60.0) / 1e3 / typical_delay)
                 .clamp(knob!("CAP_MIN", 1.4), RATIO_MAX * RATIO_MAX / 2.0);
             let sample_max = (expected_max / load_factor(self.peak_rate, typical.rate)).max(1.0);

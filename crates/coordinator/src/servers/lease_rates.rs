@@ -18,6 +18,9 @@ use crate::catalog::DiskNumber;
 const RATE_MAX: u64 = 1 << 36;
 /// A report that is within this factor of a lease's rate is averaged with it. One that isn't shows a new load.
 const STEADY_FACTOR: u64 = 2;
+/// A few large records change a report by this much, whatever the rate.
+const RATE_NOISE: u64 = 1 << 20;
+const REPORTS_AVERAGED: u64 = 4;
 /// A lease's commit mark is sampled no more often than this.
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(500);
 
@@ -46,6 +49,8 @@ pub struct LeaseRate {
     pub rate: u64,
     /// Its primary's latest report.
     pub report: Option<LeaseReport>,
+    /// How many reports its rate is an average of.
+    report_count: u32,
     /// `false` once it is being handed over or failed over.
     is_active: bool,
     /// Its successors have been placed, and count on the disks instead of it.
@@ -59,6 +64,7 @@ impl LeaseRate {
             disks,
             rate: rate.min(RATE_MAX),
             report: None,
+            report_count: 0,
             is_active: true,
             is_replaced: false,
             last_sample: None,
@@ -216,10 +222,14 @@ impl LeaseRates {
         let file = self.files.get_mut(&report.lease.file);
         let Some(lease) = file.and_then(|file| file.leases.get_mut(&report.lease.version)) else { return };
         let reported = report.bytes_per_second.min(RATE_MAX);
-        let is_near = (lease.rate / STEADY_FACTOR..=lease.rate * STEADY_FACTOR).contains(&reported);
+        let is_near = reported.max(lease.rate)
+            <= STEADY_FACTOR * reported.min(lease.rate) + knob!("SLACK", RATE_NOISE as f64) as u64;
         let is_steady = is_near && lease.report.is_some();
+        let n = u64::from(lease.report_count + 1).min(knob!("SMOOTH", REPORTS_AVERAGED as f64) as u64);
         self.totals.change(report.lease, lease, |lease| {
-            lease.rate = if is_steady { lease.rate.midpoint(reported) } else { reported };
+            lease.report_count = if is_steady { n as u32 } else { 1 };
+            lease.rate =
+                if is_steady && reported > 0 { (lease.rate * (n - 1) + reported) / n } else { reported };
             lease.report = Some(report);
         });
     }
