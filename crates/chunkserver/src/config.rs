@@ -32,12 +32,11 @@ pub struct Config {
 
     /// How often the replicas of a lease send each other keepalives.
     pub keepalive_interval: Duration,
-    /// A peer is suspected after this much silence: half if it is busy, and more if replies have lately been slow.
+    /// A peer is late after this much silence, or more if its replies have lately been slow. It is silent after
+    /// [`rpc::GRACE`] more.
     pub silence_timeout: Duration,
-    /// A replica is suspected once it has held the other two up for this long, batch after batch.
-    pub slow_timeout: Duration,
-    /// A lease that has batches out, and commits none for this long, is ended whoever is at fault.
-    pub commit_timeout: Duration,
+    /// A connection that carries batches is closed after this long without any reply, which ends its leases.
+    pub connection_timeout: Duration,
 
     /// How many throttled copies may run at once. As many unthrottled ones may run besides.
     pub copies_at_once: usize,
@@ -67,9 +66,8 @@ impl Default for Config {
             idle_timeout: Duration::from_secs(60),
             successor_idle_timeout: Duration::from_secs(30),
             keepalive_interval: Duration::from_millis(100),
-            silence_timeout: Duration::from_millis(250),
-            slow_timeout: Duration::from_millis(700),
-            commit_timeout: Duration::from_secs(10),
+            silence_timeout: Duration::from_millis(150),
+            connection_timeout: Duration::from_secs(2),
             copies_at_once: 16,
             copy_piece_bytes: 1 << 20,
             adopts_remembered: 4096,

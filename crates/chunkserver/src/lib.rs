@@ -13,7 +13,6 @@ mod heartbeat;
 mod lease_reports;
 mod leases;
 mod meter;
-mod peak;
 mod peers;
 mod prefix;
 mod primary;
@@ -167,6 +166,7 @@ fn routes(server: &Arc<Server>) -> Router {
         .call(server, |server, Ping| async move { Ok(server.incarnation) })
         .in_order::<Replicate>(server)
         .call(server, secondary::confirm)
+        .call(server, secondary::probe)
         .call(server, heartbeat::notify_lease)
         .call(server, fence::handle_fence);
     repair::add_routes(&mut router, server);

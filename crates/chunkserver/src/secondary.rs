@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use protocol::frame::{self, HEADER_BYTES};
-use protocol::messages::replication::{Confirm, Replicate};
+use protocol::messages::replication::{Confirm, Probe, Replicate};
 use protocol::{Offset, Refusal};
 use rpc::{InOrder, Responder};
 use tokio::sync::OwnedSemaphorePermit;
@@ -61,4 +61,8 @@ fn check_batch(replica: &Replica, offset: Offset, frames: Bytes) -> Result<Batch
 
 pub(crate) async fn confirm(server: Arc<Server>, request: Confirm) -> Result<(), Refusal> {
     server.leases.secondary(request.lease)?.confirm(request.commit)
+}
+
+pub(crate) async fn probe(server: Arc<Server>, request: Probe) -> Result<bool, Refusal> {
+    Ok(server.leases.secondary(request.lease)?.store.is_stalled())
 }

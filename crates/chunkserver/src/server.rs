@@ -19,7 +19,6 @@ use crate::disks::Disks;
 use crate::heartbeat::HeartbeatState;
 use crate::leases::Leases;
 use crate::meter::AppendMeter;
-use crate::peak::Peak;
 use crate::peers::Peers;
 use crate::repair::RepairState;
 use crate::{Config, StartOptions};
@@ -35,8 +34,6 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// when it accepts a loss.
 const LOG_POSITION_LAG_MAX: u64 = 1 << 16;
 
-const OVERLOAD_HALF_LIFE: Duration = Duration::from_secs(1);
-
 pub(crate) struct Server {
     pub addr: Addr,
     pub rack: String,
@@ -51,8 +48,6 @@ pub(crate) struct Server {
     pub heartbeat: HeartbeatState,
     pub repair: RepairState,
     pub meter: Mutex<AppendMeter>,
-    /// How much of a lease's wait has lately been the load, and no one replica's fault.
-    pub overload: Mutex<Peak>,
     pub primary_room: Arc<Semaphore>,
     /// The entries that its primaries' tables of writers can borrow.
     pub writer_table_pool: Arc<MemoryBudget>,
@@ -74,7 +69,6 @@ impl Server {
             heartbeat: HeartbeatState::default(),
             repair: RepairState::new(identity.clone(), &options.config),
             meter: Mutex::new(AppendMeter::new(runtime::now())),
-            overload: Mutex::new(Peak::new(OVERLOAD_HALF_LIFE)),
             primary_room: Arc::new(Semaphore::new(options.config.primary_queue_bytes)),
             writer_table_pool: MemoryBudget::new(options.config.server_writer_table_entries),
             secondary_room: Arc::new(Semaphore::new(options.config.secondary_queue_bytes)),

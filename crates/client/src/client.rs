@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coordinator_client::{CoordinatorClient, FileTokenCache};
-use protocol::messages::data::Ping;
+use protocol::messages::heartbeat::Cause;
 use protocol::messages::layout::CannotReach;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Remove, Rename, Stat};
 use protocol::{Access, Addr, FileId, FilePath, Lease, Nonce, Request, Token};
-use rpc::{CallError, Credentials, Identity, Pool};
+use rpc::{CallError, Credentials, Identity, Keepalive, Pool};
+use runtime::FailureDetector;
 
 use crate::append::FileSenders;
 use crate::read::ReplicaSelector;
@@ -268,14 +269,19 @@ impl Client {
     }
 
     /// Whether a lease's primary answers a ping. If it doesn't, the coordinator is told.
-    pub(crate) async fn check_primary(&self, lease: &Lease, timeout: Duration) -> bool {
-        let primary = lease.primary();
-        let answers = self.call_server(&primary.addr, &Ping, timeout).await == Ok(primary.incarnation);
-        if !answers {
-            runtime::cover("a client can't reach a primary");
-            let _ = self.call_within(&CannotReach { lease: lease.id }, timeout).await;
+    pub(crate) async fn check_primary(&self, lease: &Lease, detector: &mut FailureDetector) -> bool {
+        let mut keepalive = Keepalive::send(&self.shared.control, lease.primary(), detector);
+        let mut outcome = keepalive.next().await;
+        if outcome == Err(Cause::Late) {
+            outcome = keepalive.next().await;
         }
-        answers
+        drop(keepalive);
+        if outcome.is_err() {
+            runtime::cover("a client can't reach a primary");
+            self.deprioritize(&lease.primary().addr);
+            let _ = self.call_within(&CannotReach { lease: lease.id }, 2 * self.config().ping_delay).await;
+        }
+        outcome.is_ok()
     }
 }
 

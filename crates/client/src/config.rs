@@ -19,7 +19,8 @@ pub struct Config {
 
     /// After this long without a reply from a primary, the client also asks the coordinator for a newer lease.
     pub stall_timeout: Duration,
-    /// After this long without an acknowledgement, an appender pings the primary. The ping's timeout is twice this.
+    /// After this long without an acknowledgement, an appender pings the primary. The answer is late after as long
+    /// again, or more if earlier ones were slow, and the primary is out of reach after another 250 ms.
     pub ping_delay: Duration,
     /// The time between an appender's pings. It also serves as the timeout of a reader's request for the commit mark,
     /// beyond the time that the server may hold that request.

@@ -18,16 +18,15 @@ pub struct Config {
     pub chunk_allowance_bytes: u64,
     /// About how long until a lease that has finished a chunk is handed over. One that hasn't gets ten times as long.
     pub rotation_interval: Duration,
-    /// How long a server has to acknowledge a new lease. It gets longer if the file's leases have been failing.
+    /// How long a server has to acknowledge a new lease. It gets longer if it has been failing leases.
     pub notify_timeout: Duration,
-    /// How long a primary has to hand over, before it is fenced.
+    /// A lease that is being handed over is fenced if it commits nothing for this long. A primary that has
+    /// acknowledged the request gets twice as long at first.
     pub hand_over_timeout: Duration,
-    /// A slow disk that syncs this much while its slower appends wait counts as overloaded, rather than faulty.
-    pub overloaded_bytes: u64,
     /// How long a seal waits for the other replicas' reports, once the first has come (S10).
     pub seal_delay_max: Duration,
 
-    /// The first back-off for a server that fails a lease, or for a file that keeps failing over. Each next one doubles.
+    /// The first back-off for a server that fails a lease. Each next one doubles.
     pub backoff_min: Duration,
     pub backoff_max: Duration,
 
@@ -58,7 +57,6 @@ impl Default for Config {
             rotation_interval: Duration::from_secs(60),
             notify_timeout: Duration::from_millis(300),
             hand_over_timeout: Duration::from_secs(5),
-            overloaded_bytes: 20 << 20,
             seal_delay_max: Duration::from_millis(100),
             backoff_min: Duration::from_secs(1),
             backoff_max: Duration::from_secs(60),

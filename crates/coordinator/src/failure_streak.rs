@@ -33,9 +33,4 @@ impl FailureStreak {
         let backoff = runtime::Backoff::new(config.backoff_min, config.backoff_max);
         self.count.checked_sub(tolerated + 1).map_or(Duration::ZERO, |earlier| backoff.delay(earlier))
     }
-
-    /// Whether `delay` has passed since the last failure.
-    pub fn has_waited(&self, delay: Duration, now: Instant) -> bool {
-        self.last_failure.is_none_or(|last| now >= last + delay)
-    }
 }

@@ -76,6 +76,11 @@ impl Connection {
         Self { shared, _driver: Arc::new(driver) }
     }
 
+    /// Opens a second connection to the same server.
+    pub(crate) fn open_another(&self) -> Self {
+        Self::open(self.addr().clone(), self.shared.identity.clone())
+    }
+
     pub fn addr(&self) -> &Addr {
         &self.shared.addr
     }
@@ -161,6 +166,11 @@ impl Connection {
     /// Fails every call that is waiting, and any made later.
     pub fn close(&self, reason: &str) {
         self.shared.close(reason);
+    }
+
+    /// Whether the handshake is done. Until then no request has left this process.
+    pub fn is_established(&self) -> bool {
+        self.shared.calls.lock().established
     }
 
     pub fn is_closed(&self) -> bool {

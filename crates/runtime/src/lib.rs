@@ -6,6 +6,7 @@
 mod backoff;
 mod clock;
 pub mod disk;
+mod failure_detector;
 mod host;
 mod linux;
 pub mod net;
@@ -13,5 +14,6 @@ mod task;
 
 pub use backoff::Backoff;
 pub use clock::{Clock, Elapsed, Instant, cpu_time, now, sleep, sleep_until, timeout, timeout_at, wall_time};
+pub use failure_detector::FailureDetector;
 pub use host::{Entered, Host, cover, enter, jitter, random, random_below};
 pub use task::{Task, on_disk_thread, spawn, spawn_on_disk_thread, yield_now};

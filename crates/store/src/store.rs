@@ -295,7 +295,7 @@ impl Store {
         self.shared.failure()
     }
 
-    /// Whether calls are pending, and none has finished for [`Config::stall_timeout`].
+    /// Whether calls are pending, and none has finished for at least [`Config::stall_timeout`].
     pub fn is_stalled(&self) -> bool {
         self.shared.watchdog.is_stalled()
     }

@@ -7,19 +7,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use runtime::FailureDetector;
 use tokio::sync::{Notify, watch};
 
 use crate::StoreError;
 use crate::store::Shared;
 
-/// Waiting is counted in ticks, so a process that was paused doesn't blame its disk for the pause.
-const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum State {
     #[default]
     Answering,
-    /// It may only be busy, so it is avoided but not failed.
+    /// It may only be busy, so leases leave it, but its chunks still count.
     Stalled,
     /// It stays so until every call that is pending has returned.
     Hung,
@@ -82,44 +82,27 @@ impl Watchdog {
     pub async fn changed(&self) {
         let _ = self.state.subscribe().changed().await;
     }
-
-    fn is_idle(&self) -> bool {
-        [&self.reads, &self.writes].iter().all(|calls| calls.pending.load(SeqCst) == 0)
-    }
-}
-
-/// How long calls of one kind have been pending with none finishing.
-#[derive(Default)]
-struct Stall {
-    finished: u64,
-    length: Duration,
-}
-
-impl Stall {
-    fn tick(&mut self, calls: &Calls) -> Duration {
-        let finished = calls.finished.load(SeqCst);
-        let is_stuck = calls.pending.load(SeqCst) > 0 && finished == self.finished;
-        self.finished = finished;
-        self.length = if is_stuck { self.length + TICK_INTERVAL } else { Duration::ZERO };
-        self.length
-    }
 }
 
 impl Shared {
     pub async fn watch_for_hangs(self: Arc<Self>) {
         let watchdog = &self.watchdog;
-        let (mut reads, mut writes) = (Stall::default(), Stall::default());
+        let detector = FailureDetector::new(self.config.stall_timeout, TICK_INTERVAL);
+        let mut detectors = [(&watchdog.reads, detector.clone()), (&watchdog.writes, detector)];
         loop {
-            if watchdog.is_idle() && !watchdog.is_stalled() {
-                watchdog.call_begun.notified().await;
+            let (mut is_idle, mut is_stalled, mut silence) = (true, false, Duration::ZERO);
+            for (calls, detector) in &mut detectors {
+                let is_waiting = calls.pending.load(SeqCst) > 0;
+                is_idle &= !is_waiting;
+                is_stalled |=
+                    detector.tick(calls.finished.load(SeqCst), is_waiting, runtime::now()).is_some();
+                silence = silence.max(detector.silence());
             }
-            runtime::sleep(TICK_INTERVAL).await;
-            let stall = reads.tick(&watchdog.reads).max(writes.tick(&watchdog.writes));
             let before = *watchdog.state.borrow();
             let state = match before {
-                State::Hung if !watchdog.is_idle() => State::Hung,
-                _ if stall >= self.config.hang_timeout => State::Hung,
-                _ if stall >= self.config.stall_timeout => State::Stalled,
+                State::Hung if !is_idle => State::Hung,
+                _ if silence >= self.config.hang_timeout => State::Hung,
+                _ if is_stalled => State::Stalled,
                 _ => State::Answering,
             };
             if state != before {
@@ -128,6 +111,10 @@ impl Shared {
                     runtime::cover("a disk hung");
                     self.fail_waiting_appends(&self.write_failed(&self.hang()), |_| true);
                 }
+            }
+            runtime::sleep(TICK_INTERVAL).await;
+            if is_idle {
+                watchdog.call_begun.notified().await;
             }
         }
     }

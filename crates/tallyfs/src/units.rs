@@ -32,6 +32,15 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     time.ok_or_else(|| "expected a time with its unit, such as 500ms, 30s, 2h or 7d".to_owned())
 }
 
+/// For a failure detector, which divides its timeout into ticks, and multiplies it.
+pub fn timeout(text: &str) -> Result<Duration, String> {
+    let range = Duration::from_millis(50)..=Duration::from_secs(3600);
+    duration(text).and_then(|time| match range.contains(&time) {
+        true => Ok(time),
+        false => Err("expected a time from 50ms to 1h".to_owned()),
+    })
+}
+
 /// For the load options of `bench`, which are in seconds so that one command line drives other systems too.
 pub fn seconds(text: &str) -> Result<Duration, String> {
     duration(&if has_unit(text) { text.to_owned() } else { format!("{text}s") })

@@ -68,8 +68,8 @@ fn refuses_whatever_it_cannot_honour() {
 }
 
 fn shipped() -> Vec<Scenario> {
-    let dirs =
-        ["", "/large", "/speed", "/wide"].map(|dir| format!("{}/scenarios{dir}", env!("CARGO_MANIFEST_DIR")));
+    let dirs = ["", "/large", "/placement", "/speed", "/wide"]
+        .map(|dir| format!("{}/scenarios{dir}", env!("CARGO_MANIFEST_DIR")));
     let paths = dirs.iter().flat_map(|dir| std::fs::read_dir(dir).unwrap()).map(|file| file.unwrap().path());
     paths.filter(|path| path.is_file()).map(|path| Scenario::read(&path).unwrap()).collect()
 }

@@ -140,7 +140,6 @@ impl ConfigRandomizer<'_> {
         self.vary_ms(&mut config.rotation_interval, 300, 10_000);
         self.vary_ms(&mut config.notify_timeout, 100, 1000);
         self.vary_ms(&mut config.hand_over_timeout, 100, 5000);
-        self.vary(&mut config.overloaded_bytes, 1, 1000);
         self.vary_ms(&mut config.seal_delay_max, 1, 500);
         self.vary_ms(&mut config.backoff_min, 100, 1000);
         self.vary(&mut config.reserve_bytes, 1, 4096);
@@ -200,8 +199,7 @@ impl ConfigRandomizer<'_> {
         self.vary(&mut config.writer_table_entries, 8, 200);
         self.vary_ms(&mut config.keepalive_interval, 100, 500);
         self.vary_ms(&mut config.silence_timeout, 100, 2000);
-        self.vary_ms(&mut config.slow_timeout, 100, 2000);
-        self.vary_ms(&mut config.commit_timeout, 1000, 10_000);
+        self.vary_ms(&mut config.connection_timeout, 1000, 10_000);
         self.vary(&mut config.copies_at_once, 1, 4);
         self.vary(&mut config.copy_piece_bytes, chunk_bytes / 8, chunk_bytes);
         self.vary(&mut config.adopts_remembered, 1, 16);

@@ -25,7 +25,7 @@ fn story_with(settings: Settings, tell: impl AsyncFn(Rc<Cluster>) + Copy + 'stat
 }
 
 /// For 30 s, keeps giving the files leases as `owner`, and reporting each primary as unreachable as `reporter`. Gives
-/// the number of failovers.
+/// the number of leases that have moved. The primaries are healthy, so all must have been handed over.
 async fn report_unreachable(owner: &Client, reporter: &Client, file_count: usize) -> u64 {
     let mut files = Vec::<FileId>::new();
     for nth in 0..file_count {
@@ -42,7 +42,9 @@ async fn report_unreachable(owner: &Client, reporter: &Client, file_count: usize
         }
         runtime::sleep(SECOND / 2).await;
     }
-    owner.call(&Status).await.unwrap().failover_count
+    let status = owner.call(&Status).await.unwrap();
+    assert_eq!(status.failover_count, 0);
+    status.lease_move_count
 }
 
 #[test]
@@ -57,12 +59,12 @@ fn a_read_token_ends_no_lease() {
 fn an_append_token_ends_only_so_many_leases_however_many_files_it_has() {
     story(async |cluster| {
         let writer = cluster.client_of(cluster.create_token(Rights::APPEND, "/logs").await);
-        let failovers = report_unreachable(&cluster.operator_client(), &writer, 60).await;
-        assert!((100..=165).contains(&failovers), "{failovers}");
+        let moves = report_unreachable(&cluster.operator_client(), &writer, 60).await;
+        assert!((100..=165).contains(&moves), "{moves}");
 
         // It has used up nobody else's allowance.
         let other = cluster.client_of(cluster.create_token(Rights::APPEND, "/logs").await);
-        assert!(report_unreachable(&cluster.operator_client(), &other, 30).await >= failovers + 90);
+        assert!(report_unreachable(&cluster.operator_client(), &other, 30).await >= moves + 90);
     });
 }
 
@@ -116,17 +118,16 @@ fn an_address_in_an_open_cluster_ends_only_so_many_leases_and_an_operator_any_nu
             };
             cluster.world.machine(machine).run(reporting).await
         };
-        let failovers = report_from("complainer", 60).await;
-        assert!((100..=165).contains(&failovers), "{failovers}");
-        let failovers_by_both = report_from("other", 30).await;
-        assert!(failovers_by_both >= failovers + 90);
+        let moves = report_from("complainer", 60).await;
+        assert!((100..=165).contains(&moves), "{moves}");
+        assert!(report_from("other", 30).await >= moves + 90);
 
         let operator = cluster.operator_client();
         let file = operator.open("/moved", true).await.unwrap().file;
         for _ in 0..200 {
             fail_over(&operator, file).await;
         }
-        assert_eq!(operator.call(&Status).await.unwrap().failover_count, failovers_by_both + 200);
+        assert_eq!(operator.call(&Status).await.unwrap().failover_count, 200);
     });
 }
 

@@ -217,9 +217,8 @@ impl Primary {
         let commit_before = state.flights.commit();
         match outcome {
             Ok(()) => {
-                let now = runtime::now();
-                let sent = state.flights.synced(round, slot, now);
-                state.delays.record(slot, now - sent);
+                let sent = state.flights.synced(round, slot);
+                state.delays.record(slot, sent.elapsed());
             }
             Err(error) => {
                 tracing::debug!(lease = %self.replica.lease, slot, %error, "a batch failed");

@@ -7,9 +7,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture, join};
 use protocol::messages::heartbeat::{Cause, Release};
-use protocol::messages::replication::{Confirm, Replicate};
+use protocol::messages::replication::{Confirm, Probe, Replicate};
 use protocol::{Incarnation, Lease, LeaseId, Offset, Refusal};
 use rpc::{CallError, Connection, Payload};
+use runtime::FailureDetector;
 
 use super::flights::Round;
 use super::{Primary, Stage, State};
@@ -38,6 +39,8 @@ pub(super) struct Pipeline {
     /// These change only while no batch is out, so that batches arrive in the order sent.
     lane: Lane,
     connections: [Connection; 2],
+    /// One for each connection.
+    detectors: [FailureDetector; 2],
     /// The last bare confirmation that was begun, and whether both secondaries gave it.
     last_confirm: Round,
     confirming: Fuse<BoxFuture<'static, bool>>,
@@ -47,11 +50,14 @@ impl Pipeline {
     pub fn new(server: Arc<Server>, primary: Arc<Primary>, lease: &Lease) -> Self {
         let secondaries = lease.secondaries().map(|slot| server.peers.get(slot));
         let lane = Lane::SHARED;
+        let detector =
+            FailureDetector::new(server.config.connection_timeout, server.config.keepalive_interval);
         Self {
             lease: lease.id,
             replicas: lease.replicas.each_ref().map(|slot| slot.incarnation),
             lane,
             connections: secondaries.each_ref().map(|peer| peer.lane(lane)),
+            detectors: [detector.clone(), detector],
             last_confirm: Round::default(),
             confirming: Fuse::terminated(),
             secondaries,
@@ -74,10 +80,7 @@ impl Pipeline {
             tokio::select! {
                 biased;
                 () = &mut tick => {
-                    let state = &mut *primary.state.lock();
-                    self.tick(state);
-                    // With nothing in flight, no replica can be slow.
-                    is_resting = state.flights.len() == 0;
+                    is_resting = !self.tick();
                     tick = runtime::sleep(if is_resting { 10 * interval } else { interval });
                 }
                 by_both = &mut self.confirming => self.hear_confirm(by_both),
@@ -174,22 +177,46 @@ impl Pipeline {
         }
     }
 
-    fn tick(&self, state: &mut State) {
-        let (config, now) = (&self.server.config, runtime::now());
-        if now - state.last_append >= config.idle_timeout {
+    /// Looks for a connection or a disk that has stopped answering. Returns whether any batch is in flight.
+    fn tick(&mut self) -> bool {
+        let (mut state, now) = (self.primary.state.lock(), runtime::now());
+        if now - state.last_append >= self.server.config.idle_timeout {
             state.hand_over(true);
         }
-        let mut overload = self.server.overload.lock();
-        if self.server.primary_room.available_permits() == 0 {
-            // Under overload, batches queue up at whichever disk is a little slower than the rest, and that is no
-            // fault.
-            overload.note(2 * config.slow_timeout, now);
+        let waits = [0, 1, 2].map(|slot| state.flights.oldest_unsynced(slot).map(|sent| now - sent));
+        drop(state);
+        for (slot, (connection, detector)) in
+            (OWN + 1..).zip(self.connections.iter().zip(&mut self.detectors))
+        {
+            if detector.tick(connection.answered(), waits[slot].is_some(), now).is_some() {
+                runtime::cover("a connection that carries batches falls silent");
+                connection.close("no answer to a batch or a probe");
+            }
         }
-        let suspect = state.flights.tick(config, &mut overload, now);
-        if let Some(slot) = suspect {
-            runtime::cover("a slow replica is suspected");
-            let (server, lease, suspect) = (self.server.clone(), self.lease, self.replicas[slot]);
-            runtime::spawn(async move { drop(server.report_failure(lease, suspect, Cause::Slow).await) });
+        for (slot, wait) in waits.into_iter().enumerate() {
+            if let Some(wait) = wait.filter(|wait| *wait >= self.server.config.keepalive_interval) {
+                // Disks that stall together probably share the cause, which a new lease wouldn't escape.
+                let is_alone = waits.iter().any(|other| *other < Some(wait / 2));
+                self.probe(slot, is_alone);
+            }
+        }
+        waits != [None; 3]
+    }
+
+    /// Asks a replica that owes an answer whether its disk has stalled, and with `should_report` reports it if so.
+    fn probe(&self, slot: usize, should_report: bool) {
+        let (server, lease, suspect) = (self.server.clone(), self.lease, self.replicas[slot]);
+        let hear = move |is_stalled| {
+            if is_stalled == Ok(true) && should_report {
+                runtime::cover("a stalled disk is reported");
+                runtime::spawn(async move {
+                    drop(server.report_failure(lease, suspect, Cause::DiskStalled).await)
+                });
+            }
+        };
+        match slot {
+            OWN => hear(Ok(self.primary.replica.store.is_stalled())),
+            _ => drop(self.connections[slot - 1].send_then(&Probe { lease }, 0, |_| {}, hear)),
         }
     }
 

@@ -15,7 +15,6 @@ use super::flights::Flights;
 use super::sequencer::{Records, Rejection, Sequencer};
 use super::writers::DedupTable;
 use crate::Config;
-use crate::peak::Peak;
 use crate::replica::Batch;
 
 const LEASE: LeaseId = LeaseId { file: FileId(1), version: Version(1) };
@@ -158,51 +157,11 @@ fn the_commit_mark_waits_for_all_three_syncs_of_every_earlier_batch() {
     let [first, second] = [(); 2].map(|()| flights.launch(&next_batch(&mut sequencer), at(0)));
 
     for (round, slot) in [(second, 0), (second, 1), (second, 2), (first, 0), (first, 2)] {
-        flights.synced(round, slot, at(1));
+        flights.synced(round, slot);
         assert_eq!(flights.commit(), Offset(0));
     }
-    flights.synced(first, 1, at(1));
+    flights.synced(first, 1);
     assert_eq!((flights.commit(), flights.last_confirmed), (Offset(1600), second));
-}
-
-#[test]
-fn no_overload_excuses_a_hung_replica_for_seven_seconds() {
-    let (mut sequencer, mut flights) =
-        (sequencer(9, &Config::default()), Flights::new(chunk_size(), ChunkIndex(0)));
-    append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
-    let batch = sequencer.next_batch(false).unwrap();
-    let mut stuck = Flights::new(chunk_size(), ChunkIndex(0));
-    stuck.launch(&batch, at(0));
-    let round = flights.launch(&batch, at(60_000));
-    [0, 2].into_iter().for_each(|slot| flights.synced(round, slot, at(60_002)));
-    let mut overload = Peak::new(Duration::from_secs(1));
-    let suspect = (601..670).find_map(|tick| {
-        stuck.tick(&Config::default(), &mut overload, at(tick * 100));
-        flights.tick(&Config::default(), &mut overload, at(tick * 100))
-    });
-    assert_eq!(suspect, Some(1));
-}
-
-#[test]
-fn a_replica_is_suspected_for_lagging_the_others_and_not_for_overload() {
-    let suspect_after_a_second = |others_synced_at: Option<u64>, other_leases_wait_ms| {
-        let (mut sequencer, mut flights) =
-            (sequencer(9, &Config::default()), Flights::new(chunk_size(), ChunkIndex(0)));
-        append(&mut sequencer, 1, 0, 0, &[100]).unwrap();
-        let round = flights.launch(&next_batch(&mut sequencer), at(0));
-        others_synced_at
-            .iter()
-            .for_each(|&millis| [0, 2].into_iter().for_each(|slot| flights.synced(round, slot, at(millis))));
-        let mut overload = Peak::new(Duration::from_secs(1));
-        (3..13).find_map(|tick| {
-            overload.note(Duration::from_millis(other_leases_wait_ms), at(tick * 100));
-            flights.tick(&Config::default(), &mut overload, at(tick * 100))
-        })
-    };
-    assert_eq!(suspect_after_a_second(Some(2), 0), Some(1));
-    assert_eq!(suspect_after_a_second(Some(2), 500), None);
-    assert_eq!(suspect_after_a_second(Some(200), 0), None);
-    assert_eq!(suspect_after_a_second(None, 0), None);
 }
 
 #[test]

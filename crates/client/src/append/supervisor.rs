@@ -8,7 +8,7 @@ use futures::future::{Fuse, FusedFuture};
 use protocol::Version;
 use protocol::messages::layout::AwaitLease;
 use rpc::Connection;
-use runtime::Instant;
+use runtime::{FailureDetector, Instant};
 use tokio::sync::Notify;
 
 use super::file_sender::{FileSender, NextAction};
@@ -29,6 +29,7 @@ pub async fn supervise(sender: Arc<FileSender>, version: Version, wake: Arc<Noti
                 return;
             }
         };
+        leave_unreachable_primary(&sender, version);
         if checks.is_some_and(|checks| checks.await_lease) && awaiting_lease.is_terminated() {
             awaiting_lease = await_lease(&sender, version).boxed().fuse();
         }
@@ -82,6 +83,17 @@ async fn await_lease(sender: &FileSender, past: Version) -> Option<ReplyCount> {
     None
 }
 
+/// Stops waiting for the answers of a former primary that has lately been out of reach, if the requests have yet to leave.
+fn leave_unreachable_primary(sender: &FileSender, version: Version) {
+    let former =
+        sender.inspect(version, |lease| lease.route.successors().and_then(|_| lease.connection.clone()));
+    if let Some(connection) =
+        former.filter(|it| !it.is_established() && sender.client.is_deprioritized(it.addr()))
+    {
+        connection.close("its lease has moved");
+    }
+}
+
 /// Closes the connection to a former primary, on which requests were abandoned, unless another reply comes by
 /// `deadline`. After a partition, TCP's back-off would keep the connection dead long after a later lease could use
 /// it.
@@ -98,9 +110,10 @@ async fn close_if_silent(count: ReplyCount, deadline: Instant) {
 async fn check_primary(sender: &FileSender, version: Version) {
     let (client, config) = (&sender.client, sender.client.config());
     let Some(lease) = sender.inspect(version, |lease| lease.route.lease().cloned()) else { return };
+    let mut detector = FailureDetector::new(config.ping_delay, config.ping_delay / 5);
     let before = ReplyCount::of(sender, version);
     loop {
-        let answers = client.check_primary(&lease, 2 * config.ping_delay).await;
+        let answers = client.check_primary(&lease, &mut detector).await;
         let silent = before.as_ref().filter(|count| count.is_unchanged());
         if let Some(count) = silent
             && (!answers || count.at.elapsed() >= config.silence_timeout)
@@ -108,7 +121,7 @@ async fn check_primary(sender: &FileSender, version: Version) {
             runtime::cover("an appender replaces a silent connection");
             count.connection.close("timed out");
         }
-        runtime::sleep(config.ping_interval).await;
+        runtime::sleep(if answers { config.ping_interval } else { config.stall_timeout }).await;
         if silent.is_none_or(|count| count.connection.is_closed()) {
             return;
         }

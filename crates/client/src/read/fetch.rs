@@ -173,7 +173,12 @@ impl Client {
         }
     }
 
-    fn deprioritize(&self, addr: &Addr) {
+    pub(crate) fn is_deprioritized(&self, addr: &Addr) -> bool {
+        let state = self.shared.replica_selector.0.lock();
+        state.deprioritized_until.get(addr).is_some_and(|until| *until > runtime::now())
+    }
+
+    pub(crate) fn deprioritize(&self, addr: &Addr) {
         let now = runtime::now();
         let mut state = self.shared.replica_selector.0.lock();
         state.deprioritized_until.retain(|_, until| *until > now);

@@ -1,17 +1,44 @@
 //! Requests to end a lease, from its replicas and its clients, and which of them are acted on.
+//!
+//! A fault that is certain ends the lease at once. A brief silence, or a client's word, takes a second witness.
+
+use std::time::Duration;
 
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Cause, ReportFailure};
-use protocol::{LeaseId, Principal, Refusal};
+use protocol::{FileId, Incarnation, LeaseId, Principal, Refusal};
+use runtime::Instant;
+use rustc_hash::FxHashMap;
 
-use super::failover_limiter::FailoverLimiter;
 use super::hand_over::HandOverCause;
-use super::lifecycle::Lifecycle;
-use super::{Context, LeaseManager};
-use crate::catalog::{Command, DiskNumber, Grant};
+use super::{Action, Context, LeaseManager};
+use crate::catalog::{Command, ServerNumber, Stage};
+
+const UNREACHABLE_PRIMARIES_MAX: usize = 32;
+/// A principal may move this many leases at once, as when its machines lose a rack, and then one in each interval.
+const MOVE_BURST: u32 = 100;
+const MOVE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What is remembered of recent reports.
+#[derive(Default)]
+pub struct FailureReports {
+    late: FxHashMap<Incarnation, LateServer>,
+    /// The servers that each file's clients couldn't reach as primaries, oldest first, and when the last was reported.
+    unreachable_primaries: FxHashMap<FileId, (Vec<ServerNumber>, Instant)>,
+    /// A token bucket for each principal that has moved leases, as the time at which it is full again.
+    moves_refilled_at: FxHashMap<Principal, Instant>,
+}
+
+struct LateServer {
+    first_reporter: Incarnation,
+    reported_at: Instant,
+    has_second_witness: bool,
+    /// The leases that were reported, and wait for the second witness.
+    leases: Vec<LeaseId>,
+}
 
 impl LeaseManager {
-    /// Returns the command that a replica's report calls for. `None` if the lease is no longer open.
+    /// Returns the command that a replica's report calls for, if any.
     pub fn handle_failure_report(
         &mut self,
         report: &ReportFailure,
@@ -20,21 +47,35 @@ impl LeaseManager {
         let Some(grant) = cx.catalog.lease(report.lease).filter(|grant| grant.stage.is_open()) else {
             return Ok(None);
         };
-        let slot_of = |incarnation| grant.lease.replicas.iter().position(|it| it.incarnation == incarnation);
-        let (Some(_), Some(slot)) = (slot_of(report.reporter), slot_of(report.suspect)) else {
+        let is_named = |incarnation| grant.lease.replicas.iter().any(|it| it.incarnation == incarnation);
+        if !is_named(report.reporter) || !is_named(report.suspect) {
             return Err(Refusal::Invalid(format!("lease {} doesn't name that server", report.lease)));
-        };
-        // A server can hear of a lease before the manager does.
-        if self.lifecycle(report.lease).is_none() {
-            self.handle_file_change(report.lease.file, cx);
         }
-        let judging = |lifecycle: &mut Lifecycle, grant: &Grant, limiter: &mut FailoverLimiter| {
-            judge(report, grant, grant.disks[slot], lifecycle, limiter, cx)
-        };
-        self.step(report.lease, cx, judging).transpose()
+        // A server can hear of a lease before the manager does.
+        let granted = self.lifecycle(report.lease).map_or(cx.now, |lifecycle| lifecycle.since);
+        let backoff_end = cx.server_state(report.suspect).and_then(|it| it.backoff_end(granted, cx.config));
+        let suspect = Some(report.suspect);
+        let end = |lease| Command::End { lease, reason: Reason::Reported(report.cause), suspect };
+        match (report.cause, backoff_end) {
+            // Brief freezes come back to the same machine, and it has returned from one already.
+            (Cause::Late, Some(_)) => Ok(None),
+            (Cause::Late, None) => {
+                let mut commands = self.reports.handle_late(report, cx.now).into_iter().map(end);
+                let own = commands.next_back();
+                self.actions.extend(commands.map(Action::Propose));
+                Ok(own)
+            }
+            // The lease was placed on a server that was backing off, so the next would have nowhere better to go.
+            (Cause::Silent | Cause::DiskStalled, Some(backoff_end)) if cx.now < backoff_end => {
+                runtime::cover("a failure report is turned down by back-off");
+                Err(Refusal::Unavailable("moving the lease now would only add to the load".to_owned()))
+            }
+            _ => Ok(Some(end(report.lease))),
+        }
     }
 
-    /// Returns the command that moves a lease whose primary a client can't reach, if the rate limits allow.
+    /// Returns the command that moves a lease whose primary a client can't reach. That is a hand-over, since the fault
+    /// may be the client's, unless the primary was asked for one and hasn't been heard from by the leader either.
     pub fn handle_cannot_reach(
         &mut self,
         lease: LeaseId,
@@ -43,76 +84,71 @@ impl LeaseManager {
     ) -> Option<Command> {
         let grant = cx.catalog.lease(lease).filter(|grant| grant.stage.is_open())?;
         let primary = cx.catalog.server_of_incarnation(grant.lease.primary().incarnation)?;
-        let lineage = self.lifecycle(lease)?.lineage;
-        if !self.limiter.try_move_for_client(lineage, primary, principal, cx.now, cx.config) {
+        if let Some(reported_at) = self.lifecycle(lease)?.unreachable_at {
+            // Hundreds of appenders may report one lease at once, and that counts as one move.
+            if cx.now < reported_at + cx.config.notify_timeout {
+                return None;
+            }
+            if grant.stage != Stage::Active {
+                let is_silent = cx.servers.state_of(primary)?.last_heard < Some(reported_at);
+                let suspect = Some(grant.lease.primary().incarnation);
+                return is_silent.then_some(Command::End {
+                    lease,
+                    reason: Reason::ClientCannotReach,
+                    suspect,
+                });
+            }
+        }
+        if !self.reports.try_move(lease.file, primary, principal, cx.now) {
             return None;
         }
         runtime::cover("a lease moves for a client that can't reach it");
-        Some(Command::End { lease, reason: Reason::ClientCannotReach, suspect: None })
+        self.step(lease, cx, |lifecycle, _| lifecycle.unreachable_at = Some(cx.now));
+        self.record_cause(lease, HandOverCause::ClientCannotReach);
+        (grant.stage == Stage::Active).then(|| Command::hand_over(lease))
+    }
+
+    /// The servers that the file's clients couldn't reach as primaries, oldest first.
+    pub fn unreachable_primaries(&self, file: FileId) -> &[ServerNumber] {
+        self.reports.unreachable_primaries.get(&file).map_or(&[], |(servers, _)| servers)
     }
 }
 
-/// Whether a report about the replica on `disk` fails the lease over, hands it over, or is turned down.
-fn judge(
-    report: &ReportFailure,
-    grant: &Grant,
-    disk: DiskNumber,
-    lifecycle: &mut Lifecycle,
-    limiter: &mut FailoverLimiter,
-    cx: Context,
-) -> Result<Command, Refusal> {
-    let suspect = Some(report.suspect);
-    let fail_over = Command::End { lease: report.lease, reason: Reason::Reported(report.cause), suspect };
-    let is_slow = report.cause == Cause::Slow;
-    if is_slow && cx.servers.is_stalled_with_alternative(disk) {
-        // No back-off: that is for a load which the whole cluster shares, and this is one disk's trouble.
-        return Ok(fail_over);
+impl FailureReports {
+    /// Returns the leases to end, with the reported one last. There are none until two servers agree.
+    fn handle_late(&mut self, report: &ReportFailure, now: Instant) -> Vec<LeaseId> {
+        self.late.retain(|_, late| now < late.reported_at + rpc::GRACE);
+        let late = self.late.entry(report.suspect).or_insert(LateServer {
+            first_reporter: report.reporter,
+            reported_at: now,
+            has_second_witness: false,
+            leases: Vec::new(),
+        });
+        late.has_second_witness |= report.reporter != late.first_reporter;
+        late.leases.retain(|lease| *lease != report.lease);
+        late.leases.push(report.lease);
+        if late.has_second_witness { std::mem::take(&mut late.leases) } else { Vec::new() }
     }
-    if is_slow && lifecycle.is_overloaded {
-        return Ok(Command::hand_over(report.lease));
-    }
-    if !should_fail_over(report, lifecycle, limiter, cx) {
-        runtime::cover("a failure report is turned down by back-off");
-        return Err(Refusal::Unavailable("moving the lease now would only add to the load".to_owned()));
-    }
-    if is_slow && is_overloaded(disk, cx) {
-        runtime::cover("a lease is handed over from an overloaded disk");
-        lifecycle.is_overloaded = true;
-        lifecycle.hand_over_cause.get_or_insert(HandOverCause::Overloaded);
-        lifecycle.penalize(grant, suspect, cx);
-        limiter.record_timeout(lifecycle.lineage, cx.now, cx.config);
-        return Ok(Command::hand_over(report.lease));
-    }
-    Ok(fail_over)
-}
 
-/// Whether a failure report ends the lease now. A hard failure always does. A timeout is rate-limited, because it may be
-/// overload, and a failover adds load.
-fn should_fail_over(
-    report: &ReportFailure,
-    lifecycle: &Lifecycle,
-    limiter: &FailoverLimiter,
-    cx: Context,
-) -> bool {
-    let delay_max = match report.cause {
-        // The lease can't go on after any of these.
-        Cause::Gone | Cause::DiskFailed | Cause::Refused => return true,
-        Cause::Silent => cx.config.heartbeat_timeout,
-        Cause::Slow => cx.config.backoff_max / 2,
-    };
-    // When most servers are reported slow, the cause is load, and moving the lease gains nothing.
-    let server = cx.catalog.server_of_incarnation(report.suspect);
-    let is_futile = report.cause == Cause::Slow && server.is_some_and(|it| cx.servers.is_indispensable(it));
-    let is_young = cx.now - lifecycle.since < delay_max;
-    !(is_futile && is_young)
-        && limiter.allows_timeout_failover(lifecycle.lineage, delay_max, cx.now, cx.config)
-}
+    /// Counts a move against the principal, and remembers the primary, unless the principal has used up its moves.
+    fn try_move(&mut self, file: FileId, primary: ServerNumber, principal: Principal, now: Instant) -> bool {
+        let refilled_at = self.moves_refilled_at.get(&principal).map_or(now, |at| now.max(*at));
+        if refilled_at - now >= MOVE_BURST * MOVE_INTERVAL {
+            return false;
+        }
+        self.moves_refilled_at.insert(principal, refilled_at + MOVE_INTERVAL);
+        let (servers, reported_at) = self.unreachable_primaries.entry(file).or_insert((Vec::new(), now));
+        servers.retain(|server| *server != primary);
+        servers.drain(..servers.len().saturating_sub(UNREACHABLE_PRIMARIES_MAX - 1));
+        servers.push(primary);
+        *reported_at = now;
+        true
+    }
 
-/// Whether a replica is behind because of all that it is syncing. It will then get through what it has been sent, which a
-/// failover would only have the writers send again.
-fn is_overloaded(disk: DiskNumber, cx: Context) -> bool {
-    cx.servers.disk_report(disk).is_some_and(|report| {
-        let backlog_bytes = report.append_bytes_per_second as f64 * report.append_latency.as_secs_f64();
-        backlog_bytes >= cx.config.overloaded_bytes as f64
-    })
+    /// Drops what has expired. An unreachable primary is remembered for many rotation intervals, or each hand-over
+    /// would stall the same client again.
+    pub(super) fn prune(&mut self, cx: Context) {
+        self.moves_refilled_at.retain(|_, at| *at > cx.now);
+        self.unreachable_primaries.retain(|_, (_, at)| cx.now < *at + 10 * cx.config.rotation_interval);
+    }
 }

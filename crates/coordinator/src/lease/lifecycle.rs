@@ -11,14 +11,12 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use protocol::messages::admin::Reason;
-use protocol::messages::heartbeat::Cause;
-use protocol::{Incarnation, LeaseId};
+use protocol::{Incarnation, LeaseId, Offset};
 use runtime::Instant;
 use rustc_hash::FxBuildHasher;
 
 use super::announcement::{Announcement, Outcome};
 use super::failover::Failover;
-use super::failover_limiter::{FailoverLimiter, Lineage};
 use super::hand_over::HandOverCause;
 use super::{Call, Context, Event, LeaseAction};
 use crate::catalog::{Command, Grant, Stage};
@@ -30,11 +28,10 @@ const SLOW_FILE_ROTATION_INTERVALS: u32 = 10;
 pub struct Lifecycle {
     /// When this leader granted it, or inherited it.
     pub since: Instant,
-    pub lineage: Lineage,
     /// All three servers have acknowledged it, so clients may be told.
     pub is_announced: bool,
-    /// One of its disks was found overloaded, so it is handed over however slow that disk then is.
-    pub is_overloaded: bool,
+    /// When a client that couldn't reach the primary had it handed over.
+    pub unreachable_at: Option<Instant>,
     /// The first cause that was given.
     pub hand_over_cause: Option<HandOverCause>,
     phase: Phase,
@@ -54,9 +51,10 @@ enum Phase {
         interval: Duration,
         checks_left: u32,
     },
-    /// It is failed over unless its primary releases it by the deadline.
+    /// It is failed over unless its primary releases it by the deadline, which is put off whenever `commit` rises.
     HandingOver {
         deadline: Instant,
+        commit: Offset,
     },
     /// A move to another stage is proposed until the catalog shows one.
     Proposing {
@@ -69,12 +67,11 @@ enum Phase {
 
 impl Lifecycle {
     /// A lease that this leader has just granted. To be followed by [`handle_stage`](Self::handle_stage).
-    pub fn granted(lineage: Lineage, now: Instant) -> Self {
+    pub fn granted(now: Instant) -> Self {
         Self {
             since: now,
-            lineage,
             is_announced: false,
-            is_overloaded: false,
+            unreachable_at: None,
             hand_over_cause: None,
             phase: Phase::New { is_inherited: false },
             actions: Vec::new(),
@@ -83,30 +80,34 @@ impl Lifecycle {
 
     /// A lease of an earlier leader. One that has committed nothing may have been granted just before the election, so it
     /// is announced again.
-    pub fn inherited(grant: &Grant, lineage: Lineage, cx: Context) -> Self {
+    pub fn inherited(grant: &Grant, cx: Context) -> Self {
         Self {
             is_announced: grant.commit > cx.catalog.chunk_size().start_of(grant.lease.first),
             phase: Phase::New { is_inherited: true },
-            ..Self::granted(lineage, cx.now)
+            ..Self::granted(cx.now)
         }
     }
 
     /// Begins what the lease's stage in the catalog calls for, unless that is under way.
-    pub fn handle_stage(&mut self, grant: &Grant, limiter: &mut FailoverLimiter, cx: Context) {
+    pub fn handle_stage(&mut self, grant: &Grant, cx: Context) {
         match (&mut self.phase, grant.stage) {
             (Phase::FailingOver(failover), Stage::Skipped) => {
                 failover.handle_skipped(grant, cx, &mut self.actions)
             }
             (Phase::FailingOver(_), _) => {}
-            (_, Stage::Ending { .. } | Stage::Skipped) => self.fail_over(grant, limiter, cx),
+            (_, Stage::Ending { .. } | Stage::Skipped) => self.fail_over(grant, cx),
             (&mut Phase::New { is_inherited }, _) if !self.is_announced => {
-                let mut timeout = limiter.notify_timeout(self.lineage, cx.now, cx.config);
+                let mut timeout = cx.servers.notify_timeout(&grant.disks, cx.now);
                 if is_inherited {
                     // Its servers may be in use, and still backing off from their search for the new leader.
                     timeout = timeout.max(cx.config.heartbeat_interval);
                 }
                 self.phase =
                     Phase::Announcing(Announcement::start(&grant.lease, timeout, cx, &mut self.actions));
+            }
+            (Phase::HandingOver { deadline, commit }, _) if grant.commit > *commit => {
+                *deadline = (*deadline).max(cx.now + cx.config.hand_over_timeout);
+                *commit = grant.commit;
             }
             (Phase::New { .. }, _) | (Phase::Serving { .. }, Stage::HandOver) => self.serve(grant, cx),
             (Phase::Proposing { from: Stage::Active, .. }, Stage::HandOver) if self.is_announced => {
@@ -126,6 +127,10 @@ impl Lifecycle {
             (Phase::Announcing(announcement), Event::QuorumConfirmed) => {
                 let outcome = announcement.handle_quorum_confirmed(&grant.lease, cx);
                 self.finish_announcing(grant, outcome, cx);
+            }
+            // The primary is draining, and would report a replica that fell silent. A slow one is worth waiting for.
+            (Phase::HandingOver { deadline, .. }, Event::Notified { is_acknowledged: true, .. }) => {
+                *deadline = cx.now + 2 * cx.config.hand_over_timeout;
             }
             (Phase::Proposing { retry_at, .. }, Event::Refused) => {
                 *retry_at = Some(cx.now + cx.config.progress_interval);
@@ -182,7 +187,7 @@ impl Lifecycle {
             Phase::New { .. } => None,
             Phase::Announcing(announcement) => announcement.poll_timeout(),
             Phase::Serving { check_at, .. } => Some(*check_at),
-            Phase::HandingOver { deadline } => Some(*deadline),
+            Phase::HandingOver { deadline, .. } => Some(*deadline),
             Phase::Proposing { retry_at, .. } => *retry_at,
             Phase::FailingOver(failover) => failover.poll_timeout(),
         }
@@ -198,7 +203,7 @@ impl Lifecycle {
     }
 
     /// Counts the lease against its servers, so that the next lease avoids the cause of its end.
-    pub fn penalize(&mut self, grant: &Grant, suspect: Option<Incarnation>, cx: Context) {
+    fn penalize(&mut self, grant: &Grant, suspect: Option<Incarnation>, cx: Context) {
         let incarnations = grant.lease.replicas.iter().map(|replica| replica.incarnation);
         let servers =
             incarnations.filter_map(|it| Some((cx.catalog.server_of_incarnation(it)?, Some(it) == suspect)));
@@ -228,7 +233,8 @@ impl Lifecycle {
             let timeout = cx.config.hand_over_timeout.max(cx.config.heartbeat_timeout);
             let addr = grant.lease.primary().addr.clone();
             self.actions.push(LeaseAction::Call(Call::Notify { slot: 0, addr, timeout }));
-            self.phase = Phase::HandingOver { deadline: cx.now + cx.config.hand_over_timeout };
+            self.phase =
+                Phase::HandingOver { deadline: cx.now + cx.config.hand_over_timeout, commit: grant.commit };
         } else {
             let interval = rotation_delay(grant, cx);
             let checks_left = SLOW_FILE_ROTATION_INTERVALS - 1;
@@ -236,18 +242,19 @@ impl Lifecycle {
         }
     }
 
-    fn fail_over(&mut self, grant: &Grant, limiter: &mut FailoverLimiter, cx: Context) {
+    fn fail_over(&mut self, grant: &Grant, cx: Context) {
         self.actions.push(LeaseAction::CancelCalls);
-        if let Stage::Ending { reason, suspect } = grant.stage {
-            if matches!(reason, Reason::Reported(Cause::Silent | Cause::Slow) | Reason::LeaseUnacknowledged) {
-                limiter.record_timeout(self.lineage, cx.now, cx.config);
-            }
-            if matches!(
+        if let Stage::Ending { reason, suspect } = grant.stage
+            && matches!(
                 reason,
-                Reason::Reported(_) | Reason::LeaseUnacknowledged | Reason::HandOverOverdue | Reason::Damaged
-            ) {
-                self.penalize(grant, suspect, cx);
-            }
+                Reason::Reported(_)
+                    | Reason::LeaseUnacknowledged
+                    | Reason::HandOverOverdue
+                    | Reason::ClientCannotReach
+                    | Reason::Damaged
+            )
+        {
+            self.penalize(grant, suspect, cx);
         }
         self.phase = Phase::FailingOver(Box::new(Failover::start(grant, cx, &mut self.actions)));
     }

@@ -10,14 +10,14 @@ use protocol::{Chunk, FileId, LeaseId, Version};
 use runtime::Instant;
 
 use super::assignments::SentAssignments;
-use super::failover_limiter::{FailoverLimiter, Lineage};
 use super::failover_storm::FailoverStormDetector;
+use super::failure_reports::FailureReports;
 use super::hand_over::HandOverCause;
 use super::heartbeats::{LeasesByDisk, Listing};
 use super::lifecycle::Lifecycle;
 use super::progress::ProgressQueue;
 use super::{Action, Context, Event, LeaseAction};
-use crate::catalog::{Command, DiskNumber, Grant, ServerNumber, Stage, Uptime};
+use crate::catalog::{Command, DiskNumber, Grant, Stage, Uptime};
 
 /// Heartbeats and the log wait for a sweep, so it looks at no more wide files than this.
 const FILES_PER_SWEEP: usize = 1024;
@@ -37,7 +37,7 @@ pub struct LeaseManager {
     wide_files: BTreeSet<FileId>,
     /// The files for which a grant is being proposed, each with the version that it had then.
     granting: BTreeSet<(FileId, Version)>,
-    pub(super) limiter: FailoverLimiter,
+    pub(super) reports: FailureReports,
     storm: FailoverStormDetector,
     pub(super) progress: ProgressQueue,
     pub(super) sent: SentAssignments,
@@ -66,7 +66,7 @@ impl LeaseManager {
             by_disk: LeasesByDisk::default(),
             wide_files: BTreeSet::new(),
             granting: BTreeSet::new(),
-            limiter: FailoverLimiter::default(),
+            reports: FailureReports::default(),
             storm: FailoverStormDetector::from_catalog(cx.catalog, time_of_day),
             progress: ProgressQueue::default(),
             sent: SentAssignments::default(),
@@ -75,9 +75,8 @@ impl LeaseManager {
             actions: VecDeque::new(),
         };
         for grant in cx.catalog.leases() {
-            let lineage = manager.lineage_of(grant, cx);
-            manager.insert(grant, Lifecycle::inherited(grant, lineage, cx), cx);
-            manager.step(grant.lease.id, cx, |_, _, _| ());
+            manager.insert(grant, Lifecycle::inherited(grant, cx), cx);
+            manager.step(grant.lease.id, cx, |_, _| ());
         }
         manager
     }
@@ -86,9 +85,9 @@ impl LeaseManager {
     pub fn handle_file_change(&mut self, file: FileId, cx: Context) {
         for grant in cx.catalog.leases_of(file) {
             if !self.leases.contains_key(&grant.lease.id) {
-                self.insert(grant, Lifecycle::granted(self.lineage_of(grant, cx), cx.now), cx);
+                self.insert(grant, Lifecycle::granted(cx.now), cx);
             }
-            self.step(grant.lease.id, cx, |_, _, _| ());
+            self.step(grant.lease.id, cx, |_, _| ());
         }
         // One that was released stays until `handle_lease_ended`, which gives the cause of its hand-over.
         let id = |version| LeaseId { file, version: Version(version) };
@@ -113,7 +112,7 @@ impl LeaseManager {
     }
 
     pub fn handle_event(&mut self, lease: LeaseId, event: Event, cx: Context) {
-        self.step(lease, cx, |lifecycle, grant, _| lifecycle.handle_event(grant, event, cx));
+        self.step(lease, cx, |lifecycle, grant| lifecycle.handle_event(grant, event, cx));
     }
 
     pub fn handle_timeout(&mut self, cx: Context) {
@@ -122,7 +121,7 @@ impl LeaseManager {
         {
             self.timers.pop_first();
             self.leases.get_mut(&lease).expect("a timer goes with its lease").timer = None;
-            self.step(lease, cx, |lifecycle, grant, _| lifecycle.handle_timeout(grant, cx));
+            self.step(lease, cx, |lifecycle, grant| lifecycle.handle_timeout(grant, cx));
         }
         self.actions.extend(self.progress.handle_timeout(cx).map(Action::RecordProgress));
         if self.sweep_at <= cx.now {
@@ -209,11 +208,6 @@ impl LeaseManager {
         self.lifecycle(lease).and_then(Lifecycle::failover).map_or(&[], |failover| &failover.verified)
     }
 
-    /// The servers that the file's clients couldn't reach as primaries, oldest first.
-    pub fn unreachable_primaries(&self, file: FileId) -> &[ServerNumber] {
-        self.limiter.unreachable_primaries(file)
-    }
-
     /// The number of recent failovers, if it is too high for one event.
     pub fn excess_failovers(&self, now: Uptime, open_leases: u64) -> Option<u64> {
         self.storm.excess(now, open_leases)
@@ -229,12 +223,12 @@ impl LeaseManager {
         &mut self,
         id: LeaseId,
         cx: Context,
-        input: impl FnOnce(&mut Lifecycle, &Grant, &mut FailoverLimiter) -> T,
+        input: impl FnOnce(&mut Lifecycle, &Grant) -> T,
     ) -> Option<T> {
         let grant = cx.catalog.lease(id)?;
         let entry = self.leases.get_mut(&id)?;
-        entry.lifecycle.handle_stage(grant, &mut self.limiter, cx);
-        let output = input(&mut entry.lifecycle, grant, &mut self.limiter);
+        entry.lifecycle.handle_stage(grant, cx);
+        let output = input(&mut entry.lifecycle, grant);
         self.actions
             .extend(entry.lifecycle.poll_actions().into_iter().map(|action| Action::Lease(id, action)));
 
@@ -256,20 +250,6 @@ impl LeaseManager {
         self.leases.insert(id, Entry { lifecycle, disks: grant.disks, timer: None, listing: None });
     }
 
-    /// A concurrent lease carries on the lineage of the one whose place it takes, unless a sibling has done so.
-    fn lineage_of(&self, grant: &Grant, cx: Context) -> Lineage {
-        let LeaseId { file, version } = grant.lease.id;
-        if cx.catalog.concurrent_lease(grant).is_none() {
-            return Lineage::exclusive(file);
-        }
-        let lineage_of = |version| Some(self.lifecycle(LeaseId { file, version })?.lineage);
-        let is_taken = |lineage: &Lineage| {
-            cx.catalog.current_leases(file).any(|other| lineage_of(other.lease.id.version) == Some(*lineage))
-        };
-        let inherited = grant.predecessors.iter().find_map(|predecessor| lineage_of(*predecessor));
-        inherited.filter(|lineage| !is_taken(lineage)).unwrap_or(Lineage { file, first: version })
-    }
-
     fn close_if_sealed(&mut self, id: LeaseId, cx: Context) {
         if cx.catalog.lease(id).is_some() {
             return;
@@ -289,7 +269,7 @@ impl LeaseManager {
     /// Narrows the files that are too wide, whether a limit was lowered, under any leader, or a file was moved under one.
     fn sweep(&mut self, cx: Context) {
         self.sweep_at = cx.now + cx.servers.tick_interval();
-        self.limiter.prune(cx.now, cx.config);
+        self.reports.prune(cx);
         while let Some((_, lease)) = self.sealed_until.pop_front_if(|(until, _)| *until <= cx.now) {
             self.sealed.remove(&lease);
         }

@@ -8,7 +8,6 @@
 mod announcement;
 mod assignments;
 mod failover;
-pub(crate) mod failover_limiter;
 pub(crate) mod failover_storm;
 mod failure_reports;
 pub mod hand_over;

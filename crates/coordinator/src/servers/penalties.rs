@@ -1,8 +1,11 @@
 //! Excluding from placement, with back-off, the servers that leases keep failing with.
 
+use std::time::Duration;
+
 use runtime::Instant;
 
-use super::{Eligibility, ServerRegistry};
+use super::{ServerRegistry, ServerState};
+use crate::Config;
 use crate::catalog::{DiskNumber, ServerNumber};
 use crate::failure_streak::FailureStreak;
 
@@ -97,10 +100,22 @@ impl ServerRegistry {
         }
     }
 
-    /// Whether excluding this server too would leave a lease nowhere better to go.
-    pub fn is_indispensable(&self, number: ServerNumber) -> bool {
-        let eligible = self.copysets.len();
-        self.states.get(&number).is_some_and(|state| state.eligibility == Eligibility::Eligible)
-            && (eligible <= 3 || 2 * self.excluded.len() >= eligible)
+    /// How long the servers of these disks have to acknowledge a lease. It doubles, up to eightfold, each time that one
+    /// of them is suspected.
+    pub fn notify_timeout(&self, disks: &[DiskNumber], now: Instant) -> Duration {
+        let states = disks.iter().filter_map(|disk| self.states.get(&self.disk_entries.get(disk)?.server));
+        let count = states.map(|state| state.history.as_suspect.count(now, &self.config)).max();
+        self.config.notify_timeout * (1 << count.unwrap_or(0).min(3))
+    }
+}
+
+impl ServerState {
+    /// `None` unless the server had lately been suspected when a lease was `granted`. Otherwise the time until which
+    /// its silence doesn't end that lease.
+    pub fn backoff_end(&self, granted: Instant, config: &Config) -> Option<Instant> {
+        let streak = &self.history.as_suspect;
+        let last =
+            streak.last_failure().filter(|last| *last < granted && streak.count(granted, config) > 0)?;
+        Some((last + streak.delay(0, config)).min(granted + config.heartbeat_timeout))
     }
 }

@@ -114,12 +114,6 @@ impl ServerRegistry {
         self.disk_report(disk).is_some_and(|report| report.stalled)
     }
 
-    /// Whether the disk has stalled while another of its server's could take a lease in its place.
-    pub fn is_stalled_with_alternative(&self, disk: DiskNumber) -> bool {
-        self.is_stalled(disk)
-            && self.disks_with_space(self.disk_entries[&disk].server).any(|other| !self.is_stalled(other))
-    }
-
     /// From 1 for an empty disk to a fifth for a full one. Free space counts in steps, or the disk with a few bytes
     /// more would get every lease of a quiet cluster.
     pub(super) fn space_weight(&self, disk: DiskNumber) -> f64 {

@@ -1,7 +1,7 @@
 //! Servers that lose power close no connection, so the leader's calls to them just go quiet. The times are simulated.
 
 use protocol::Lease;
-use protocol::messages::layout::CannotReach;
+use protocol::messages::admin::FailOver;
 use sim_runtime::Machine;
 
 use crate::SECOND;
@@ -11,7 +11,7 @@ impl Cluster {
     /// A lease on servers that the leader has fenced before, and so has connections to.
     async fn lease_after_a_failover(&self) -> (Lease, [Machine; 3]) {
         let lease = self.lease().await.0.id;
-        self.with_client(|client| async move { client.call(&CannotReach { lease }).await.unwrap() }).await;
+        self.with_client(|client| async move { client.call(&FailOver { lease }).await.unwrap() }).await;
         self.append(1).await;
         runtime::sleep(SECOND).await;
         self.lease().await

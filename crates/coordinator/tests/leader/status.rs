@@ -1,7 +1,7 @@
 //! `status` is healthy only when the leader knows that nothing is wrong. The times are simulated.
 
+use protocol::messages::admin::FailOver;
 use protocol::messages::housekeeping::{Limits, Mode, SetLimits, SetMode};
-use protocol::messages::layout::CannotReach;
 use sim_runtime::Machine;
 use tallyfs_coordinator::Settings;
 
@@ -88,7 +88,6 @@ fn it_names_a_coordinator_that_is_down() {
 fn it_is_unhealthy_while_leases_keep_failing() {
     scripted(6, |cluster| async move {
         for _ in 0..12 {
-            // Each file has a back-off of its own.
             let moving = cluster.with_client(|client| async move {
                 let path = format!("/{}", runtime::random());
                 client.appender(&path).await.unwrap().append("record").await.unwrap().await.unwrap();
@@ -97,7 +96,7 @@ fn it_is_unhealthy_while_leases_keep_failing() {
             let file = moving.await;
             let lease = cluster.leader().await.1.current_leases(file).next().unwrap().lease.id;
             cluster
-                .with_client(|client| async move { client.call(&CannotReach { lease }).await.unwrap() })
+                .with_client(|client| async move { client.call(&FailOver { lease }).await.unwrap() })
                 .await;
             runtime::sleep(2 * SECOND).await;
         }

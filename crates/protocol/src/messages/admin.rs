@@ -131,8 +131,8 @@ impl fmt::Display for Reason {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Reported(Cause::Gone) => "a replica's connection broke",
-            Self::Reported(Cause::Silent) => "a replica fell silent",
-            Self::Reported(Cause::Slow) => "a replica was far slower than the others",
+            Self::Reported(Cause::Late | Cause::Silent) => "a replica fell silent",
+            Self::Reported(Cause::DiskStalled) => "a disk stopped answering",
             Self::Reported(Cause::Refused) => "a replica turned a batch down",
             Self::Reported(Cause::DiskFailed) | Self::DiskFailed => "a disk failed",
             Self::Restarted => "a server restarted",
@@ -141,7 +141,7 @@ impl fmt::Display for Reason {
             Self::HandOverOverdue => "the primary didn't hand over in time",
             Self::DiskFull => "a disk is full",
             Self::Damaged => "an open replica is damaged",
-            Self::ClientCannotReach => "a client couldn't reach the primary",
+            Self::ClientCannotReach => "neither a client nor the leader could reach the primary",
             Self::Removed => "the file was removed",
             Self::Forgotten => "a disk was declared destroyed",
             Self::Requested => "an operator asked for it",

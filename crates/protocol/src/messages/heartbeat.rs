@@ -185,9 +185,12 @@ pub struct ReportFailure {
 pub enum Cause {
     /// Its connection was reset or refused, or another process answers at its address.
     Gone,
+    /// Its answer to a keepalive is overdue. That counts only if a second server says the same.
+    Late,
+    /// It has stayed silent for longer than a lost packet would explain, on a new connection too.
     Silent,
-    /// It answers, but syncs far more slowly than the others.
-    Slow,
+    /// It answers, but its disk has stopped finishing anything, while another replica's goes on.
+    DiskStalled,
     DiskFailed,
     /// It refused a batch.
     Refused,

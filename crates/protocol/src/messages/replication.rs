@@ -7,6 +7,7 @@ use crate::{Access, DiskId, Handle, LeaseId, Offset, Request};
 requests! {
     400: Replicate => (), |_| Chunkserver;
     401: Confirm => (), |_| Chunkserver;
+    403: Probe => bool, |_| Chunkserver;
 }
 
 /// Sends a batch to a secondary. The payload is stamped frames, all in one chunk.
@@ -25,6 +26,13 @@ pub struct Replicate {
 pub struct Confirm {
     pub lease: LeaseId,
     pub commit: Offset,
+}
+
+/// Follows a batch that is unanswered, on the same connection. The reply shows that the connection works, and says
+/// whether the secondary's disk has stalled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    pub lease: LeaseId,
 }
 
 /// Reads part of a replica in order to copy it. The reply's payload stops short only where the replica does.

@@ -131,7 +131,7 @@ proptest! {
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases;
             width: SetWidth GetWidth;
             data: Append Read Tail Ping ReportDamage Check;
-            replication: Replicate Confirm Fetch;
+            replication: Replicate Confirm Fetch Probe;
             heartbeat: Register Heartbeat ReportFailure Release RegisterPartial;
             chunkserver_control: NotifyLease Fence Adopt MakeCopy Examine ExamineRest SetAside Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens GetFileToken;

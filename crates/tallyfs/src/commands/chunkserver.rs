@@ -23,6 +23,19 @@ pub struct Chunkserver {
     rack: String,
     #[arg(long, value_name = "HOST:PORT", value_parser = units::addr, default_value = "127.0.0.1:7410")]
     listen: Addr,
+    /// How long a peer may take to answer before it is late, at the least. Raise it on machines that often freeze
+    /// [default: 150ms]
+    #[arg(long, value_name = "TIME", value_parser = units::timeout)]
+    silence_timeout: Option<Duration>,
+    /// How long a connection that carries batches may go without any reply, at the least [default: 2s]
+    #[arg(long, value_name = "TIME", value_parser = units::timeout)]
+    connection_timeout: Option<Duration>,
+    /// How long a disk may finish nothing before its leases fail over, at the least [default: 650ms]
+    #[arg(long, value_name = "TIME", value_parser = units::timeout)]
+    disk_stall_timeout: Option<Duration>,
+    /// How long a disk may finish nothing before it counts as failed, and its chunks are copied [default: 8s]
+    #[arg(long, value_name = "TIME", value_parser = units::timeout)]
+    disk_hang_timeout: Option<Duration>,
     #[command(flatten)]
     callers: node::Callers,
     #[command(flatten)]
@@ -31,6 +44,11 @@ pub struct Chunkserver {
 
 impl Chunkserver {
     pub fn run(self, global: &Global) -> Result<()> {
+        let mut config = chunkserver::Config { connections: self.callers.limits(), ..Default::default() };
+        config.silence_timeout = self.silence_timeout.unwrap_or(config.silence_timeout);
+        config.connection_timeout = self.connection_timeout.unwrap_or(config.connection_timeout);
+        config.store.stall_timeout = self.disk_stall_timeout.unwrap_or(config.store.stall_timeout);
+        config.store.hang_timeout = self.disk_hang_timeout.unwrap_or(config.store.hang_timeout);
         let options = chunkserver::StartOptions {
             advertise: self.callers.advertise(&self.listen)?,
             credentials: self
@@ -41,7 +59,7 @@ impl Chunkserver {
             rack: self.rack,
             disks: self.dir,
             coordinators: global.cluster.addrs(),
-            config: chunkserver::Config { connections: self.callers.limits(), ..Default::default() },
+            config,
         };
         if options.disks.is_empty() {
             return Err(Exit::Usage.because("say where to keep chunks, with --dir"));

@@ -1,5 +1,6 @@
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use monitor::AllowedHosts;
@@ -24,6 +25,12 @@ pub struct Coordinator {
     #[arg(long, value_name = "HOST:PORT", value_parser = units::addr)]
     #[arg(default_value = local::DEFAULT_COORDINATOR)]
     listen: Addr,
+    /// How long a server may be silent when it is told of a new lease, at the least [default: 300ms]
+    #[arg(long, value_name = "TIME", value_parser = units::timeout)]
+    notify_timeout: Option<Duration>,
+    /// How long a lease that is being handed over may commit nothing before it is fenced [default: 5s]
+    #[arg(long, value_name = "TIME", value_parser = units::timeout)]
+    hand_over_timeout: Option<Duration>,
     #[command(flatten)]
     callers: node::Callers,
     #[command(flatten)]
@@ -38,6 +45,8 @@ impl Coordinator {
         if let Some(count) = self.old_images_tolerated {
             config.consensus.old_images_tolerated = count.get();
         }
+        config.notify_timeout = self.notify_timeout.unwrap_or(config.notify_timeout);
+        config.hand_over_timeout = self.hand_over_timeout.unwrap_or(config.hand_over_timeout);
         let options = coordinator::StartOptions {
             advertise: self.callers.advertise(&self.listen)?,
             credentials: self

@@ -36,7 +36,11 @@ impl Leader {
     }
 
     fn report(&mut self, lease: LeaseId, cause: Cause) -> Result<Option<Command>, Refusal> {
-        let report = ReportFailure { lease, reporter: Incarnation(1), suspect: Incarnation(0), cause };
+        self.report_by(1, lease, cause)
+    }
+
+    fn report_by(&mut self, reporter: u64, lease: LeaseId, cause: Cause) -> Result<Option<Command>, Refusal> {
+        let report = ReportFailure { lease, reporter: Incarnation(reporter), suspect: Incarnation(0), cause };
         self.step(|manager, cx| manager.handle_failure_report(&report, cx))
     }
 
@@ -44,6 +48,13 @@ impl Leader {
     fn time_out(&mut self, lease: LeaseId) -> LeaseId {
         let end = self.report(lease, Cause::Silent).unwrap().unwrap();
         self.commit(end);
+        self.transcript();
+        for action in &self.actions {
+            if let Action::Lease(_, LeaseAction::Penalize { servers, granted }) = action {
+                self.servers.penalize(servers, *granted, self.now);
+            }
+        }
+        self.advance(1);
         self.fenced(lease, 1, live(0));
         self.fenced(lease, 2, live(0));
         self.seal()[0]
@@ -129,16 +140,33 @@ fn restarted_replicas_are_merged_and_one_that_restarts_meanwhile_is_asked_again(
 }
 
 #[test]
-fn timeouts_in_a_row_hold_back_only_the_lease_that_had_them() {
-    let (mut leader, [mut troubled, healthy]) = Leader::with_leases();
-    for _ in 0..3 {
-        troubled = leader.time_out(troubled);
+fn a_servers_back_off_holds_back_only_timeouts_of_the_leases_that_it_was_given_meanwhile() {
+    let (mut leader, [troubled, earlier]) = Leader::with_leases();
+    let troubled = leader.time_out(troubled);
+    for cause in [Cause::Silent, Cause::DiskStalled] {
+        assert!(matches!(leader.report(troubled, cause), Err(Refusal::Unavailable(_))));
     }
-    assert!(matches!(leader.report(troubled, Cause::Silent), Err(Refusal::Unavailable(_))));
     assert!(leader.report(troubled, Cause::Gone).unwrap().is_some());
-    assert!(leader.report(healthy, Cause::Silent).unwrap().is_some());
+    assert!(leader.report(earlier, Cause::Silent).unwrap().is_some());
     leader.advance(1000);
     assert!(leader.report(troubled, Cause::Silent).unwrap().is_some());
+
+    // It has come back from one silence, so no number of witnesses makes a brief one count.
+    for reporter in [1, 2] {
+        assert_eq!(leader.report_by(reporter, troubled, Cause::Late), Ok(None));
+    }
+}
+
+#[test]
+fn a_late_server_loses_its_leases_only_when_two_others_say_so_at_about_the_same_time() {
+    let (mut leader, [first, second]) = Leader::with_leases();
+    assert_eq!(leader.report_by(2, first, Cause::Late), Ok(None));
+    leader.advance(250);
+    assert_eq!(leader.report_by(1, first, Cause::Late), Ok(None));
+    assert_eq!(leader.report_by(1, second, Cause::Late), Ok(None));
+    assert_eq!(leader.transcript(), NOTHING);
+    assert!(leader.report_by(2, second, Cause::Late).unwrap().is_some());
+    assert_eq!(leader.transcript(), ["end: Reported(Late) by 0"]);
 }
 
 #[test]

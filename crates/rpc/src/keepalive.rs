@@ -1,0 +1,99 @@
+//! Pinging a chunkserver until it answers, which is how servers and clients alike find that it is gone.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use protocol::messages::data::Ping;
+use protocol::messages::heartbeat::Cause;
+use protocol::{Incarnation, ReplicaSlot};
+use runtime::FailureDetector;
+
+use crate::{Connection, Pending, Pool};
+
+/// A little over TCP's shortest retransmission timeout. A server that is late gets this much longer before it is silent.
+pub const GRACE: Duration = Duration::from_millis(250);
+/// How many new connections may be waiting for an answer at once.
+const RETRIES_MAX: usize = 4;
+
+/// One ping, repeated until it is answered. If its connection has given no answer when this is dropped, that is closed,
+/// since it may be stuck in TCP's back-off long after the server is back.
+pub struct Keepalive<'a> {
+    detector: &'a mut FailureDetector,
+    incarnation: Incarnation,
+    connection: Connection,
+    answered_before: u64,
+    first: Pending<Ping>,
+    /// Pings on new connections, one for each [`GRACE`] that the answer has been overdue.
+    retries: FuturesUnordered<Pending<Ping>>,
+    retry_count: u32,
+}
+
+impl<'a> Keepalive<'a> {
+    pub fn send(pool: &Pool, server: &ReplicaSlot, detector: &'a mut FailureDetector) -> Self {
+        let connection = pool.get(&server.addr);
+        let answered_before = connection.answered();
+        detector.tick(answered_before, false, runtime::now());
+        detector.tick(answered_before, true, runtime::now());
+        Self {
+            detector,
+            incarnation: server.incarnation,
+            answered_before,
+            first: connection.send(&Ping, &[]),
+            connection,
+            retries: FuturesUnordered::new(),
+            retry_count: 0,
+        }
+    }
+
+    /// Waits for the answer, or for the next reason to suspect the server: `Late` once, and then `Silent` at every tick.
+    /// It must not be called again after an answer, or after `Gone`.
+    pub async fn next(&mut self) -> Result<(), Cause> {
+        loop {
+            let reply = tokio::select! {
+                biased;
+                reply = &mut self.first => reply,
+                Some(reply) = self.retries.next() => if reply.is_ok() { reply } else { continue },
+                () = runtime::sleep(self.detector.tick_interval()) => {
+                    self.tick()?;
+                    continue;
+                }
+            };
+            if !reply.is_ok_and(|(incarnation, _)| incarnation == self.incarnation) {
+                return Err(Cause::Gone);
+            }
+            self.detector.tick(self.answered_before + 1, false, runtime::now());
+            return Ok(());
+        }
+    }
+
+    fn tick(&mut self) -> Result<(), Cause> {
+        let Some(overdue) = self.detector.tick(self.answered_before, true, runtime::now()) else {
+            // If a packet was lost, another shows TCP the gap at once. Its own timer would take 200 ms.
+            drop(self.connection.send(&Ping, &[]));
+            return Ok(());
+        };
+        let is_newly_late = self.retry_count == 0;
+        if overdue >= GRACE * self.retry_count {
+            // The fault may be in this one connection, as when it has lost several packets in a row.
+            if self.retries.len() == RETRIES_MAX {
+                self.retries.clear();
+            }
+            self.retries.push(self.connection.open_another().send(&Ping, &[]));
+            self.retry_count += 1;
+        }
+        match overdue >= GRACE {
+            true => Err(Cause::Silent),
+            false if is_newly_late => Err(Cause::Late),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Drop for Keepalive<'_> {
+    fn drop(&mut self) {
+        if self.retry_count > 0 && self.connection.answered() == self.answered_before {
+            self.connection.close("no answer to a keepalive");
+        }
+    }
+}

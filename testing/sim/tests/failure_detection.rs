@@ -1,0 +1,174 @@
+//! Only silence ends a lease, and one that is brief or one-sided takes a second witness. The times are simulated.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Appender, Client};
+use protocol::Lease;
+use protocol::messages::admin::{ClusterStatus, Status};
+use runtime::{now, sleep};
+use sim_runtime::DiskLatency;
+use tallyfs_sim::{Cluster, Node, Settings};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A cluster with one writer, whose lease has been busy for two seconds.
+struct Story {
+    cluster: Rc<Cluster>,
+    client: Client,
+    appender: Appender,
+}
+
+fn tell(story: impl AsyncFn(&Story) + Copy + 'static) {
+    for seed in 0..5 {
+        sim_runtime::run(seed, move |world| async move {
+            let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
+            let operator = cluster.operator.clone();
+            let telling = async move {
+                let client = cluster.client();
+                let appender = client.appender("/queues/0").await.unwrap();
+                let state = Story { cluster, client, appender };
+                state.append_for(2 * SECOND).await;
+                story(&state).await;
+                state.cluster.world.network().heal();
+                state.cluster.run_liveness_phase().await;
+            };
+            operator.run(telling).await;
+        });
+    }
+}
+
+impl Story {
+    /// Appends up to 200 records a second, and gives the longest that any took.
+    async fn append_for(&self, time: Duration) -> Duration {
+        let (end, mut longest) = (now() + time, Duration::ZERO);
+        while now() < end {
+            let began = now();
+            self.cluster.append(&self.appender, "r".into()).await.unwrap().await.unwrap();
+            longest = longest.max(began.elapsed());
+            sleep(5 * MILLISECOND).await;
+        }
+        longest
+    }
+
+    fn lease(&self) -> Lease {
+        self.cluster.lease(self.cluster.files()[0].id).unwrap()
+    }
+
+    fn replica(&self, slot: usize) -> Rc<Node> {
+        self.cluster.replicas(&self.lease())[slot].clone()
+    }
+
+    async fn status(&self) -> ClusterStatus {
+        self.client.call(&Status).await.unwrap()
+    }
+}
+
+#[test]
+fn a_busy_primary_that_both_secondaries_miss_is_left_within_a_quarter_of_a_second() {
+    tell(async |story| {
+        let primary = story.replica(0).machine.clone();
+        primary.pause();
+        let longest = story.append_for(SECOND).await;
+        assert!(longest < 250 * MILLISECOND, "{longest:?}");
+        primary.resume();
+    });
+}
+
+#[test]
+fn a_link_that_stalls_for_a_third_of_a_second_ends_no_lease() {
+    tell(async |story| {
+        let (from, to) = (&story.replica(0).machine.clone(), &story.replica(1).machine.clone());
+        let network = story.cluster.world.network();
+        network.cut(from, to);
+        let healing = async {
+            sleep(330 * MILLISECOND).await;
+            network.heal_link_with_back_off(from, to, Duration::ZERO);
+        };
+        futures::join!(story.append_for(2 * SECOND), healing);
+        assert_eq!(story.status().await.failover_count, 0);
+    });
+}
+
+#[test]
+fn a_server_whose_freezes_grow_from_80_to_300_ms_loses_no_lease_to_a_failover() {
+    tell(async |story| {
+        let primary = story.replica(0).machine.clone();
+        let freezing = async {
+            for millis in [80, 100, 80, 100, 180, 120, 300, 100, 300] {
+                primary.pause();
+                sleep(millis * MILLISECOND).await;
+                primary.resume();
+                sleep(50 * MILLISECOND).await;
+            }
+        };
+        futures::join!(story.append_for(3 * SECOND), freezing);
+        assert_eq!(story.status().await.failover_count, 0);
+    });
+}
+
+#[test]
+fn syncs_of_half_a_second_cause_no_failover() {
+    for slot in 0..2 {
+        tell(async move |story| {
+            let slow = DiskLatency { sync: SECOND / 2..=SECOND / 2, ..DiskLatency::default() };
+            let server = story.replica(slot);
+            server.volumes().for_each(|disk| disk.set_latency(slow.clone()));
+            story.append_for(20 * SECOND).await;
+            assert_eq!(story.status().await.failover_count, 0);
+            server.volumes().for_each(|disk| disk.set_latency(DiskLatency::default()));
+        });
+    }
+}
+
+#[test]
+fn disks_that_all_stall_together_cause_no_failover() {
+    tell(async |story| {
+        let disks = || story.cluster.servers.iter().flat_map(|server| server.volumes());
+        let slow = DiskLatency { sync: 2 * SECOND..=2 * SECOND, ..DiskLatency::default() };
+        disks().for_each(|disk| disk.set_latency(slow.clone()));
+        story.append_for(10 * SECOND).await;
+        assert_eq!(story.status().await.failover_count, 0);
+        disks().for_each(|disk| disk.set_latency(DiskLatency::default()));
+    });
+}
+
+#[test]
+fn a_connection_for_batches_that_is_black_holed_ends_its_lease_though_keepalives_pass() {
+    tell(async |story| {
+        let (from, to) = (&story.replica(0).machine.clone(), &story.replica(1).machine.clone());
+        let network = story.cluster.world.network();
+        network.cut(from, to);
+        let healing = async {
+            sleep(5 * MILLISECOND).await;
+            network.heal_link_with_back_off(from, to, 60 * SECOND);
+        };
+        let (longest, ()) = futures::join!(story.append_for(SECOND), healing);
+        assert!(longest < 2500 * MILLISECOND, "{longest:?}");
+        assert_eq!(story.status().await.failover_count, 1);
+    });
+}
+
+#[test]
+fn a_client_that_is_cut_off_from_a_healthy_primary_gets_a_hand_over() {
+    tell(async |story| {
+        let primary = &[story.replica(0).machine.clone()];
+        story.cluster.world.network().partition(primary, std::slice::from_ref(&story.cluster.operator));
+        let longest = story.append_for(SECOND).await;
+        assert!(longest < SECOND, "{longest:?}");
+        let status = story.status().await;
+        assert_eq!((status.failover_count, status.lease_move_count), (0, 1));
+    });
+}
+
+#[test]
+fn a_primary_that_neither_a_client_nor_the_leader_can_reach_is_fenced_before_its_heartbeats_are_missed() {
+    tell(async |story| {
+        let coordinators = story.cluster.coordinators.iter().map(|node| node.machine.clone());
+        let others: Vec<_> = coordinators.chain([story.cluster.operator.clone()]).collect();
+        story.cluster.world.network().partition(std::slice::from_ref(&story.replica(0).machine), &others);
+        let longest = story.append_for(SECOND).await;
+        assert!(longest < 2 * SECOND, "{longest:?}");
+    });
+}
