@@ -10,8 +10,13 @@ use super::Config;
 use crate::catalog::DiskNumber;
 use crate::servers::{PlacementRequest, ServerRegistry};
 
-/// A disk loses leases while its expected delay is over this many times the median disk's.
-const IMBALANCE_MAX: f64 = 1.2;
+/// A disk is overloaded while its expected delay is over this many times the median disk's.
+const IMBALANCE_MAX: f64 = 1.3;
+/// It loses leases once its excess over that, as a fraction, has added up to this many seconds. So a sick disk is left
+/// at once, and a burst is over before anything moves.
+const EXCESS_TOLERATED: f64 = 0.5;
+/// It then loses them until it is well below the limit, so that noise doesn't take it over again.
+const IMBALANCE_TARGET: f64 = 1.15;
 /// A move has to promise a delay that is shorter by this factor, and by more as the budget is spent.
 const GAIN_MIN: f64 = 1.1;
 /// A move counts against the budget for about this long.
@@ -21,15 +26,21 @@ const BUDGET_LEASES_MIN: usize = 8;
 
 /// Bounds the work of a round.
 const TRIALS_PER_ROUND: usize = 32;
-/// Once this many of a disk's leases have had nowhere better to go, other disks get the trials for a while.
+/// A disk's turn ends once this many of its leases have had nowhere better to go.
 const FAILED_TRIALS_MAX: usize = 3;
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Mover {
     /// The number of recent moves, each of which fades over [`BUDGET_MEMORY`].
     spent: f64,
-    retry_at: BTreeMap<DiskNumber, Instant>,
+    /// Each overloaded disk, and the excess that it has had since its last turn.
+    excesses: BTreeMap<DiskNumber, f64>,
+}
+
+struct Round {
+    moves: Vec<LeaseId>,
+    trials_left: usize,
+    now: Instant,
 }
 
 impl Mover {
@@ -42,51 +53,57 @@ impl Mover {
         now: Instant,
     ) -> Vec<LeaseId> {
         self.spent *= (-elapsed.as_secs_f64() / knob!("MEMORY", BUDGET_MEMORY.as_secs_f64())).exp();
-        self.retry_at.retain(|_, at| now < *at);
-        let lease_count = registry.busy_lease_count().max(BUDGET_LEASES_MIN);
-        let delay_max = knob!("IMBALANCE", IMBALANCE_MAX) * registry.median_expected_delay().max(1.0);
-        let expected_delay =
-            |registry: &ServerRegistry, disk| registry.expected_delay(disk, registry.staying_rate(disk));
+        let typical = registry.median_expected_delay().max(1.0);
+        let add_excess = |disk| {
+            let excess = staying_delay(registry, disk) / (knob!("IMBALANCE", IMBALANCE_MAX) * typical) - 1.0;
+            let before = self.excesses.get(&disk).unwrap_or(&0.0);
+            (excess > 0.0).then(|| (disk, before + excess * elapsed.as_secs_f64()))
+        };
+        let disks = registry.disks().filter(|disk| would_gain_by_moves(registry, *disk, config));
+        self.excesses = disks.filter_map(add_excess).collect();
 
-        let candidates = registry.disks().filter(|disk| would_gain_by_moves(registry, *disk, config));
-        let candidates = candidates.filter(|disk| !self.retry_at.contains_key(disk));
-        let mut candidates: Vec<_> = candidates.map(|disk| (expected_delay(registry, disk), disk)).collect();
-        candidates.retain(|(delay, _)| *delay > delay_max);
-        candidates.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let mut due: Vec<_> = self.excesses.iter().map(|(disk, excess)| (*excess, *disk)).collect();
+        due.retain(|(excess, _)| *excess >= knob!("PATIENCE", EXCESS_TOLERATED));
+        due.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let mut round = Round { moves: Vec::new(), trials_left: TRIALS_PER_ROUND, now };
+        for (_, disk) in due {
+            self.relieve(registry, disk, knob!("TARGET", IMBALANCE_TARGET) * typical, &mut round);
+            if round.trials_left == 0 {
+                break;
+            }
+            self.excesses.remove(&disk);
+        }
+        round.moves
+    }
 
-        let (mut moves, mut trials) = (Vec::new(), 0);
-        for (_, disk) in candidates {
-            let mut failed_trials = 0;
-            while trials < TRIALS_PER_ROUND
-                && let here = expected_delay(registry, disk)
-                && here > delay_max
-                && let Some(lease) = { registry.busy_leases(disk).nth(failed_trials) }
-            {
-                trials += 1;
-                let request = PlacementRequest {
-                    predecessors: &[lease.version],
-                    ..PlacementRequest::new(lease.file, 1)
-                };
-                let gain = gain_needed(self.spent, lease_count);
-                if let Some(placement) =
-                    registry.plan(request, now).ok().filter(|it| it.expected_delay * gain < here)
-                {
+    /// Moves the disk's busiest leases, each if a trial placement promises enough, until its expected delay is `target`.
+    fn relieve(&mut self, registry: &mut ServerRegistry, disk: DiskNumber, target: f64, round: &mut Round) {
+        let mut failed_trials = 0;
+        while round.trials_left > 0 && failed_trials < FAILED_TRIALS_MAX {
+            let delay_here = staying_delay(registry, disk);
+            let Some(lease) = registry.busy_leases(disk).nth(failed_trials).filter(|_| delay_here > target)
+            else {
+                return;
+            };
+            round.trials_left -= 1;
+            let request =
+                PlacementRequest { predecessors: &[lease.version], ..PlacementRequest::new(lease.file, 1) };
+            let gain = gain_needed(self.spent, registry.busy_lease_count().max(BUDGET_LEASES_MIN));
+            match registry.plan(request, round.now) {
+                Ok(placement) if placement.expected_delay * gain < delay_here => {
                     registry.reserve(request, &placement);
                     self.spent += 1.0;
-                    moves.push(lease);
-                    continue;
+                    round.moves.push(lease);
                 }
-                failed_trials += 1;
-                if failed_trials == FAILED_TRIALS_MAX {
-                    break;
-                }
-            }
-            if failed_trials > 0 {
-                self.retry_at.insert(disk, now + RETRY_DELAY);
+                _ => failed_trials += 1,
             }
         }
-        moves
     }
+}
+
+/// The delay to expect of the disk once the leases that are ending have gone.
+fn staying_delay(registry: &ServerRegistry, disk: DiskNumber) -> f64 {
+    registry.expected_delay(disk, registry.staying_rate(disk))
 }
 
 /// The budget is a price and not a quota: the gain that a move needs doubles for each time that every lease has lately

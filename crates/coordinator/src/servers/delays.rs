@@ -26,7 +26,7 @@ const RATIO_MAX: f64 = 3.0;
 const RISE_TIME: f64 = 1.0;
 const FALL_TIME: f64 = 4.0;
 /// Slowness always decays towards 1, so a disk that was left is tried again by real appends.
-const FORGET_TIME: f64 = 20.0;
+const FORGET_TIME: f64 = 30.0;
 /// A high rate is remembered for as long as its queue can show in reports.
 const PEAK_RATE_TIME: f64 = 2.0;
 const USUAL_RATE_TIME: f64 = 5.0;
@@ -155,7 +155,7 @@ impl Disk {
         let batches = reports().map(|seen| seen.batches).fold(0, u32::saturating_add);
         let mut delays: Vec<_> = reports().map(|seen| seen.delay).collect();
         delays.sort_by(f64::total_cmp);
-        let delay = if knob!("POOL", 0.0) > 0.0 {
+        let delay = if knob!("POOL", 1.0) > 0.0 {
             let mut all: Vec<_> = reports().copied().collect();
             all.sort_by(|a, b| a.delay.total_cmp(&b.delay));
             all.truncate(all.len().max(2) - 1);
@@ -177,16 +177,17 @@ impl Disk {
             let ratio = delay.max(delay_floor) / typical_delay;
             // Load may account for a difference from the peers, but never makes one.
             let explained = self.ratio_due_to_load(typical.rate).clamp(ratio.min(1.0), ratio.max(1.0));
-            let band = knob!("BAND", 1.0);
+            let band = knob!("BAND", 1.25);
             let explained = explained * (ratio / explained).clamp(1.0 / band, band);
-            let sample = (ratio / explained).powf(knob!("GAIN", 2.0)).max(RATIO_MIN * RATIO_MIN);
+            let sample = (ratio / explained).powf(knob!("GAIN", 3.0)).max(RATIO_MIN * RATIO_MIN);
             let expected_max = (knob!("CAP_MS", 60.0) / 1e3 / typical_delay)
                 .clamp(knob!("CAP_MIN", 1.4), RATIO_MAX * RATIO_MAX / 2.0);
             let sample_max = (expected_max / load_factor(self.peak_rate, typical.rate)).max(1.0);
             let error = sample.min(sample_max).ln() - level;
+            let urgency = if knob!("URGENT", 0.0) > 0.0 { (sample.ln() - level).abs() } else { error.abs() };
             let trust = f64::from(batches.min(BATCHES_TRUSTED)) / f64::from(BATCHES_TRUSTED);
             let time = if error > 0.0 { knob!("RISE", RISE_TIME) } else { knob!("FALL", FALL_TIME) };
-            level += error * (1.0 - decay(elapsed * trust * error.abs(), time));
+            level += error * (1.0 - decay(elapsed * trust * urgency, time));
         }
         self.slowness = level.exp();
         self.is_slow = self.slowness > if self.is_slow { SLOW_UNTIL } else { SLOW_FROM };
@@ -197,7 +198,7 @@ impl Disk {
     fn ratio_due_to_load(&self, typical_rate: f64) -> f64 {
         let peak = load_factor(self.peak_rate, typical_rate);
         let surge = peak / load_factor(self.usual_rate.max(typical_rate), typical_rate);
-        peak * surge.max(1.0).powf(knob!("SURGE", 3.0))
+        peak * surge.max(1.0).powf(knob!("SURGE", 0.0))
     }
 }
 
