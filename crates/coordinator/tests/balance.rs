@@ -110,8 +110,6 @@ fn a_lease_is_split_only_as_far_as_that_helps() {
         ("a hand-over under way", with(file(&[1.0]), |it| it.is_active = false), ROOMY, vec![]),
         ("a maximum of 1", limited(file(&[1.0]), 1, 1), ROOMY, vec![]),
         ("a maximum of 6", limited(file(&[1.0, 0.5]), 1, 6), ROOMY, vec![(1, 4), (1, 2)]),
-        ("below its minimum", limited(file(&[0.01]), 4, 64), ROOMY, vec![(1, 4)]),
-        ("too few writers for its minimum", limited(writers(1), 4, 64), ROOMY, vec![]),
     ] {
         assert_eq!(shapes(&balancer().review(&load, cluster, at(0))), expected, "{what}");
     }

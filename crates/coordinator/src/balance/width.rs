@@ -62,7 +62,7 @@ impl FileHistory {
         let peak_share = self.record_peak(share / self.saturated_at, config, now);
 
         if load.leases.iter().all(|lease| lease.is_active)
-            && let Some(hand_over) = widen_to_min(load).or_else(|| merge(load, peak_share, config))
+            && let Some(hand_over) = merge(load, peak_share, config)
         {
             return vec![hand_over];
         }
@@ -109,15 +109,6 @@ impl FileHistory {
         }
         self.peaks.iter().map(|(_, peak)| *peak).fold(0.0, f64::max)
     }
-}
-
-/// Widens a file that is below its minimum, as after a rename. Leases without writers lapse, so it waits until there
-/// are plainly enough writers to keep them all.
-fn widen_to_min(load: &FileLoad) -> Option<HandOver> {
-    let min = load.limits.min;
-    let writers = load.leases.iter().map(|lease| lease.divisible_into).fold(0, u32::saturating_add);
-    let is_due = (1..min).contains(&(load.leases.len() as u32)) && writers >= min;
-    is_due.then(|| hand_over(load, &load.leases, min, HandOverCause::MinimumWidth))
 }
 
 /// Merges the quietest leases, if the file has twice as many as its highest load calls for, or needs only its minimum.

@@ -132,6 +132,8 @@ impl Catalog {
             let totals = &mut self.file_mut(file).totals;
             before.inspect(|digest| totals.subtract(digest));
             after.inspect(|digest| totals.add(digest));
+            let owner = self.ledgers.names.owner(&file);
+            self.ledgers.chunks.resize(owner, before.is_some().into(), after.is_some().into());
             if let Some(end) = self.concurrent_record_at(file, index).map(|record| record.lease.chunks.end) {
                 let record = Arc::make_mut(&mut self.concurrent[&(file, end)]);
                 record.payload_bytes -= before.map_or(0, |digest| digest.payload_bytes());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{
     ChunkDigest, ChunkIndex, ConcurrentLease, FileId, Incarnation, Lease, LeaseId, Refusal, ReplicaSlot,
-    Version,
+    TokenId, Version,
 };
 
 use super::leases::index_after;
@@ -72,7 +72,8 @@ impl Catalog {
         if self.width(file) >= MAX_WIDTH {
             return Err(Refusal::Unavailable(format!("the file has its limit of {MAX_WIDTH} leases")));
         }
-        let disks = self.disks_of_replicas(&replicas)?;
+        self.check_chunk_quota(file)?;
+        let disks = self.disks_of_replicas(&replicas, owner)?;
         assert!(
             self.current_leases(file).all(|other| is_concurrent && other.lease.limit <= first),
             "W1: a range starts above those of the current leases, and an exclusive lease is alone"
@@ -110,7 +111,11 @@ impl Catalog {
     }
 
     /// The disks of a new lease, if its three servers can still take it.
-    fn disks_of_replicas(&self, replicas: &[ReplicaSlot; 3]) -> Result<[DiskNumber; 3], Refusal> {
+    fn disks_of_replicas(
+        &self,
+        replicas: &[ReplicaSlot; 3],
+        owner: Owner,
+    ) -> Result<[DiskNumber; 3], Refusal> {
         let [Some(a), Some(b), Some(c)] = replicas.each_ref().map(|replica| self.disk_of_replica(replica))
         else {
             return Err(Refusal::Unavailable("a server restarted as it was given a lease".to_owned()));
@@ -121,17 +126,21 @@ impl Catalog {
                 "a disk moved to another server as it was given a lease".to_owned(),
             ));
         }
-        if let Some(replica) = replicas.iter().find(|replica| self.is_at_lease_limit(replica.incarnation)) {
+        if let Some(replica) = replicas.iter().find(|it| self.lease_room_on(it.incarnation, owner) == 0) {
             return Err(Refusal::Unavailable(format!(
-                "{} has its limit of {MAX_LEASES_PER_SERVER} leases; append to fewer files at once, or add servers",
+                "{} is at or near its limit of {MAX_LEASES_PER_SERVER} leases; append to fewer files at once, or add servers",
                 replica.addr
             )));
         }
         Ok([a, b, c])
     }
 
-    fn is_at_lease_limit(&self, incarnation: Incarnation) -> bool {
-        self.lease_count_on(incarnation) >= MAX_LEASES_PER_SERVER
+    /// How many more leases a server takes from a token. The more that a token has in the cluster, the more room it must
+    /// leave on each server, up to half. So no token can fill a server, however few there are, or however it is placed.
+    pub fn lease_room_on(&self, incarnation: Incarnation, token: Option<TokenId>) -> usize {
+        let held = token.map_or(0, |_| self.ledgers.leases.used_by(token) as usize);
+        let limit = MAX_LEASES_PER_SERVER - held.min(MAX_LEASES_PER_SERVER / 2);
+        limit.saturating_sub(self.lease_count_on(incarnation))
     }
 
     /// The replica's disk, if the replica's process still runs it (S1).

@@ -29,7 +29,7 @@ mod width;
 #[cfg(test)]
 mod work_tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -47,6 +47,7 @@ pub use assignments::{AssignmentChanges, AssignmentSet};
 pub use chunk_table::{ChunkTable, Holders, Row, Usage};
 pub use chunks::Provisional;
 pub use command::{Answer, Change, Command, LeaseTerms, Outcome, Proposal};
+pub use failover_stats::STORM_WINDOW;
 pub use grants::MAX_LEASES_PER_SERVER;
 pub use housekeeping::{AdoptReceipt, HolderChange, Housekeeping, ReplicaState, Reseal};
 pub use lease_index::LeaseCounts;
@@ -144,6 +145,8 @@ struct Head {
     failover_count: u64,
     /// Newest first.
     failovers: VecDeque<Failover>,
+    /// How many failovers began in each recent second of uptime.
+    failovers_by_second: BTreeMap<u64, u64>,
     file_tokens: tokens::FileTokens,
     lost_history: lost_history::LostHistory,
 }

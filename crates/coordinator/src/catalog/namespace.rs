@@ -315,8 +315,7 @@ impl Catalog {
         // Only a long path adds to what is used, and then whoever removes it is charged.
         if location.quota_units() > 1 {
             self.check_name_quota(location.quota_units())?;
-            self.ledgers.names.refund(&id, 1);
-            self.ledgers.names.charge(id, self.caller, 1);
+            self.charge_node_to_caller(id);
         }
         self.move_node(id, location);
         self.changes.push(Change::File(id));

@@ -1,13 +1,16 @@
 //! How much of the catalog the cluster may use, and how much of that one token may.
 //!
-//! A name, a lease or a remembered answer is charged to the token whose request made it, for as long as it exists.
+//! A name, a lease or a remembered answer is charged to the token whose request made it, for as long as it exists. A
+//! file's chunks are charged to the same token as its name.
+
+use std::collections::BTreeSet;
 
 use imbl::{OrdMap, OrdSet};
 use protocol::messages::quotas::{Quota, QuotaReport, QuotaUsage, Resource, SetQuota};
 use protocol::{FileId, LeaseId, LogIndex, Refusal, TokenId};
 use serde::{Deserialize, Serialize};
 
-use super::Catalog;
+use super::{Catalog, Grant};
 
 const TOP_TOKENS: usize = 5;
 /// A name or an answer counts once more for each time that it holds this many bytes.
@@ -24,6 +27,7 @@ pub(super) fn units_for(bytes: usize) -> u64 {
 pub(super) struct Quotas {
     names: Quota,
     leases: Quota,
+    chunks: Quota,
 }
 
 impl Default for Quotas {
@@ -31,6 +35,7 @@ impl Default for Quotas {
         Self {
             names: Quota { cluster: 20_000_000, per_token: 5_000_000 },
             leases: Quota { cluster: 400_000, per_token: 100_000 },
+            chunks: Quota { cluster: 200_000_000, per_token: 100_000_000 },
         }
     }
 }
@@ -48,6 +53,8 @@ pub(super) struct Ledger<K: Ord + Clone> {
 pub(super) struct Ledgers {
     pub names: Ledger<FileId>,
     pub leases: Ledger<LeaseId>,
+    /// It keeps no owners, since those are the owners of the files' names.
+    pub chunks: Ledger<()>,
     pub answers: Ledger<LogIndex>,
 }
 
@@ -87,7 +94,14 @@ impl<K: Ord + Clone> Ledger<K> {
         owner
     }
 
-    fn used_by(&self, owner: Owner) -> u64 {
+    /// Follows a thing whose size has changed, and whose owner is kept elsewhere.
+    pub fn resize(&mut self, owner: Owner, before: u64, after: u64) {
+        if before != after {
+            self.set_used(owner, self.used_by(owner) + after - before);
+        }
+    }
+
+    pub fn used_by(&self, owner: Owner) -> u64 {
         self.used.get(&owner).copied().unwrap_or(0)
     }
 
@@ -127,22 +141,68 @@ impl<K: Ord + Clone> Ledger<K> {
 
 impl Catalog {
     pub fn quota_report(&self) -> QuotaReport {
-        let Ledgers { names, leases, .. } = &self.ledgers;
-        QuotaReport { names: names.usage(self.quotas.names), leases: leases.usage(self.quotas.leases) }
+        let Ledgers { names, leases, chunks, .. } = &self.ledgers;
+        QuotaReport {
+            names: names.usage(self.quotas.names),
+            leases: leases.usage(self.quotas.leases),
+            chunks: chunks.usage(self.quotas.chunks),
+        }
+    }
+
+    /// The tokens that use most of some resource.
+    pub fn largest_tokens(&self) -> impl Iterator<Item = TokenId> {
+        let QuotaReport { names, leases, chunks } = self.quota_report();
+        let tokens = [names, leases, chunks].into_iter().flat_map(|usage| usage.top_tokens);
+        BTreeSet::from_iter(tokens.map(|(token, _)| token)).into_iter()
+    }
+
+    /// The refusals that a token would get for one more of each resource. With `None`, those that everybody would get.
+    pub fn reached_quotas(&self, token: Option<TokenId>) -> impl Iterator<Item = Refusal> {
+        let checks =
+            [self.check_names_of(token, 1), self.check_lease_quota(token), self.check_chunks_of(token)];
+        checks.into_iter().filter_map(Result::err)
+    }
+
+    pub fn lease_owner(&self, grant: &Grant) -> Option<TokenId> {
+        self.ledgers.leases.owner(&grant.lease.id)
     }
 
     pub(super) fn set_quota(&mut self, SetQuota { resource, cluster, per_token }: SetQuota) {
         let quota = match resource {
             Resource::Names => &mut self.quotas.names,
             Resource::Leases => &mut self.quotas.leases,
+            Resource::Chunks => &mut self.quotas.chunks,
         };
         quota.cluster = cluster.unwrap_or(quota.cluster);
         quota.per_token = per_token.unwrap_or(quota.per_token);
     }
 
     pub(super) fn check_name_quota(&self, more: u64) -> Result<(), Refusal> {
+        self.check_names_of(self.caller, more)
+    }
+
+    /// Whether the file may have another lease. One that it has goes on until its next hand-over.
+    pub fn check_chunk_quota(&self, file: FileId) -> Result<(), Refusal> {
+        self.check_chunks_of(self.ledgers.names.owner(&file))
+    }
+
+    /// Charges a node's name, and any chunks that it has, to the caller from now on.
+    pub(super) fn charge_node_to_caller(&mut self, id: FileId) {
+        let chunks = self.file(id).map_or(0, |file| file.totals.chunks);
+        let owner = self.ledgers.names.refund(&id, 1);
+        self.ledgers.names.charge(id, self.caller, 1);
+        self.ledgers.chunks.resize(owner, chunks, 0);
+        self.ledgers.chunks.resize(self.caller, 0, chunks);
+    }
+
+    fn check_chunks_of(&self, owner: Owner) -> Result<(), Refusal> {
+        let remedy = "trim files, or remove them and empty the trash";
+        self.ledgers.chunks.check(self.quotas.chunks, owner, 1, "chunks", remedy).map_err(Refusal::Invalid)
+    }
+
+    fn check_names_of(&self, owner: Owner, more: u64) -> Result<(), Refusal> {
         let remedy = "remove files or directories and empty the trash";
-        let checked = self.ledgers.names.check(self.quotas.names, self.caller, more, "names", remedy);
+        let checked = self.ledgers.names.check(self.quotas.names, owner, more, "names", remedy);
         checked.map_err(Refusal::Invalid)
     }
 

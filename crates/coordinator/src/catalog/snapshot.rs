@@ -132,7 +132,11 @@ impl StateMachine for Catalog {
             self.ledgers.answers.recharge(index, answer_quota_units(answer));
             indices.answers_by_owner.insert((self.ledgers.answers.owner(index), *index));
         }
-        self.nodes.iter().for_each(|(id, node)| self.ledgers.names.recharge(id, node.location.quota_units()));
+        for (id, node) in &self.nodes {
+            self.ledgers.names.recharge(id, node.location.quota_units());
+            let chunks = node.file.as_ref().map_or(0, |file| file.totals.chunks);
+            self.ledgers.chunks.resize(self.ledgers.names.owner(id), 0, chunks);
+        }
         self.leases.keys().for_each(|lease| self.ledgers.leases.recharge(lease, 1));
         self.indices = indices;
         self.count_paths();

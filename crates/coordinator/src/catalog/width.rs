@@ -129,8 +129,8 @@ impl Catalog {
     /// The file's limits, but no wider than it is now if the quota on leases has been reached.
     pub fn attainable_width_limits(&self, file: FileId) -> WidthLimits {
         let WidthLimits { min, max } = self.width_limits(file);
-        let owner = |grant: &Grant| self.ledgers.leases.owner(&grant.lease.id);
-        let has_quota = self.current_leases(file).all(|grant| self.check_lease_quota(owner(grant)).is_ok());
+        let has_quota =
+            self.current_leases(file).all(|it| self.check_lease_quota(self.lease_owner(it)).is_ok());
         let max = if has_quota { max } else { max.min(self.width(file)) };
         WidthLimits { min: min.min(max), max }
     }

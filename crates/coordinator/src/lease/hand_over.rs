@@ -11,7 +11,6 @@ pub enum HandOverCause {
     Merge,
     Rebalance,
     Backlog,
-    MinimumWidth,
     RangeEnding,
     WidthLimits,
     /// The primary released the lease unasked, because the file is idle.
@@ -31,7 +30,6 @@ impl HandOverCause {
             Self::Merge => "the file's load has fallen",
             Self::Rebalance => "a disk is busy, and others have room",
             Self::Backlog => "it had a lasting backlog, though its disks seemed to have room",
-            Self::MinimumWidth => "the file is below its minimum width",
             Self::RangeEnding => "its range was nearly used up",
             Self::WidthLimits => "the file was outside its limits on width",
             Self::Idle => "the file is idle",

@@ -94,6 +94,7 @@ impl LeaseManager {
                 self.progress.handle_report(progress.clone());
             }
         }
+        self.width.handle_demand(&heartbeat.demand);
         self.sent.next_reply(server, heartbeat, cx.catalog)
     }
 

@@ -5,22 +5,19 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use protocol::messages::admin::Reason;
 use protocol::{Chunk, FileId, LeaseId, Version};
 use runtime::Instant;
 
 use super::assignments::SentAssignments;
 use super::failover_limiter::{FailoverLimiter, Lineage};
-use super::failover_storm::FailoverStormDetector;
 use super::hand_over::HandOverCause;
 use super::heartbeats::{LeasesByDisk, Listing};
 use super::lifecycle::Lifecycle;
 use super::progress::ProgressQueue;
+use super::width_limits::WidthEnforcer;
 use super::{Action, Context, Event, LeaseAction};
-use crate::catalog::{Command, DiskNumber, Grant, ServerNumber, Stage, Uptime};
+use crate::catalog::{Command, DiskNumber, Grant, ServerNumber};
 
-/// Heartbeats and the log wait for a sweep, so it looks at no more wide files than this.
-const FILES_PER_SWEEP: usize = 1024;
 /// How long the leader remembers how a lease ended. A writer that has appends unanswered asks long before that. One that
 /// isn't told of a fence finds out from its primary, or by a ping.
 const SEAL_MEMORY: Duration = Duration::from_secs(10);
@@ -33,17 +30,13 @@ pub struct LeaseManager {
     /// When each of those is forgotten, oldest first.
     sealed_until: VecDeque<(Instant, LeaseId)>,
     pub(super) by_disk: LeasesByDisk,
-    /// The files that have concurrent leases, which alone can be too wide.
-    wide_files: BTreeSet<FileId>,
+    pub(super) width: WidthEnforcer,
     /// The files for which a grant is being proposed, each with the version that it had then.
     granting: BTreeSet<(FileId, Version)>,
     pub(super) limiter: FailoverLimiter,
-    storm: FailoverStormDetector,
     pub(super) progress: ProgressQueue,
     pub(super) sent: SentAssignments,
     sweep_at: Instant,
-    /// The file at which the next sweep begins.
-    sweep_from: FileId,
     pub(super) actions: VecDeque<Action>,
 }
 
@@ -57,21 +50,19 @@ struct Entry {
 
 impl LeaseManager {
     /// Takes over the leases of earlier leaders.
-    pub fn new(cx: Context, time_of_day: std::time::SystemTime) -> Self {
+    pub fn new(cx: Context) -> Self {
         let mut manager = Self {
             leases: BTreeMap::new(),
             timers: BTreeSet::new(),
             sealed: BTreeMap::new(),
             sealed_until: VecDeque::new(),
             by_disk: LeasesByDisk::default(),
-            wide_files: BTreeSet::new(),
+            width: WidthEnforcer::default(),
             granting: BTreeSet::new(),
             limiter: FailoverLimiter::default(),
-            storm: FailoverStormDetector::from_catalog(cx.catalog, time_of_day),
             progress: ProgressQueue::default(),
             sent: SentAssignments::default(),
             sweep_at: cx.now + cx.servers.tick_interval(),
-            sweep_from: FileId(0),
             actions: VecDeque::new(),
         };
         for grant in cx.catalog.leases() {
@@ -103,9 +94,6 @@ impl LeaseManager {
     /// `ended` is the grant as it was then.
     pub fn handle_lease_ended(&mut self, ended: &Grant, cx: Context) -> Option<HandOverCause> {
         let id = ended.lease.id;
-        if matches!(ended.stage, Stage::Ending { reason, .. } if reason != Reason::Removed) {
-            self.storm.record(cx.uptime);
-        }
         let cause = self.lifecycle(id).and_then(|lifecycle| lifecycle.hand_over_cause);
         self.handle_file_change(id.file, cx);
         self.close_if_sealed(id, cx);
@@ -154,14 +142,6 @@ impl LeaseManager {
     pub fn record_cause(&mut self, lease: LeaseId, cause: HandOverCause) {
         if let Some(entry) = self.leases.get_mut(&lease) {
             entry.lifecycle.hand_over_cause.get_or_insert(cause);
-        }
-    }
-
-    /// Hands a file's leases over, if it is outside its limits on width.
-    pub fn fit_width(&mut self, file: FileId, cx: Context) {
-        if let Some(Command::HandOver { leases, successors, .. }) = cx.catalog.hand_over_to_fit(file) {
-            let command = self.hand_over(file, leases, successors, HandOverCause::WidthLimits);
-            self.actions.push_back(Action::Propose(command));
         }
     }
 
@@ -214,11 +194,6 @@ impl LeaseManager {
         self.limiter.unreachable_primaries(file)
     }
 
-    /// The number of recent failovers, if it is too high for one event.
-    pub fn excess_failovers(&self, now: Uptime, open_leases: u64) -> Option<u64> {
-        self.storm.excess(now, open_leases)
-    }
-
     pub(super) fn lifecycle(&self, lease: LeaseId) -> Option<&Lifecycle> {
         self.leases.get(&lease).map(|entry| &entry.lifecycle)
     }
@@ -250,9 +225,7 @@ impl LeaseManager {
 
     fn insert(&mut self, grant: &Grant, lifecycle: Lifecycle, cx: Context) {
         let id = grant.lease.id;
-        if cx.catalog.concurrent_lease(grant).is_some() {
-            self.wide_files.insert(id.file);
-        }
+        self.width.handle_lease(grant, cx);
         self.leases.insert(id, Entry { lifecycle, disks: grant.disks, timer: None, listing: None });
     }
 
@@ -286,22 +259,12 @@ impl LeaseManager {
         self.actions.push_back(Action::Lease(id, LeaseAction::Closed));
     }
 
-    /// Narrows the files that are too wide, whether a limit was lowered, under any leader, or a file was moved under one.
     fn sweep(&mut self, cx: Context) {
         self.sweep_at = cx.now + cx.servers.tick_interval();
         self.limiter.prune(cx.now, cx.config);
         while let Some((_, lease)) = self.sealed_until.pop_front_if(|(until, _)| *until <= cx.now) {
             self.sealed.remove(&lease);
         }
-        let mut unswept = self.wide_files.range(self.sweep_from..).copied();
-        let files: Vec<_> = unswept.by_ref().take(FILES_PER_SWEEP).collect();
-        self.sweep_from = unswept.next().unwrap_or(FileId(0));
-        for file in files {
-            if !cx.catalog.leases_of(file).any(|grant| cx.catalog.concurrent_lease(grant).is_some()) {
-                self.wide_files.remove(&file);
-            } else if cx.catalog.is_too_wide(file) {
-                self.fit_width(file, cx);
-            }
-        }
+        self.sweep_widths(cx);
     }
 }

@@ -9,7 +9,6 @@ mod announcement;
 mod assignments;
 mod failover;
 pub(crate) mod failover_limiter;
-pub(crate) mod failover_storm;
 mod failure_reports;
 pub mod hand_over;
 mod heartbeats;
@@ -18,6 +17,7 @@ mod manager;
 pub mod offers;
 mod progress;
 pub mod seal;
+mod width_limits;
 
 use std::time::Duration;
 

@@ -8,7 +8,7 @@ use protocol::messages::housekeeping::{Mode, ReplicationStats, UnreadableFrame};
 use protocol::messages::members::{Condition, Member};
 use runtime::Instant;
 
-use crate::catalog::{Catalog, DiskNumber, DiskState, Grant};
+use crate::catalog::{Catalog, DiskNumber, DiskState, Grant, MAX_LEASES_PER_SERVER, Server};
 use crate::servers::{ServerRegistry, ServerState};
 
 /// The most alarms shown of each kind. The rest are only counted.
@@ -87,6 +87,24 @@ impl Alarms {
 
     pub fn add_unreadable_frames(&mut self, frames: &[UnreadableFrame]) {
         self.outages.extend(first_few(frames.iter().map(describe_unreadable), "frames that can't be read"));
+    }
+
+    /// A token that has reached its own quota harms nobody else, so that is only a notice.
+    pub fn add_quotas(&mut self, catalog: &Catalog) {
+        self.outages.extend(catalog.reached_quotas(None).map(|refusal| refusal.to_string()));
+        let crowded =
+            catalog.servers().filter(|(_, server)| catalog.lease_room_on(server.incarnation, None) == 0);
+        let describe = |(_, server): (_, &Server)| {
+            format!(
+                "server {} has its limit of {MAX_LEASES_PER_SERVER} leases, and is refused more",
+                server.addr
+            )
+        };
+        self.warnings.extend(describe_first_few(crowded, describe, "servers that are refused leases"));
+        if catalog.reached_quotas(None).next().is_none() {
+            let refusals = catalog.largest_tokens().flat_map(|token| catalog.reached_quotas(Some(token)));
+            self.notices.extend(refusals.map(|refusal| refusal.to_string()));
+        }
     }
 
     /// `is_overdue` says whether a lease has been waiting for its seal for too long.

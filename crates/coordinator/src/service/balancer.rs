@@ -116,7 +116,7 @@ fn propose(leader: &Arc<Leader>, HandOver { file, leases, successors, cause }: H
         let path = leader.read(|catalog| catalog.path_of(file));
         let totals = &mut *leader.balancer.totals.lock();
         match cause {
-            HandOverCause::Split | HandOverCause::MinimumWidth => {
+            HandOverCause::Split => {
                 runtime::cover("the balancer widens a file");
                 tracing::info!(
                     file = path,

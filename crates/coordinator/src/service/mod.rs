@@ -107,7 +107,7 @@ impl Leader {
             uptime: clock.uptime(),
             elected: began,
         };
-        let manager = LeaseManager::new(cx, runtime::wall_time());
+        let manager = LeaseManager::new(cx);
         Ok(Arc::new(Self {
             config: config.clone(),
             registry: RwLock::new(registry),

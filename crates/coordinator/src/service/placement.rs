@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::{FileId, LeaseId, Refusal, Version};
+use protocol::{FileId, LeaseId, Refusal, TokenId, Version};
 
 use super::Leader;
 use crate::balance::ranges;
@@ -11,20 +11,28 @@ use crate::servers::PlacementRequest;
 
 /// The leases to grant in the same entry as this one's seal, as far as the file should and can have them (S12).
 pub fn successor_terms(leader: &Leader, lease: LeaseId) -> Vec<LeaseTerms> {
-    let Some((count, group)) = leader.read(|catalog| {
+    let Some((token, needed, wanted, group)) = leader.read(|catalog| {
         let grant = catalog.lease(lease)?;
         let group =
             catalog.current_leases(lease.file).filter(|it| it.succession.group == grant.succession.group);
-        Some((catalog.successor_count(grant), group.map(|it| it.lease.id.version).collect::<Vec<_>>()))
+        let group: Vec<_> = group.map(|it| it.lease.id.version).collect();
+        Some((catalog.lease_owner(grant), grant.succession.successors, catalog.successor_count(grant), group))
     }) else {
         return Vec::new();
     };
+    let count = leader.leases.manager().leases_to_grant(token, needed, wanted, runtime::now());
     place(leader, lease.file, &group, count).unwrap_or_default()
 }
 
 /// The leases to grant for a writer that has none to go to.
-pub fn grant_terms(leader: &Leader, file: FileId) -> Result<Vec<LeaseTerms>, Refusal> {
-    place(leader, file, &[], leader.read(|catalog| catalog.grant_count(file)))
+pub fn grant_terms(
+    leader: &Leader,
+    file: FileId,
+    token: Option<TokenId>,
+) -> Result<Vec<LeaseTerms>, Refusal> {
+    let wanted = leader.read(|catalog| catalog.grant_count(file));
+    let count = leader.leases.manager().leases_to_grant(token, 1, wanted, runtime::now());
+    place(leader, file, &[], count)
 }
 
 /// The share of arriving writers that a lease should get, relative to the others that are offered with it: its

@@ -12,8 +12,7 @@ use protocol::messages::traffic::{GetTraffic, Traffic};
 
 use super::Leader;
 use super::alarms::{Alarms, first_few};
-use crate::catalog::{Catalog, Stage};
-use crate::lease::failover_storm;
+use crate::catalog::{Catalog, STORM_WINDOW, Stage};
 use crate::repair;
 use crate::servers::ServerRegistry;
 
@@ -107,15 +106,14 @@ impl Leader {
             grant.stage == Stage::Skipped
                 || fenced.is_some_and(|at| now - at >= self.config.heartbeat_timeout)
         });
+        alarms.add_quotas(catalog);
         alarms.add_chunks(replication);
         alarms.add_servers(catalog, registry, now, runtime::wall_time());
         alarms.add_failed_disks(registry);
         alarms.add_coordinators(members);
         alarms.warnings.extend(self.cloned_disk_alarm());
-        if let Some(count) =
-            self.leases.manager().excess_failovers(self.clock.uptime(), catalog.lease_counts().open)
-        {
-            let window = failover_storm::WINDOW.as_secs();
+        if let Some(count) = catalog.excess_failovers(self.clock.uptime()) {
+            let window = STORM_WINDOW.as_secs();
             alarms.warnings.push(format!("leases keep failing: {count} failovers in the last {window} s"));
         }
         alarms

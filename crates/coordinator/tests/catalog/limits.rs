@@ -1,6 +1,7 @@
 //! What a client can make the catalog hold: how long a path, and how many names, leases and answers.
 
 use proptest::prelude::*;
+use protocol::messages::housekeeping::Keep;
 use protocol::messages::quotas::{Resource, SetQuota};
 use protocol::messages::tokens::CreateToken;
 use protocol::wire::MAX_MESSAGE_BYTES;
@@ -171,6 +172,59 @@ fn a_server_gets_no_more_leases_than_fit_in_a_heartbeats_reply() {
         "limit of 50000 leases",
     );
     log.apply(Command::Grant { file, past: Version(0), terms: vec![terms([3, 4, 5])] }).unwrap();
+}
+
+#[test]
+fn one_token_cannot_fill_a_server_with_leases() {
+    let mut log = Log::new(3, 3);
+    log.set_width("/", 16, 16).unwrap();
+    let mut grant = |token, name: &str| {
+        let file = log.create(name);
+        log.apply(
+            Command::Grant { file, past: Version(0), terms: vec![terms([0, 1, 2]); 16] }.by(Some(token)),
+        )
+    };
+    let refusal = (0..).map(|nth| grant(HOG, &format!("/{nth}"))).find(Result::is_err).unwrap();
+    refused(refusal, "limit of 50000 leases");
+    (0..500).for_each(|nth| _ = grant(OTHER, &format!("/other/{nth}")).unwrap());
+}
+
+#[test]
+fn a_token_gets_only_its_share_of_chunks_until_it_frees_some() {
+    let mut log = Log::new(3, 3);
+    log.set_quota(Resource::Chunks, 100, 3);
+    let [hog, other] = [(HOG, "/hog"), (OTHER, "/other")].map(|(token, name)| {
+        log.create_by(token, name).unwrap();
+        log.resolve(&path(name)).unwrap()
+    });
+    let lease = log.grant(hog);
+    log.apply(Command::Release { progress: progress(lease, 0, 3 * CHUNK), next: vec![terms([0, 1, 2])] })
+        .unwrap();
+    let grant = Command::Grant { file: hog, past: lease.version, terms: vec![terms([0, 1, 2])] };
+    assert_eq!(log.width(hog), 0);
+    refused(log.apply(grant.clone()), "--chunks-per-token");
+    log.grant(other);
+    assert_eq!(log.quota_report().chunks.top_tokens, [(HOG, 3)]);
+
+    log.apply_housekeeping(Housekeeping::Trim { file: hog, keep: Keep::From(Offset(CHUNK)), chunks_max: 9 })
+        .unwrap();
+    log.apply(grant).unwrap();
+}
+
+#[test]
+fn thousands_of_failovers_are_a_storm_however_many_leases_are_open() {
+    let mut log = Log::new(3, 3);
+    for nth in 0..10_000 {
+        let file = log.create(&format!("/{nth}"));
+        log.grant(file);
+    }
+    let (now, leases) = (log.uptime(), Vec::from_iter(log.leases().map(|grant| grant.lease.id)));
+    for (index, &lease) in (log.entries + 1..).zip(&leases[..2000]) {
+        let end = Command::End { lease, reason: Reason::LeaseUnacknowledged, suspect: None };
+        log.catalog.apply(LogIndex(index), Proposal::new(SystemTime::UNIX_EPOCH, now, end)).answer.unwrap();
+    }
+    assert_eq!(log.excess_failovers(now), Some(2000));
+    assert_eq!(log.excess_failovers(now + Duration::from_secs(31)), None);
 }
 
 #[test]

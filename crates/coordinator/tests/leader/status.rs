@@ -2,6 +2,7 @@
 
 use protocol::messages::housekeeping::{Limits, Mode, SetLimits, SetMode};
 use protocol::messages::layout::CannotReach;
+use protocol::messages::quotas::{Resource, SetQuota};
 use sim_runtime::Machine;
 use tallyfs_coordinator::Settings;
 
@@ -106,6 +107,19 @@ fn it_is_unhealthy_while_leases_keep_failing() {
         runtime::sleep(3 * SECOND).await;
         assert!(cluster.has_alarm("failovers").await);
         cluster.until_healthy().await;
+    });
+}
+
+#[test]
+fn it_is_unhealthy_while_a_quota_has_everybodys_new_files_refused() {
+    scripted(3, |cluster| async move {
+        for (resource, word) in [(Resource::Names, "names"), (Resource::Leases, "leases")] {
+            for most in [1, 100] {
+                let quota = SetQuota { resource, cluster: Some(most), per_token: None };
+                cluster.with_client(async move |client| client.call(&quota).await.unwrap()).await;
+                assert_eq!(cluster.has_alarm(&format!("quota of {most} {word}")).await, most == 1);
+            }
+        }
     });
 }
 

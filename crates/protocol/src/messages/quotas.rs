@@ -15,6 +15,8 @@ pub enum Resource {
     Names,
     /// Leases that aren't sealed: one for each file that is being appended to.
     Leases,
+    /// Chunks that are finished or sealed, however short, with those in the trash.
+    Chunks,
 }
 
 /// Lowering a quota takes nothing away. It only refuses more.
@@ -39,6 +41,7 @@ pub struct GetQuotas;
 pub struct QuotaReport {
     pub names: QuotaUsage,
     pub leases: QuotaUsage,
+    pub chunks: QuotaUsage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use crate::units::show_count;
 use crate::{Global, output};
 
-/// Show or set how many names and open leases the cluster, and each token, may have
+/// Show or set how many names, open leases and chunks the cluster, and each token, may have
 #[derive(clap::Args)]
 pub struct Quota {
     /// The most files and directories in the cluster, with those in the trash
@@ -20,6 +20,12 @@ pub struct Quota {
     /// The most of them that one token may have opened
     #[arg(long, value_name = "COUNT")]
     leases_per_token: Option<u64>,
+    /// The most chunks in the cluster, however short, with those in the trash
+    #[arg(long, value_name = "COUNT")]
+    chunks: Option<u64>,
+    /// The most of them in files that one token has made
+    #[arg(long, value_name = "COUNT")]
+    chunks_per_token: Option<u64>,
 }
 
 impl Quota {
@@ -28,16 +34,20 @@ impl Quota {
         for (resource, cluster, per_token) in [
             (Resource::Names, self.names, self.names_per_token),
             (Resource::Leases, self.leases, self.leases_per_token),
+            (Resource::Chunks, self.chunks, self.chunks_per_token),
         ] {
             if cluster.or(per_token).is_some() {
                 client.change(&SetQuota { resource, cluster, per_token }).await?;
             }
         }
-        let QuotaReport { names, leases } = client.call(&GetQuotas).await?;
+        let QuotaReport { names, leases, chunks } = client.call(&GetQuotas).await?;
         if global.json {
-            return output::json(&json!({ "names": describe(&names), "leases": describe(&leases) }));
+            return output::json(
+                &json!({ "names": describe(&names), "leases": describe(&leases), "chunks": describe(&chunks) }),
+            );
         }
-        output::listing(["WHAT", "OF", "USED", "QUOTA"], rows("names", &names).chain(rows("leases", &leases)))
+        let rows = rows("names", &names).chain(rows("leases", &leases)).chain(rows("chunks", &chunks));
+        output::listing(["WHAT", "OF", "USED", "QUOTA"], rows)
     }
 }
 

@@ -48,7 +48,7 @@ pub async fn await_lease(
             Next::Wait(until) => (Ok(()), until.unwrap_or(deadline)),
             // No file's watchers are notified when a server turns healthy, so this has to poll.
             Next::Grant(version) => match grant(&leader, past, version, token).await {
-                Err(Refusal::Full) => return Err(Refusal::Full),
+                Err(lasting @ (Refusal::Full | Refusal::Invalid(_))) => return Err(lasting),
                 granted => (granted, runtime::now() + leader.config.progress_interval),
             },
         };
@@ -78,7 +78,7 @@ async fn grant(
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
     let file = past.file;
-    leader.read(|catalog| catalog.check_lease_quota(token))?;
+    leader.read(|catalog| catalog.check_chunk_quota(file).and(catalog.check_lease_quota(token)))?;
     leader.registry.read().can_place()?;
     if !leader.leases.manager().begin_grant(file, version) {
         return Ok(());
@@ -87,7 +87,7 @@ async fn grant(
     if !leader.read(|catalog| catalog.needs_grant(past)) {
         return Ok(());
     }
-    let terms = placement::grant_terms(leader, file)?;
+    let terms = placement::grant_terms(leader, file, token)?;
     placement::propose_placed(leader, file, Command::Grant { file, past: past.version, terms }.by(token))
         .await
 }

@@ -4,6 +4,7 @@ mod failover;
 mod heartbeats;
 mod lifecycle;
 mod offers;
+mod width_limits;
 
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, HeartbeatReply};
 use protocol::messages::width::{SetWidth, WidthLimits};
@@ -42,7 +43,7 @@ impl Leader {
         log.apply(Command::BeginEpoch(LeaderEpoch(log.entries))).unwrap();
         let (config, now) = (Config::default(), Instant::BOOT);
         let servers = ServerRegistry::new(&log, config.clone(), now);
-        let manager = LeaseManager::new(context(&log, &servers, &config, now), SystemTime::UNIX_EPOCH);
+        let manager = LeaseManager::new(context(&log, &servers, &config, now));
         let file = log.resolve(&path("/f")).unwrap();
         Self { log, servers, config, now, manager, file, actions: Vec::new(), causes: Vec::new() }
     }
