@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use protocol::frame::{self, BadFrame, Header};
 use protocol::messages::data::{Read, ReportDamage};
-use protocol::{Addr, Handle, Holder, Offset, Version};
+use protocol::{Addr, Handle, Holder, Incarnation, Offset, Version};
 use rpc::CallError;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
@@ -33,14 +33,30 @@ pub struct ChunkReplicas {
     pub holders: Vec<Holder>,
 }
 
-/// What a client uses to choose among replicas: the servers to try last, and the average latency of a read.
+/// What a client uses to choose among replicas: the servers to try last, the primaries that are out of reach, and the
+/// average latency of a read.
 #[derive(Default)]
 pub struct ReplicaSelector(Mutex<SelectorState>);
 
 #[derive(Default)]
 struct SelectorState {
     deprioritized_until: FxHashMap<Addr, Instant>,
+    /// Until then, the client's readers ask these primaries for their commit marks through the leader.
+    unreachable_until: FxHashMap<Incarnation, Instant>,
     average_latency: Duration,
+}
+
+impl ReplicaSelector {
+    pub(super) fn is_unreachable(&self, primary: Incarnation) -> bool {
+        self.0.lock().unreachable_until.get(&primary).is_some_and(|until| *until > runtime::now())
+    }
+
+    /// Counts a primary as out of reach for this long from now, which may be zero.
+    pub(super) fn set_unreachable_for(&self, primary: Incarnation, duration: Duration) {
+        let (now, mut state) = (runtime::now(), self.0.lock());
+        state.unreachable_until.insert(primary, now + duration);
+        state.unreachable_until.retain(|_, until| *until > now);
+    }
 }
 
 enum FetchFailure {

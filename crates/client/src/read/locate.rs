@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use protocol::messages::data::{CommitMark, Tail};
 use protocol::messages::layout::{Layout, LayoutTail, TailViaLeader, UnsealedLease};
-use protocol::{ConcurrentLease, Lease, LeaseId, Offset, Version};
+use protocol::{ConcurrentLease, Lease, Offset, Version};
 use rpc::CallError;
 use runtime::{Instant, Task};
 
@@ -48,8 +48,6 @@ pub struct Locator {
     watch: Option<Task<Version>>,
     /// Tells when a concurrent lease ends. Scans that run side by side share one, and others start it if they need it.
     pub lease_watch: Option<LeaseWatch>,
-    /// A lease whose primary didn't answer, and when. Its commit mark is asked for through the leader for a while.
-    unreachable_primary: Option<(LeaseId, Instant)>,
     /// When the failures since the last progress began, and how many there have been.
     failing_since: Option<(Instant, u32)>,
     /// A look-back that allows repeats has waited long enough for provisional chunks, and now skips them.
@@ -72,7 +70,6 @@ impl Locator {
             open: None,
             watch: None,
             lease_watch: None,
-            unreachable_primary: None,
             failing_since: None,
             skips_provisional: false,
             held_back_since: None,
@@ -208,9 +205,7 @@ impl Locator {
             max_bytes: if wait { MAX_FRAME_BYTES.min(config.read_bytes) } else { 0 },
             wait,
         };
-        let is_unreachable = self
-            .unreachable_primary
-            .is_some_and(|(id, at)| id == lease.id && at.elapsed() < config.deprioritize_duration);
+        let is_unreachable = client.shared.replica_selector.is_unreachable(primary.incarnation);
         let asking = async {
             if is_unreachable {
                 Box::pin(tail_via_leader(&client, &request)).await
@@ -240,9 +235,11 @@ impl Locator {
     }
 
     /// Chooses the route for the next tail read: through the leader if the primary was silent, and otherwise direct.
-    fn tail_failed(&mut self, lease: &Lease, was_via_leader: bool, error: CallError) -> Error {
+    fn tail_failed(&self, lease: &Lease, was_via_leader: bool, error: CallError) -> Error {
         let is_silent = !was_via_leader && !matches!(error, CallError::Refused(_));
-        self.unreachable_primary = is_silent.then(|| (lease.id, runtime::now()));
+        let client = &self.source.client;
+        let duration = if is_silent { client.config().deprioritize_duration } else { Duration::ZERO };
+        client.shared.replica_selector.set_unreachable_for(lease.primary().incarnation, duration);
         Error::Unavailable(format!("the file's primary can't say where it ends: {error}"))
     }
 

@@ -1,8 +1,8 @@
 //! Seeking without reading the whole file: to its end, to its last records, and to one record.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use protocol::frame::Kind;
 use protocol::messages::layout::{LayoutTail, LeaseList, ListLeases, UnsealedLease};
 use protocol::{ChunkIndex, Offset, Sequence, Version, WriterId};
@@ -31,13 +31,11 @@ impl SourceFile {
     /// Finds a position that is after every acknowledged record, and before every record that is appended later.
     pub async fn find_end(&self) -> Result<Position, Error> {
         let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
-        // Each lease's locator remembers whether its primary is out of reach.
-        let mut locators = BTreeMap::new();
         loop {
             let timeout = self.give_up_after.min(self.client.config().timeout);
             let list = self.client.call_within(&ListLeases { file: self.file }, timeout).await?;
             retries.handle_version(list.version);
-            match self.end_of(list, &mut locators).await {
+            match self.end_of(list).await {
                 Ok(end) => return Ok(end),
                 Err(error) => retries.handle_failure(error).await?,
             }
@@ -45,24 +43,18 @@ impl SourceFile {
     }
 
     /// Asks every lease of one list for its commit mark (W5). A skipped lease acknowledges no more, and is passed.
-    async fn end_of(
-        &self,
-        mut list: LeaseList,
-        locators: &mut BTreeMap<Version, Locator>,
-    ) -> Result<Position, Error> {
+    async fn end_of(&self, mut list: LeaseList) -> Result<Position, Error> {
         list.leases.retain(|it| !it.is_skipped);
         if let Some(ending) = list.leases.iter().find(|it| !it.is_open) {
             return Err(Error::Unsealed { offset: self.chunk_size.start_of(ending.lease.unrecorded) });
         }
-        let listed = list.leases.iter().map(|it| it.lease.id.version).map(|version| {
-            let mut locator =
-                locators.remove(&version).unwrap_or_else(|| Locator::new(self.clone(), ReadMode::Snapshot));
+        let ask = async |listed| {
+            let mut locator = Locator::new(self.clone(), ReadMode::Snapshot);
             locator.handle_version(list.version);
-            (version, locator)
-        });
-        *locators = listed.collect();
-        let asking = locators.values_mut().zip(&list.leases).map(|(it, listed)| it.commit_mark(listed));
-        let marks = try_join_all(asking).await?;
+            locator.commit_mark(listed).await
+        };
+        // A failure cancels none of the other calls, so that one round finds every primary that is out of reach.
+        let marks = join_all(list.leases.iter().map(ask)).await.into_iter().collect::<Result<Vec<_>, _>>()?;
 
         let mut end = Position::at_version(self.chunk_size.start_of(list.next), list.version);
         for (UnsealedLease { lease, concurrent, .. }, mark) in list.leases.iter().zip(marks) {
