@@ -25,3 +25,11 @@ times as long. One run of five seconds each, on a quiet 32-core VM:
 A minute. An append meets a hand-over about as often as the pause is a fraction of the rotation interval, so pauses of some tens of milliseconds
 reach the p99 when leases last a few seconds or less. A minute keeps them out of it on a loaded cluster too, and costs 300 files only five
 hand-overs a second. The price is that a file taking 300 MB/s leaves 18 GB on each trio, and one at the mean rate, 7 MB/s, about six chunks.
+
+## A slow lease in a wide file
+
+At first the ten intervals applied to any lease that had finished no chunk. But no trim passes an open lease, so one quiet writer on a low lease held back
+retention for the whole file. In the simulator, with one lease taking 20 kB/s and a lower one 10 bytes a second, a limit by size was overshot by 727 s of appends.
+
+A lease now gets the longer life only while no chunk has been finished in its range *or above it*, and the overshoot in that run is 147 s. Rotating every concurrent
+lease each minute would do as well there. It wasn't built, since a quiet file with a minimum width of 16 would then make 16 short chunks a minute, for nobody's benefit.

@@ -16,7 +16,8 @@ pub struct Config {
 
     /// How far a lease's limit is kept beyond its finished chunks, so that appends outlast an election.
     pub chunk_allowance_bytes: u64,
-    /// About how long until a lease that has finished a chunk is handed over. One that hasn't gets ten times as long.
+    /// About how long until a lease is handed over. It gets up to ten times as long while neither it nor a lease above it
+    /// has finished a chunk.
     pub rotation_interval: Duration,
     /// How long a server has to acknowledge a new lease. It gets longer if the file's leases have been failing.
     pub notify_timeout: Duration,

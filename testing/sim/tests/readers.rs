@@ -1,15 +1,17 @@
 //! Readers and retention under ordinary workloads, at the shipped settings.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use client::{Appender, Client, Error, ReadOptions, Reader, Start};
 use futures::future::join_all;
+use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::layout::ListLeases;
 use protocol::messages::width::WidthLimits;
 use protocol::{Lease, Offset};
-use runtime::sleep;
-use tallyfs_sim::{Cluster, Settings, Stop};
+use runtime::{now, sleep};
+use tallyfs_sim::{Cluster, Node, Settings, Stop};
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
@@ -138,5 +140,59 @@ fn a_split_above_a_provisional_seal_does_not_grow_with_the_open_leases() {
             join_all(writers.iter().map(|writer| write(cluster, writer, 1))).await;
         }
         assert_eq!(read().await, records);
+    });
+}
+
+#[test]
+fn the_last_records_are_read_by_a_reader_that_cannot_reach_the_primary_of_many_leases() {
+    for width in [1, 4, 8, 12, 16] {
+        let settings = Settings { disks_by_server: vec![1; 3], ..Settings::plain(1 << 20) };
+        tell(settings, async move |cluster, client| {
+            set_width(&client, width).await;
+            write(cluster, &client.appender(PATH).await.unwrap(), 1).await;
+            let leases = leases(cluster, &client).await;
+            let led_by = |server: &Node| leases.iter().filter(|it| it.primary().addr == server.addr).count();
+            let server = cluster.servers.iter().max_by_key(|server| led_by(server)).unwrap();
+            cluster.world.network().cut(&server.machine, &cluster.operator);
+
+            let options = ReadOptions { from: Start::Last(1), ..ReadOptions::default() };
+            assert_eq!(count(cluster.client().reader(PATH, options).await.unwrap()).await, 1);
+        });
+    }
+}
+
+#[test]
+fn a_slow_lease_holds_back_retention_and_offset_order_for_a_minute_or_two() {
+    const LIMIT: u64 = 1 << 20;
+    const BYTES_PER_SECOND: u64 = 20_000;
+    tell(Settings::plain(256 << 10), async |cluster, client| {
+        set_width(&client, 2).await;
+        let (node, retention) = (cluster.files()[0].id, Some(Retention { age: None, bytes: Some(LIMIT) }));
+        client.change(&SetRetention { path: PATH.parse().unwrap(), node, retention }).await.unwrap();
+        cluster.release(&cluster.files()[0], Offset(u64::MAX));
+        let [slow, busy] = one_writer_each(cluster, &client).await.try_into().ok().unwrap();
+        let options = ReadOptions { follow: true, offset_order: true, ..ReadOptions::default() };
+        let mut follower = client.reader(PATH, options).await.unwrap();
+
+        let (began, lag, most_bytes) = (now(), Cell::new(Duration::MAX), Cell::new(0));
+        let following = async {
+            while follower.next().await.unwrap().unwrap().writer != busy.writer() {}
+            lag.set(began.elapsed());
+        };
+        let writing = async {
+            for second in 0..15 * 60 {
+                write(cluster, &busy, BYTES_PER_SECOND as usize).await;
+                if second % 10 == 0 {
+                    write(cluster, &slow, 100).await;
+                    let bytes = client.stat(PATH).await.unwrap().file.unwrap().payload_bytes;
+                    most_bytes.set(most_bytes.get().max(bytes));
+                }
+                sleep(SECOND).await;
+            }
+        };
+        futures::join!(following, writing);
+        let (lag, excess) = (lag.get(), Duration::from_secs((most_bytes.get() - LIMIT) / BYTES_PER_SECOND));
+        println!("offset order lagged by {lag:?}, and retention kept {excess:?} of traffic too much");
+        assert!(lag < 150 * SECOND && excess < 150 * SECOND);
     });
 }

@@ -21,10 +21,10 @@ use super::failover::Failover;
 use super::failover_limiter::{FailoverLimiter, Lineage};
 use super::hand_over::HandOverCause;
 use super::{Call, Context, Event, LeaseAction};
-use crate::catalog::{Command, Grant, Stage};
+use crate::catalog::{Command, Grant, Stage, Uptime};
 
-/// A lease that hasn't finished a chunk stays for this many rotation intervals, so that a slow file isn't all short
-/// chunks.
+/// A lease stays for this many rotation intervals if neither it nor a lease above it finishes a chunk, so that a slow
+/// file isn't all short chunks.
 const SLOW_FILE_ROTATION_INTERVALS: u32 = 10;
 
 pub struct Lifecycle {
@@ -48,7 +48,7 @@ enum Phase {
         is_inherited: bool,
     },
     Announcing(Announcement),
-    /// It is rotated at `check_at` if it has finished a chunk by then, or has no more checks left.
+    /// It is rotated at `check_at` if it or a lease above it has finished a chunk by then, or it has no more checks left.
     Serving {
         check_at: Instant,
         interval: Duration,
@@ -152,7 +152,8 @@ impl Lifecycle {
             Phase::New { .. } => {}
             Phase::Announcing(announcement) => announcement.handle_timeout(&mut self.actions),
             Phase::Serving { check_at, interval, checks_left: checks_left @ 1.. }
-                if grant.lease.unrecorded == grant.lease.first =>
+                if grant.lease.unrecorded == grant.lease.first
+                    && first_finished_chunk(grant, cx).is_none() =>
             {
                 *check_at = cx.now + *interval;
                 *checks_left -= 1;
@@ -264,11 +265,17 @@ impl Lifecycle {
 
 /// How long until a lease is handed over, so that its file's chunks spread over the cluster.
 fn rotation_delay(grant: &Grant, cx: Context) -> Duration {
-    // An inherited lease is at least as old as its first chunk, so elections can't keep putting this off.
-    let first_chunk = cx.catalog.table().row(grant.lease.id.file, grant.lease.first);
-    let age = first_chunk.and_then(|row| cx.uptime.since(row.finished())).unwrap_or_default();
+    // An inherited lease is at least as old as that chunk, so elections can't keep putting this off.
+    let age =
+        first_finished_chunk(grant, cx).and_then(|finished| cx.uptime.since(finished)).unwrap_or_default();
     let delay_max = (2 * cx.config.rotation_interval).saturating_sub(age);
     jitter(cx.config.rotation_interval, grant.lease.id).min(delay_max)
+}
+
+/// When the lowest chunk in the lease's range, or above it, was finished. Chunks above count because the lease keeps them
+/// from being trimmed (W8), however little it takes itself.
+fn first_finished_chunk(grant: &Grant, cx: Context) -> Option<Uptime> {
+    cx.catalog.table().rows(grant.lease.id.file, grant.lease.first).next().map(|row| row.finished())
 }
 
 /// Three to five quarters of `mean`, by the lease's id, so that leases which start together drift apart.
