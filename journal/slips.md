@@ -26,6 +26,22 @@ the limits change and something would go at once, so that rotating a log inside 
 
 The dry run and the change are two requests. Chunks that are finished between them go too, if the rule says so.
 
+## Naming the file by id
+
+`trim --cursor` checked the cursor against the file, asked, and then trimmed by path. A file that was rotated into the name while the question waited lost 80 of its
+100 unread records. `retention`, `mv`, `undelete`, `rm --purge` and `trash empty` had the same gap, and a retry of a trim or a rule had it with no question at all.
+Each such request now carries the id that its caller found, beside the path, and the log entry acts on that id or on nothing.
+
+| Option | Why not |
+|---|---|
+| Look again after the answer | It only narrows the gap |
+| Send the id alone, and follow the file to its new name | Rights go by path, and the user agreed to a path. A refusal costs one more command |
+| An optional id, for callers that ask first | A request that is held up in the network has the same gap, and the next caller would forget the id |
+| Empty the trash up to the time of the listing | It saves sending the keys, but a purge would be the one request that destroys what it doesn't name |
+
+The price is a look-up before each `rm` and `mv`, and that of two programs which replace one name at the same moment, one may be told to try again.
+A rule on a directory still applies to files that arrive there later, as it is meant to.
+
 ## A cursor behind a pipe
 
 `tail -f --cursor c | worker` saved its place once records were written, and a pipe holds 64 KiB. When the worker died, the same check lost

@@ -58,6 +58,16 @@ def test_the_namespace_and_its_errors(fs, path):
     pytest.raises(tallyfs.Unreachable, tallyfs.connect, "127.0.0.1:1", timeout=0.1)
 
 
+def test_a_removal_by_id_spares_a_file_that_has_taken_the_name(fs, path):
+    fs.appender(path).close()
+    old = fs.stat(path)
+    fs.mv(path, path + ".1")
+    fs.appender(path).close()
+    with pytest.raises(tallyfs.NotFound, match="replaced"):
+        fs.rm(path, id=old.id)
+    fs.rm(path, id=fs.stat(path).id)
+
+
 def test_width_limits_are_set_and_a_wide_file_has_no_end(fs, path):
     fs.mkdir(path)
     assert fs.width_limits(path) == tallyfs.WidthLimits(1, None, None)
@@ -65,7 +75,8 @@ def test_width_limits_are_set_and_a_wide_file_has_no_end(fs, path):
     with fs.appender(f"{path}/web") as out:
         out.append(b"one")
     assert fs.width_limits(f"{path}/web") == tallyfs.WidthLimits(2, 3, path)
-    assert (fs.stat(f"{path}/web").width, fs.stat(f"{path}/web").stop) == (2, None)
+    assert fs.stat(f"{path}/web").width == 2
+    pytest.raises(tallyfs.AmbiguousOffset, lambda: fs.stat(f"{path}/web").stop)
 
     for limits in [{"max": 0}, {"min": -1}, {"max": 65}, {"min": 3, "max": 2}]:
         with pytest.raises(tallyfs.Invalid):

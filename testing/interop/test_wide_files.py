@@ -3,6 +3,7 @@
 import json
 import pickle
 import subprocess
+import warnings
 
 import duckdb
 import pyarrow
@@ -66,11 +67,44 @@ def test_the_gateway_refuses_a_bare_offset_and_says_what_to_use(wide):
     high, low = wide.append_high_then_low()
     for query in [f"from={high}", f"to={high}", f"from={high}&follow=true", f"from={high}&follow=true&order=offset"]:
         refusal = wide.get(query)
-        assert refusal.status == 400 and "cursors=true" in refusal.text and "seek=true" in refusal.text
+        assert refusal.status == 400 and "cursors=true" in refusal.text and "seek" not in refusal.text
     assert wide.get(f"from={high}&seek=true").text == "high\n"
     assert wide.get(f"from={low}&to={low + 1}&seek=true").text == "low\n"
     for query in ["seek=true", "order=offset", "follow=true&order=time", "to=1&to_cursor=x", "cusor=x"]:
         assert wide.get(query).status == 400, query
+
+
+def test_the_gateway_gives_the_one_record_at_an_acknowledged_offset(wide):
+    high, low = wide.append_high_then_low()
+    assert [wide.get(f"at={high}").text, wide.get(f"at={low}&format=raw").text] == ["high\n", "low"]
+    assert json.loads(wide.get(f"at={low}&format=json").text)["offset"] == low
+    for offset in [low + 1, low + 2**20, high + 2**40]:
+        refusal = wide.get(f"at={offset}")
+        assert refusal.status == 404 and f"no record starts at offset {offset}" in refusal.text
+    for other in ["from=0", "to=1", "last=1", "follow=true", "format=json&cursors=true"]:
+        assert wide.get(f"at={low}&{other}").status == 400, other
+
+
+def test_reads_warn_that_offsets_are_not_in_order_of_time_unless_they_resume_from_a_cursor(wide):
+    assert "order of time" in wide.get("last=2").headers["Tallyfs-Warning"]
+    for read in [wide.fs.read, wide.fs.scan, wide.fs.splits]:
+        with pytest.warns(tallyfs.WideFileWarning, match="order of time"):
+            read(wide.path)
+
+    cursor, narrow = wide.cursor(), wide.path + "-narrow"
+    wide.fs.appender(narrow).close()
+    assert "Tallyfs-Warning" not in wide.get(f"cursor={cursor}").headers
+    assert "Tallyfs-Warning" not in wide.cluster.gateway.request("GET", f"/v1/files{narrow}").headers
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        for read in [wide.fs.read, wide.fs.scan]:
+            read(wide.path, cursor=cursor)
+            read(narrow)
+
+
+def test_python_does_not_take_the_end_of_a_wide_file_for_no_bound(wide):
+    with pytest.raises(tallyfs.AmbiguousOffset, match="cursor"):
+        wide.read(start=0, stop=wide.fs.stat(wide.path).stop)
 
 
 def test_curl_follows_every_lease_and_resumes_from_the_last_cursor_that_it_printed(wide):
@@ -128,8 +162,9 @@ def test_python_resumes_from_a_cursor_and_refuses_a_bare_offset(wide):
     assert [wide.fs.read_at(wide.path, offset).data for offset in (high, low)] == [b"high", b"low"]
 
     for bound in ["start", "stop"]:
-        with pytest.raises(tallyfs.AmbiguousOffset, match="seek=True"):
+        with pytest.raises(tallyfs.AmbiguousOffset, match="cursor") as refusal:
             wide.read(**{bound: high})
+        assert "seek" not in str(refusal.value)
     assert wide.read(start=high, seek=True) == [b"high"]
     for options in [dict(seek=True), dict(offset_order=True), dict(stop=1, stop_cursor=start)]:
         with pytest.raises(tallyfs.Invalid):

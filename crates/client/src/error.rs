@@ -56,10 +56,10 @@ pub enum Error {
         start: Offset,
     },
     /// A bare offset was given as a place to resume from, read up to or trim to, where the file had several leases at
-    /// once (W7). Give a [`Cursor`](crate::Cursor), or say that the offset is only a [seek](crate::Start::Seek).
+    /// once (W7). Resume from a [`Cursor`](crate::Cursor). A [seek](crate::Start::Seek) would miss records.
     #[error(
         "the file was wide at offset {offset}, so records at lower offsets may be newer than those there, and would \
-         be missed; use a cursor, or ask to seek if only the offset matters"
+         be missed; read from the start or from an offset that was accepted, and resume from a cursor after that"
     )]
     AmbiguousOffset {
         /// The offset that was given.

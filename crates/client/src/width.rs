@@ -1,10 +1,25 @@
 //! How many leases a file may have at once.
 
+use protocol::messages::namespace::Stat;
 use protocol::messages::width::{GetWidth, SetWidth, WidthInfo, WidthLimits};
 
-use crate::{Client, Error};
+use crate::{Client, Error, Start};
 
 impl Client {
+    /// A warning for whoever reads a file that is or was wide, unless they go on from a cursor. It is `None` for any other
+    /// file, and also if no coordinator answers promptly, so that it never holds up a read for long.
+    pub async fn order_warning(&self, path: &str, from: &Start) -> Option<&'static str> {
+        if matches!(from, Start::Cursor(_)) {
+            return None;
+        }
+        let entry =
+            self.call_within(&Stat { path: path.parse().ok()? }, self.config().ping_interval).await.ok()?;
+        entry.file?.was_wide.then_some(
+            "the file is or was wide, so its offsets aren't in order of time: the last records may not be the newest, \
+             and newer ones may have lower offsets. To get what is new, keep a cursor, and never compare offsets",
+        )
+    }
+
     /// The limits on the width of a file, or of the files beneath a directory, and where they were set. A file's
     /// present width is in [`FileInfo::width`](crate::FileInfo::width).
     pub async fn width_limits(&self, path: &str) -> Result<WidthInfo, Error> {

@@ -50,14 +50,14 @@ impl From<Error> for Failure {
             Error::AmbiguousOffset { offset } => {
                 return Self::bad(format_args!(
                     "the file was wide at offset {offset}: records at lower offsets may be newer than those there, so \
-                     an offset can't mark how far a reader had got. Instead, read with 'format=json&cursors=true' \
-                     and resume with 'cursor', or follow with 'order=offset' and resume with \
-                     'order=offset&seek=true'. Add 'seek=true' if only the offset matters"
+                     an offset can't mark how far a reader had got. Instead, go back to the start or to an offset that \
+                     was accepted, read with 'format=json&cursors=true', and resume with 'cursor'. For one record, \
+                     use 'at'"
                 ));
             }
             Error::Unauthenticated(_) => StatusCode::UNAUTHORIZED,
             Error::Forbidden(_) => StatusCode::FORBIDDEN,
-            Error::NotFound(_) => StatusCode::NOT_FOUND,
+            Error::NotFound(_) | Error::NoRecord { .. } => StatusCode::NOT_FOUND,
             Error::Trimmed { .. } => StatusCode::GONE,
             Error::NotADirectory(_) | Error::IsADirectory(_) => StatusCode::CONFLICT,
             Error::RecordTooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,

@@ -28,9 +28,10 @@ const FIRST_RECORD_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a tail waits for a seal to be finalized. An offset can't say which records came from a chunk that then shrank.
 const FINALIZE_TIMEOUT: Duration = Duration::from_secs(10);
 
-#[derive(Deserialize)]
+#[derive(Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Options {
+    at: Option<Offset>,
     from: Option<Offset>,
     to: Option<Offset>,
     last: Option<u64>,
@@ -50,7 +51,7 @@ pub struct Options {
 
 impl Options {
     fn into_read_options(self, give_up_after: Duration) -> Result<ReadOptions, Failure> {
-        let Self { from, to, last, seek, cursor, to_cursor, cursors, follow, order, format } = self;
+        let Self { at: _, from, to, last, seek, cursor, to_cursor, cursors, follow, order, format } = self;
         if from.zip(to).is_some_and(|(from, to)| from > to) {
             return Err(Failure::bad("'from' is beyond 'to'"));
         }
@@ -102,7 +103,7 @@ enum Order {
 }
 
 /// As `tallyfs cat` prints them.
-#[derive(Clone, Copy, Default, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Format {
     #[default]
@@ -122,11 +123,29 @@ pub async fn handle(
         let reason = "HTTP/1.0 can't tell a whole reply from a broken one; use HTTP/1.1";
         return Err(Failure::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, reason));
     }
-    let Options { follow, format, cursors, .. } = options;
+    let Options { at, follow, format, cursors, .. } = options;
+    if at.is_some() && options != (Options { at, format, ..Options::default() }) {
+        return Err(Failure::bad("'at' gives one record, and takes no other parameter but 'format'"));
+    }
     let options = options.into_read_options(shared.config.timeout)?;
     let claims = [shared.reads.claim(session.owner, 1)?, request_claim];
-    let reader =
-        deadline.run("finding where to start", session.client.reader(path.as_str(), options)).await?;
+    let headers = [
+        (header::CONTENT_TYPE, format.content_type()),
+        (header::CACHE_CONTROL, "no-store"),
+        // Records hold anything, crawled pages included, and a browser must not run them.
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ];
+    let (client, path, from) = (&session.client, path.as_str(), options.from.clone());
+    if let Some(offset) = at {
+        let mut body = Vec::new();
+        format.write(&deadline.run("fetching the record", client.read_at(path, offset)).await?, &mut body);
+        return Ok((headers, body).into_response());
+    }
+    let opening = async {
+        let (reader, warning) = tokio::join!(client.reader(path, options), client.order_warning(path, &from));
+        reader.map(|reader| (reader, warning.map(|warning| [("tallyfs-warning", warning)])))
+    };
+    let (reader, warning) = deadline.run("finding where to start", opening).await?;
 
     let mut pieces = Pieces { shared, reader, format, cursors, _claims: claims };
     let first = if follow {
@@ -143,13 +162,7 @@ pub async fn handle(
             Err(io::Error::other(message))
         }
     });
-    let headers = [
-        (header::CONTENT_TYPE, format.content_type()),
-        (header::CACHE_CONTROL, "no-store"),
-        // Records hold anything, crawled pages included, and a browser must not run them.
-        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-    ];
-    Ok((headers, Body::from_stream(stream::iter(first.map(Ok)).chain(rest))).into_response())
+    Ok((headers, warning, Body::from_stream(stream::iter(first.map(Ok)).chain(rest))).into_response())
 }
 
 struct Pieces {

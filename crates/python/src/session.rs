@@ -92,6 +92,10 @@ impl Session {
         Reader::new(py, self.run(py, async |client| client.reader(path, options).await)?)
     }
 
+    fn order_warning(&self, py: Python<'_>, path: &str) -> PyResult<Option<&'static str>> {
+        self.run(py, async |client| Ok(client.order_warning(path, &Start::Beginning).await))
+    }
+
     fn read_at(&self, py: Python<'_>, path: &str, offset: u64) -> PyResult<Record> {
         Ok(Record::of(py, &self.run(py, async |client| client.read_at(path, Offset(offset)).await)?))
     }
@@ -232,7 +236,7 @@ fn fields(py: Python<'_>, entry: Entry) -> PyResult<Bound<'_, PyDict>> {
     fields.set_item("is_directory", entry.file.is_none())?;
     if let Some(file) = entry.file {
         fields.set_item("start", file.start.0)?;
-        fields.set_item("stop", file.end.map(|end| end.0))?;
+        fields.set_item("_stop", file.end.map(|end| end.0))?;
         fields.set_item("width", file.width)?;
         fields.set_item("records", file.records)?;
         fields.set_item("size", file.payload_bytes)?;

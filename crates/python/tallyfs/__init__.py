@@ -13,6 +13,7 @@ from __future__ import annotations
 
 import json
 import os
+import warnings
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
@@ -21,11 +22,12 @@ from . import _native
 from ._native import Ack, Appender, Reader, Record
 from .errors import (
     AmbiguousOffset, Denied, Error, Exists, Invalid, NotFound, Refused, Trimmed, Unhealthy, Unknown, Unreachable,
+    WideFileWarning,
 )  # fmt: skip
 
 __all__ = [
     "connect", "FileSystem", "Appender", "Ack", "Reader", "Record", "Split", "Scan", "Entry", "WidthLimits",
-    "AmbiguousOffset",
+    "AmbiguousOffset", "WideFileWarning",
     "Denied", "Error", "Exists", "Invalid", "NotFound", "Refused", "Trimmed", "Unhealthy", "Unknown", "Unreachable",
 ]  # fmt: skip
 
@@ -92,8 +94,8 @@ class FileSystem:
         reader's `cursor`; and up to its end, or the offset `stop`, or another reader's `stop_cursor`, or with `follow`
         for ever. `frames` shows duplicates and padding too.
 
-        Where the file was wide, `start` and `stop` raise `AmbiguousOffset`, unless `seek` says that only the offsets
-        matter. A follower with `offset_order` gives rising offsets, and `seek` can resume from any of them.
+        Where the file was wide, `start` and `stop` raise `AmbiguousOffset`, and `seek` takes them all the same. Resuming
+        with `seek` misses records, unless the offset came from a follower with `offset_order`.
         """
         places = dict(start=start, stop=stop, last=last, cursor=cursor, stop_cursor=stop_cursor)
         flags = dict(follow=follow, seek=seek, offset_order=offset_order, frames=frames)
@@ -107,7 +109,14 @@ class FileSystem:
             raise Invalid("give only one of stop and stop_cursor")
         if seek and start is None and stop is None:
             raise Invalid("seek needs start or stop")
-        return self._session.read(source, {**places, **flags})
+        reader = self._session.read(source, {**places, **flags})
+        if cursor is None:
+            self._warn_of_order(source)
+        return reader
+
+    def _warn_of_order(self, path: str) -> None:
+        if warning := self._session.order_warning(path):
+            warnings.warn(f"{path}: {warning}", WideFileWarning, stacklevel=3)
 
     def read_at(self, path: str, offset: int) -> Record:
         """The record that was acknowledged at `offset`."""
@@ -115,7 +124,9 @@ class FileSystem:
 
     def splits(self, path: str, target_bytes: int = 64 << 20) -> list[Split]:
         """Divides all that has been acknowledged into runs of whole chunks, of about `target_bytes` each."""
-        return [Split._parse(text) for text in self._session.splits(path, target_bytes)]
+        splits = [Split._parse(text) for text in self._session.splits(path, target_bytes)]
+        self._warn_of_order(path)
+        return splits
 
     def scan(self, source: str | Split, *, cursor: str | None = None) -> Scan:
         """A file as it is now, or a split, for anything that takes an Arrow stream.
@@ -127,7 +138,9 @@ class FileSystem:
                 raise Invalid("a split is read whole, with no options")
             return Scan(self, (source,))
         if cursor is None:
-            return Scan(self, tuple(self.splits(source, _WHOLE_FILE)))
+            scan = Scan(self, tuple(map(Split._parse, self._session.splits(source, _WHOLE_FILE))))
+            self._warn_of_order(source)
+            return scan
         return Scan(self, (), self._session.end_cursor(source, cursor), (source, cursor))
 
     def stat(self, path: str) -> Entry:
@@ -217,12 +230,18 @@ class Entry:
     created: float
     is_directory: bool
     start: int = 0
-    stop: int | None = 0
-    """The offset after its last record, or None if the file is wide there, since no offset is then its end."""
     records: int = 0
     size: int = 0
     width: int = 0
     """How many leases it has now."""
+    _stop: int | None = 0
+
+    @property
+    def stop(self) -> int:
+        """The offset after its last record. It raises if the file is wide there, since `read` takes None as no bound."""
+        if self._stop is None:
+            raise AmbiguousOffset(f"{self.name} is wide, so no offset is its end; resume from a reader's cursor instead")
+        return self._stop
 
 
 @dataclass(frozen=True)

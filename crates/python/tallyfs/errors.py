@@ -10,7 +10,11 @@ class Invalid(Error, ValueError):
 
 
 class AmbiguousOffset(Invalid):
-    """The file was wide at that offset, so it can't mark how far a reader had got. Use a cursor, or `seek=True`."""
+    """The file was wide at that offset, so it can't mark how far a reader had got. Resume from a cursor."""
+
+
+class WideFileWarning(UserWarning):
+    """The file is or was wide, so its offsets aren't in order of time. A read from a cursor isn't warned."""
 
 
 class NotFound(Error, FileNotFoundError):

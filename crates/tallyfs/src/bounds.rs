@@ -1,13 +1,16 @@
 //! The offsets at which a read or a trim starts and stops, as flags give them.
 
 use anyhow::Error;
-use client::{Start, Stop};
-use protocol::Offset;
+use client::{Client, Start, Stop};
+use protocol::{FilePath, Offset};
+
+use crate::output::say;
 
 /// Says that offsets are only places in the file, and not where another reader had got to (W7).
 #[derive(Clone, Copy, clap::Args)]
 pub struct Seek {
-    /// Take offsets even where the file was wide, though a record at a lower offset may be newer than one there
+    /// Take offsets even where the file was wide. Newer records may lie at lower offsets, so resuming with this MISSES
+    /// records, unless the offset came from `tail -f --order offset`
     #[arg(long, requires = "offsets")]
     seek: bool,
 }
@@ -23,12 +26,21 @@ impl Seek {
 }
 
 /// Turns the refusal of a bare offset into one that names the command's own flags. `instead` is an imperative.
+///
+/// It doesn't name `--seek`, with which a consumer that is resuming would miss records.
 pub fn advise(error: client::Error, instead: &str) -> Error {
     match error {
         client::Error::AmbiguousOffset { offset } => anyhow::anyhow!(
             "the file was wide at offset {offset}: records at lower offsets may be newer than those there, so an \
-             offset can't mark how far a reader had got. Instead, {instead}. Add --seek if only the offset matters"
+             offset can't mark how far a reader had got. Instead, {instead}"
         ),
         other => other.into(),
+    }
+}
+
+/// Says on stderr if the file's offsets aren't in order of time, unless the read goes on from a cursor.
+pub async fn warn_of_order(client: &Client, path: &FilePath, from: &Start) {
+    if let Some(warning) = client.order_warning(path.as_str(), from).await {
+        say!("warning: {warning}");
     }
 }

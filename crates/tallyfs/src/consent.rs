@@ -50,9 +50,10 @@ impl Consent {
 }
 
 pub fn show_drop(preview: &DropPreview) -> String {
-    let DropPreview { files, records, payload_bytes, unsealed_leases, is_partial, .. } = *preview;
+    let DropPreview { files, records, payload_bytes, kept_bytes, unsealed_leases, is_partial, .. } = *preview;
+    let left = if is_partial { String::new() } else { format!(" {} would be left.", show_bytes(kept_bytes)) };
     if files == 0 {
-        return "That drops nothing now.".to_owned();
+        return format!("That drops nothing now.{left}");
     }
     let at_least = if is_partial { "at least " } else { "" };
     let files = if files == 1 { "1 file".to_owned() } else { format!("{} files", show_count(files)) };
@@ -60,7 +61,7 @@ pub fn show_drop(preview: &DropPreview) -> String {
         if unsealed_leases > 0 { ", and whatever was appended under an unsealed lease" } else { "" };
     let (records, size) = (show_count(records), show_bytes(payload_bytes));
     format!(
-        "That drops {at_least}{records} records ({size}) of {files} now{unsealed}. They don't go to the trash."
+        "That drops {at_least}{records} records ({size}) of {files} now{unsealed}. They don't go to the trash.{left}"
     )
 }
 

@@ -89,7 +89,7 @@ impl Printer {
         self.stdout.get_ref().written_bytes
     }
 
-    fn print(&mut self, record: &Record) -> io::Result<()> {
+    pub fn print(&mut self, record: &Record) -> io::Result<()> {
         let Record { offset, writer, sequence, data, kind, .. } = record;
         let kind = self.kinds.then_some(kind.name());
         let out = &mut self.stdout;

@@ -197,7 +197,7 @@ impl Catalog {
         }
     }
 
-    fn file_info(&self, id: FileId, file: &File) -> FileInfo {
+    pub(super) fn file_info(&self, id: FileId, file: &File) -> FileInfo {
         let last = self.table.rows(id, ChunkIndex(0)).next_back();
         let mut end = last.map_or(file.start, |row| self.chunk_size().end_of(row.index, &row.digest()));
         let mut totals = file.totals;
@@ -209,7 +209,16 @@ impl Catalog {
         let wide_until = last_concurrent.map(|record| self.chunk_size().start_of(record.lease.chunks.end));
         let end = Some(end).filter(|end| wide_until.is_none_or(|wide_until| *end > wide_until));
         let Totals { chunks, records, payload_bytes } = totals;
-        FileInfo { id, start: file.start, end, chunks, records, payload_bytes, width: self.width(id) }
+        FileInfo {
+            id,
+            start: file.start,
+            end,
+            chunks,
+            records,
+            payload_bytes,
+            width: self.width(id),
+            was_wide: wide_until.is_some(),
+        }
     }
 
     pub(super) fn child(&self, directory: FileId, name: &str) -> Option<FileId> {

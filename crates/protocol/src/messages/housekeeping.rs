@@ -195,7 +195,7 @@ pub struct Rebalance;
 
 /// Drops a file's oldest chunks for good, and answers with where it now starts.
 ///
-/// Only whole chunks go, so up to a chunk more is kept than was asked for.
+/// Only whole chunks go, and none above an open lease, so more is kept than was asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trim {
     pub path: FilePath,
@@ -313,6 +313,8 @@ pub struct DropPreview {
     /// This includes duplicates.
     pub records: u64,
     pub payload_bytes: u64,
+    /// The payload that would be left, in all the files that the change applies to.
+    pub kept_bytes: u64,
     /// Leases that were never sealed. Nobody knows how many records they hold.
     pub unsealed_leases: u64,
     /// The coordinator stopped counting, so more would go than this says.

@@ -72,6 +72,8 @@ pub struct FileInfo {
     pub payload_bytes: u64,
     /// How many leases it has. With none, it hasn't been appended to lately.
     pub width: u32,
+    /// Some part that hasn't been trimmed was written under concurrent leases, so its offsets aren't in order of time.
+    pub was_wide: bool,
 }
 
 /// A directory's entries in order of name, a page at a time.

@@ -4,9 +4,10 @@ use anyhow::{Result, ensure};
 use client::{ReadOptions, Start, Stop};
 use protocol::{FilePath, Offset};
 
-use crate::bounds::{Seek, advise};
+use crate::bounds::{Seek, advise, warn_of_order};
 use crate::cursor_file::CursorFile;
 use crate::cursor_output::print_and_save;
+use crate::output::Unwritable;
 use crate::records::{Format, Printer};
 use crate::{Global, units};
 
@@ -15,6 +16,10 @@ use crate::{Global, units};
 #[command(group = clap::ArgGroup::new("offsets").multiple(true))]
 pub struct Cat {
     path: FilePath,
+    /// Print only the record that was acknowledged at this offset
+    #[arg(long, value_name = "OFFSET", value_parser = units::offset)]
+    #[arg(conflicts_with_all = ["from", "to", "seek", "cursor", "to_cursor", "frames", "allow_repeats"])]
+    at: Option<Offset>,
     /// Start with the first record at or after this offset
     #[arg(long, value_name = "OFFSET", value_parser = units::offset, group = "offsets")]
     from: Option<Offset>,
@@ -45,6 +50,14 @@ pub struct Cat {
 
 impl Cat {
     pub async fn run(self, global: &Global) -> Result<()> {
+        let format = Format::choose(self.format, global.json || self.frames);
+        let mut printer = Printer::new(format, self.frames);
+        if let Some(offset) = self.at {
+            printer
+                .print(&global.cluster.connect().await?.read_at(self.path.as_str(), offset).await?)
+                .map_err(Unwritable)?;
+            return printer.flush();
+        }
         let cursor_file = self.cursor.as_deref().map(CursorFile::open).transpose()?;
         let saved = cursor_file.as_ref().and_then(CursorFile::saved).cloned();
         let from = saved.map(Start::Cursor).or(self.from.map(|offset| self.seek.start(offset)));
@@ -56,10 +69,12 @@ impl Cat {
             allow_repeats: self.allow_repeats,
             ..global.cluster.read_options()
         };
-        let reader = global.cluster.connect().await?.reader(self.path.as_str(), options).await;
-        let instead = "resume with --cursor FILE, and stop with --to-cursor FILE";
+        let (client, from) = (global.cluster.connect().await?, options.from.clone());
+        let reader = client.reader(self.path.as_str(), options).await;
+        let instead = "go back to --from 0 or an offset that was accepted, keep the place with --cursor FILE, and stop \
+                       with --to-cursor FILE. For one record, use --at";
         let mut reader = reader.map_err(|error| advise(error, instead))?;
-        let format = Format::choose(self.format, global.json || self.frames);
+        warn_of_order(&client, &self.path, &from).await;
         if let Some(cursor_file) = cursor_file {
             let was_interrupted = print_and_save(&mut reader, format, cursor_file).await?;
             ensure!(
@@ -68,7 +83,6 @@ impl Cat {
             );
             return Ok(());
         }
-        let mut printer = Printer::new(format, self.frames);
         while printer.print_next(&mut reader).await? {}
         printer.flush()
     }

@@ -11,7 +11,8 @@ use crate::{Global, units};
 
 /// Show or set how much of a file is kept. A directory's rule applies to each file beneath it that has none nearer
 ///
-/// A chunk is dropped for good as soon as either limit lets it go. Setting a rule replaces the one before.
+/// A chunk is dropped for good as soon as either limit lets it go, unless it or one before it is being appended to. So a
+/// wide file keeps a minute or two of its appends more. Setting a rule replaces the one before.
 /// Unless the new rule keeps everything, it says what would go now, and asks first.
 #[derive(clap::Args)]
 pub struct Retention {

@@ -4,7 +4,7 @@ use anyhow::Result;
 use client::{ReadOptions, Start};
 use protocol::{FilePath, Offset};
 
-use crate::bounds::{Seek, advise};
+use crate::bounds::{Seek, advise, warn_of_order};
 use crate::cursor_file::CursorFile;
 use crate::cursor_output::print_and_save;
 use crate::records::{Format, Printer};
@@ -17,7 +17,7 @@ pub struct Tail {
     /// Keep printing records as they are acknowledged
     #[arg(short, long)]
     follow: bool,
-    /// How many of the last records to start with
+    /// How many of the last records to start with. Of a wide file these have the highest offsets, and may not be the newest
     #[arg(short = 'n', long, value_name = "N", default_value_t = 10)]
     records: u64,
     /// Start at this offset instead
@@ -63,10 +63,12 @@ impl Tail {
             offset_order: self.order == Some(Order::Offset),
             ..global.cluster.read_options()
         };
-        let reader = global.cluster.connect().await?.reader(self.path.as_str(), options).await;
+        let (client, from) = (global.cluster.connect().await?, options.from.clone());
+        let reader = client.reader(self.path.as_str(), options).await;
         let instead =
-            "resume with --cursor FILE, or follow with --order offset and resume with --order offset --seek";
+            "go back to --from 0 or an offset that was accepted, and keep the place with --cursor FILE";
         let mut reader = reader.map_err(|error| advise(error, instead))?;
+        warn_of_order(&client, &self.path, &from).await;
         let format = Format::choose(self.format, global.json);
         if let Some(cursor_file) = cursor_file {
             return print_and_save(&mut reader, format, cursor_file).await.map(drop);

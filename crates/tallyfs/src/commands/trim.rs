@@ -15,8 +15,9 @@ use crate::{Global, units};
 
 /// Drop a file's oldest chunks for good. The records that stay keep their offsets
 ///
-/// Only whole chunks go, and never the one being appended to, so up to a chunk more is kept than was asked for.
-/// It says what would go, and asks first.
+/// Only whole chunks go, and never one that is being appended to or any after it. So up to a chunk more is kept than was
+/// asked for, and of a wide file a minute or two of its appends more. It says what would go and what would be left, and
+/// asks first.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("keep").required(true).multiple(true))]
 pub struct Trim {
@@ -60,7 +61,7 @@ impl Trim {
             Keep::From(offset) => format!("what is from offset {offset} on"),
             Keep::Within(retention) => show_retention(retention),
         };
-        self.consent.ask(&format!("{} would keep {kept}. {}", self.path, show_drop(&preview)))?;
+        self.consent.ask(&format!("{} would keep at least {kept}. {}", self.path, show_drop(&preview)))?;
         let start = client.change(&trim).await?;
         if global.json {
             output::json(&json!({ "path": self.path, "start": start }))

@@ -103,12 +103,13 @@ fn a_bare_offset_is_refused_where_the_file_was_wide_unless_it_is_a_seek() {
     for (command, advice) in [
         ("cat /f --from", "--cursor FILE"),
         ("cat /f --to", "--to-cursor FILE"),
-        ("tail /f --from", "--order offset"),
-        ("tail -f --order offset /f --from", "--seek"),
+        ("tail /f --from", "--cursor FILE"),
+        ("tail -f --order offset /f --from", "--cursor FILE"),
         ("trim --yes /f --before", "--cursor FILE"),
     ] {
         let refused = file.tallyfs(&format!("{command} {high}")).run().fails(1, advice);
-        assert!(refused.stdout.is_empty() && refused.stderr.contains("--seek"));
+        assert!(refused.stdout.is_empty());
+        assert!(!refused.stderr.contains("--seek"), "a consumer that took that hint would miss records");
     }
     assert_eq!(file.output(&format!("cat /f --from {high} --seek")), "high\n");
     assert_eq!(file.output(&format!("tail /f --from {high} --seek")), "high\n");
@@ -119,6 +120,45 @@ fn a_bare_offset_is_refused_where_the_file_was_wide_unless_it_is_a_seek() {
     file.narrow();
     let narrow = file.append(&file.low, "narrow");
     assert_eq!(file.output(&format!("cat /f --from {narrow}")), "narrow\n");
+}
+
+#[test]
+fn a_read_of_a_wide_file_warns_of_its_order_unless_it_resumes_from_a_cursor() {
+    let file = WideFile::new();
+    file.append_high_then_low();
+    for command in ["tail -n 1 /f", "cat /f", "cat /f --from 1 --seek", "cat /f --cursor $D/c"] {
+        file.tallyfs(command).run().fails(0, "aren't in order of time");
+    }
+    file.tallyfs("append /narrow").feed("one\n").ok();
+    for command in ["cat /f --cursor $D/c", "tail /f --cursor $D/c", "cat /narrow", "tail /narrow"] {
+        assert_eq!(file.tallyfs(command).run().stderr, "");
+    }
+}
+
+#[test]
+fn cat_gives_the_one_record_at_an_acknowledged_offset() {
+    let file = WideFile::new();
+    let (high, low) = file.append_high_then_low();
+    let at = |offset: Offset| file.tallyfs(&format!("cat /f --at {offset}")).run();
+    assert_eq!([at(high).ok(), at(low).ok()], ["high\n", "low\n"]);
+    assert_eq!(file.tallyfs(&format!("cat /f --at {low} --json")).run().json()["offset"], low.0);
+    for offset in [low + 1, low + 1000, low + CHUNK_BYTES, high + 1, high + (1 << 40), Offset(u64::MAX)] {
+        at(offset).fails(1, &format!("no record starts at offset {offset}"));
+    }
+    file.tallyfs("cat /f --at 0 --from 0").run().fails(2, "--from");
+
+    file.narrow();
+    let narrow = file.append(&file.low, "narrow");
+    assert_eq!([at(high).ok(), at(low).ok(), at(narrow).ok()], ["high\n", "low\n", "narrow\n"]);
+}
+
+#[test]
+fn a_trim_by_size_says_how_much_an_open_lease_makes_it_keep() {
+    let file = WideFile::new();
+    (0..50).for_each(|_| _ = file.append(&file.high, "x".repeat(100_000)));
+    let records = || file.tallyfs("stat /f --json").run().json()["records"].as_u64();
+    eventually("the coordinator knows of every record", || (records() > Some(50)).then_some(()));
+    file.tallyfs("trim /f --size 1MB").run().fails(2, "drops nothing now. 4.8 MiB would be left");
 }
 
 #[test]

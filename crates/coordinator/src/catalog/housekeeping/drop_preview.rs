@@ -62,6 +62,7 @@ impl Catalog {
             preview.files += u64::from(dropped.chunks_left < chunks_left);
             preview.records += before.records - after.records;
             preview.payload_bytes += before.payload_bytes - after.payload_bytes;
+            preview.kept_bytes += self.file(id).map_or(0, |file| self.file_info(id, file).payload_bytes);
             preview.unsealed_leases +=
                 u64::from(chunks_left - dropped.chunks_left) - (before.chunks - after.chunks);
             if dropped.chunks_left == 0 {
