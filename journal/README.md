@@ -34,6 +34,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Binding a writer id to its token](binding-writer-ids.md): a keyed hash at the primary, with no state.
 - [Limiting look-backs](limiting-look-backs.md): a writer's pointer is only a hint.
 - [Limiting the catalog](limiting-the-catalog.md): paths after a move, and quotas on names and leases.
+- [The cost of a request](cost-of-a-request.md): indexes in place of walks, and bounds on what a limit on width can cost.
 - [Replica files](replica-files.md): one plain file for each, with its version in its name.
 - [The write path](write-path.md): small appends share a sync in a journal, and large ones sync their own files.
 - [Syncs at once](syncs-at-once.md): a few, since waiting in memory is cheaper than waiting in the kernel.
