@@ -47,6 +47,19 @@ These stayed where they were:
 - **In the lab**, the replicas on disk, and the rules about the run itself: every surviving producer's record is acknowledged, every file is read back, and no process exits.
 - **In `bench`**, that something was acknowledged.
 
+## An excuse has to be that record's own
+
+The simulator's exemptions were at first for a whole read. Any provisional seal in a file excused every repeat and all disorder for a reader that didn't start at 0, and any trim did so for every reader.
+Most seeds have such a seal, so those readers were hardly checked. The checker now asks what became of that record's earlier copy. It needs no more from the wiretap to know of a cut: a copy that a reader got, and that isn't in the file at the end, was cut.
+
+| A reader gets | Excused only if |
+|---|---|
+| A record again | The copy that it got was trimmed. Or that copy was cut, and no cursor can remember it: it had come out of order, or the read goes from one cursor at the end of the file to the next |
+| A record after a later one of its writer | The record is older than the first that the reader got of that writer, and its earlier copy was trimmed, or cut along with that first one |
+| A later copy, in order or not, of a record whose first copy is still there | The reader began at the end or at the last records, never got the first copy, and that copy's own chunk was provisional during the read |
+
+A reader could also once skip an acknowledged copy if a later one came. No reader needs that, and it is gone. The lab and `bench` claim no exemption, as before.
+
 ## The costs
 
 Measured on made-up histories of one file with 2,000 writers, in release builds, alternating old and new three times. The machine was very busy, so small differences mean nothing.

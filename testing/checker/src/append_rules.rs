@@ -1,10 +1,11 @@
 //! A finished history, indexed by offset, and the rules that it must keep before any read is considered.
 
 use std::fmt::{self, Display};
+use std::ops::Range;
 
 use parking_lot::Mutex;
 use protocol::Offset;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::history::frame_end;
 use crate::segments::{self, Segment};
@@ -22,8 +23,8 @@ pub struct Ack {
 pub struct Exemptions {
     /// An operator has asked for the records below this to be dropped.
     pub trimmed_below: Offset,
-    /// When a reader was last told of provisional records, which might still drop out (S13).
-    pub last_provisional_at: Option<Time>,
+    /// The ranges that readers were told are provisional or unsealed (S13), each with the last time that one was.
+    pub provisional: Vec<(Range<Offset>, Time)>,
     /// For each record that was resent, how far back an earlier copy may be (S9).
     pub look_backs: FxHashMap<AppendId, Offset>,
 }
@@ -42,6 +43,8 @@ pub struct Checker {
     committed_by: Vec<Time>,
     /// Where each record first is, if [`check_contents`](Self::check_contents) was told.
     pub(crate) first_copies: FxHashMap<AppendId, Offset>,
+    /// The offsets of all the copies that it was told of. Without them, no copy counts as cut.
+    stored: Option<FxHashSet<Offset>>,
     /// Only the copies that were never acknowledged, which are few. `acks` accounts for the rest.
     pub(crate) unacked_copies: Mutex<RecordsByOffset>,
 }
@@ -67,6 +70,7 @@ impl Checker {
             acks,
             committed_by: Vec::new(),
             first_copies: FxHashMap::default(),
+            stored: None,
             unacked_copies: Mutex::default(),
         };
         if checker.history.has_times() {
@@ -159,20 +163,27 @@ impl Checker {
         }
     }
 
-    /// Takes every copy of every record in the file, in order. Each writer's first copies must be in order too, unless
-    /// a trim took some. Reads that are checked afterwards must deliver those first copies. Returns how many
-    /// duplicates there are.
+    /// Takes every copy of every record in the file, in order. Each writer's first copies must be in order too, but for
+    /// records whose true first copies a trim took. Reads that are checked afterwards must deliver those first copies.
+    /// Returns how many duplicates there are.
     pub fn check_contents(
         &mut self,
         copies: impl Iterator<Item = Delivery>,
         report: &mut impl Report,
     ) -> usize {
-        let (mut newest, mut duplicate_count) = (FxHashMap::default(), 0);
+        let (mut stored, mut duplicate_count) = (FxHashSet::default(), 0);
+        // For each writer, the first sequence in the file, and the highest so far.
+        let mut sequences = FxHashMap::default();
         for copy in copies {
+            stored.insert(copy.offset);
             let Some(id) = self.history.check_delivery(&copy, report) else { continue };
             if *self.first_copies.entry(id).or_insert(copy.offset) != copy.offset {
                 duplicate_count += 1;
-            } else if newest.insert(id.writer, id.sequence) >= Some(id.sequence) && !self.is_trimmed() {
+                continue;
+            }
+            let (first, newest) = sequences.entry(id.writer).or_insert((id.sequence, id.sequence));
+            *newest = id.sequence.max(*newest);
+            if id.sequence < *newest && !(id.sequence < *first && self.may_have_trimmed_copy(id)) {
                 let (file, record) = (self.history.file, self.history.describe(id));
                 report(
                     Anomaly::Reordered,
@@ -180,6 +191,7 @@ impl Checker {
                 );
             }
         }
+        self.stored = Some(stored);
         duplicate_count
     }
 
@@ -244,7 +256,14 @@ impl Checker {
         frame_end(ack.offset, self.history.append(ack.id).bytes)
     }
 
-    pub(crate) fn is_trimmed(&self) -> bool {
-        self.exemptions.trimmed_below > Offset(0)
+    /// Whether a trim may have taken an earlier copy of this record.
+    pub(crate) fn may_have_trimmed_copy(&self, id: AppendId) -> bool {
+        self.exemptions.look_backs.get(&id).copied().unwrap_or_default() < self.exemptions.trimmed_below
+    }
+
+    /// Whether a second seal has cut off the copy that a reader found at this offset (S13).
+    #[inline]
+    pub(crate) fn was_cut(&self, offset: Offset) -> bool {
+        self.stored.as_ref().is_some_and(|stored| !stored.contains(&offset))
     }
 }

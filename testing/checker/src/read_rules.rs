@@ -29,15 +29,18 @@ pub struct ReadCheck<'a> {
     first_delivery_at: Option<Time>,
     last_delivery_at: Option<Time>,
     /// By writer.
-    delivered: FxHashMap<u32, SequenceSet>,
-    /// The reader may deliver a record from a later copy than its first.
-    allows_later_copies: bool,
-    /// The reader may deliver a writer's record after a later one, or again.
-    allows_disorder: bool,
-    /// Passed without their records, which later copies may still supply.
-    deferred: Vec<Ack>,
+    delivered: FxHashMap<u32, Delivered>,
     /// Passed because their records had come from earlier copies.
     unread_copies: Vec<Ack>,
+}
+
+/// The records of one writer that a reader has been given.
+struct Delivered {
+    sequences: SequenceSet,
+    /// The record that came first, and its offset.
+    first: (u32, Offset),
+    /// Those that may come again, because the copies that the reader got are gone (S16).
+    repeatable: SequenceSet,
 }
 
 /// How far a reader has got in one segment.
@@ -54,7 +57,6 @@ struct Position {
 
 impl<'a> ReadCheck<'a> {
     pub fn new(checker: &'a Checker, read: Read) -> Self {
-        let saw_provisional = checker.exemptions.last_provisional_at.is_some_and(|at| at >= read.began);
         let at_start = |segment: &Segment| Position {
             next_ack: segment.acks.start,
             reached: Offset(0),
@@ -71,14 +73,6 @@ impl<'a> ReadCheck<'a> {
             first_delivery_at: None,
             last_delivery_at: None,
             delivered: FxHashMap::default(),
-            // A look-back can't find a copy that was trimmed. And a reader of the last records doesn't wait long for
-            // a seal to be finalized.
-            allows_later_copies: checker.is_trimmed()
-                || saw_provisional && !matches!(read.from, ReadStart::Offset(_)),
-            // A reader that starts among records that then drop out gets those before its start when they are resent.
-            allows_disorder: checker.is_trimmed()
-                || saw_provisional && read.from != ReadStart::Offset(Offset(0)),
-            deferred: Vec::new(),
             unread_copies: Vec::new(),
         };
         match read.from {
@@ -142,16 +136,7 @@ impl<'a> ReadCheck<'a> {
                 self.unread_copies.push(ack);
             }
         }
-        let unread_copies = std::mem::take(&mut self.unread_copies);
-        self.stop(report);
-        unread_copies
-    }
-
-    /// The reader stopped before the end, as it may.
-    pub fn stop(self, report: &mut impl Report) {
-        for &ack in self.deferred.iter().filter(|ack| !self.was_delivered(ack.id)) {
-            self.report(report, Anomaly::Skipped, format_args!("never got {}", self.checker.describe(ack)));
-        }
+        self.unread_copies
     }
 
     /// The acknowledged records that the reader would have to get if it went on.
@@ -247,8 +232,6 @@ impl<'a> ReadCheck<'a> {
             if self.was_delivered(ack.id) {
                 self.unread_copies.push(ack);
             }
-        } else if self.allows_later_copies && !self.read.shows_duplicates {
-            self.deferred.push(ack);
         } else {
             let anomaly = if self.read.shows_duplicates { Anomaly::Lost } else { Anomaly::Skipped };
             let ack = self.checker.describe(ack);
@@ -294,29 +277,60 @@ impl<'a> ReadCheck<'a> {
             || self.first_delivery_at.is_some_and(|at| checker.history().sent_at(id) > at + checker.skew_s)
     }
 
+    /// A record comes once, from its first copy, and after its writer's earlier ones. The only excuse is what became of
+    /// that very record's earlier copy.
     fn check_once_in_order(&mut self, id: AppendId, offset: Offset, report: &mut impl Report) {
-        let delivered = self.delivered.entry(id.writer).or_default();
-        let newest = delivered.max();
-        let is_new = delivered.insert(id.sequence);
-        let record = self.checker.history().describe(id);
-        if let Some(newest) = newest.filter(|newest| *newest >= id.sequence && !self.allows_disorder) {
+        let (checker, read) = (self.checker, self.read);
+        let trimmed_below = checker.exemptions.trimmed_below;
+        let earlier_copy =
+            checker.first_copies.get(&id).filter(|first| (trimmed_below..offset).contains(first));
+        let is_passed_over = earlier_copy.is_some_and(|first| self.may_pass_over(*first));
+        let delivered = self.delivered.entry(id.writer).or_insert_with(|| Delivered {
+            sequences: SequenceSet::default(),
+            first: (id.sequence, offset),
+            repeatable: SequenceSet::default(),
+        });
+        let later_record = delivered.sequences.max().filter(|newest| *newest >= id.sequence);
+        let is_new = delivered.sequences.insert(id.sequence);
+        let is_excused = || {
+            if !is_new {
+                return delivered.repeatable.contains(id.sequence);
+            }
+            // The reader began after this record's first copy, and a look-back couldn't count on that. A second seal that
+            // cut the copy also cut the one that the reader began with.
+            let (first_sequence, first_offset) = delivered.first;
+            let was_cut = read.from != ReadStart::Offset(Offset(0)) && checker.was_cut(first_offset);
+            id.sequence < first_sequence && (was_cut || is_passed_over || checker.may_have_trimmed_copy(id))
+        };
+        let unexcused = later_record.filter(|_| !is_excused());
+        // A cursor remembers a record whose copy could be cut, unless that came after a later record of its writer.
+        let is_forgotten = read.repeats_cut_records || is_new && later_record.is_some();
+        if offset < trimmed_below || is_forgotten && checker.was_cut(offset) {
+            delivered.repeatable.insert(id.sequence);
+        }
+
+        let record = checker.history().describe(id);
+        if let Some(newest) = unexcused {
             let anomaly = if is_new { Anomaly::Reordered } else { Anomaly::Repeated };
-            self.report(
-                report,
-                anomaly,
-                format_args!("{record} came at offset {offset}, after its record {newest}"),
-            );
-        } else if let Some(first) = self.checker.first_copies.get(&id).filter(|first| **first < offset)
-            && !self.allows_later_copies
-        {
+            let what = format_args!("{record} came at offset {offset}, after its record {newest}");
+            self.report(report, anomaly, what);
+        } else if let Some(first) = earlier_copy.filter(|_| !is_passed_over) {
             let what = format_args!("{record} came at offset {offset}, but is first at {first}");
             self.report(report, Anomaly::Repeated, what);
         }
     }
 
+    /// Whether a look-back may pass over the copy at this offset. A reader that starts at the end, or at the last
+    /// records, doesn't wait long for a seal to be finalized.
+    fn may_pass_over(&self, copy: Offset) -> bool {
+        let mut provisional = self.checker.exemptions.provisional.iter();
+        !matches!(self.read.from, ReadStart::Offset(_))
+            && provisional.any(|(range, last_shown)| range.contains(&copy) && *last_shown >= self.read.began)
+    }
+
     #[inline]
     fn was_delivered(&self, id: AppendId) -> bool {
-        self.delivered.get(&id.writer).is_some_and(|delivered| delivered.contains(id.sequence))
+        self.delivered.get(&id.writer).is_some_and(|delivered| delivered.sequences.contains(id.sequence))
     }
 
     /// Reports an anomaly, saying which read it is in.

@@ -254,12 +254,68 @@ fn a_trim_excuses_only_what_it_may_have_taken() {
     assert_eq!(read(&checker, from(0), &IN_ORDER[2..]), []);
 }
 
-#[test]
-fn provisional_records_excuse_disorder_only_in_a_read_that_starts_mid_file_while_they_last() {
+/// A history with no acknowledgements, whose file ends up with these copies, and was all provisional until 9 s.
+fn sealed_twice(copies: &[(u32, u64)]) -> Checker {
     let mut checker = checker(&[]);
-    checker.exemptions.last_provisional_at = Some(9.0);
+    checker.exemptions.provisional.push((Offset(0)..Offset(u64::MAX), 9.0));
+    assert_eq!(store(&mut checker, copies), []);
+    checker
+}
+
+const FROM_THE_END: Read = Read { from: ReadStart::End { opened: 9.0 }, began: 9.0, ..Read::FINAL };
+
+#[test]
+fn disorder_is_excused_only_if_the_reader_began_among_copies_that_were_cut() {
     let copies = [(1, 1000), (0, 2000)];
-    assert_eq!(read(&checker, from(1000), &copies), []);
-    assert_eq!(read(&checker, from(0), &copies), [Reordered]);
-    assert_eq!(read(&checker, Read { began: 9.1, ..from(1000) }, &copies), [Reordered]);
+    let cut = sealed_twice(&[(0, 2000), (1, 3000)]);
+    assert_eq!(read(&cut, from(1000), &copies), []);
+    assert_eq!(read(&cut, from(0), &copies), [Reordered]);
+    let kept = sealed_twice(&[(0, 0), (1, 1000), (0, 2000)]);
+    assert_eq!(read(&kept, from(1000), &copies), [Reordered]);
+    assert_eq!(read(&checker(&[]), from(1000), &copies), [Reordered], "nothing is known to be cut");
+
+    // Record 1 can't have been before the reader's start, since record 0 was after it.
+    let cut = sealed_twice(&[(0, 3000), (1, 4000), (2, 5000)]);
+    assert_eq!(read(&cut, from(1000), &[(0, 1000), (2, 2000), (1, 4000)]), [Reordered]);
+}
+
+#[test]
+fn a_provisional_seal_excuses_no_repeat_of_a_copy_that_stayed() {
+    let copies = [(0, 1000), (0, 2000)];
+    for start in [from(1000), FROM_THE_END, Read { repeats_cut_records: true, ..FROM_THE_END }] {
+        assert_eq!(read(&sealed_twice(&copies), start, &copies), [Repeated]);
+    }
+}
+
+#[test]
+fn a_copy_that_was_cut_excuses_a_repeat_only_if_no_cursor_remembers_it() {
+    let checker = sealed_twice(&[(0, 5000), (1, 6000)]);
+    assert_eq!(read(&checker, from(1000), &[(0, 1000), (0, 5000)]), [Repeated]);
+    assert_eq!(read(&checker, Read { repeats_cut_records: true, ..from(0) }, &[(0, 1000), (0, 5000)]), []);
+    assert_eq!(read(&checker, from(1000), &[(1, 2000), (0, 3000), (0, 5000)]), []);
+}
+
+#[test]
+fn a_reader_from_the_end_may_pass_over_a_first_copy_only_while_its_own_chunk_is_provisional() {
+    let (mut checker, second_copy) = (sealed_twice(&[(0, 0), (0, 2000)]), [(0, 2000)]);
+    assert_eq!(read(&checker, FROM_THE_END, &second_copy), []);
+    assert_eq!(read(&checker, from(1000), &second_copy), [Repeated]);
+    assert_eq!(read(&checker, Read { began: 9.1, ..FROM_THE_END }, &second_copy), [Repeated]);
+    checker.exemptions.provisional = vec![(Offset(1000)..Offset(3000), 9.0)];
+    assert_eq!(read(&checker, FROM_THE_END, &second_copy), [Repeated]);
+}
+
+#[test]
+fn a_trim_excuses_a_repeat_or_disorder_only_of_a_record_that_it_may_have_taken() {
+    let mut checker = checker(&[]);
+    checker.exemptions.trimmed_below = Offset(1000);
+    assert_eq!(read(&checker, from(0), &[(0, 0), (0, 2000)]), []);
+    assert_eq!(read(&checker, from(0), &[(0, 1000), (0, 2000)]), [Repeated]);
+
+    let late = [(1, 4000), (0, 5000)];
+    assert_eq!(read(&checker, from(0), &late), []);
+    assert_eq!(read(&checker, from(0), &[(0, 1000), (2, 6000), (1, 7000)]), [Reordered]);
+    checker.exemptions.look_backs.insert(id(0), Offset(1000));
+    assert_eq!(read(&checker, from(0), &late), [Reordered]);
+    assert_eq!(store(&mut checker, &late), [Reordered]);
 }

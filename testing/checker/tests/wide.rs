@@ -81,8 +81,6 @@ impl File {
         records.iter().for_each(|&record| _ = check.deliver(&self.deliveries[record as usize], report));
         if ends {
             check.end(report);
-        } else {
-            check.stop(report);
         }
         found.into_iter().collect()
     }

@@ -122,7 +122,7 @@ struct ConfigRandomizer<'a>(&'a Random);
 
 impl ConfigRandomizer<'_> {
     fn width_limits(&self) -> WidthLimits {
-        let max = *self.0.pick(&[2, 2, 3, 3, 4, 8]);
+        let max = *self.0.pick(&[2, 2, 3, 3, 4, 8, 16]);
         WidthLimits { min: self.0.between(1..=max) as u32, max: max as u32 }
     }
 

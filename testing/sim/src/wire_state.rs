@@ -53,8 +53,9 @@ pub(crate) struct FileWireState {
     pub owners: BTreeMap<ChunkIndex, Version>,
     /// The newest version that the coordinator has given for each chunk, and when it first did.
     pub versions: BTreeMap<ChunkIndex, (Version, Duration)>,
-    /// When a reader was last told of provisional records, which might still be truncated (S13).
-    pub last_provisional_at: Option<Duration>,
+    /// The runs of chunks, by first index and end, that readers were told are provisional or unsealed (S13), and when one
+    /// last was.
+    pub provisional: BTreeMap<(ChunkIndex, ChunkIndex), Duration>,
     /// An operator has asked for what is below this to be dropped.
     pub released_below: Offset,
     /// When a removal returned that no undelete can have undone.

@@ -185,7 +185,6 @@ impl<'a> Replay<'a> {
             let what = format_args!("a resumed follower of file {file} couldn't read on to its end");
             self.violations.add(Breach::Passed, what);
         }
-        read.check.stop(&mut self.violations.reporter());
     }
 
     fn left(&mut self, read: &OpenRead, at: Time) {

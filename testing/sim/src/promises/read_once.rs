@@ -80,8 +80,6 @@ pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
         if recorded.reached_end {
             recorded.resumed_at.into_iter().for_each(|began| check.resume(began));
             check.end(&mut fail);
-        } else {
-            check.stop(&mut fail);
         }
     }
 }
@@ -145,7 +143,7 @@ pub(crate) fn on_read_to_cursor(cluster: &Cluster, giver: usize, read: usize) {
     let mut wire_state = cluster.wire_state.borrow_mut();
     let wire_state = wire_state.file(read.file);
     let is_excused = wire_state.released_below > Offset(0)
-        || wire_state.last_provisional_at.is_some_and(|at| at.as_secs_f64() >= giver.read.began);
+        || wire_state.provisional.values().any(|at| at.as_secs_f64() >= giver.read.began);
     let (given, got) = (offsets(giver), offsets(read));
     require!(
         is_excused || given == got,
@@ -160,9 +158,14 @@ fn exemptions(cluster: &Cluster, file: FileId) -> Exemptions {
     let wire_state = wire_state.file(file);
     let look_backs =
         wire_state.look_backs.iter().filter_map(|(&record, &to)| Some((history.id_of(file, record)?, to)));
+    let start_of = |index| cluster.chunk_size().start_of(index);
+    let provisional = wire_state
+        .provisional
+        .iter()
+        .map(|(&(first, end), at)| (start_of(first)..start_of(end), at.as_secs_f64()));
     Exemptions {
         trimmed_below: wire_state.released_below,
-        last_provisional_at: wire_state.last_provisional_at.map(|at| at.as_secs_f64()),
+        provisional: provisional.collect(),
         look_backs: look_backs.collect(),
     }
 }

@@ -102,9 +102,10 @@ pub(crate) fn on_layout(cluster: &Cluster, exchange: &Exchange, locate: &Locate,
             locate.file
         );
     }
-    if matches!(layout.tail, LayoutTail::Unsealed { .. })
-        || layout.chunks.iter().any(|chunk| chunk.provisional)
-    {
-        file.last_provisional_at = Some(now);
+    if let LayoutTail::Unsealed { indices, .. } = &layout.tail {
+        file.provisional.insert((indices.start, indices.end), now);
+    }
+    for chunk in layout.chunks.iter().filter(|chunk| chunk.provisional) {
+        file.provisional.insert((chunk.handle.index, chunk.handle.index + 1), now);
     }
 }

@@ -40,22 +40,69 @@ impl FileReader<'_> {
         Ok(())
     }
 
-    /// Passes a cursor from one kind of reader to another, each of which gets a few records.
+    /// Passes a cursor from one kind of reader to another, each of which gets a few records, and may have a bound. The
+    /// first starts at the file's start, in its middle, or as `tail -f` does.
     pub async fn relay(&self) -> Result<(), Error> {
         let random = self.cluster.random();
-        let from = if random.one_in(2) { Offset(0) } else { self.recent_offset() };
-        let any_kind = || {
-            let follow = !random.one_in(3);
-            ReadOptions { follow, offset_order: follow && random.one_in(2), ..ReadOptions::default() }
+        let (read, mut reader) = if random.one_in(3) {
+            let options = ReadOptions { follow: true, ..ReadOptions::default() };
+            self.open_near_the_end("relay from the last records", self.last_records(), options).await?
+        } else {
+            let from = if random.one_in(2) { Offset(0) } else { self.recent_offset() };
+            let read = self.begin(Read { name: "relay", from: ReadStart::Offset(from), ..Read::FINAL });
+            (read, self.open(ReadOptions { from: Start::Seek(from), ..self.any_order() }).await?)
         };
-        let read = self.begin(Read { name: "relay", from: ReadStart::Offset(from), ..Read::FINAL });
-        let mut reader = self.open(ReadOptions { from: Start::Seek(from), ..any_kind() }).await?;
+        let has_bounds = random.one_in(2);
         for _ in 0..random.spread(1..=20) {
             self.read_some(read, &mut reader).await?;
-            reader = self.resume(read, &reader, any_kind()).await?;
+            let to = if has_bounds { Some(self.any_bound(&reader).await?) } else { None };
+            self.cluster.sleep_between_ms(1, 300).await;
+            reader = self.resume(read, &reader, ReadOptions { to, ..self.any_order() }).await?;
         }
-        reader = self.resume(read, &reader, ReadOptions::default()).await?;
-        while self.advance(read, &mut reader).await? {}
+        self.scan_on(read, &reader).await
+    }
+
+    fn any_order(&self) -> ReadOptions {
+        let follow = !self.cluster.random().one_in(3);
+        ReadOptions {
+            follow,
+            offset_order: follow && self.cluster.random().one_in(2),
+            ..ReadOptions::default()
+        }
+    }
+
+    fn last_records(&self) -> Start {
+        Start::Last(self.cluster.random().spread(0..=40) as u64)
+    }
+
+    /// An offset, a cursor at or near the end, or that of a reader that has gone a little ahead of this one.
+    async fn any_bound(&self, reader: &Reader) -> Result<Stop, Error> {
+        let (from, records) = match self.cluster.random().below(3) {
+            0 => return Ok(Stop::Seek(self.recent_offset())),
+            1 => (self.last_records(), 0),
+            _ => (Start::Cursor(reader.cursor()), self.cluster.random().spread(1..=50)),
+        };
+        let mut other = self.open(ReadOptions { from, ..self.any_order() }).await?;
+        for _ in 0..records {
+            let Ok(Ok(Some(_))) = runtime::timeout(Duration::from_millis(200), other.next()).await else {
+                break;
+            };
+        }
+        Ok(Stop::Cursor(other.cursor()))
+    }
+
+    /// Reads from one cursor at the end of the file to the next, as Python's incremental scans do.
+    pub async fn scan_between_ends(&self) -> Result<(), Error> {
+        let read = self.begin(Read { name: "scan between ends", repeats_cut_records: true, ..Read::FINAL });
+        let mut from = Start::Beginning;
+        for _ in 0..self.cluster.random().spread(1..=8) {
+            let end = self.open(ReadOptions { from: Start::End, ..ReadOptions::default() }).await?.cursor();
+            self.cluster.sleep_between_ms(1, 800).await;
+            let to = Some(Stop::Cursor(end.clone()));
+            let mut reader = self.open(ReadOptions { from, to, ..ReadOptions::default() }).await?;
+            while self.advance(read, &mut reader).await? {}
+            from = Start::Cursor(end);
+        }
         Ok(())
     }
 
@@ -124,8 +171,18 @@ impl FileReader<'_> {
         name: &'static str,
         options: ReadOptions,
     ) -> Result<(usize, Reader), Error> {
+        self.open_near_the_end(name, Start::End, options).await
+    }
+
+    /// Opens a reader that is owed whatever is sent from now on.
+    async fn open_near_the_end(
+        &self,
+        name: &'static str,
+        from: Start,
+        options: ReadOptions,
+    ) -> Result<(usize, Reader), Error> {
         let read = self.begin(Read { name, in_offset_order: options.offset_order, ..Read::FINAL });
-        let reader = self.open(ReadOptions { from: Start::End, ..options }).await?;
+        let reader = self.open(ReadOptions { from, ..options }).await?;
         let opened = self.cluster.world.now().as_secs_f64();
         self.cluster.history.borrow_mut().reads[read].read.from = ReadStart::End { opened };
         Ok((read, reader))

@@ -17,7 +17,7 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
         if cluster.random().one_in(3) {
             reader.give_up_after = cluster.random().time(Duration::from_millis(50)..=Duration::from_secs(3));
         }
-        let outcome = match cluster.random().below(19) {
+        let outcome = match cluster.random().below(24) {
             0 | 1 => reader.follow().await,
             2 => reader.scan(Start::Beginning, None).await,
             3 => reader.scan_splits().await,
@@ -32,7 +32,8 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
                     .scan_from_the_end(Duration::from_millis(cluster.random().spread(1..=2000) as u64))
                     .await
             }
-            15 | 16 => reader.relay().await,
+            15..=19 => reader.relay().await,
+            20 | 21 => reader.scan_between_ends().await,
             _ => reader.read_at().await,
         };
         if let Err(error) = outcome {
