@@ -32,7 +32,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The baseline](baseline.md): the first commit that worked, which every gain is measured against.
 - [Writers on a wide file](wide-writers.md): each picks its own lease, a shipper keeps its writer, and retention keeps the newest.
 - [Binding a writer id to its token](binding-writer-ids.md): a keyed hash at the primary, with no state.
-- [Limiting look-backs](limiting-look-backs.md): a writer's pointer is only a hint.
+- [Limiting look-backs](limiting-look-backs.md): a writer's pointer is only a hint, and a cursor carries what following it has cost.
 - [Limiting the catalog](limiting-the-catalog.md): paths after a move, and quotas on names and leases.
 - [The cost of a request](cost-of-a-request.md): indexes in place of walks, and bounds on what a limit on width can cost.
 - [Replica files](replica-files.md): one plain file for each, with its version in its name.

@@ -1,7 +1,8 @@
 # Limiting look-backs
 
 **Chosen:** a reader treats `look_back_to` as a hint. It scans from the start of that chunk, over at most 128 GiB of stored data, and once its table of writers is full it reads no more
-in look-backs than going forward, plus 256 MiB. Past either limit it delivers the record, and warns. The primary checks nothing, so frames that are already stored are covered too.
+in look-backs than going forward, plus 256 MiB. Past either limit it delivers the record, and warns.
+Readers that resume from each other's cursors share the 128 GiB. A record is marked as resent only if it may have a copy in an earlier lease.
 
 **The problem.** An independent check appended 500 frames that pointed into the middle of a frame. Each looked like damage, and cost every later reader 3 s: `tail -n 1` gave up after 20 s. It now
 takes 0.1 s. Writing the tests showed three more ways, each of which failed first:
@@ -15,6 +16,31 @@ takes 0.1 s. Writing the tests showed three more ways, each of which failed firs
 (S12) leaves a gap of 32 GiB. A limit above that is little protection, and one below it would fail honest appends at the worst time. So exactness has a stated limit instead, which a writer with the
 default timeout reaches only on a file that grows by 2.2 GB/s, more than the whole cluster is meant to take. We first chose 16 GiB, but that is 280 MB/s, and our users' hottest file takes 320:
 a slow reader is better than a wrong one. A hostile writer can still cost a reader those 128 GiB: it can't be told from an honest one that was cut off.
+
+## A limit for each reader was no limit
+
+One frame of 37 bytes with a bound of 0 made each run of `cat --cursor` read a whole file of 2 GB, since each run was a new reader with a new limit. Three things changed.
+
+- **The primary refutes what it can.** It stores no record twice, so a resend whose bound is within its own lease is stored as a first copy.
+- **A cursor carries a debt**: what its readers have scanned in look-backs, less 256 MiB for each reader and all that they have read forward. It comes off the next reader's limit. An ordinary cursor has none.
+- **A reader that allows repeats**, as `tail` does, looks back over 256 MiB at most.
+
+**What is left.** A bound in an earlier lease can't be refuted, so a writer can still make a consumer reread a file until that has cost 128 GiB, and can do the same to each split of a job. A consumer with that debt may repeat an honest record that is resent from
+more than 256 MiB back. These options were reasoned about, and not built:
+
+| Option | Trouble |
+|---|---|
+| Allow one long look-back, and no other until it is paid off | Writers that come back from a partition one by one would be repeated to a consumer that polls, with no attacker |
+| Put the table of writers in the cursor | A writer costs an attacker 37 bytes, so any table that fits in a cursor can be overflowed |
+| The primary refuses a send whose mark is too old, so that a copy is always near its bound | A record that is in doubt in two leases needs two bounds, and a quiet writer on a busy lease would be refused often |
+| **Each chunk's pad frame lists its writers and their last sequences** | This is the cure: a look-back would read one summary for each chunk, and stay exact. It changes the chunk format, so it should come with any other index in the pad frame |
+
+## Hand-overs looked like an attack
+
+After eight look-backs that found no frame, a reader used to scan all the way to its limit, so that a writer couldn't lead it through a trimmed part one request at a time. We had guessed that honest look-backs are never empty. But a record that is refused
+at a hand-over had its old lease's last mark as its bound, with nothing after it, and a file of width 16 has sixteen such leases. Eight readers of ten that started in the middle of such a file also read about all that came before.
+
+A record whose every send was refused has no copy, so it is now sent as a first send, and a hand-over costs readers nothing. And the defence now goes back only to the start of the gap that it is in, which reads no bytes.
 
 ## The table of writers
 

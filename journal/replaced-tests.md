@@ -460,6 +460,18 @@ The check now covers the records below the closing one. All that had been acknow
 for one more record it gave the late one at once, and the seed passed. The new check leaves out only records that the follower was never asked for. The final scans still
 must deliver those, and a story's reader, which has no closing record, is checked as before.
 
+## A provisional seal excused too much
+
+| Test | What was wrong | The new one |
+|---|---|---|
+| `provisional_records_excuse_disorder_only_in_a_read_that_starts_mid_file_while_they_last` | It required the checker to pass disorder whenever any chunk of the file had been provisional | Five tests of [the narrower excuses](one-checker.md#an-excuse-has-to-be-that-records-own), each with a bad history that the old rule passed. The same disorder now passes only if the copies were cut, and still never from offset 0 |
+| The simulator's workload | It had no reader that began as `tail -f` does and then resumed, none with a bound on a resumed read, and no width above 8 | It has them, and scans from one end cursor to the next. Every seed takes another path, and each older kind of reader is drawn 19/24 as often |
+
+## A refused record is no longer a resend
+
+`a_hand_over_duplicates_nothing_though_its_refusal_overtakes_an_acknowledgement` expected the refused record to go again marked as resent. [S9 changed](limiting-look-backs.md#hand-overs-looked-like-an-attack), so it now expects a first send.
+Its other assertions are the same, and the writer's property test still requires every unmarked frame to be a first copy.
+
 ## A bad hello that had become a good one
 
 | Test | What was wrong | The new one |

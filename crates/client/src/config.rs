@@ -61,7 +61,11 @@ pub struct Config {
     pub remembered_writers: usize,
     /// The most stored data that a reader searches for a resent record's first copy, since any writer can ask for a
     /// search of the whole file. A record that was first sent before that may be delivered twice (S16).
+    /// Readers that resume from each other's cursors share this limit, and earn it back by reading forward.
     pub look_back_bytes_max: u64,
+    /// How much of that every reader may search, whatever those before it have spent. A reader that allows repeats
+    /// searches no more than this.
+    pub look_back_free_bytes: u64,
 }
 
 impl Default for Config {
@@ -89,6 +93,7 @@ impl Default for Config {
             finalize_timeout: Duration::from_secs(3),
             remembered_writers: 1 << 17,
             look_back_bytes_max: 128 << 30,
+            look_back_free_bytes: 256 << 20,
         }
     }
 }

@@ -21,7 +21,7 @@ pub fn crc(bytes: &[u8]) -> u32 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Record,
-    /// A record that was sent before. Any earlier copy is at or after `look_back_to` (S9).
+    /// A record that may have been stored before. Any earlier copy is at or after `look_back_to` (S9).
     Resent {
         look_back_to: Offset,
     },

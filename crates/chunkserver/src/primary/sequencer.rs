@@ -68,6 +68,7 @@ pub(super) enum Rejection {
 pub(super) struct Sequencer {
     lease: LeaseId,
     chunk_size: ChunkSize,
+    first: ChunkIndex,
     limit: ChunkIndex,
     batch_bytes: usize,
     batches_in_flight: usize,
@@ -86,6 +87,7 @@ impl Sequencer {
         Self {
             lease: lease.id,
             chunk_size,
+            first: lease.first,
             limit: lease.limit,
             batch_bytes: config.batch_bytes,
             batches_in_flight: config.batches_in_flight,
@@ -134,9 +136,20 @@ impl Sequencer {
             }
             offsets.push(self.end());
             self.writers.remember(record, self.end());
-            self.push(*record, frames.split_to(record.frame_bytes()));
+            self.push(self.without_needless_look_back(*record), frames.split_to(record.frame_bytes()));
         }
         Ok(offsets)
+    }
+
+    /// A lease stores no record twice (S8). So a resend that claims no copy below this lease is a first copy, and is
+    /// stored as one, which spares every reader a look-back (S9).
+    fn without_needless_look_back(&self, record: Header) -> Header {
+        match record.kind {
+            Kind::Resent { look_back_to } if look_back_to >= self.chunk_size.start_of(self.first) => {
+                Header { kind: Kind::Record, ..record }
+            }
+            _ => record,
+        }
     }
 
     /// Closes the open chunk, unless it is still empty, and moves on to the next (S7).

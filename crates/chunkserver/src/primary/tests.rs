@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use protocol::frame::{self, HEADER_BYTES, Header};
+use protocol::frame::{self, HEADER_BYTES, Header, Kind};
 use protocol::messages::data::Append;
 use protocol::{
     ChunkDigest, ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, Lease, LeaseId, Offset, Principal,
@@ -105,6 +105,23 @@ fn a_repeat_gets_its_first_offset_and_is_not_stored_again() {
     assert_eq!(append(&mut sequencer, 2, 0, 0, &[100]), Ok(vec![200]));
     assert_eq!(append(&mut sequencer, 1, 1, 1, &[100, 100]), Ok(vec![100, 300]));
     assert_eq!(next_batch(&mut sequencer).digest.records, 4);
+}
+
+#[test]
+fn a_resend_whose_bound_is_within_the_lease_is_stored_as_a_first_copy() {
+    let mut sequencer = sequencer(9, &Config::default());
+    let request = Append { lease: LEASE, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+    let kind = Kind::Resent { look_back_to: Offset(0) };
+    let header = Header { kind, ..Header::record(request.writer, Sequence(0), b"x") };
+    let frame = BytesMut::from_iter(header.encode().into_iter().chain(*b"x"));
+    sequencer
+        .place(
+            &request,
+            Principal::at([127, 0, 0, 1].into()),
+            Records::verify(&request, frame, chunk_size()).unwrap(),
+        )
+        .unwrap();
+    assert_eq!(Header::decode(&next_batch(&mut sequencer).frames[0]).unwrap().kind, Kind::Record);
 }
 
 #[test]

@@ -129,7 +129,20 @@ fn a_hand_over_duplicates_nothing_though_its_refusal_overtakes_an_acknowledgemen
     assert!(harness.send(0).is_none());
     harness.reply(&taken, stored(&[40]));
     assert_eq!(harness.outcomes, [(0, Outcome::Acknowledged(Offset(40)))]);
-    assert_eq!(harness.send(0).unwrap().records(), [(1, resent(0))]);
+    assert_eq!(harness.send(0).unwrap().records(), [(1, Kind::Record)]);
+}
+
+#[test]
+fn a_record_needs_a_look_back_only_from_its_first_send_that_was_not_refused() {
+    let mut harness = Harness::new(Config::default());
+    let refused = harness.push_and_send(1, 100);
+    harness.reply(&refused, Reply::Refused);
+    for (mark, kind, reply) in [(200, Kind::Record, Reply::InDoubt), (300, resent(200), Reply::Refused)] {
+        let sent = harness.send(mark).unwrap();
+        assert_eq!(sent.records(), [(0, kind)]);
+        harness.reply(&sent, reply);
+    }
+    assert_eq!(harness.send(400).unwrap().records(), [(0, resent(200))]);
 }
 
 #[test]

@@ -40,7 +40,7 @@ struct OutstandingRecord<T> {
     payload_checksum: u32,
     deadline: Instant,
     /// The commit mark of the lease that it was first sent to, as known then. No copy of it can be before that
-    /// (S9, W6).
+    /// (S9, W6). A send that was refused doesn't count.
     look_back_to: Option<Offset>,
     /// Some send of it was not refused.
     may_be_stored: bool,
@@ -252,6 +252,10 @@ impl<T> Writer<T> {
             if request.reply != Some(Reply::Refused) {
                 self.mark_may_be_stored(request.sequences);
             }
+        }
+        // A record whose every send was refused has no copy. It goes as a first send, which costs readers no look-back.
+        for record in self.records.iter_mut().filter(|record| !record.may_be_stored) {
+            record.look_back_to = None;
         }
         self.has_failed_request = false;
         self.wire_bytes = 0;

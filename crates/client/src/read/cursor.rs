@@ -32,6 +32,10 @@ pub struct Cursor {
     pub(super) version: Option<Version>,
     #[serde(default)]
     pub(super) leases: Vec<LeasePosition>,
+    /// What its readers have scanned in long look-backs, and have yet to earn back by reading forward. It is nearly
+    /// always 0, and is then left out of the text.
+    #[serde(default)]
+    pub(super) look_back_debt_bytes: u64,
 }
 
 impl Cursor {
@@ -56,6 +60,7 @@ impl Cursor {
             provisional_deliveries: ProvisionalDeliveries::default(),
             version,
             leases,
+            look_back_debt_bytes: 0,
         }
     }
 
@@ -79,12 +84,16 @@ impl Cursor {
             .flat_map(|origin| [origin.0].into_iter().chain(self.provisional_deliveries.to_numbers()))
     }
 
+    fn debt(&self) -> Option<u64> {
+        Some(self.look_back_debt_bytes).filter(|bytes| *bytes > 0)
+    }
+
     /// Catches a cursor that was cut short or edited, whose offset could no longer be trusted.
     fn checksum(&self) -> u32 {
         let fields = [self.file.0, self.offset.0, self.is_boundary.into()];
         let wide_count = self.version.map(|_| self.leases.len() as u64);
         let numbers = fields.into_iter().chain(wide_count).chain(self.wide_state()).chain(self.dedup_state());
-        let bytes: Vec<_> = numbers.flat_map(u64::to_le_bytes).collect();
+        let bytes: Vec<_> = numbers.chain(self.debt()).flat_map(u64::to_le_bytes).collect();
         protocol::frame::crc(&bytes)
     }
 }
@@ -95,6 +104,7 @@ impl fmt::Display for Cursor {
         for (nth, number) in self.wide_state().enumerate() {
             write!(f, "{}{number:x}", if nth == 0 { "-w" } else { "." })?;
         }
+        self.debt().into_iter().try_for_each(|bytes| write!(f, "-l{bytes:x}"))?;
         self.dedup_state().try_for_each(|number| write!(f, "-{number:x}"))?;
         write!(f, "-{:08x}", self.checksum())
     }
@@ -123,6 +133,9 @@ fn parse(text: &str) -> Option<Cursor> {
         let (version, (leases, [])) = (*numbers.first()?, numbers[1..].as_chunks()) else { return None };
         cursor.version = Some(Version(version.try_into().ok()?));
         cursor.leases = leases.iter().map(parse_lease).collect::<Option<_>>()?;
+    }
+    if let Some(field) = fields.next_if(|field| field.starts_with('l')) {
+        cursor.look_back_debt_bytes = u64::from_str_radix(&field[1..], 16).ok().filter(|bytes| *bytes > 0)?;
     }
     let dedup_state = parse_numbers(fields)?;
     cursor.origin = dedup_state.first().copied().map(Offset);

@@ -75,6 +75,7 @@ pub struct Reader {
     /// The cursor's origin and provisional deliveries, which cover only the records that have been returned.
     origin: Option<Offset>,
     provisional_deliveries: ProvisionalDeliveries,
+    look_back_debt_bytes: u64,
     source: SourceFile,
     /// A look-up of the chunks that the cursor's provisional deliveries came from, to see if they are finalized.
     pruning: Option<Task<Vec<Chunk>>>,
@@ -162,7 +163,13 @@ impl Reader {
         let start = cursor.position();
         let mut scan = FileScanner::new(source, order, start.clone(), to);
         scan.may_skip_below = may_skip_below;
-        let mut dedup = DedupReader::new(source, scan, cursor.origin, cursor.provisional_deliveries.clone());
+        let mut dedup = DedupReader::new(
+            source,
+            scan,
+            cursor.origin,
+            cursor.provisional_deliveries.clone(),
+            cursor.look_back_debt_bytes,
+        );
         dedup.keeps_all_frames = options.frames;
         dedup.look_backs.delivered_mode = delivered_mode;
         dedup.expected = last;
@@ -175,6 +182,7 @@ impl Reader {
             end: start,
             origin: cursor.origin,
             provisional_deliveries: cursor.provisional_deliveries,
+            look_back_debt_bytes: cursor.look_back_debt_bytes,
             source: source.clone(),
             pruning: None,
         };
@@ -191,7 +199,7 @@ impl Reader {
                 return Ok(Some(record));
             }
             self.prune_provisional_deliveries(self.source.client.config().finalize_timeout);
-            let Some(RecordBatch { records, lease, end, is_provisional, .. }) =
+            let Some(RecordBatch { records, lease, end, is_provisional, look_back_debt_bytes, .. }) =
                 self.batches.next().await.expect("it never ends")?
             else {
                 return Ok(None);
@@ -200,6 +208,7 @@ impl Reader {
             self.is_ready_provisional = is_provisional;
             self.ready_lease = lease;
             self.end = end;
+            self.look_back_debt_bytes = look_back_debt_bytes;
         }
     }
 
@@ -222,6 +231,7 @@ impl Reader {
         Cursor {
             origin: self.origin,
             provisional_deliveries: self.provisional_deliveries.clone(),
+            look_back_debt_bytes: self.look_back_debt_bytes,
             ..Cursor::new(self.source.file, self.position())
         }
     }

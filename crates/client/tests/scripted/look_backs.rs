@@ -60,6 +60,72 @@ fn a_look_back_is_limited_by_what_is_stored_and_not_by_gaps() {
 }
 
 #[test]
+fn look_backs_into_gaps_do_not_make_a_reader_scan_what_lies_before_them() {
+    on_fake_cluster(async |cluster| {
+        // As on a wide file, each lease leaves most of its range unused, and its last mark is the start of that gap.
+        (0..40).for_each(|lease| cluster.add_chunk(10 * lease, (0..10).map(first)));
+        cluster.add_frames(400, |_| resent_from((0..9).map(|nth| offset_of(399 - nth, 0))));
+        assert_eq!(cluster.read(Start::Offset(offset_of(400, 0))).await, [99; 9]);
+        assert_eq!(cluster.script().bytes_served as u64, 9 * FRAME_BYTES);
+    });
+}
+
+/// A file of 100 records, for a client that may look back over 150, and over 10 for free.
+fn limit_look_backs(cluster: &mut FakeCluster) {
+    let config = Config {
+        look_back_bytes_max: 150 * FRAME_BYTES,
+        look_back_free_bytes: 10 * FRAME_BYTES,
+        ..cluster.client.config().clone()
+    };
+    cluster.client = Client::new(["coordinator:1".into()], config);
+    (0..10).for_each(|chunk| cluster.add_chunk(chunk as u32, (10 * chunk..10 * chunk + 10).map(first)));
+}
+
+#[test]
+fn a_writer_cannot_make_each_reader_that_resumes_from_a_cursor_scan_the_file_again() {
+    on_fake_cluster(async |mut cluster| {
+        limit_look_backs(&mut cluster);
+        let mut cursor = cluster.reader(Start::End).await.cursor();
+        let mut poll = async || {
+            let served = cluster.script().bytes_served;
+            let mut reader = cluster.reader(Start::Cursor(cursor.to_string().parse().unwrap())).await;
+            let (records, _) = drain(&mut reader).await;
+            cursor = reader.cursor();
+            (records, (cluster.script().bytes_served - served) as u64 / FRAME_BYTES)
+        };
+        let forged = |writer| vec![(WriterId(writer), 99, resent(99).1, vec![99; 100])];
+        let mut costs = Vec::new();
+        for chunk in 10..20 {
+            cluster.add_frames(chunk, |_| forged(chunk.into()));
+            let (records, cost) = poll().await;
+            assert_eq!(records, [99]);
+            costs.push(cost);
+        }
+        assert_eq!(costs, [101, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
+
+        // An honest resend is still recognised. And reading forward pays the debt off, so that a far one is too.
+        cluster.add_chunk(20, (100..105).map(first));
+        assert_eq!(poll().await.0, [100, 101, 102, 103, 104]);
+        cluster.add_chunk(21, [(104, Kind::Resent { look_back_to: offset_of(20, 0) })]);
+        assert_eq!(poll().await.0, []);
+        (22..29).for_each(|chunk| cluster.add_chunk(chunk as u32, (0..20).map(|n| first(20 * chunk + n))));
+        poll().await;
+        cluster.add_chunk(29, [(579, Kind::Resent { look_back_to: offset_of(22, 0) })]);
+        assert_eq!(poll().await, (vec![], 141));
+    });
+}
+
+#[test]
+fn a_writer_cannot_make_a_reader_of_the_last_records_scan_the_file() {
+    on_fake_cluster(async |mut cluster| {
+        limit_look_backs(&mut cluster);
+        cluster.add_frames(10, |_| resent_from([Offset(0)]));
+        assert_eq!(cluster.read(Start::Last(1)).await, [99]);
+        assert_eq!(cluster.script().bytes_served as u64, 2 * FRAME_BYTES);
+    });
+}
+
+#[test]
 fn look_backs_that_step_through_trimmed_chunks_do_not_cost_a_request_each() {
     on_fake_cluster(async |cluster| {
         cluster.add_chunk(1000, (0..4).map(first));

@@ -124,8 +124,8 @@ pub struct LookBack {
 }
 
 impl LookBack {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.scanned_bytes == 0
+    pub(super) fn scanned_bytes(&self) -> u64 {
+        self.scanned_bytes as u64
     }
 
     /// The offsets that are to be scanned.

@@ -7,6 +7,7 @@ use protocol::frame::{Header, Kind};
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{Offset, Version, WriterId};
 
+use super::budget::LookBackBudget;
 use super::filter::{DuplicateFilter, LookBack};
 use super::first_lease::FirstLease;
 use crate::Error;
@@ -16,8 +17,8 @@ use crate::read::scan::FrameScanner;
 use crate::read::source_file::SourceFile;
 use crate::read::visibility::ReadMode;
 
-/// After this many look-backs that found no frame, the next goes to the horizon. Otherwise a writer could lead a reader
-/// back through a trimmed part of the file, one chunk for each record.
+/// After this many look-backs that found no frame, the next takes in the whole gap that it starts in, which costs no
+/// reading. Otherwise a writer could lead a reader back through a gap or a trimmed part, one chunk for each record.
 const EMPTY_LOOK_BACKS_MAX: usize = 8;
 
 /// A resent record that the filter can't classify yet.
@@ -34,7 +35,7 @@ pub struct Resend<'a> {
 /// What limits the look-backs from one concurrent lease, or from any exclusive one.
 #[derive(Default)]
 struct Limits {
-    /// A look-back to before this offset would read more than `Config::look_back_bytes_max`.
+    /// A look-back to before this offset would read more than the budget allows.
     horizon: Offset,
     /// The ranges of the leases that it overlaps, as far as they have been looked up.
     overlapped: OffsetSet,
@@ -55,10 +56,11 @@ pub struct LookBacks {
     /// The leases that the latest resends were first sent to, newest first. Many writers come from each.
     first_leases: VecDeque<FirstLease>,
     empty_count: usize,
+    pub budget: LookBackBudget,
 }
 
 impl LookBacks {
-    pub fn new(source: &SourceFile, follows: bool, start: Position, origin: Offset) -> Self {
+    pub fn new(source: &SourceFile, follows: bool, start: Position, origin: Offset, debt_bytes: u64) -> Self {
         Self {
             source: source.clone(),
             follows,
@@ -68,6 +70,7 @@ impl LookBacks {
             limits: BTreeMap::new(),
             first_leases: VecDeque::new(),
             empty_count: 0,
+            budget: LookBackBudget::new(source.client.config(), source.allows_repeats, debt_bytes),
         }
     }
 
@@ -117,7 +120,8 @@ impl LookBacks {
             runtime::cover("a reader looks back");
             Box::pin(self.scan_into(*mode, part.clone(), &mut found)).await?;
         }
-        self.empty_count += usize::from(!parts.is_empty() && found.is_empty());
+        self.empty_count += usize::from(!parts.is_empty() && found.scanned_bytes() == 0);
+        self.budget.handle_look_back(found.scanned_bytes());
         filter.handle_look_back(found);
         Ok(())
     }
@@ -172,20 +176,20 @@ impl LookBacks {
         left_out: &[Version],
     ) -> Result<Option<Offset>, Error> {
         let (start, at) = (self.boundary_before(wanted), resend.offset);
-        let limit = self.source.client.config().look_back_bytes_max;
-        let is_near = self.source.stores_at_most(start..at, left_out, limit).await?;
-        if is_near && self.empty_count < EMPTY_LOOK_BACKS_MAX {
+        let limit = self.budget.limit_bytes();
+        if !self.source.stores_at_most(start..at, left_out, limit).await? {
+            tracing::warn!(%at, limit, "a record was first sent too far back to look; it may be a repeat");
+            let horizon = self.source.look_back_horizon(at, left_out, limit).await?;
+            let limits = self.limits.entry(resend.lease).or_default();
+            limits.horizon = limits.horizon.max(horizon).max(wanted + 1);
+            return Ok(None);
+        }
+        if self.empty_count < EMPTY_LOOK_BACKS_MAX {
             return Ok(Some(start));
         }
-        let horizon = self.source.look_back_horizon(at, left_out, limit).await?;
-        let limits = self.limits.entry(resend.lease).or_default();
-        limits.horizon = limits.horizon.max(horizon);
-        if !is_near {
-            tracing::warn!(%at, limit, "a record was first sent too far back to look; it may be a repeat");
-            limits.horizon = limits.horizon.max(wanted + 1);
-        }
         self.empty_count = 0;
-        Ok(is_near.then_some(start.min(horizon)))
+        let gap_start = self.source.look_back_horizon(start, &[], 0).await?;
+        Ok(Some(if gap_start < self.source.chunk_start(start) { gap_start } else { start }))
     }
 
     /// An offset at or before `offset` that can be scanned from. A writer's `look_back_to` can't be trusted to be a

@@ -1,8 +1,10 @@
 //! Deduplication: turning frames into records, without padding or duplicates (S16).
 //!
 //! [`filter`] classifies each frame. When it can't without seeing earlier frames, [`look_back`] scans those for it.
-//! [`provisional`] covers the delivered records that a look-back might not find.
+//! [`provisional`] covers the delivered records that a look-back might not find, and [`budget`] limits how much
+//! look-backs read.
 
+mod budget;
 pub mod filter;
 mod first_lease;
 mod look_back;
@@ -37,6 +39,7 @@ pub struct RecordBatch {
     pub end: Position,
     /// The records are from a provisional chunk or an unsealed lease (S13).
     pub is_provisional: bool,
+    pub look_back_debt_bytes: u64,
 }
 
 /// Reads frames from a [`FileScanner`] through a [`DuplicateFilter`], and runs the look-backs that the filter asks
@@ -58,16 +61,17 @@ pub struct DedupReader {
 }
 
 impl DedupReader {
-    /// `origin` and `provisional_deliveries` are what a cursor says of the readers that this one is resumed from.
+    /// The last three arguments are what a cursor says of the readers that this one is resumed from.
     pub fn new(
         source: &SourceFile,
         scan: FileScanner,
         origin: Option<Offset>,
         provisional_deliveries: ProvisionalDeliveries,
+        look_back_debt_bytes: u64,
     ) -> Self {
         let start = scan.position();
         let origin = origin.unwrap_or(start.head.offset);
-        let look_backs = LookBacks::new(source, scan.follows(), start.clone(), origin);
+        let look_backs = LookBacks::new(source, scan.follows(), start.clone(), origin, look_back_debt_bytes);
         let limit = source.client.config().remembered_writers;
         let filter = DuplicateFilter::resume(
             start.passed(),
@@ -128,6 +132,7 @@ impl DedupReader {
                 }
             };
             let frame = self.unclassified.pop_front().expect("it was just classified");
+            self.look_backs.budget.handle_forward(frame.header.frame_bytes() as u64);
             if self.keeps_all_frames || kind == RecordKind::Record {
                 resent.extend(is_resent.then_some(frame.offset));
                 let record = Record::new(frame, kind);
@@ -142,7 +147,14 @@ impl DedupReader {
         if let Some(frame) = self.unclassified.front() {
             *end.place_mut(self.lease) = Place::boundary(frame.offset);
         }
-        Ok(Some(RecordBatch { records, resent, lease: self.lease, end, is_provisional: self.is_provisional }))
+        Ok(Some(RecordBatch {
+            records,
+            resent,
+            lease: self.lease,
+            end,
+            is_provisional: self.is_provisional,
+            look_back_debt_bytes: self.look_backs.budget.debt_bytes(),
+        }))
     }
 
     /// Fails if records that `Start::Last` counted have since been truncated (S13), so that a short answer isn't
