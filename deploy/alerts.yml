@@ -42,6 +42,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Only {{ $value | humanizePercentage }} of the cluster's space is free"}
+      - alert: TallyfsFileShortOfIndices
+        expr: max(max_over_time(tallyfs_files_short_of_indices[1d])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} files have used over half of their chunk indices"}
       - alert: TallyfsRepairStuck
         expr: max(tallyfs_repair_stuck_chunks) > 0
         for: 30m

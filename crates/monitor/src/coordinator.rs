@@ -74,6 +74,11 @@ fn describe_cluster(scrape: &mut Scrape, status: &ClusterStatus) {
         ("files_open", "Files that are being appended to", status.open_files),
         ("files_wide", "Files that have several leases", status.wide_files),
         ("file_width_max", "The most leases that one file has", width_max),
+        (
+            "files_short_of_indices",
+            "Open files with under half of their indices left",
+            status.files_short_of_indices,
+        ),
         ("leases_open", "Leases that take appends", status.open_leases),
         ("leases_unsealed", "Leases that have ended, and whose end isn't known yet", status.unsealed_leases),
     ] {

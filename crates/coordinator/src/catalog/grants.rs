@@ -14,7 +14,7 @@ use super::width::ConcurrentRecord;
 use super::{Catalog, DiskNumber, DiskState, File, Grant, LeaseTerms, Stage, Succession};
 
 /// A file gets no lease past this version or chunk index, so that sealing its last leases can't overflow either.
-const GRANT_COUNTER_MAX: u32 = u32::MAX - (1 << 20);
+pub(super) const GRANT_COUNTER_MAX: u32 = u32::MAX - (1 << 20);
 
 /// A heartbeat's reply may list all of a server's leases, and must fit in one message.
 pub const MAX_LEASES_PER_SERVER: usize = 50_000;

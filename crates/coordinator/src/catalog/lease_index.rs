@@ -10,6 +10,7 @@ use protocol::messages::admin::Reason;
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{FileId, FilePath};
 
+use super::grants::GRANT_COUNTER_MAX;
 use super::path_index::PathIndex;
 use super::{Catalog, Change, Grant, NodeLocation};
 
@@ -28,6 +29,8 @@ pub(super) struct LeaseIndex {
     wide: OrdSet<(Reverse<u32>, FileId)>,
     /// The files that have a lease which has ended, and isn't sealed.
     unsealed: OrdSet<FileId>,
+    /// The files that have a lease, and have used over half of their chunk indices or versions.
+    short_of_indices: OrdSet<FileId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +88,19 @@ impl Catalog {
         leases.filter(|grant| !grant.stage.is_open())
     }
 
+    /// The files that are being appended to and have used over half of their chunk indices or versions, each with the
+    /// percentage.
+    pub fn files_short_of_indices(&self) -> impl ExactSizeIterator<Item = (FileId, u64)> {
+        self.indices.leases.short_of_indices.iter().map(|file| (*file, self.percent_of_indices_used(*file)))
+    }
+
+    /// As of the file's newest lease, or 0 if it has none.
+    fn percent_of_indices_used(&self, file: FileId) -> u64 {
+        let used =
+            self.leases_of(file).next_back().map_or(0, |it| it.lease.first.0.max(it.lease.id.version.0));
+        u64::from(used) * 100 / u64::from(GRANT_COUNTER_MAX)
+    }
+
     fn leased_entries(&self, directory: FileId) -> impl Iterator<Item = FileId> + use<'_> {
         let entries = (directory, FileId(0))..=(directory, FileId(u64::MAX));
         self.indices.leases.leased.range(entries).map(|(_, entry)| *entry)
@@ -126,6 +142,11 @@ impl Catalog {
         let open = self.leases_of(id).filter(|grant| grant.stage.is_open()).count() as u32;
         let has_unsealed = self.leases_of(id).any(|grant| !grant.stage.is_open());
         self.indices.leases.set_counts(id, open, has_unsealed);
+        if open > 0 && self.percent_of_indices_used(id) >= 50 {
+            self.indices.leases.short_of_indices.insert(id);
+        } else {
+            self.indices.leases.short_of_indices.remove(&id);
+        }
         if self.width(id) > 0 {
             self.list_as_leased(id);
         } else if self.file(id).is_some() {

@@ -11,6 +11,8 @@ use protocol::messages::width::MAX_SUCCESSORS;
 use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, Incarnation, LeaseId, LogIndex, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
+use super::grants::GRANT_COUNTER_MAX;
+use super::leases::index_after;
 use super::{Catalog, Stage};
 
 /// One entry raises a file's version at most for a seal, and for each of its successors.
@@ -61,18 +63,12 @@ impl Catalog {
 
     pub(super) fn accept_loss(&mut self, newest_seen: LogIndex) -> Result<(), Refusal> {
         let entries = newest_seen.0.saturating_sub(self.head.applied.0).saturating_add(MARGIN_ENTRIES);
-        let files: Vec<_> = self.nodes.keys().copied().filter(|id| self.file(*id).is_some()).collect();
-        let has_room = |id: &FileId| {
-            let rise = entries.saturating_mul(VERSIONS_PER_ENTRY);
-            let highest =
-                self.file(*id).expect("it is a file").version.0.max(self.first_unleased_chunk(*id).0);
-            rise.saturating_add(highest.into()) < u64::from(u32::MAX - u32::MAX / 8)
-        };
-        if entries > u32::MAX.into() || !files.iter().all(has_room) {
+        if entries.saturating_mul(VERSIONS_PER_ENTRY) >= u64::from(u32::MAX - u32::MAX / 8) {
             return Err(Refusal::Invalid(format!(
                 "{entries} entries are too many to skip; restore a newer backup"
             )));
         }
+        let files: Vec<_> = self.nodes.keys().copied().filter(|id| self.file(*id).is_some()).collect();
         files.into_iter().for_each(|id| self.skip_file_ahead(id, entries as u32));
 
         let (first_lost, head) = (self.head.last_file + 1, &mut self.head);
@@ -92,16 +88,17 @@ impl Catalog {
 
     /// Moves a file's version and next chunk past anything that the lost entries could have used. No promise rests on
     /// the leap in offsets, a chunk for each entry, but it keeps most saved cursors behind new records. Concurrent ranges
-    /// use up chunks faster, so a reader checks that for itself.
+    /// use up chunks faster, so a reader checks that for itself. A file that this takes past its last index or version gets no
+    /// more leases, and can still be read.
     fn skip_file_ahead(&mut self, id: FileId, entries: u32) {
-        let next = self.first_unleased_chunk(id) + entries;
+        let next = index_after(self.first_unleased_chunk(id), entries);
         let exclusive = self.current_leases(id).find(|grant| self.concurrent_lease(grant).is_none());
         let exclusive = exclusive.map(|grant| grant.lease.id);
         for lease in self.leases_of(id).map(|grant| grant.lease.id).collect::<Vec<_>>() {
             self.abandon_lease(lease, Some(next).filter(|_| Some(lease) == exclusive));
         }
         let file = self.file_mut(id);
-        file.version = Version(file.version.0 + entries * VERSIONS_PER_ENTRY as u32);
+        file.version = version_after(file.version, entries);
         (file.lost_through, file.next) = (file.version, next);
     }
 
@@ -121,4 +118,14 @@ impl Catalog {
         self.indices.insert_lease(grant);
         self.index_leases_of(id.file);
     }
+}
+
+/// A version above any that `entries` lost entries could have given a file.
+///
+/// Past [`GRANT_COUNTER_MAX`] a file's version rises only as its last leases are sealed, so there a far smaller leap
+/// will do. Room is always left for those seals.
+fn version_after(Version(version): Version, entries: u32) -> Version {
+    let leap = version.saturating_add(entries * VERSIONS_PER_ENTRY as u32);
+    let past_last_grant = version.max(GRANT_COUNTER_MAX).saturating_add(entries / 128);
+    Version(leap.min(past_last_grant).min(u32::MAX - (1 << 16)).max(version))
 }

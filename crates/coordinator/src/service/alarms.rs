@@ -85,6 +85,22 @@ impl Alarms {
         self.warnings.extend(first_few(failed.map(describe), "disks that are out of use"));
     }
 
+    /// A file that is short of indices is a notice at first, and a warning once seven eighths are gone.
+    pub fn add_files_short_of_indices(&mut self, catalog: &Catalog) {
+        let describe = |(file, percent)| {
+            format!(
+                "{} has used {percent}% of its chunk indices, and takes no appends once they are gone; rotate it to a \
+                 new file, since a trim gives none back",
+                catalog.path_of(file)
+            )
+        };
+        let (urgent, early): (Vec<_>, _) =
+            catalog.files_short_of_indices().partition(|(_, percent)| *percent >= 87);
+        self.warnings
+            .extend(first_few(urgent.into_iter().map(describe), "files that are nearly out of indices"));
+        self.notices.extend(first_few(early.into_iter().map(describe), "files that are short of indices"));
+    }
+
     pub fn add_unreadable_frames(&mut self, frames: &[UnreadableFrame]) {
         self.outages.extend(first_few(frames.iter().map(describe_unreadable), "frames that can't be read"));
     }

@@ -78,6 +78,7 @@ impl Leader {
             open_files: leases.open_files,
             wide_files: leases.wide_files,
             widest_files: widest_files(&catalog),
+            files_short_of_indices: catalog.files_short_of_indices().len() as u64,
             unsealed_leases: leases.unsealed,
             failover_count: catalog.failover_count(),
             failovers: catalog.failovers().cloned().collect(),
@@ -110,6 +111,7 @@ impl Leader {
         alarms.add_chunks(replication);
         alarms.add_servers(catalog, registry, now, runtime::wall_time());
         alarms.add_failed_disks(registry);
+        alarms.add_files_short_of_indices(catalog);
         alarms.add_coordinators(members);
         alarms.warnings.extend(self.cloned_disk_alarm());
         if let Some(count) = catalog.excess_failovers(self.clock.uptime()) {

@@ -55,6 +55,8 @@ pub struct ClusterStatus {
     pub wide_files: u64,
     /// The widest few of those, widest first.
     pub widest_files: Vec<WideFile>,
+    /// Files that have a lease, and have used over half of their chunk indices.
+    pub files_short_of_indices: u64,
     /// Leases that have ended, and whose end isn't known yet (S10).
     pub unsealed_leases: u64,
     /// How many leases have ever had to be fenced.
