@@ -46,6 +46,11 @@ pub fn segment_paths(dir: &Path) -> Vec<PathBuf> {
     (0..SEGMENTS).map(|number| segment_path(dir, number)).collect()
 }
 
+/// Whether a path is that of a segment which a bad sector kept from being replayed whole.
+pub fn is_kept_segment(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(UNREPLAYED))
+}
+
 pub(crate) fn segment_path(dir: &Path, number: usize) -> PathBuf {
     dir.join(JOURNAL).join(number.to_string())
 }

@@ -69,7 +69,9 @@ type Journal = BTreeMap<Handle, Vec<(usize, Vec<u8>)>>;
 
 fn durable_journal(dir: &Path, volume: &Volume, is_wanted: impl Fn(Handle) -> bool) -> Journal {
     let mut journal = Journal::new();
-    for path in store::segment_paths(dir) {
+    // A segment that couldn't be read at a start is kept, and replayed once it can be.
+    let kept = volume.files().into_iter().map(|(path, _)| path).filter(|path| store::is_kept_segment(path));
+    for path in store::segment_paths(dir).into_iter().chain(kept) {
         volume.with_durable(path, |segment| {
             for entry in store::journal_entries(segment).filter(|entry| is_wanted(entry.handle)) {
                 journal

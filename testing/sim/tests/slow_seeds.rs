@@ -39,6 +39,8 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
         "a restarted replica reports from its disk",
         "a lease that can't be sealed is skipped",
         "a seal cut a replica short",
+        "read errors last for hours",
+        "a seal waits for a frame that can't be read",
         "a file holds a duplicate",
         "a reader looks back",
         "a lease is split",

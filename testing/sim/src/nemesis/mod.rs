@@ -6,6 +6,7 @@
 mod faults;
 mod operator;
 pub(crate) mod permanent;
+mod read_errors;
 mod schedules;
 mod widths;
 
@@ -43,7 +44,13 @@ pub(crate) async fn run_safety_phase(cluster: &Rc<Cluster>) {
     tracing::info!("the safety phase begins, with {:?}", nemesis.faults);
     cluster.nodes().for_each(|node| nemesis.save_disk_images(node));
     let nemesis_tasks = join_all((0..cluster.settings.nemesis_tasks).map(|_| nemesis.run_schedules()));
-    futures::join!(nemesis_tasks, nemesis.change_widths(), nemesis.save_images_and_check_replicas());
+    let (unreadable, ..) = futures::join!(
+        nemesis.begin_read_errors(),
+        nemesis_tasks,
+        nemesis.change_widths(),
+        nemesis.save_images_and_check_replicas()
+    );
+    nemesis.end_read_errors(&unreadable).await;
 }
 
 impl Nemesis {

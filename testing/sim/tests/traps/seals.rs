@@ -125,3 +125,51 @@ fn a_reader_that_starts_between_two_copies_of_a_record_gets_neither() {
         cluster.scan(&cluster.files()[0], Start::Offset(second_copy)).await.unwrap();
     });
 }
+
+/// Makes the first sector of the only replica on a server's first disk unreadable.
+fn make_replica_unreadable(server: &Node) {
+    let disk = &server.disks[0].1;
+    let (path, _) = disk.files().into_iter().find(|(path, _)| store::replica_at(path).is_some()).unwrap();
+    assert!(disk.make_bad_sector(path, 0));
+}
+
+#[test]
+fn a_frame_that_is_unreadable_for_a_long_time_is_not_lost() {
+    set_trap(async |cluster| {
+        let lease = lease_after(cluster, Version(0)).await;
+        let replicas = cluster.replicas(&lease);
+        append_unreported(cluster, &replicas.each_ref().map(|it| &**it)).await;
+
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        cluster.rot(&replicas[0], lease.id.handle(lease.first), |length| length - 1);
+        replicas[1..].iter().for_each(|replica| make_replica_unreadable(replica));
+        replicas.iter().for_each(|replica| replica.restart());
+        cluster.world.network().heal();
+        sleep(11 * 60 * SECOND).await;
+        replicas.iter().for_each(|replica| replica.disks[0].1.clear_bad_sectors());
+    });
+}
+
+#[test]
+fn a_finished_chunk_whose_end_is_in_three_unreadable_journals_is_not_lost() {
+    let mut settings = Settings::plain(4096);
+    settings.chunkserver.store.journal_idle_timeout = 20 * SECOND;
+    set_trap_on(settings, async |cluster| {
+        let replicas = cluster.replicas(&lease_after(cluster, Version(0)).await);
+        let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
+        for _ in 0..5 {
+            cluster.append(&appender, vec![1; 900].into()).await.unwrap().await.unwrap();
+        }
+        // The first chunk reaches the table, while all but its first record is durable only in the journals.
+        sleep(3 * SECOND).await;
+
+        for replica in &replicas {
+            replica.stop(Stop::PowerCut);
+            let (dir, disk) = &replica.disks[0];
+            assert!(disk.make_bad_sector(&store::segment_paths(dir)[0], 0));
+            replica.restart();
+        }
+        sleep(60 * SECOND).await;
+        replicas.iter().for_each(|replica| replica.disks[0].1.clear_bad_sectors());
+    });
+}
