@@ -27,4 +27,4 @@ so judges only files that stay narrow.
 ## Seeds so far
 
 At `99a2c96`, seeds 400,000 to 444,999 were run, and three failed: 428556, 434872 and 440755. None is a wrong answer. In each a chunkserver is starved for good, to 5 or 6 steps in 100 ms,
-and still has an excess replica after the two minutes that the liveness phase allows. That is not mended, so 100,000 seeds have yet to pass.
+and still has an excess replica after the two minutes that the liveness phase allows. [That has since been mended](simulator.md#each-bug-has-a-scripted-test).

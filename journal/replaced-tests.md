@@ -486,8 +486,8 @@ An independent reading agrees that the count was wrong, and that asking the tabl
 |---|---|---|
 | `a_starved_server_takes_back_many_small_replicas`, before it was first committed | It waited for 90 marks of "an excess replica was reused". In one seed the starved server missed a heartbeat, and some replicas then came back by copies that found the chunk already there, which leave another mark. So the count could never be reached | It waits until the table lists the server for all 90 chunks, from none. The limit, the workload and the seeds are the same, but its look-ups change each run |
 
-**The failure was also real, and isn't fixed.** That run was still copying to the server at 120 s. The new form passes because none of its five runs goes that way, and
-not because the system was mended. [The weakness](simulator.md#each-bug-has-a-scripted-test) is still open.
+**The failure was also real.** That run was still copying to the server at 120 s. The new form passes because none of its five runs goes that way, and
+not because the system was mended. [The weakness](simulator.md#each-bug-has-a-scripted-test) was mended later: such copies now wait for the audit.
 
 ## Tests of the timer on unreadable frames
 

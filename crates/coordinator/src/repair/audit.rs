@@ -54,6 +54,12 @@ impl Audits {
         self.0.get(&disk).is_some_and(|it| it.is_verified && Some(it.incarnation) == incarnation)
     }
 
+    /// Whether a disk is being audited. Work that can wait stays off it meanwhile: the audit may be verifying the very
+    /// replicas that a scrub would read, or that a copy would bring.
+    pub fn is_running(&self, disk: DiskNumber) -> bool {
+        self.0.get(&disk).is_some_and(|it| it.is_running)
+    }
+
     pub fn has_first_pass_pending(&self) -> bool {
         self.0.values().any(|audit| !audit.is_first_pass_done)
     }

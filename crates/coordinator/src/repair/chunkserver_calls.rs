@@ -87,11 +87,15 @@ pub async fn call<R: Request>(
             }
         }
     };
-    tokio::select! {
+    let (timeouts, began) = (&leader.repair.call_timeouts, runtime::now());
+    let timeout = timeouts.lock().get(disk, began) + extra_timeout;
+    let reply = tokio::select! {
         biased;
-        reply = leader.repair.connections.call(addr, request, config.request_timeout + extra_timeout) => reply,
-        error = missing => Err(error),
-    }
+        reply = leader.repair.connections.call(addr, request, timeout) => reply,
+        error = missing => return Err(error),
+    };
+    timeouts.lock().note_call(disk, began.elapsed().saturating_sub(extra_timeout), runtime::now());
+    reply
 }
 
 /// Makes `to.target` a holder, or says why it couldn't. The copy counts once it is committed (S21).

@@ -176,6 +176,9 @@ impl CopyScheduler {
             )
         };
         let Some(to) = to else { return NextAction::Stuck(chunkserver_calls::NO_TARGET.to_owned()) };
+        if priority >= Priority::RackSpread && leader.repair.audits.lock().is_running(to.target) {
+            return NextAction::Wait;
+        }
 
         let sources = plan::sources(&health);
         let (from, into) =

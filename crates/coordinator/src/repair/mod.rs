@@ -18,6 +18,7 @@
 mod append_latency;
 mod audit;
 mod budget;
+mod call_timeouts;
 mod chunkserver_calls;
 mod config;
 mod copy_scheduler;
@@ -46,6 +47,7 @@ use tokio::sync::{Notify, watch};
 
 use self::audit::Audits;
 use self::budget::{Budget, Transfer};
+use self::call_timeouts::CallTimeouts;
 pub use self::config::Config;
 use self::copy_scheduler::CopyScheduler;
 use self::disk_status::{DiskStatusTable, LivenessClocks};
@@ -63,6 +65,7 @@ const SCAN_PAUSE_FACTOR: u32 = 4;
 pub(crate) struct Repair {
     pub connections: Pool,
     pub unreadable_frames: Mutex<UnreadableFrames>,
+    call_timeouts: Mutex<CallTimeouts>,
     status_table: Mutex<Option<(Instant, Arc<DiskStatusTable>)>>,
     pending_seals: Mutex<PendingSeals>,
     scheduler: Mutex<CopyScheduler>,
@@ -82,6 +85,7 @@ impl Repair {
         Self {
             connections: Pool::new(identity),
             unreadable_frames: Mutex::default(),
+            call_timeouts: Mutex::new(CallTimeouts::new(config.request_timeout)),
             status_table: Mutex::default(),
             pending_seals: Mutex::default(),
             scheduler: Mutex::default(),

@@ -61,6 +61,7 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
                 _ => {}
             }
         }
+        due.retain(|(_, disk, _)| !leader.repair.audits.lock().is_running(*disk));
         // When the budget is short, it goes to those that have waited longest.
         due.sort_by_key(|(since, ..)| *since);
         for (_, disk, rate) in due {

@@ -87,13 +87,30 @@ fn disks_that_each_have_more_than_a_page_of_excess_replicas_do_not_wait_for_each
 
 #[test]
 fn a_starved_server_takes_back_many_small_replicas() {
-    const CHUNKS: usize = 90;
+    take_back_while_starved(90, |_| {});
+}
+
+#[test]
+fn a_starved_server_takes_back_replicas_though_each_reply_is_late() {
+    take_back_while_starved(30, |settings| settings.coordinator.repair.request_timeout = SECOND);
+}
+
+#[test]
+fn a_starved_server_takes_back_replicas_however_few_fit_in_a_log_entry() {
+    take_back_while_starved(95, |settings| {
+        settings.coordinator.repair.chunks_per_entry = 2;
+        settings.coordinator.heartbeat_interval = SECOND / 4;
+    });
+}
+
+fn take_back_while_starved(chunks: usize, adjust: fn(&mut Settings)) {
     let mut settings = Settings { disks_by_server: vec![1, 2, 1, 1], ..Settings::plain(1000) };
+    adjust(&mut settings);
     settings.cluster.repair_delay = SECOND;
     settings.chunkserver.idle_timeout = SECOND;
-    set_trap_on(settings, async |cluster| {
+    set_trap_on(settings, async move |cluster| {
         let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
-        for _ in 0..CHUNKS {
+        for _ in 0..chunks {
             cluster.append(&appender, vec![1; 800].into()).await.unwrap().await.unwrap();
         }
         sleep(10 * SECOND).await;
@@ -112,7 +129,7 @@ fn a_starved_server_takes_back_many_small_replicas() {
         };
         assert_eq!(held().await, 0);
         let taking_back = async {
-            while held().await < CHUNKS {
+            while held().await < chunks {
                 sleep(SECOND).await;
             }
         };
