@@ -501,3 +501,4 @@ These asserted that a frame is given up on after a time. That rule [lost acknowl
 | `a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone` | It ran under a long timer and a short one | It runs once, with the same steps |
 | `a_chunk_ends_only_where_no_replica_might_have_the_next_frame` | Two assertions were about the answer of a replica whose timer had run out | That answer no longer exists |
 | The simulator's liveness phase | It relied on a timer of 20 s to get past sectors that stay bad | Every 20 s its operator gives up on the frames that the alarms name, but only on replicas that the loss budget counts as lost. Its limits and checks are the same |
+| `a_finished_chunk_whose_end_is_in_three_unreadable_journals_is_not_lost`, before it was first committed | It turns the scrubber off to set its trap, and the liveness phase then waited for a torn replica that only a scrub or a read finds | It has each replica checked once, as `fsck` would, while the journals are still unreadable. Its limits and seeds are the same |

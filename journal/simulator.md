@@ -145,7 +145,7 @@ Each bug now has a scripted test, and a mutant that undoes its fix, so `cargo xt
 | A reader that keeps looking back doesn't grow its table of writers | 2815, 6891, 7337, 15429 | `never-remember-more-writers` | `one_look_back_serves_more_writers_than_a_reader_usually_remembers` |
 | A reader whose table of writers is full looks back for each of a writer's resent records | 5310 | `look-back-for-each-record` | `a_reader_whose_table_is_full_looks_back_once_a_writer_and_not_once_a_record` |
 | A look-back has only the room that the reader has so far, and is made again and again | 507225 | `look-back-with-little-room` | `one_look_back_serves_more_writers_than_a_reader_usually_remembers` |
-| Excess replicas are taken back one at a time, and the disk saves a newer log position for each | 303662 | `take-back-one-at-a-time` | `a_starved_server_takes_back_many_small_replicas` |
+| Excess replicas are taken back one at a time, and the disk saves a newer log position for each | 303662 | `take-back-one-at-a-time` | `a_starved_server_takes_back_replicas_however_few_fit_in_a_log_entry` |
 | A slow server's replies all come after the leader has stopped waiting | 434872, 440755 | `fix-repairs-timeout` | `a_starved_server_takes_back_replicas_though_each_reply_is_late` |
 
 In seed 303662 a starved server had 63 excess replicas, and wasn't done with them after 117 s. In groups of 2, 4, 8 and 16 it took 95, 63, 44 and 43 s. Scrubbing

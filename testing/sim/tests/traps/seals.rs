@@ -1,6 +1,7 @@
 //! Traps for the write path, and for the failover that seals what it wrote.
 
 use client::Start;
+use protocol::messages::data::Check;
 
 use super::*;
 
@@ -154,8 +155,11 @@ fn a_frame_that_is_unreadable_for_a_long_time_is_not_lost() {
 fn a_finished_chunk_whose_end_is_in_three_unreadable_journals_is_not_lost() {
     let mut settings = Settings::plain(4096);
     settings.chunkserver.store.journal_idle_timeout = 20 * SECOND;
+    // A scrub would sync the replicas' own files.
+    settings.coordinator.repair.scrub_bytes_per_second = 1;
     set_trap_on(settings, async |cluster| {
-        let replicas = cluster.replicas(&lease_after(cluster, Version(0)).await);
+        let lease = lease_after(cluster, Version(0)).await;
+        let replicas = cluster.replicas(&lease);
         let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
         for _ in 0..5 {
             cluster.append(&appender, vec![1; 900].into()).await.unwrap().await.unwrap();
@@ -169,7 +173,13 @@ fn a_finished_chunk_whose_end_is_in_three_unreadable_journals_is_not_lost() {
             assert!(disk.make_bad_sector(&store::segment_paths(dir)[0], 0));
             replica.restart();
         }
-        sleep(60 * SECOND).await;
+        // A replica that was torn and kept its length passes an audit, so this stands in for the scrubber.
+        sleep(10 * SECOND).await;
+        for replica in &lease.replicas {
+            let check = Check { disk: replica.disk, handle: lease.id.handle(lease.first) };
+            cluster.client().call_server(&replica.addr, &check, 10 * SECOND).await.unwrap();
+        }
+        sleep(50 * SECOND).await;
         replicas.iter().for_each(|replica| replica.disks[0].1.clear_bad_sectors());
     });
 }
