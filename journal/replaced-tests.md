@@ -460,6 +460,18 @@ The check now covers the records below the closing one. All that had been acknow
 for one more record it gave the late one at once, and the seed passed. The new check leaves out only records that the follower was never asked for. The final scans still
 must deliver those, and a story's reader, which has no closing record, is checked as before.
 
+## A provisional seal excused too much
+
+| Test | What was wrong | The new one |
+|---|---|---|
+| `provisional_records_excuse_disorder_only_in_a_read_that_starts_mid_file_while_they_last` | It required the checker to pass disorder whenever any chunk of the file had been provisional | Five tests of [the narrower excuses](one-checker.md#an-excuse-has-to-be-that-records-own), each with a bad history that the old rule passed. The same disorder now passes only if the copies were cut, and still never from offset 0 |
+| The simulator's workload | It had no reader that began as `tail -f` does and then resumed, none with a bound on a resumed read, and no width above 8 | It has them, and scans from one end cursor to the next. Every seed takes another path, and each older kind of reader is drawn 19/24 as often |
+
+## A refused record is no longer a resend
+
+`a_hand_over_duplicates_nothing_though_its_refusal_overtakes_an_acknowledgement` expected the refused record to go again marked as resent. [S9 changed](limiting-look-backs.md#hand-overs-looked-like-an-attack), so it now expects a first send.
+Its other assertions are the same, and the writer's property test still requires every unmarked frame to be a first copy.
+
 ## A bad hello that had become a good one
 
 | Test | What was wrong | The new one |
@@ -474,8 +486,8 @@ An independent reading agrees that the count was wrong, and that asking the tabl
 |---|---|---|
 | `a_starved_server_takes_back_many_small_replicas`, before it was first committed | It waited for 90 marks of "an excess replica was reused". In one seed the starved server missed a heartbeat, and some replicas then came back by copies that found the chunk already there, which leave another mark. So the count could never be reached | It waits until the table lists the server for all 90 chunks, from none. The limit, the workload and the seeds are the same, but its look-ups change each run |
 
-**The failure was also real, and isn't fixed.** That run was still copying to the server at 120 s. The new form passes because none of its five runs goes that way, and
-not because the system was mended. [The weakness](simulator.md#each-bug-has-a-scripted-test) is still open.
+**The failure was also real.** That run was still copying to the server at 120 s. The new form passes because none of its five runs goes that way, and
+not because the system was mended. [The weakness](simulator.md#each-bug-has-a-scripted-test) was mended later: such copies now wait for the audit.
 
 ## Tests of the timer on unreadable frames
 
@@ -489,3 +501,4 @@ These asserted that a frame is given up on after a time. That rule [lost acknowl
 | `a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone` | It ran under a long timer and a short one | It runs once, with the same steps |
 | `a_chunk_ends_only_where_no_replica_might_have_the_next_frame` | Two assertions were about the answer of a replica whose timer had run out | That answer no longer exists |
 | The simulator's liveness phase | It relied on a timer of 20 s to get past sectors that stay bad | Every 20 s its operator gives up on the frames that the alarms name, but only on replicas that the loss budget counts as lost. Its limits and checks are the same |
+| `a_finished_chunk_whose_end_is_in_three_unreadable_journals_is_not_lost`, before it was first committed | It turns the scrubber off to set its trap, and the liveness phase then waited for a torn replica that only a scrub or a read finds | It has each replica checked once, as `fsck` would, while the journals are still unreadable. Its limits and seeds are the same |

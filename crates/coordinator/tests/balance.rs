@@ -111,8 +111,6 @@ fn a_lease_is_split_only_as_far_as_that_helps() {
         ("a hand-over under way", with(file(&[100.0]), |it| it.is_active = false), BUSY, vec![]),
         ("a maximum of 1", limited(file(&[100.0]), 1, 1), BUSY, vec![]),
         ("a maximum of 6", limited(file(&[100.0, 50.0]), 1, 6), BUSY, vec![(1, 4), (1, 2)]),
-        ("below its minimum", limited(file(&[1.0]), 4, 64), BUSY, vec![(1, 4)]),
-        ("too few writers for its minimum", limited(writers(1), 4, 64), BUSY, vec![]),
     ] {
         assert_eq!(shapes(&balancer().review(&load, cluster, at(0))), expected, "{what}");
     }

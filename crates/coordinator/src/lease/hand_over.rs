@@ -10,7 +10,6 @@ pub enum HandOverCause {
     Split,
     Merge,
     Move,
-    MinimumWidth,
     RangeEnding,
     WidthLimits,
     /// The primary released the lease unasked, because the file is idle.
@@ -29,7 +28,6 @@ impl HandOverCause {
             Self::Split => "a lease's rate was high, beside that of the mean disk",
             Self::Merge => "the file's load has fallen",
             Self::Move => "one of its disks is slower or busier than the others",
-            Self::MinimumWidth => "the file is below its minimum width",
             Self::RangeEnding => "its range was nearly used up",
             Self::WidthLimits => "the file was outside its limits on width",
             Self::Idle => "the file is idle",

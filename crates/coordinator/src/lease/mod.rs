@@ -8,7 +8,6 @@
 mod announcement;
 mod assignments;
 mod failover;
-pub(crate) mod failover_storm;
 mod failure_reports;
 pub mod hand_over;
 mod heartbeats;
@@ -17,6 +16,7 @@ mod manager;
 pub mod offers;
 mod progress;
 pub mod seal;
+mod width_limits;
 
 use std::time::Duration;
 
