@@ -11,6 +11,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Sealing again needs a fence](sealing-again-needs-a-fence.md): a flaw in S13, which the model found.
 - [Sealing from slow disks and bad sectors](sealing-from-disks.md): one scan a replica, and a read error is silence until an operator says otherwise.
 - [Hung disks](hung-disks.md): judged by calls that finish, and not by how long any one takes.
+- [The failure detector](failure-detector.md): one adaptive timeout for all silence, a second witness for a brief one, and what became of the rules before it.
 - [Suspicion time](suspicion-time.md): 250 ms of silence, or half that under load, with keepalives that outrun TCP's timer.
 - [Failure reports](failure-reports.md): a failure counts against all three servers, and repeated timeouts back off.
 - [Waiting on silence](waiting-on-silence.md): four waits in a partition, each sized for something else.

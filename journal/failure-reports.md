@@ -1,5 +1,7 @@
 # Whom to penalize for a failed lease, and when to turn a failure report down
 
+Much of this has since been replaced by [one failure detector](failure-detector.md).
+
 ## The problem
 
 Ending a lease is always safe, so the coordinator could believe every failure report. But a server that can't hear its peers

@@ -1,5 +1,7 @@
 # How much silence is suspicious
 
+Much of this has since been replaced by [one failure detector](failure-detector.md).
+
 ## The problem
 
 A killed server resets its connections, and is suspected at once. A paused one only falls silent, and its files stall until somebody

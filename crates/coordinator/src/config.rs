@@ -20,8 +20,7 @@ pub struct Config {
     pub rotation_interval: Duration,
     /// How long a server has to acknowledge a new lease. It gets longer if it has been failing leases.
     pub notify_timeout: Duration,
-    /// A lease that is being handed over is fenced if it commits nothing for this long. A primary that has
-    /// acknowledged the request gets twice as long at first.
+    /// How long a primary has to acknowledge a hand-over, before it is fenced. It then has twelve times as long to drain.
     pub hand_over_timeout: Duration,
     /// How long a seal waits for the other replicas' reports, once the first has come (S10).
     pub seal_delay_max: Duration,

@@ -22,6 +22,8 @@ use crate::server::{COORDINATOR_TIMEOUT, Server};
 const OWN: usize = 0;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A disk can finish other calls and never this one. An overloaded disk's queue looks the same, so this is long.
+const BATCH_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Why the pipeline stopped.
 enum End {
@@ -197,17 +199,17 @@ impl Pipeline {
             if let Some(wait) = wait.filter(|wait| *wait >= self.server.config.keepalive_interval) {
                 // Disks that stall together probably share the cause, which a new lease wouldn't escape.
                 let is_alone = waits.iter().any(|other| *other < Some(wait / 2));
-                self.probe(slot, is_alone);
+                self.probe(slot, is_alone, wait >= BATCH_TIMEOUT);
             }
         }
         waits != [None; 3]
     }
 
-    /// Asks a replica that owes an answer whether its disk has stalled, and with `should_report` reports it if so.
-    fn probe(&self, slot: usize, should_report: bool) {
+    /// Asks a replica that owes an answer whether its disk has stalled, and reports it if it alone has, or `is_overdue`.
+    fn probe(&self, slot: usize, is_alone: bool, is_overdue: bool) {
         let (server, lease, suspect) = (self.server.clone(), self.lease, self.replicas[slot]);
         let hear = move |is_stalled| {
-            if is_stalled == Ok(true) && should_report {
+            if is_overdue || (is_alone && is_stalled == Ok(true)) {
                 runtime::cover("a stalled disk is reported");
                 runtime::spawn(async move {
                     drop(server.report_failure(lease, suspect, Cause::DiskStalled).await)

@@ -11,7 +11,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use protocol::messages::admin::Reason;
-use protocol::{Incarnation, LeaseId, Offset};
+use protocol::{Incarnation, LeaseId};
 use runtime::Instant;
 use rustc_hash::FxBuildHasher;
 
@@ -24,6 +24,9 @@ use crate::catalog::{Command, Grant, Stage};
 /// A lease that hasn't finished a chunk stays for this many rotation intervals, so that a slow file isn't all short
 /// chunks.
 const SLOW_FILE_ROTATION_INTERVALS: u32 = 10;
+/// A primary that has acknowledged a hand-over has this many hand-over timeouts to drain. It reports any replica that
+/// falls silent meanwhile, and a fence would only have the writers send a slow one's backlog again.
+const DRAIN_TIMEOUTS: u32 = 12;
 
 pub struct Lifecycle {
     /// When this leader granted it, or inherited it.
@@ -51,10 +54,9 @@ enum Phase {
         interval: Duration,
         checks_left: u32,
     },
-    /// It is failed over unless its primary releases it by the deadline, which is put off whenever `commit` rises.
+    /// It is failed over unless its primary releases it by the deadline.
     HandingOver {
         deadline: Instant,
-        commit: Offset,
     },
     /// A move to another stage is proposed until the catalog shows one.
     Proposing {
@@ -105,10 +107,6 @@ impl Lifecycle {
                 self.phase =
                     Phase::Announcing(Announcement::start(&grant.lease, timeout, cx, &mut self.actions));
             }
-            (Phase::HandingOver { deadline, commit }, _) if grant.commit > *commit => {
-                *deadline = (*deadline).max(cx.now + cx.config.hand_over_timeout);
-                *commit = grant.commit;
-            }
             (Phase::New { .. }, _) | (Phase::Serving { .. }, Stage::HandOver) => self.serve(grant, cx),
             (Phase::Proposing { from: Stage::Active, .. }, Stage::HandOver) if self.is_announced => {
                 self.serve(grant, cx);
@@ -128,9 +126,8 @@ impl Lifecycle {
                 let outcome = announcement.handle_quorum_confirmed(&grant.lease, cx);
                 self.finish_announcing(grant, outcome, cx);
             }
-            // The primary is draining, and would report a replica that fell silent. A slow one is worth waiting for.
-            (Phase::HandingOver { deadline, .. }, Event::Notified { is_acknowledged: true, .. }) => {
-                *deadline = cx.now + 2 * cx.config.hand_over_timeout;
+            (Phase::HandingOver { deadline }, Event::Notified { is_acknowledged: true, .. }) => {
+                *deadline = cx.now + DRAIN_TIMEOUTS * cx.config.hand_over_timeout;
             }
             (Phase::Proposing { retry_at, .. }, Event::Refused) => {
                 *retry_at = Some(cx.now + cx.config.progress_interval);
@@ -187,7 +184,7 @@ impl Lifecycle {
             Phase::New { .. } => None,
             Phase::Announcing(announcement) => announcement.poll_timeout(),
             Phase::Serving { check_at, .. } => Some(*check_at),
-            Phase::HandingOver { deadline, .. } => Some(*deadline),
+            Phase::HandingOver { deadline } => Some(*deadline),
             Phase::Proposing { retry_at, .. } => *retry_at,
             Phase::FailingOver(failover) => failover.poll_timeout(),
         }
@@ -233,8 +230,7 @@ impl Lifecycle {
             let timeout = cx.config.hand_over_timeout.max(cx.config.heartbeat_timeout);
             let addr = grant.lease.primary().addr.clone();
             self.actions.push(LeaseAction::Call(Call::Notify { slot: 0, addr, timeout }));
-            self.phase =
-                Phase::HandingOver { deadline: cx.now + cx.config.hand_over_timeout, commit: grant.commit };
+            self.phase = Phase::HandingOver { deadline: cx.now + cx.config.hand_over_timeout };
         } else {
             let interval = rotation_delay(grant, cx);
             let checks_left = SLOW_FILE_ROTATION_INTERVALS - 1;

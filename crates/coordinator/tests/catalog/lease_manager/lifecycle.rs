@@ -78,17 +78,13 @@ fn an_overdue_hand_over_is_proposed_for_failover_until_that_commits() {
 }
 
 #[test]
-fn a_hand_over_is_not_overdue_while_the_lease_keeps_committing() {
+fn a_primary_that_acknowledges_a_hand_over_has_a_minute_to_drain() {
     let (mut leader, [lease]) = Leader::with_leases();
     leader.hand_over(&[lease], 1);
     leader.event(lease, Event::Notified { slot: 0, is_acknowledged: true });
-    leader.advance(5000);
-    for commit in [100, 200, 300] {
-        leader.log.report(progress(lease, 0, commit));
-        leader.advance(5000);
-    }
+    leader.advance(59_999);
     assert_eq!(leader.transcript(), ["notify 0"]);
-    leader.advance(5000);
+    leader.advance(1);
     assert_eq!(leader.transcript(), ["end: HandOverOverdue"]);
 }
 
