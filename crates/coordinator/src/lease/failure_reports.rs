@@ -11,7 +11,7 @@ use runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use super::hand_over::HandOverCause;
-use super::{Action, Context, LeaseManager};
+use super::{Context, LeaseManager};
 use crate::catalog::{Command, ServerNumber, Stage};
 
 const UNREACHABLE_PRIMARIES_MAX: usize = 32;
@@ -33,8 +33,6 @@ struct LateServer {
     first_reporter: Incarnation,
     reported_at: Instant,
     has_second_witness: bool,
-    /// The leases that were reported, and wait for the second witness.
-    leases: Vec<LeaseId>,
 }
 
 impl LeaseManager {
@@ -54,23 +52,22 @@ impl LeaseManager {
         // A server can hear of a lease before the manager does.
         let granted = self.lifecycle(report.lease).map_or(cx.now, |lifecycle| lifecycle.since);
         let backoff_end = cx.server_state(report.suspect).and_then(|it| it.backoff_end(granted, cx.config));
-        let suspect = Some(report.suspect);
-        let end = |lease| Command::End { lease, reason: Reason::Reported(report.cause), suspect };
+        let reason = Reason::Reported(report.cause);
         match (report.cause, backoff_end) {
             // Brief freezes come back to the same machine, and it has returned from one already.
             (Cause::Late, Some(_)) => Ok(None),
             (Cause::Late, None) => {
-                let mut commands = self.reports.handle_late(report, cx.now).into_iter().map(end);
-                let own = commands.next_back();
-                self.actions.extend(commands.map(Action::Propose));
-                Ok(own)
+                if self.reports.is_second_witness(report, cx.now) {
+                    self.end_leases_on(report.suspect, reason, cx);
+                }
+                Ok(None)
             }
             // The lease was placed on a server that was backing off, so the next would have nowhere better to go.
             (Cause::Silent | Cause::DiskStalled, Some(backoff_end)) if cx.now < backoff_end => {
                 runtime::cover("a failure report is turned down by back-off");
                 Err(Refusal::Unavailable("moving the lease now would only add to the load".to_owned()))
             }
-            _ => Ok(Some(end(report.lease))),
+            _ => Ok(Some(Command::End { lease: report.lease, reason, suspect: Some(report.suspect) })),
         }
     }
 
@@ -115,19 +112,13 @@ impl LeaseManager {
 }
 
 impl FailureReports {
-    /// Returns the leases to end, with the reported one last. There are none until two servers agree.
-    fn handle_late(&mut self, report: &ReportFailure, now: Instant) -> Vec<LeaseId> {
+    /// Whether this is the first report to agree with another server's.
+    fn is_second_witness(&mut self, report: &ReportFailure, now: Instant) -> bool {
         self.late.retain(|_, late| now < late.reported_at + rpc::GRACE);
-        let late = self.late.entry(report.suspect).or_insert(LateServer {
-            first_reporter: report.reporter,
-            reported_at: now,
-            has_second_witness: false,
-            leases: Vec::new(),
-        });
-        late.has_second_witness |= report.reporter != late.first_reporter;
-        late.leases.retain(|lease| *lease != report.lease);
-        late.leases.push(report.lease);
-        if late.has_second_witness { std::mem::take(&mut late.leases) } else { Vec::new() }
+        let first =
+            LateServer { first_reporter: report.reporter, reported_at: now, has_second_witness: false };
+        let late = self.late.entry(report.suspect).or_insert(first);
+        report.reporter != late.first_reporter && !std::mem::replace(&mut late.has_second_witness, true)
     }
 
     /// Counts a move against the principal, and remembers the primary, unless the principal has used up its moves.

@@ -105,8 +105,16 @@ impl LeaseManager {
             return;
         };
         tracing::warn!(server = %addr, "a server has missed its heartbeats");
-        let leases = cx.catalog.leases_on(incarnation).map(|grant| grant.lease.id).collect();
-        self.end_all(leases, Reason::MissedHeartbeats, incarnation, cx);
+        self.end_leases_on(incarnation, Reason::MissedHeartbeats, cx);
+    }
+
+    pub(super) fn end_leases_on(&mut self, suspect: Incarnation, reason: Reason, cx: Context) {
+        self.end_all(
+            cx.catalog.leases_on(suspect).map(|grant| grant.lease.id).collect(),
+            reason,
+            suspect,
+            cx,
+        );
     }
 
     fn handle_disk_report(&mut self, incarnation: Incarnation, report: &DiskReport, cx: Context) {

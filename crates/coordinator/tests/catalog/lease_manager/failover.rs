@@ -152,9 +152,11 @@ fn a_servers_back_off_holds_back_only_timeouts_of_the_leases_that_it_was_given_m
     assert!(leader.report(troubled, Cause::Silent).unwrap().is_some());
 
     // It has come back from one silence, so no number of witnesses makes a brief one count.
+    leader.transcript();
     for reporter in [1, 2] {
         assert_eq!(leader.report_by(reporter, troubled, Cause::Late), Ok(None));
     }
+    assert_eq!(leader.transcript(), NOTHING);
 }
 
 #[test]
@@ -165,8 +167,10 @@ fn a_late_server_loses_its_leases_only_when_two_others_say_so_at_about_the_same_
     assert_eq!(leader.report_by(1, first, Cause::Late), Ok(None));
     assert_eq!(leader.report_by(1, second, Cause::Late), Ok(None));
     assert_eq!(leader.transcript(), NOTHING);
-    assert!(leader.report_by(2, second, Cause::Late).unwrap().is_some());
-    assert_eq!(leader.transcript(), ["end: Reported(Late) by 0"]);
+    for _ in 0..2 {
+        assert_eq!(leader.report_by(2, second, Cause::Late), Ok(None));
+    }
+    assert_eq!(leader.transcript(), ["end: Reported(Late) by 0"; 2]);
 }
 
 #[test]
