@@ -2,10 +2,18 @@
 
 use std::time::Duration;
 
+/// A batch that has waited this long, and this many times as long as the coordinator was last told, is news.
+const SURGE_DELAY_MIN: Duration = Duration::from_millis(100);
+const SURGE_FACTOR: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct DelayMeter {
     /// For each replica, how many batches have been timed, and the sum of the fourth powers of their times in seconds.
     replicas: [(u32, f64); 3],
+    /// The longest delay in the last report.
+    reported: Duration,
+    /// The wait that was last found to be news, or the shortest since.
+    surge: Duration,
 }
 
 impl DelayMeter {
@@ -21,13 +29,39 @@ impl DelayMeter {
         let replicas = std::mem::take(&mut self.replicas);
         let delay = |(batches, sum): (u32, f64)| (sum / f64::from(batches.max(1))).powf(0.25);
         let batches = replicas.iter().map(|(batches, _)| *batches).max().unwrap_or(0);
-        (batches, replicas.map(|replica| Duration::from_secs_f64(delay(replica))))
+        let delays = replicas.map(|replica| Duration::from_secs_f64(delay(replica)));
+        self.reported = delays.into_iter().max().unwrap_or_default();
+        (batches, delays)
+    }
+
+    /// Whether the coordinator should be told at once, given how long the oldest batch has waited. All that a sick disk is
+    /// sent before its leases move has to drain through it.
+    pub fn poll_surge(&mut self, waited: Duration) -> bool {
+        self.surge = self.surge.min(waited);
+        let is_news = waited >= SURGE_DELAY_MIN.max(SURGE_FACTOR * self.reported.max(self.surge));
+        if is_news {
+            self.surge = waited;
+        }
+        is_news
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_wait_is_news_each_time_that_it_triples_unless_it_is_usual() {
+        for (usual_ms, expected) in [(5, &[100, 300, 900][..]), (200, &[600])] {
+            let mut meter = DelayMeter::default();
+            meter.record(0, Duration::from_millis(usual_ms));
+            meter.take();
+            let is_news =
+                |ms: &u64| meter.poll_surge(Duration::from_millis(*ms) + Duration::from_micros(*ms));
+            let news: Vec<_> = (0..1000).step_by(50).filter(is_news).collect();
+            assert_eq!(news, expected);
+        }
+    }
 
     #[test]
     fn one_stall_in_a_hundred_batches_shows_in_the_delay_of_its_replica_alone() {

@@ -110,7 +110,8 @@ impl Pipeline {
             Stage::HandingOver { idle } if state.is_drained() => return Err(End::Drained { idle }),
             Stage::Serving | Stage::HandingOver { .. } => {}
         }
-        if state.demand.poll_surge(primary.queue(state), runtime::now()) {
+        let queue = primary.queue(state);
+        if state.demand.poll_surge(queue, runtime::now()) | state.delays.poll_surge(queue.delay) {
             runtime::cover("a primary reports a surge at once");
             self.server.heartbeat.send_now();
         }

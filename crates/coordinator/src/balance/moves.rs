@@ -14,7 +14,7 @@ use crate::servers::{PlacementRequest, ServerRegistry};
 const IMBALANCE_MAX: f64 = 1.3;
 /// It loses leases once its excess over that, as a fraction, has added up to this many seconds. So a sick disk is left
 /// at once, and a burst is over before anything moves.
-const EXCESS_TOLERATED: f64 = 0.5;
+const EXCESS_TOLERATED: f64 = 0.4;
 /// It then loses them until it is well below the limit, so that noise doesn't take it over again.
 const IMBALANCE_TARGET: f64 = 1.15;
 /// A move has to promise a delay that is shorter by this factor, and by more as the budget is spent.

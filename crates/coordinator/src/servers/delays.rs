@@ -23,7 +23,7 @@ const RATIO_MIN: f64 = 0.7;
 const RATIO_MAX: f64 = 3.0;
 
 /// The time constants, in seconds, with which slowness follows the samples up and down.
-const RISE_TIME: f64 = 1.0;
+const RISE_TIME: f64 = 2.0;
 const FALL_TIME: f64 = 4.0;
 /// Slowness always decays towards 1, so a disk that was left is tried again by real appends.
 const FORGET_TIME: f64 = 30.0;
@@ -184,7 +184,7 @@ impl Disk {
                 .clamp(knob!("CAP_MIN", 1.4), RATIO_MAX * RATIO_MAX / 2.0);
             let sample_max = (expected_max / load_factor(self.peak_rate, typical.rate)).max(1.0);
             let error = sample.min(sample_max).ln() - level;
-            let urgency = if knob!("URGENT", 0.0) > 0.0 { (sample.ln() - level).abs() } else { error.abs() };
+            let urgency = if knob!("URGENT", 1.0) > 0.0 { (sample.ln() - level).abs() } else { error.abs() };
             let trust = f64::from(batches.min(BATCHES_TRUSTED)) / f64::from(BATCHES_TRUSTED);
             let time = if error > 0.0 { knob!("RISE", RISE_TIME) } else { knob!("FALL", FALL_TIME) };
             level += error * (1.0 - decay(elapsed * trust * urgency, time));
