@@ -2,7 +2,7 @@
 
 **Chosen:** everything that a client can make a node hold is counted against a *principal*: its token, or in an open cluster its
 address. Memory comes from a budget that pushes back on the largest holder (`rpc/src/memory_budget.rs`). Connections come from a table that
-evicts from the largest holder (`rpc/src/limiter.rs`). Work that can't run side by side goes round robin (`rpc/src/fair_mutex.rs`).
+evicts from the largest holder (`rpc/src/limiter.rs`). Work that can't run side by side waits in [a fair queue](sharing-the-leader.md).
 [security.md](../docs/security.md#limits) has the limits.
 
 ## The problem
@@ -57,7 +57,7 @@ Without a flood it took 0.1 s. These are single runs on a busy machine, and in t
 We then charged less for any request that may be held, which took in `Check`. A flood of those kept a server from answering for up to 0.16 s, and ended
 leases in three runs of five. Only long polls are now charged less.
 
-So a request is also charged for its work. This is a bound on the queue, not a scheduler: within it, the CPU, the disks and the Raft log are still first come, first served.
+So a request is also charged for its work. This is a bound on the queue, not a scheduler: within it, a chunkserver's CPU and disks are still first come, first served. A coordinator has [a scheduler](sharing-the-leader.md) as well.
 
 ## Connections
 

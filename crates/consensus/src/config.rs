@@ -43,6 +43,9 @@ pub struct Config {
     /// A snapshot is taken after at most this much log, or less if the last was smaller than this. As much again is
     /// kept, for members that are a little behind.
     pub snapshot_after_bytes: u64,
+    /// The log passes this only by what is in flight, and by what the leader insists on proposing while its own snapshot
+    /// is slow. It must be several times `snapshot_after_bytes`. See [`log_percent`](crate::Consensus::log_percent).
+    pub log_bytes_max: u64,
     /// When a snapshot has more layers than this, those above the first are merged.
     pub snapshot_layers: usize,
     pub segment_bytes: u64,
@@ -65,6 +68,7 @@ impl Default for Config {
             status_timeout: Duration::from_millis(500),
             demotion_timeout: Duration::from_secs(30),
             snapshot_after_bytes: 16 << 20,
+            log_bytes_max: 192 << 20,
             snapshot_layers: 8,
             segment_bytes: 16 << 20,
             scrub_interval: Duration::from_secs(60 * 60),

@@ -22,6 +22,9 @@ use crate::raft::{Command, Raft};
 use crate::raft_types::{Ballot, LoggedMembership, Vote};
 use crate::{MAX_COMMAND_BYTES, StateMachine};
 
+/// Entries are replicated in batches, so one can't be timed alone. This is 100 MB/s.
+const REPLICATION_TIME_PER_BYTE: Duration = Duration::from_nanos(10);
+
 /// The right to lead for one term. Once lost it stays lost, even if this member leads again.
 #[derive(Clone)]
 pub struct Leadership<M: StateMachine>(pub(crate) Arc<Term<M>>);
@@ -44,6 +47,11 @@ impl<M: StateMachine> Leadership<M> {
     ///
     /// `NotLeader` means that it certainly wasn't logged. `InDoubt` means that a later leader may yet commit it.
     pub async fn propose(&self, command: M::Command) -> Result<M::Outcome, Refusal> {
+        Ok(self.propose_with_cost(command).await?.0)
+    }
+
+    /// Like [`propose`](Self::propose), and also gives how long the command kept the log from other commands.
+    pub async fn propose_with_cost(&self, command: M::Command) -> Result<(M::Outcome, Duration), Refusal> {
         let term = &self.0;
         let command = Bytes::from(postcard::to_stdvec(&command).expect("every command can be encoded"));
         if command.len() > MAX_COMMAND_BYTES {
@@ -58,7 +66,11 @@ impl<M: StateMachine> Leadership<M> {
                 term.raft.write(Command(command.clone())).responder(responder).with_leader(term.ballot);
             let writing = async { write.await.ok().and(outcome.await.ok()) };
             match term.unless_lost(writing).await.flatten() {
-                Some(Ok(applied)) => return Ok(*applied.data.downcast().expect("a command has an outcome")),
+                Some(Ok(applied)) => {
+                    let (outcome, apply_time): (_, Duration) =
+                        *applied.data.downcast().expect("a command has an outcome");
+                    return Ok((outcome, apply_time + REPLICATION_TIME_PER_BYTE * command.len() as u32));
+                }
                 // A quorum is slow to reply, or a leadership transfer is under way. Retry until that passes or the term
                 // ends.
                 Some(Err(ClientWriteError::ForwardToLeader(refused)))

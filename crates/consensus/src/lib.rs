@@ -29,6 +29,7 @@ mod status;
 mod storage;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use protocol::messages::members;
 use protocol::{Addr, ClusterId, LogIndex, Refusal};
@@ -74,6 +75,18 @@ impl<M: StateMachine> Consensus<M> {
     /// The index of the last entry that this member has applied.
     pub fn applied(&self) -> watch::Receiver<LogIndex> {
         self.member.state.applied.subscribe()
+    }
+
+    /// How much of `log_bytes_max` this member's log takes. It grows while a follower is behind or a snapshot is slow, and
+    /// the leader should then slow whatever proposals can wait. From 50%, it keeps no log for a slow follower. At 100%, a
+    /// follower takes no more entries.
+    pub fn log_percent(&self) -> u64 {
+        self.member.peers.log.bytes() * 100 / self.member.config().log_bytes_max
+    }
+
+    /// How long this member's log has lately taken to write and sync a batch.
+    pub fn sync_time(&self) -> Duration {
+        self.member.peers.log.sync_time()
     }
 
     /// Waits until this member leads, and has applied every entry of earlier terms.

@@ -200,6 +200,7 @@ impl<M: StateMachine> Member<M> {
                     disk.snapshots.bytes().await.clamp(most_bytes / SMALL_LOG_DIVISOR, most_bytes);
                 (purged_for, due_bytes) = (snapshot, draw_due_bytes(limit_bytes));
                 if let Some(index) = log.purgeable(limit_bytes) {
+                    *self.peers.purge_wanted.lock() = Some(index);
                     drop(raft.trigger().purge_log(index).await);
                 }
             }

@@ -60,6 +60,8 @@ pub struct Peers {
     /// The recovery bound on logs: this member votes for no log that ends before this entry, its own included (S18).
     pub log_bound: Mutex<Option<EntryId>>,
     pub quorum_replies: Mutex<QuorumReplies>,
+    /// The last index that Raft has been asked to purge. It puts that off while it is sending a follower any of it.
+    pub purge_wanted: Mutex<Option<u64>>,
     /// Pre-votes are refused until then, since the election that this member last voted in may still be waiting for
     /// disks.
     voting_until: Mutex<Instant>,
@@ -77,6 +79,7 @@ impl Peers {
             loss_accepted: Mutex::default(),
             log_bound: Mutex::default(),
             quorum_replies: Mutex::default(),
+            purge_wanted: Mutex::default(),
             voting_until: Mutex::new(Instant::BOOT),
         }
     }
@@ -168,6 +171,10 @@ impl Peers {
         channel: Channel,
         append: AppendEntries,
     ) -> Result<AppendEntriesReply, PeerError> {
+        if matches!(channel, Channel::Entries) && self.holds_up_purge(&append) {
+            runtime::cover("a leader stops keeping its log for a slow follower");
+            return Err(PeerError::Withheld("it is too far behind, and will be sent a snapshot"));
+        }
         let Some(proxies) = self.proxies_for(target.id) else {
             return self.send_append_entries(target, channel, append).await;
         };
@@ -183,6 +190,23 @@ impl Peers {
             }
         }
         Ok(AppendEntriesReply::Matched(append.entries.last().map(|entry| entry.id).or(append.previous)))
+    }
+
+    /// Whether the log is half full, and these entries are among those that should have been purged. A failed call
+    /// lets Raft purge them. A follower that stayed behind, and kept answering, would otherwise keep them all for ever.
+    fn holds_up_purge(&self, append: &AppendEntries) -> bool {
+        let first = append.entries.first().map(|entry| entry.id.index);
+        first.is_some()
+            && first <= *self.purge_wanted.lock()
+            && self.log.bytes() >= self.config.log_bytes_max / 2
+    }
+
+    /// Whether a follower must apply its log and take a snapshot before it takes more. Only committed entries count,
+    /// since the rest might never be applied without further entries.
+    pub fn is_log_full(&self) -> bool {
+        let (committed, bytes_max) = (self.quorum_replies.lock().committed, self.config.log_bytes_max);
+        self.log.bytes() >= bytes_max
+            && committed.is_some_and(|index| self.log.bytes_through(index) >= bytes_max)
     }
 
     async fn send_append_entries(

@@ -52,10 +52,16 @@ fn add_raft<
 }
 
 async fn append_entries<M: StateMachine>(
-    _: Arc<Member<M>>,
+    member: Arc<Member<M>>,
     raft: Raft<M>,
     append: AppendEntries,
 ) -> Result<AppendEntriesReply, Refusal> {
+    if !append.entries.is_empty() && member.peers.is_log_full() {
+        runtime::cover("a follower's log is full");
+        return Err(Refusal::Unavailable(
+            "this coordinator's log is full until it takes a snapshot".to_owned(),
+        ));
+    }
     Ok(raft.append_entries(append.into()).await.map_err(|_| Refusal::InDoubt)?.into())
 }
 

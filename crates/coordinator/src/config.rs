@@ -36,8 +36,6 @@ pub struct Config {
     pub reserve_bytes: u64,
     pub entries_per_page: usize,
     pub chunks_per_layout: u32,
-    /// `Locate` requests beyond this many wait, so that a flood of them never queues ahead of a seal.
-    pub concurrent_lookups_max: usize,
 
     /// How long a file token is valid. That is how long clients can work without a leader, and also how long they keep
     /// access to a file that has left their scope.
@@ -66,7 +64,6 @@ impl Default for Config {
             reserve_bytes: 2 << 30,
             entries_per_page: 1000,
             chunks_per_layout: 1024,
-            concurrent_lookups_max: 256,
             file_token_lifetime: Duration::from_secs(60),
             connections: rpc::Limits::default(),
             balance: crate::balance::Config::default(),

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::frame::crc;
-use crate::{Access, Authorization, ClusterId};
+use crate::{Access, Authorization, ClusterId, Principal};
 
 pub const WIRE_VERSION: u16 = 2;
 pub const MAGIC: [u8; 4] = *b"TLFS";
@@ -35,6 +35,11 @@ pub trait Request: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
     /// The most that the reply is expected to take. The receiver sets that aside before it begins to answer.
     fn reply_bytes(&self) -> usize {
         0
+    }
+
+    /// The client that the work is charged to, if a node is passing its request on.
+    fn relayed_for(&self) -> Option<Principal> {
+        None
     }
 }
 

@@ -17,6 +17,7 @@ use crate::memory_budget::{
     ALLOWANCE_BYTES, Account, MemoryBudget, Reservation, STALL_CHECK_INTERVAL, StallTimer,
 };
 use crate::replies::{Charge, Replies, WINDOW_BYTES};
+use crate::scheduler::Scheduler;
 use crate::{Peer, Responder};
 
 /// The most that a request is charged in advance. One that needed the whole window would wait for every long poll in
@@ -26,8 +27,8 @@ const CHARGE_BYTES_MAX: usize = 4 << 20;
 const REQUEST_BYTES: usize = 128;
 /// What a request that has a task of its own takes of its connection's window.
 const TASK_BYTES: usize = 1 << 10;
-/// What such a request takes of the budget besides. It stands for work more than for memory: other principals wait
-/// behind these requests for the CPU, the disks and the Raft log, so one principal gets only about 2,000 at a time.
+/// What such a request takes of the budget besides, for whatever its handler holds or sets going. It gives one
+/// principal about 2,000 requests in flight.
 const WORK_BYTES: usize = 40 << 10;
 /// The same for a long poll, which mostly sleeps.
 const LONG_POLL_WORK_BYTES: usize = 4 << 10;
@@ -51,6 +52,7 @@ pub(crate) struct IncomingConnection {
     inbox: Inbox,
     replies: Arc<Replies>,
     payloads: Arc<MemoryBudget>,
+    pub scheduler: Scheduler,
 }
 
 impl IncomingConnection {
@@ -60,8 +62,9 @@ impl IncomingConnection {
         reader: ReadHalf,
         replies: Arc<Replies>,
         payloads: Arc<MemoryBudget>,
+        scheduler: Scheduler,
     ) -> Self {
-        Self { peer, permit, inbox: Inbox::new(reader), replies, payloads }
+        Self { peer, permit, inbox: Inbox::new(reader), replies, payloads, scheduler }
     }
 
     /// The next envelope and its message, with the reservation that a long message took.

@@ -2,7 +2,7 @@
 
 mod connection;
 mod credentials;
-mod fair_mutex;
+mod fair_queue;
 mod handshake;
 mod inbox;
 mod incoming;
@@ -13,14 +13,16 @@ mod peer;
 mod pool;
 mod replies;
 mod router;
+mod scheduler;
 mod server;
 mod socket_writer;
+mod weak_map;
 
 use protocol::{Addr, Refusal};
 
 pub use connection::{Connection, Pending};
 pub use credentials::{AuthorizationSource, Authorizer, Credentials, TransportSecurity};
-pub use fair_mutex::{FairMutex, FairMutexGuard, WeakMap};
+pub use fair_queue::{FairQueue, Turn};
 pub use handshake::Identity;
 pub use limiter::{ConnectionLimiter, ConnectionPermit, Limits};
 pub use memory_budget::{Account, MemoryBudget, Reservation};
@@ -30,7 +32,9 @@ pub use pool::Pool;
 pub use protocol::Principal;
 pub use replies::{Call, Charge, Responder};
 pub use router::{InOrder, Router};
+pub use scheduler::current_principal;
 pub use server::{reject_connections_during, serve};
+pub use weak_map::WeakMap;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {

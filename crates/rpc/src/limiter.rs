@@ -85,6 +85,8 @@ pub struct ConnectionPermit {
     class: Class,
     eviction: Arc<Notify>,
     descriptor: Option<OwnedSemaphorePermit>,
+    /// A copy of [`principal`](Self::principal), for the scheduler of the task that owns this.
+    shared_principal: Arc<Mutex<Option<Principal>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -121,6 +123,7 @@ impl ConnectionLimiter {
             class: Class::Unauthenticated,
             eviction,
             descriptor,
+            shared_principal: Arc::new(Mutex::new(Some(principal))),
         }
     }
 }
@@ -198,6 +201,7 @@ impl ConnectionPermit {
         clients.insert(principal, self.number, self.eviction.clone());
         self.principal = principal;
         self.class = Class::Client;
+        *self.shared_principal.lock() = Some(principal);
         Ok(())
     }
 
@@ -210,6 +214,12 @@ impl ConnectionPermit {
         (self.class != Class::Uncounted).then_some(self.principal)
     }
 
+    /// A function that gives the [`principal`](Self::principal) as it then is.
+    pub(crate) fn watch_principal(&self) -> impl Fn() -> Option<Principal> + use<> {
+        let principal = self.shared_principal.clone();
+        move || *principal.lock()
+    }
+
     pub(crate) fn stop_counting(&mut self) {
         match std::mem::replace(&mut self.class, Class::Uncounted) {
             Class::Unauthenticated => {
@@ -219,6 +229,7 @@ impl ConnectionPermit {
             Class::Uncounted => {}
         }
         self.descriptor = None;
+        *self.shared_principal.lock() = None;
     }
 }
 

@@ -1,6 +1,7 @@
 //! The table from method numbers to the handlers that answer them.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
@@ -10,6 +11,7 @@ use protocol::{Principal, Refusal, Request};
 use rustc_hash::FxHashMap;
 
 use crate::incoming::{Dispatch, IncomingConnection};
+use crate::scheduler::Scheduler;
 use crate::{Authorizer, Call, HttpConnection, Limits, Responder};
 
 type Route = Box<
@@ -27,6 +29,7 @@ pub struct Router {
     pub(crate) authorizer: Option<Arc<dyn Authorizer>>,
     pub(crate) http_handler: Option<HttpHandler>,
     pub(crate) limits: Limits,
+    pub(crate) scheduler: Scheduler,
 }
 
 /// A handler that takes requests one at a time, in the order in which each connection sent them.
@@ -111,18 +114,12 @@ impl Router {
                     let (payload, reservation) = incoming.payload(envelope, responder.account()).await?;
                     // An empty payload would keep the connection's buffer alive for as long as the task.
                     let payload = if payload.is_empty() { Bytes::new() } else { payload.freeze() };
+                    let principal = request.relayed_for().or(responder.account().map(|it| it.principal));
                     let answering = answer(service, request, payload, responder.call());
+                    let scheduler = incoming.scheduler.clone();
                     runtime::spawn(async move {
                         let _reservation = reservation;
-                        let answer = tokio::select! {
-                            biased;
-                            _ = responder.replies.closed.wait(), if R::IS_READ_ONLY => return,
-                            answer = answering => answer,
-                        };
-                        match answer {
-                            Ok((reply, payload)) => responder.send(Ok(reply), &[payload]),
-                            Err(refusal) => responder.reply(Err(refusal)),
-                        }
+                        scheduler.run(|| principal, pin!(respond(answering, responder))).await;
                     });
                     Ok(())
                 })
@@ -162,6 +159,13 @@ impl Router {
         self
     }
 
+    /// Shares the node's threads fairly between clients, by the time that their connections and requests take. The
+    /// work of other nodes and of operators doesn't wait for theirs.
+    pub fn share_threads(&mut self) -> &mut Self {
+        self.scheduler = Scheduler::sharing(runtime::worker_count());
+        self
+    }
+
     /// Passes each HTTP connection to `http_handler`, which must enforce its own timeouts.
     pub fn http<F: Future<Output = ()> + Send + 'static>(
         &mut self,
@@ -184,5 +188,20 @@ impl Router {
         let reason =
             format!("this node doesn't answer method {}; is it the right kind of node?", envelope.method);
         incoming.refuse(envelope, Refusal::Invalid(reason)).await
+    }
+}
+
+async fn respond<R: Request>(
+    answering: impl Future<Output = Result<(R::Reply, Bytes), Refusal>>,
+    responder: Responder<R>,
+) {
+    let answer = tokio::select! {
+        biased;
+        _ = responder.replies.closed.wait(), if R::IS_READ_ONLY => return,
+        answer = answering => answer,
+    };
+    match answer {
+        Ok((reply, payload)) => responder.send(Ok(reply), &[payload]),
+        Err(refusal) => responder.reply(Err(refusal)),
     }
 }

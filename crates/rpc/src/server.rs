@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -115,8 +116,10 @@ async fn serve_connection(
         let _ = permit.promote_to_client(Principal::at(ip));
     }
     let replies = Replies::new(server.replies.clone());
+    let principal = permit.watch_principal();
+    let (payloads, scheduler) = (server.payloads.clone(), router.scheduler.clone());
     let mut incoming =
-        IncomingConnection::new(peer, permit, stream.reader, replies.clone(), server.payloads.clone());
+        IncomingConnection::new(peer, permit, stream.reader, replies.clone(), payloads, scheduler);
     let dispatching = async {
         loop {
             for _ in 0..REQUESTS_PER_YIELD {
@@ -125,10 +128,13 @@ async fn serve_connection(
             runtime::yield_now().await;
         }
     };
-    tokio::select! {
-        biased;
-        error = replies.drain_into(stream.writer) => Err(error),
-        broken = dispatching => broken,
-        _ = replies.closed.wait() => Err(io::Error::other("the caller doesn't read its replies")),
-    }
+    let serving = async {
+        tokio::select! {
+            biased;
+            error = replies.drain_into(stream.writer) => Err(error),
+            broken = dispatching => broken,
+            _ = replies.closed.wait() => Err(io::Error::other("the caller doesn't read its replies")),
+        }
+    };
+    router.scheduler.run(principal, pin!(serving)).await
 }

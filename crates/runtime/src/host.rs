@@ -26,6 +26,10 @@ pub trait Host: Clock + Net + Disk {
 
     fn cpu_count(&self) -> usize;
 
+    fn worker_count(&self) -> usize {
+        1
+    }
+
     fn random(&self) -> u64;
 
     fn cover(&self, name: &'static str);
@@ -61,6 +65,11 @@ impl Drop for Entered {
 /// How many processors this process can keep busy, given its affinity and its cgroup's quota. At least 1.
 pub fn cpu_count() -> usize {
     with(|host| host.cpu_count())
+}
+
+/// How many threads run this process's tasks, not counting disk threads.
+pub fn worker_count() -> usize {
+    with(|host| host.worker_count())
 }
 
 /// A random number, which is unpredictable on a real machine, even across a `fork`.

@@ -13,5 +13,5 @@ mod task;
 
 pub use backoff::Backoff;
 pub use clock::{Clock, Elapsed, Instant, cpu_time, now, sleep, sleep_until, timeout, timeout_at, wall_time};
-pub use host::{Entered, Host, cover, cpu_count, enter, jitter, random, random_below};
+pub use host::{Entered, Host, cover, cpu_count, enter, jitter, random, random_below, worker_count};
 pub use task::{Task, on_disk_thread, spawn, spawn_on_disk_thread, yield_now};

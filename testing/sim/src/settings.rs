@@ -146,7 +146,6 @@ impl ConfigRandomizer<'_> {
         self.vary(&mut config.reserve_bytes, 1, 4096);
         self.vary(&mut config.entries_per_page, 1, 4);
         self.vary(&mut config.chunks_per_layout, 1, 16);
-        self.vary(&mut config.concurrent_lookups_max, 2, 16);
     }
 
     /// A run's files take a few kilobytes a second at most, which as shipped would never count as busy.
@@ -180,6 +179,9 @@ impl ConfigRandomizer<'_> {
         self.vary_ms(&mut config.reply_lifetime, 1000, 4000);
         config.demotion_timeout = if self.0.one_in(2) { self.time_ms(2000, 10_000) } else { NEVER };
         self.vary(&mut config.snapshot_after_bytes, 500, 20_000);
+        if self.0.one_in(4) {
+            config.log_bytes_max = 12 * config.snapshot_after_bytes.max(2000);
+        }
         self.vary_ms(&mut config.scrub_interval, 1000, 10_000);
         self.vary(&mut config.snapshot_layers, 1, 4);
         self.vary(&mut config.segment_bytes, 200, 10_000);

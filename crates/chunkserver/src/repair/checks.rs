@@ -1,6 +1,6 @@
 //! Scans of a replica that a client asks for.
 //!
-//! They take at most half of a disk's time between them, one at a time, and principals take turns. Callers that are
+//! They take at most half of a disk's time between them, one at a time, and principals get equal shares of it. Callers that are
 //! waiting for the same scan share it. None joins a scan that has begun, since it may have missed a later append.
 
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use protocol::messages::data::{CHECK_QUEUE_TIMEOUT, Check, Checked, ReportDamage};
 use protocol::{DiskId, Handle, Refusal};
-use rpc::{FairMutex, Principal, WeakMap};
+use rpc::{FairQueue, Principal, WeakMap};
 use tokio::sync::SetOnce;
 
 use crate::server::Server;
@@ -18,7 +18,7 @@ use crate::server::Server;
 pub struct CheckQueue {
     checks: Waiting<Checked>,
     reports: Waiting<()>,
-    turns: Mutex<BTreeMap<DiskId, Arc<FairMutex<Principal>>>>,
+    turns: Mutex<BTreeMap<DiskId, Arc<FairQueue>>>,
 }
 
 /// The outcomes of scans that have yet to begin.
@@ -33,11 +33,11 @@ impl CheckQueue {
         scan: impl Future<Output = Result<T, Refusal>> + Send + 'static,
     ) -> Result<T, Refusal> {
         let outcome = waiting.get((disk, handle));
-        let turns = self.turns.lock().entry(disk).or_default().clone();
-        let turn = tokio::select! {
+        let turns = self.turns.lock().entry(disk).or_insert_with(|| FairQueue::new(1)).clone();
+        let mut turn = tokio::select! {
             biased;
             shared = outcome.wait() => return shared.clone(),
-            turn = runtime::timeout(CHECK_QUEUE_TIMEOUT, turns.lock(principal)) => turn.map_err(|_| busy())?,
+            turn = runtime::timeout(CHECK_QUEUE_TIMEOUT, turns.turn(principal)) => turn.map_err(|_| busy())?,
         };
         // The previous scan set its outcome before giving up the turn.
         if let Some(shared) = outcome.get() {
@@ -48,6 +48,7 @@ impl CheckQueue {
         runtime::spawn(async move {
             let began = runtime::now();
             let _ = shared.set(scan.await);
+            turn.charge(began.elapsed());
             runtime::sleep(began.elapsed()).await;
             drop(turn);
         });

@@ -46,10 +46,11 @@ impl<M: StateMachine> LiveState<M> {
         let outcome: Outcome = match entry.content {
             Content::Blank => Box::new(()),
             Content::Command(bytes) => {
+                let began = runtime::now();
                 let command = postcard::from_bytes(&bytes).map_err(|_| {
                     io::Error::other(format!("this program doesn't understand log entry {index}; upgrade it"))
                 })?;
-                Box::new(live.machine.apply(index, command))
+                Box::new((live.machine.apply(index, command), began.elapsed()))
             }
             Content::Membership(membership) => {
                 live.meta.membership = Some(LoggedMembership { since: entry.id, membership });

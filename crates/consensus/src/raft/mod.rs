@@ -45,7 +45,7 @@ impl fmt::Display for Command {
     }
 }
 
-/// A machine's outcome, or `()` for an entry that isn't a command.
+/// A machine's outcome with the time that it took, or `()` for an entry that isn't a command.
 pub type Outcome = Box<dyn Any + Send + Sync>;
 
 pub fn config(config: &Config) -> Result<openraft::Config, StartError> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use runtime::Task;
@@ -23,6 +24,8 @@ pub struct Log {
     writes: mpsc::Sender<Write>,
     extents: Arc<Mutex<Extents>>,
     failure: Arc<SetOnce<String>>,
+    /// A moving average.
+    sync_time: Arc<Mutex<Duration>>,
 }
 
 struct Write {
@@ -37,6 +40,10 @@ struct Contents {
     vote: Option<Vote>,
     purged: Option<EntryId>,
     entries: BTreeMap<u64, Entry>,
+    /// The size of `entries`.
+    bytes: u64,
+    /// The size of the purged entries that are still on the disk, or on their way to it.
+    purging_bytes: u64,
     membership_indices: BTreeSet<u64>,
     snapshot: SnapshotMeta,
 }
@@ -49,18 +56,27 @@ impl Contents {
                 if matches!(entry.content, Content::Membership(_)) {
                     self.membership_indices.insert(entry.id.index);
                 }
-                self.entries.insert(entry.id.index, entry);
+                self.bytes += entry.bytes();
+                let replaced = self.entries.insert(entry.id.index, entry);
+                self.subtract(replaced);
             }
             Change::Truncate(from) => {
-                self.entries.split_off(&from);
+                let truncated = self.entries.split_off(&from);
+                self.subtract(truncated.into_values());
                 self.membership_indices.split_off(&from);
             }
             Change::Purge(id) => {
-                self.entries = self.entries.split_off(&(id.index + 1));
+                let kept = self.entries.split_off(&(id.index + 1));
+                let purged = std::mem::replace(&mut self.entries, kept);
+                self.subtract(purged.into_values());
                 self.membership_indices = self.membership_indices.split_off(&(id.index + 1));
                 self.purged = Some(id);
             }
         }
+    }
+
+    fn subtract(&mut self, removed: impl IntoIterator<Item = Entry>) {
+        self.bytes -= removed.into_iter().map(|entry| entry.bytes()).sum::<u64>();
     }
 
     fn is_unbroken(&self) -> bool {
@@ -87,8 +103,10 @@ impl Log {
         }
         let (writes, queue) = mpsc::channel(QUEUED_WRITES);
         let (extents, failure) = (segments.extents.clone(), Arc::new(SetOnce::new()));
-        let writer = runtime::on_disk_thread(write_behind(segments, queue, failure.clone()));
-        Ok((Self { contents: Arc::new(Mutex::new(contents)), writes, extents, failure }, writer))
+        let sync_time = Arc::<Mutex<_>>::default();
+        let writer =
+            runtime::on_disk_thread(write_behind(segments, queue, failure.clone(), sync_time.clone()));
+        Ok((Self { contents: Arc::new(Mutex::new(contents)), writes, extents, failure, sync_time }, writer))
     }
 
     /// Makes the log continue from the snapshot, which a crash may have left ahead of it.
@@ -163,6 +181,18 @@ impl Log {
             .collect()
     }
 
+    /// The size of the entries, in memory or on the disk. The oldest segment may have some purged ones besides.
+    pub fn bytes(&self) -> u64 {
+        let contents = self.contents.lock();
+        contents.bytes + contents.purging_bytes
+    }
+
+    /// The size of the entries up to `index`, which should be near the end.
+    pub fn bytes_through(&self, index: u64) -> u64 {
+        let contents = self.contents.lock();
+        contents.bytes - contents.entries.range(index + 1..).map(|(_, entry)| entry.bytes()).sum::<u64>()
+    }
+
     /// The last index to purge, so as to keep `kept_bytes` of what the snapshot covers.
     pub fn purgeable(&self, kept_bytes: u64) -> Option<u64> {
         let contents = self.contents.lock();
@@ -187,7 +217,14 @@ impl Log {
     }
 
     pub async fn purge(&self, up_to: EntryId) {
-        self.write(vec![Change::Purge(up_to)], drop).await;
+        let contents = self.contents.clone();
+        let bytes = {
+            let mut contents = contents.lock();
+            let bytes: u64 = contents.entries.range(..=up_to.index).map(|(_, entry)| entry.bytes()).sum();
+            contents.purging_bytes += bytes;
+            bytes
+        };
+        self.write(vec![Change::Purge(up_to)], move |_| contents.lock().purging_bytes -= bytes).await;
     }
 
     /// Returns once the ballot is durable. A change of `won` alone promises nothing, so that isn't waited for.
@@ -202,6 +239,10 @@ impl Log {
         let (tell, synced) = oneshot::channel();
         self.write(Vec::new(), |outcome| drop(tell.send(outcome))).await;
         synced.await.map_err(closed)?
+    }
+
+    pub fn sync_time(&self) -> Duration {
+        *self.sync_time.lock()
     }
 
     /// Waits for a write to fail, even one that nobody was waiting for.
@@ -246,6 +287,7 @@ async fn write_behind(
     mut segments: Segments,
     mut queue: mpsc::Receiver<Write>,
     failure: Arc<SetOnce<String>>,
+    sync_time: Arc<Mutex<Duration>>,
 ) {
     let mut health = Ok(());
     while let Some(first) = queue.recv().await {
@@ -260,8 +302,11 @@ async fn write_behind(
         }
         let writing = health.is_ok() && !changes.is_empty();
         if writing {
+            let began = runtime::now();
             health =
                 if starts_over { segments.start_over(changes).await } else { segments.write(changes).await };
+            let mut average = sync_time.lock();
+            *average = (*average * 7 + began.elapsed()) / 8;
         }
         for when_synced in waiting {
             when_synced(

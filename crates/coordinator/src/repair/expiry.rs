@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::messages::housekeeping::Mode;
-use protocol::{FileId, Refusal, TokenId};
+use protocol::{FileId, Refusal};
 
 use super::{SCAN_PAUSE_FACTOR, chunkserver_calls, propose};
 use crate::catalog::{Catalog, Housekeeping, Uptime};
@@ -30,7 +30,7 @@ pub async fn expiry_loop(leader: Arc<Leader>) {
         for addr in resumed {
             let _ = propose(&leader, Housekeeping::SetMode { addr, mode: Mode::InService }).await;
         }
-        let _ = tokio::join!(trim(&leader, past_retention), purge(&leader, None, &expired));
+        let _ = tokio::join!(trim(&leader, past_retention), purge(&leader, &expired));
         runtime::sleep(pause.max(leader.config.repair.tick_interval * TICKS_PER_CYCLE)).await;
     }
 }
@@ -53,16 +53,12 @@ async fn trim(leader: &Arc<Leader>, past_retention: Vec<FileId>) -> Result<(), R
 }
 
 /// Marks these entries of the trash for purging, and frees some of what is marked. The next cycle goes on with it.
-pub async fn purge(
-    leader: &Arc<Leader>,
-    token: Option<TokenId>,
-    entries: &[(Uptime, FileId)],
-) -> Result<(), Refusal> {
+pub async fn purge(leader: &Arc<Leader>, entries: &[(Uptime, FileId)]) -> Result<(), Refusal> {
     let chunks_max = leader.config.repair.chunks_per_entry;
     let mut batches = entries.chunks(chunks_max as usize);
     let mut entries_left = ENTRIES_PER_CYCLE;
     while entries_left > 0 {
-        let turn = leader.repair.purge_turns.lock(token).await;
+        let turn = leader.repair.purge_queue.turn(Leader::caller()).await;
         let trash = batches.next().unwrap_or_default().to_vec();
         if trash.is_empty() && !leader.read(Catalog::can_purge) {
             break;

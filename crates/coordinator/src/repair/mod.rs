@@ -39,9 +39,9 @@ pub(crate) mod unreadable_frames;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use protocol::Refusal;
 use protocol::messages::housekeeping::{Limits, RepairTotals, ReplicationStats};
-use protocol::{Refusal, TokenId};
-use rpc::{FairMutex, Identity, Pool};
+use rpc::{FairQueue, Identity, Pool};
 use runtime::Instant;
 use tokio::sync::{Notify, watch};
 
@@ -74,7 +74,7 @@ pub(crate) struct Repair {
     audits: Mutex<Audits>,
     totals: Mutex<RepairTotals>,
     /// Lets one entry that purges the trash be in the log at a time, since each is as long as an entry may be.
-    purge_turns: FairMutex<Option<TokenId>>,
+    purge_queue: Arc<FairQueue>,
     scan_requests: watch::Sender<u64>,
     /// The latest scan's counts, with the value that `scan_requests` had when the scan began.
     replication: watch::Sender<Option<(u64, ReplicationStats)>>,
@@ -93,7 +93,7 @@ impl Repair {
             budget: Mutex::new(Budget::new(limits, config, runtime::now())),
             audits: Mutex::default(),
             totals: Mutex::default(),
-            purge_turns: FairMutex::default(),
+            purge_queue: FairQueue::new(1),
             scan_requests: watch::Sender::new(0),
             replication: watch::Sender::new(None),
         }

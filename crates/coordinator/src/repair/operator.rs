@@ -163,11 +163,7 @@ async fn await_finished_chunks(leader: &Leader, file: FileId, keep: Keep) {
     }
 }
 
-pub async fn preview_drop(
-    leader: Arc<Leader>,
-    change: PreviewDrop,
-    token: Option<TokenId>,
-) -> Result<DropPreview, Refusal> {
+pub async fn preview_drop(leader: Arc<Leader>, change: PreviewDrop) -> Result<DropPreview, Refusal> {
     if let PreviewDrop::Trim(Trim { path, file, keep }) = &change {
         current_catalog(&leader).await?.check_node_at(path, *file)?;
         await_finished_chunks(&leader, *file, *keep).await;
@@ -178,7 +174,7 @@ pub async fn preview_drop(
         (top, Some(keep)) => Ok(catalog.count_drops(top, keep, now)),
         (top, None) => Ok(DropPreview { node: top, ..DropPreview::default() }),
     };
-    leader.query(token, preview).await?
+    leader.query(preview).await?
 }
 
 pub async fn trim(leader: Arc<Leader>, Trim { path, file, keep }: Trim) -> Result<Offset, Refusal> {
@@ -213,7 +209,6 @@ pub async fn get_retention(
 pub async fn list_trash(
     leader: Arc<Leader>,
     ListTrash { within, after }: ListTrash,
-    token: Option<TokenId>,
 ) -> Result<TrashPage, Refusal> {
     leader.confirm().await?;
     let limit = leader.config.entries_per_page;
@@ -223,7 +218,7 @@ pub async fn list_trash(
         let mut entries = rest.filter_map(|id| catalog.trash_entry(id, now, time_of_day));
         TrashPage { entries: entries.by_ref().take(limit).collect(), more: entries.next().is_some() }
     };
-    leader.query(token, page).await
+    leader.query(page).await
 }
 
 pub async fn undelete(
@@ -238,7 +233,7 @@ pub async fn undelete(
     let check = move |catalog: Catalog| {
         (catalog.last_removed_from(&path)? == node).then_some(()).ok_or(Refusal::Replaced(path))
     };
-    leader.query(token, check).await??;
+    leader.query(check).await??;
     leader
         .propose(Command::Housekeeping(Housekeeping::Undelete { nonce, node, to }).by(token))
         .await
@@ -248,7 +243,6 @@ pub async fn undelete(
 pub async fn empty_trash(
     leader: Arc<Leader>,
     EmptyTrash { within, entries }: EmptyTrash,
-    token: Option<TokenId>,
 ) -> Result<(), Refusal> {
     if entries.len() > EmptyTrash::ENTRIES_MAX {
         return Err(Refusal::Invalid(format!("name at most {} entries at once", EmptyTrash::ENTRIES_MAX)));
@@ -256,5 +250,5 @@ pub async fn empty_trash(
     let catalog = current_catalog(&leader).await?;
     let named = entries.iter().filter(move |key| catalog.was_removed_within(key.node, &within));
     let trash: Vec<_> = named.map(|key| (Uptime(key.expires), key.node)).collect();
-    expiry::purge(&leader, token, &trash).await
+    expiry::purge(&leader, &trash).await
 }

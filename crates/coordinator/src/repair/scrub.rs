@@ -44,7 +44,10 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
         if leader.repair.scheduler.lock().has_under_replicated() {
             continue;
         }
-        let scrub_rates = scrub_rates(&catalog, &status_table, config);
+        // This walks every open lease.
+        let (statuses, owned_config) = (status_table.clone(), config.clone());
+        let scrub_rates =
+            runtime::on_disk_thread(async move { scrub_rates(&catalog, &statuses, &owned_config) }).await;
         let pause_min = (config.retry_interval / 2).max(PAUSE_PER_DISK * scrub_rates.len() as u32);
         let pause = ((now - last_damage) / PAUSE_DIVISOR).max(pause_min).min(config.scrub_interval / 8);
         let mut due = Vec::new();

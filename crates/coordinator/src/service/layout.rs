@@ -32,11 +32,9 @@ impl Leader {
     }
 
     pub async fn locate(self: Arc<Self>, locate: Locate) -> Result<Layout, Refusal> {
-        let permit = self.lookup_permits.acquire().await;
         self.confirm().await?;
         let locate = Locate { limit: locate.limit.min(self.config.chunks_per_layout), ..locate };
         let mut layout = self.layout(&locate)?;
-        drop(permit);
         while self.awaits_announcement(&layout, locate.from) {
             let changed = self.file_watchers.changed(locate.file);
             layout = self.layout(&locate)?;

@@ -18,6 +18,7 @@ mod leadership_transfer;
 pub(crate) mod leases;
 mod namespace;
 mod placement;
+mod proposals;
 mod queries;
 mod registration;
 mod relay;
@@ -33,10 +34,10 @@ use std::time::SystemTime;
 use consensus::{Consensus, Leadership};
 use parking_lot::{Mutex, RwLock};
 use protocol::messages::members::FindLeader;
-use protocol::{Addr, ClusterId, LeaderEpoch, LeaseId, Refusal, Secret, TokenId};
-use rpc::{FairMutex, Identity};
+use protocol::{Addr, ClusterId, LeaderEpoch, LeaseId, Refusal, Secret};
+use rpc::{FairQueue, Identity};
 use runtime::Instant;
-use tokio::sync::{Semaphore, SetOnce, broadcast, oneshot, watch};
+use tokio::sync::{SetOnce, broadcast, watch};
 
 use self::file_watchers::FileWatchers;
 use self::leases::LeaseDriver;
@@ -44,7 +45,7 @@ use self::relay::Relay;
 pub(crate) use self::routes::CoordinatorService;
 use self::uptime::UptimeClock;
 use crate::Config;
-use crate::catalog::{Answer, Catalog, Change, Command};
+use crate::catalog::{Catalog, Change, Command};
 use crate::lease::{Context, LeaseManager};
 use crate::repair::{self, Repair};
 use crate::servers::ServerRegistry;
@@ -75,8 +76,8 @@ pub(crate) struct Leader {
     proposals_under_way: watch::Sender<()>,
     backup: tokio::sync::Mutex<Option<backups::BackupStream>>,
 
-    lookup_permits: Semaphore,
-    query_turns: FairMutex<Option<TokenId>>,
+    proposal_queue: Arc<FairQueue>,
+    query_queue: Arc<FairQueue>,
     file_watchers: FileWatchers,
     balancer: balancer::BalancerHandle,
     leases: LeaseDriver,
@@ -125,8 +126,8 @@ impl Leader {
             accepting_loss: Default::default(),
             proposals_under_way: watch::Sender::new(()),
             backup: Default::default(),
-            lookup_permits: Semaphore::new(config.concurrent_lookups_max),
-            query_turns: FairMutex::default(),
+            proposal_queue: proposals::new_queue(),
+            query_queue: FairQueue::new(1),
             file_watchers: FileWatchers::default(),
             balancer: Default::default(),
             leases: LeaseDriver::new(manager, identity),
@@ -142,6 +143,7 @@ impl Leader {
         self.spawn(self.clone().expire_missing_servers());
         self.spawn(leases::run(self.clone()));
         self.spawn(self.clone().record_uptime());
+        self.spawn(self.clone().watch_log());
         self.spawn(balancer::run(self.clone()));
         repair::start(self);
         self.during_epoch(self.leadership.lost()).await;
@@ -185,31 +187,6 @@ impl Leader {
     pub async fn confirm(&self) -> Result<(), Refusal> {
         self.leadership.confirm().await?;
         self.check_history()
-    }
-
-    /// Commits a command. Dropping the future doesn't withdraw it.
-    pub async fn propose(self: &Arc<Self>, command: Command) -> Result<Answer, Refusal> {
-        self.check_history()?;
-        let (leader, (reply, answer)) = (self.clone(), oneshot::channel());
-        let under_way = self.proposals_under_way.subscribe();
-        self.spawn(async move {
-            let _under_way = under_way;
-            let outcome = leader.leadership.propose(leader.clock.stamp(command)).await;
-            match &outcome {
-                Ok(outcome) => outcome.changes.iter().for_each(|change| leader.handle_change(change)),
-                // It may yet be applied unnoticed, so what is in memory can't be trusted to match the catalog.
-                Err(Refusal::InDoubt) => leader.step_down(),
-                Err(_) => {}
-            }
-            let _ = reply.send(outcome.and_then(|outcome| outcome.answer));
-        });
-        answer.await.unwrap_or(Err(Refusal::InDoubt))
-    }
-
-    /// Proposes a command without waiting or retrying, so it is only for those whose cause will be seen again.
-    fn propose_in_background(self: &Arc<Self>, command: Command) {
-        let leader = self.clone();
-        self.spawn(async move { drop(leader.propose(command).await) });
     }
 
     /// Reacts to a change in the catalog. Changes can arrive out of order, so this goes by how the catalog is now.

@@ -16,7 +16,7 @@ impl Leader {
         token: Option<TokenId>,
     ) -> Result<Opened, Refusal> {
         let file = match create {
-            Some(nonce) => match self.propose(Command::Create(nonce, path).by(token)).await? {
+            Some(nonce) => match self.propose_once(nonce, Command::Create(nonce, path).by(token)).await? {
                 Answer::File(file) => file,
                 _ => return Err(Refusal::Invalid("the nonce was used for another change".to_owned())),
             },
@@ -43,7 +43,7 @@ impl Leader {
         MakeDirectory { nonce, path }: MakeDirectory,
         token: Option<TokenId>,
     ) -> Result<(), Refusal> {
-        self.propose(Command::MakeDirectory(nonce, path).by(token)).await.map(drop)
+        self.propose_once(nonce, Command::MakeDirectory(nonce, path).by(token)).await.map(drop)
     }
 
     pub async fn rename(self: Arc<Self>, rename: Rename, token: Option<TokenId>) -> Result<(), Refusal> {
@@ -59,16 +59,18 @@ impl Leader {
         let path = remove.path.clone();
         let outcome = self.propose_once(remove.nonce, Command::Remove(remove).by(token)).await;
         // If nothing is there, an earlier removal may have been given up on, and this caller takes the files to be gone.
-        if let Ok(()) | Err(Refusal::NotFound(_)) = outcome {
+        if let Ok(_) | Err(Refusal::NotFound(_)) = outcome {
             self.until_removed_leases_end(&path).await?;
         }
-        outcome
+        outcome.map(drop)
     }
 
-    async fn propose_once(self: &Arc<Self>, nonce: Nonce, command: Command) -> Result<(), Refusal> {
+    /// A repeat needs no entry in the log. A first try does, even if it changes nothing: its nonce has to be remembered,
+    /// or a copy that was held up on the way could undo a later change.
+    async fn propose_once(self: &Arc<Self>, nonce: Nonce, command: Command) -> Result<Answer, Refusal> {
         match self.read(|catalog| catalog.answer_to(nonce).cloned()) {
-            Some(answer) => answer.map(drop),
-            None => self.propose(command).await.map(drop),
+            Some(answer) => answer,
+            None => self.propose(command).await,
         }
     }
 

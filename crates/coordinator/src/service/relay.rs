@@ -18,7 +18,7 @@ const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The most that one principal's calls may take of the connections that all relayed calls share.
 const BYTES_PER_PRINCIPAL_MAX: usize = 4 << 20;
-/// What a call counts for beyond its reply, so that the number of long polls is bounded too.
+/// What a call counts for beyond its request and its reply, so that the number of long polls is bounded too.
 const CALL_BYTES: usize = 2 << 10;
 
 /// Makes calls on clients' behalf.
@@ -49,7 +49,8 @@ impl Relay {
                 .or_insert_with(|| Arc::new(Semaphore::new(BYTES_PER_PRINCIPAL_MAX)))
                 .clone()
         };
-        let bytes = (request.reply_bytes() + CALL_BYTES).min(BYTES_PER_PRINCIPAL_MAX);
+        let request_bytes = postcard::experimental::serialized_size(&request).expect("it can be encoded");
+        let bytes = (request_bytes + request.reply_bytes() + CALL_BYTES).min(BYTES_PER_PRINCIPAL_MAX);
         let permit = share.acquire_many_owned(bytes as u32).await.expect("it is never closed");
         let (connection, (reply, outcome)) = (self.pool.get(addr), oneshot::channel());
         runtime::spawn(async move {

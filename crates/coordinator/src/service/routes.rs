@@ -87,13 +87,13 @@ impl CoordinatorService {
         self.route(router, operator::get_repair_info);
         self.route(router, operator::set_limits);
         self.route(router, operator::rebalance);
-        self.route_with_token(router, operator::preview_drop);
+        self.route(router, operator::preview_drop);
         self.route(router, operator::trim);
         self.route(router, operator::set_retention);
         self.route(router, operator::get_retention);
-        self.route_with_token(router, operator::list_trash);
+        self.route(router, operator::list_trash);
         self.route_with_token(router, operator::undelete);
-        self.route_with_token(router, operator::empty_trash);
+        self.route(router, operator::empty_trash);
     }
 
     /// Routes `R` to this member's leader. A request still running when the leader epoch ends is refused as in doubt.

@@ -28,7 +28,7 @@ pub async fn set_width(
     loop {
         let path = request.path.clone();
         let Misfits { too_wide, too_narrow } =
-            leader.query(token, move |catalog| misfits(&catalog, &path)).await??;
+            leader.query(move |catalog| misfits(&catalog, &path)).await??;
         for file in too_wide.iter().chain(&too_narrow) {
             leases::step(&leader, |manager, cx| manager.fit_width(*file, cx));
         }

@@ -29,6 +29,7 @@ pub struct Cluster {
     appender: Rc<Appender>,
     acknowledged: RefCell<Vec<Offset>>,
     running: Running,
+    config: Config,
 }
 
 /// Runs `script` on a few seeds, each with a fresh cluster whose file has had some appends.
@@ -41,13 +42,26 @@ pub fn scripted_with_repair_delay<F: Future<Output = ()> + 'static>(
     repair_delay: Duration,
     script: fn(Rc<Cluster>) -> F,
 ) {
-    for seed in 0..SEEDS {
-        sim_runtime::run(seed, move |world| async move {
-            let cluster = Rc::new(Cluster::start(world, servers, repair_delay).await);
-            cluster.append(20).await;
-            runtime::timeout(TIMEOUT, script(cluster)).await.expect("the script is stuck");
-        });
-    }
+    (0..SEEDS).for_each(|seed| run(seed, servers, repair_delay, Config::default(), script));
+}
+
+/// Runs `script` on one seed, since a script that needs other limits usually does much work to reach them.
+pub fn scripted_with_config<F: Future<Output = ()> + 'static>(config: Config, script: fn(Rc<Cluster>) -> F) {
+    run(0, 6, Settings::default().repair_delay, config, script);
+}
+
+fn run<F: Future<Output = ()> + 'static>(
+    seed: u64,
+    servers: usize,
+    repair_delay: Duration,
+    config: Config,
+    script: fn(Rc<Cluster>) -> F,
+) {
+    sim_runtime::run(seed, move |world| async move {
+        let cluster = Rc::new(Cluster::start(world, servers, repair_delay, config).await);
+        cluster.append(20).await;
+        runtime::timeout(TIMEOUT, script(cluster)).await.expect("the script is stuck");
+    });
 }
 
 pub fn addr(machine: &Machine) -> Addr {
@@ -59,13 +73,13 @@ fn record(nth: usize) -> Vec<u8> {
 }
 
 impl Cluster {
-    async fn start(world: World, servers: usize, repair_delay: Duration) -> Self {
+    async fn start(world: World, servers: usize, repair_delay: Duration, config: Config) -> Self {
         let machines =
             |role, count| (0..count).map(|nth| world.machine(&format!("{role}{nth}"))).collect::<Vec<_>>();
         let (members, servers, client_machine) =
             (machines("member", 3), machines("server", servers), world.machine("client"));
         let (addrs, running): (Vec<_>, _) = (members.iter().map(addr).collect(), Rc::default());
-        members.iter().for_each(|member| start_member(member, &addrs, &running));
+        members.iter().for_each(|member| start_member(member, &addrs, &running, config.clone()));
         servers.iter().for_each(|server| start_server(server, &addrs));
         let expected = servers.len();
         let connecting = client_machine.run(async move {
@@ -90,6 +104,7 @@ impl Cluster {
             appender,
             acknowledged: RefCell::default(),
             running,
+            config,
         }
     }
 
@@ -97,7 +112,7 @@ impl Cluster {
         machine.crash();
         let addrs: Vec<_> = self.members.iter().map(addr).collect();
         if addrs.contains(&addr(machine)) {
-            start_member(machine, &addrs, &self.running);
+            start_member(machine, &addrs, &self.running, self.config.clone());
         } else {
             start_server(machine, &addrs);
         }
@@ -187,16 +202,10 @@ impl Cluster {
     }
 }
 
-fn start_member(machine: &Machine, peers: &[Addr], running: &Running) {
+fn start_member(machine: &Machine, peers: &[Addr], running: &Running, config: Config) {
     let (listen, dir, peers) = (addr(machine), "/data".into(), peers.to_vec());
-    let options = tallyfs_coordinator::StartOptions {
-        credentials: None,
-        listen,
-        advertise: None,
-        dir,
-        peers,
-        config: Config::default(),
-    };
+    let options =
+        tallyfs_coordinator::StartOptions { credentials: None, listen, advertise: None, dir, peers, config };
     let (running, here) = (running.clone(), machine.clone());
     machine.spawn(async move {
         let member = Rc::new(Coordinator::start(options).await.unwrap());

@@ -3,6 +3,7 @@
 mod ages;
 mod cluster;
 mod elections;
+mod floods;
 mod heartbeats;
 mod losses;
 mod partitions;

@@ -49,4 +49,11 @@ impl<R: Request> Request for Relayed<R> {
     fn reply_bytes(&self) -> usize {
         self.request.reply_bytes()
     }
+
+    fn relayed_for(&self) -> Option<Principal> {
+        match self.hop {
+            Hop::ToFollower { .. } => None,
+            Hop::ToLeader { principal } => Some(principal),
+        }
+    }
 }

@@ -17,6 +17,7 @@ macro_rules! on_both_networks {
 }
 
 mod failures;
+mod fairness;
 mod flow;
 mod handshake;
 mod limits;

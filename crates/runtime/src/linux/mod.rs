@@ -35,6 +35,10 @@ impl Host for Linux {
         std::thread::available_parallelism().map_or(1, usize::from)
     }
 
+    fn worker_count(&self) -> usize {
+        tokio::runtime::Handle::current().metrics().num_workers()
+    }
+
     fn random(&self) -> u64 {
         // Asking the kernel each time leaves no state for a forked child to share with its parent (S8).
         rand::rngs::SysRng.try_next_u64().expect("the kernel gives random bytes")

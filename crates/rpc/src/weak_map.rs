@@ -1,34 +1,9 @@
-//! Round robin between principals, for costly work that a node does one piece at a time.
+//! A map whose values are shared by whoever is using them.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
-
-/// A lock whose queue has one waiter for each principal. A principal's other requests wait behind that one.
-pub struct FairMutex<P> {
-    queue: Arc<Queue<()>>,
-    by_principal: WeakMap<P, Queue<()>>,
-}
-
-/// Holds a [`FairMutex`]. It should be kept by whatever does the work, which may outlast the request.
-pub struct FairMutexGuard {
-    _guards: [OwnedMutexGuard<()>; 2],
-}
-
-impl<P> Default for FairMutex<P> {
-    fn default() -> Self {
-        Self { queue: Arc::default(), by_principal: WeakMap::default() }
-    }
-}
-
-impl<P: Ord> FairMutex<P> {
-    pub async fn lock(&self, principal: P) -> FairMutexGuard {
-        let own = self.by_principal.get(principal).lock_owned().await;
-        FairMutexGuard { _guards: [self.queue.clone().lock_owned().await, own] }
-    }
-}
 
 /// Values that are made when first asked for, and last for as long as somebody holds them.
 pub struct WeakMap<K, V>(Mutex<BTreeMap<K, Weak<V>>>);

@@ -1,0 +1,101 @@
+//! Proposing commands, and sharing the Raft log between the clients that want them.
+//!
+//! A command for a client's request waits in a [`FairQueue`], and is charged for its bytes and the time that it took to
+//! apply. The commands of chunkservers, of operators and of the leader itself don't wait, so a seal is behind no more
+//! than the few clients' commands that are in flight.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::{Principal, Refusal};
+use rpc::{FairQueue, Turn};
+use tokio::sync::oneshot;
+
+use super::Leader;
+use crate::catalog::{Answer, Command};
+
+/// How many of clients' commands may be in flight. It is enough to fill the log's batches on a slow disk.
+const IN_FLIGHT_MAX: usize = 512;
+/// Those may be expected to take this long to apply, and as long again as the log takes to sync. Any less would leave the
+/// leader idle during syncs, and any more would only be a queue for every other command and every read to wait in.
+const BACKLOG_MIN: Duration = Duration::from_millis(1);
+/// A command that has waited this long for its turn is refused.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A log that is fuller than this is growing faster than it is purged.
+const LOG_PERCENT_NORMAL: u64 = 25;
+
+pub fn new_queue() -> Arc<FairQueue> {
+    FairQueue::new(IN_FLIGHT_MAX)
+}
+
+/// Backpressure from the log, which lets a slow follower or a slow snapshot catch up. It narrows to one command at a time
+/// long before it stops, since that slows a flood and still serves a client that asks for little.
+fn in_flight_max(log_percent: u64) -> usize {
+    match log_percent {
+        100.. => 0,
+        _ => (IN_FLIGHT_MAX >> (log_percent.saturating_sub(LOG_PERCENT_NORMAL) / 2)).max(1),
+    }
+}
+
+impl Leader {
+    /// Commits a command, in the share of the client whose request is being answered, if there is one. Dropping the
+    /// future doesn't withdraw it.
+    pub async fn propose(self: &Arc<Self>, command: Command) -> Result<Answer, Refusal> {
+        self.check_history()?;
+        let (leader, principal) = (self.clone(), rpc::current_principal());
+        let (reply, answer) = oneshot::channel();
+        // The request's own task may be waiting for a thread, and mustn't hold a turn meanwhile.
+        self.spawn(async move { _ = reply.send(leader.commit(command, principal).await) });
+        answer.await.unwrap_or(Err(Refusal::InDoubt))
+    }
+
+    /// Proposes a command without waiting or retrying, so it is only for those whose cause will be seen again.
+    pub(super) fn propose_in_background(self: &Arc<Self>, command: Command) {
+        let leader = self.clone();
+        self.spawn(async move { drop(leader.propose(command).await) });
+    }
+
+    async fn commit(&self, command: Command, principal: Option<Principal>) -> Result<Answer, Refusal> {
+        let turn = match principal {
+            Some(principal) => Some(self.proposal_turn(principal).await?),
+            None => None,
+        };
+        let _under_way = self.proposals_under_way.subscribe();
+        self.check_history()?;
+        let proposed = self.leadership.propose_with_cost(self.clock.stamp(command)).await;
+        if matches!(proposed, Err(Refusal::InDoubt)) {
+            // It may yet be applied unnoticed, so what is in memory can't be trusted to match the catalog.
+            self.step_down();
+        }
+        let (outcome, cost) = proposed?;
+        let began = runtime::now();
+        outcome.changes.iter().for_each(|change| self.handle_change(change));
+        if let Some(mut turn) = turn {
+            turn.charge(cost + began.elapsed());
+            self.apply_backpressure();
+        }
+        outcome.answer
+    }
+
+    async fn proposal_turn(&self, principal: Principal) -> Result<Turn, Refusal> {
+        runtime::timeout(QUEUE_TIMEOUT, self.proposal_queue.turn(principal)).await.map_err(|_| {
+            Refusal::Unavailable(format!(
+                "the coordinators' log had no room for this change in {} s; try again",
+                QUEUE_TIMEOUT.as_secs()
+            ))
+        })
+    }
+
+    /// Lets clients' commands through again when the log has been purged.
+    pub(super) async fn watch_log(self: Arc<Self>) {
+        loop {
+            self.apply_backpressure();
+            runtime::sleep(self.config.consensus.heartbeat_interval).await;
+        }
+    }
+
+    fn apply_backpressure(&self) {
+        self.proposal_queue.set_turns_max(in_flight_max(self.consensus.log_percent()));
+        self.proposal_queue.set_backlog_max(BACKLOG_MIN + self.consensus.sync_time());
+    }
+}

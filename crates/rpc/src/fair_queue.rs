@@ -1,0 +1,205 @@
+//! Start-time fair queueing between principals, for any work of which a node does only so much at once.
+//!
+//! Each piece of work waits for a turn, and is then charged the time that it really took. The next turn goes to the
+//! waiting principal that has been charged least. No turn is left unused while anyone waits, so a principal that is
+//! alone gets them all.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::Principal;
+use runtime::Instant;
+use tokio::sync::oneshot;
+
+/// The least that a turn is charged, so that principals whose work is too quick to time still alternate.
+const COST_MIN: Duration = Duration::from_micros(1);
+/// How much a principal may save up by asking for less than its share. A charge is mostly noise when a thread is preempted
+/// or waits for a lock, and one such charge mustn't put a light user behind a flood.
+const CREDIT_MAX: Duration = Duration::from_millis(20);
+/// A principal's estimate is a moving average of about this many of its turns.
+const ESTIMATE_TURNS: u32 = 16;
+/// A principal that has had no turn for this long may be forgotten, with its debt and its estimate.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct FairQueue(Mutex<State>);
+
+struct State {
+    turns_max: usize,
+    backlog_max: Duration,
+    turns: usize,
+    /// The sum of the estimates of the turns under way.
+    backlog: Duration,
+    /// Virtual time: what the principal that got the latest turn had been charged.
+    virtual_time: Duration,
+    accounts: BTreeMap<Principal, Account>,
+    /// The principals that have waiters, by what they have been charged.
+    line: BTreeSet<(Duration, Principal)>,
+    /// Idle accounts are dropped when there are this many accounts.
+    prune_at: usize,
+}
+
+struct Account {
+    /// Turns under way count for their estimates.
+    charged: Duration,
+    estimate: Duration,
+    turns: usize,
+    last_turn: Instant,
+    waiters: VecDeque<oneshot::Sender<Turn>>,
+}
+
+/// The right to do one piece of work, until this is dropped. It should be kept by whatever does the work, which may
+/// outlast the request.
+pub struct Turn {
+    queue: Arc<FairQueue>,
+    principal: Principal,
+    estimate: Duration,
+    cost: Duration,
+}
+
+impl FairQueue {
+    /// A queue that has `turns_max` turns under way at most.
+    pub fn new(turns_max: usize) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(State {
+            turns_max,
+            backlog_max: Duration::MAX,
+            turns: 0,
+            backlog: Duration::ZERO,
+            virtual_time: Duration::ZERO,
+            accounts: BTreeMap::new(),
+            line: BTreeSet::new(),
+            prune_at: 0,
+        })))
+    }
+
+    /// Waits for a turn. One principal's turns come in the order in which it asked for them.
+    pub async fn turn(self: &Arc<Self>, principal: Principal) -> Turn {
+        let granted = {
+            let mut state = self.0.lock();
+            state.open_account(principal);
+            if state.has_room() {
+                return state.begin_turn(self, principal);
+            }
+            state.enqueue(principal)
+        };
+        granted.await.expect("a waiter is dropped only once it has given up")
+    }
+
+    /// Turns that are under way run to their end.
+    pub fn set_turns_max(self: &Arc<Self>, turns_max: usize) {
+        self.change(|state| state.turns_max = turns_max);
+    }
+
+    /// For work that is pipelined, where a newcomer also waits for the turns under way. No turn begins while those are
+    /// expected to cost `backlog_max`, going by what each principal's last turns cost.
+    pub fn set_backlog_max(self: &Arc<Self>, backlog_max: Duration) {
+        self.change(|state| state.backlog_max = backlog_max);
+    }
+
+    /// Makes a change, and gives out the turns that it has made room for.
+    fn change(self: &Arc<Self>, change: impl FnOnce(&mut State)) {
+        let grants: Vec<_> = {
+            let mut state = self.0.lock();
+            change(&mut state);
+            std::iter::from_fn(|| state.next_in_line(self)).collect()
+        };
+        // This is outside the lock, since a turn is dropped here if its waiter has only just given up.
+        for (waiter, turn) in grants {
+            drop(waiter.send(turn));
+        }
+    }
+}
+
+impl State {
+    fn has_room(&self) -> bool {
+        self.turns < self.turns_max && self.backlog < self.backlog_max
+    }
+
+    fn open_account(&mut self, principal: Principal) {
+        if self.accounts.len() >= self.prune_at {
+            self.accounts.retain(|_, it| {
+                it.turns > 0 || !it.waiters.is_empty() || it.last_turn.elapsed() < IDLE_TIMEOUT
+            });
+            self.prune_at = 2 * self.accounts.len() + 1;
+        }
+        let account = self.accounts.entry(principal).or_insert_with(|| Account {
+            charged: Duration::ZERO,
+            estimate: COST_MIN,
+            turns: 0,
+            last_turn: runtime::now(),
+            waiters: VecDeque::new(),
+        });
+        if account.waiters.is_empty() {
+            account.charged = account.charged.max(self.virtual_time.saturating_sub(CREDIT_MAX));
+        }
+    }
+
+    /// Changes an account, and keeps its place in the line true.
+    fn update<T>(&mut self, principal: Principal, update: impl FnOnce(&mut Account) -> T) -> T {
+        let account = self.accounts.get_mut(&principal).expect("an account in use is kept");
+        self.line.remove(&(account.charged, principal));
+        let updated = update(account);
+        if !account.waiters.is_empty() {
+            self.line.insert((account.charged, principal));
+        }
+        updated
+    }
+
+    fn enqueue(&mut self, principal: Principal) -> oneshot::Receiver<Turn> {
+        let (waiter, granted) = oneshot::channel();
+        self.update(principal, |account| {
+            while account.waiters.pop_front_if(|waiter| waiter.is_closed()).is_some() {}
+            account.waiters.push_back(waiter);
+        });
+        granted
+    }
+
+    fn next_in_line(&mut self, queue: &Arc<FairQueue>) -> Option<(oneshot::Sender<Turn>, Turn)> {
+        loop {
+            let (_, principal) = *self.line.first().filter(|_| self.has_room())?;
+            let waiter = self.update(principal, |account| account.waiters.pop_front())?;
+            if !waiter.is_closed() {
+                return Some((waiter, self.begin_turn(queue, principal)));
+            }
+        }
+    }
+
+    fn begin_turn(&mut self, queue: &Arc<FairQueue>, principal: Principal) -> Turn {
+        let (start, estimate) = self.update(principal, |account| {
+            let start = account.charged;
+            account.charged += account.estimate;
+            account.turns += 1;
+            (start, account.estimate)
+        });
+        self.virtual_time = self.virtual_time.max(start);
+        self.turns += 1;
+        self.backlog += estimate;
+        Turn { queue: queue.clone(), principal, estimate, cost: Duration::ZERO }
+    }
+
+    fn end_turn(&mut self, turn: &Turn) {
+        let cost = turn.cost.max(COST_MIN);
+        self.turns -= 1;
+        self.backlog -= turn.estimate;
+        self.update(turn.principal, |account| {
+            account.charged = account.charged + cost - turn.estimate;
+            account.estimate = (account.estimate * (ESTIMATE_TURNS - 1) + cost) / ESTIMATE_TURNS;
+            account.turns -= 1;
+            account.last_turn = runtime::now();
+        });
+    }
+}
+
+impl Turn {
+    /// Adds to what the turn has cost.
+    pub fn charge(&mut self, cost: Duration) {
+        self.cost += cost;
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.queue.change(|state| state.end_turn(self));
+    }
+}

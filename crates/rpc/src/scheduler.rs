@@ -1,0 +1,91 @@
+//! Sharing a node's threads between principals.
+//!
+//! A task that works for a client takes a turn from a [`FairQueue`] each time that it is polled, and is charged for as
+//! long as the poll took. So a request holds nothing while it sleeps, and needs no declared cost. There is one turn for
+//! each thread. Other tasks take none, and so wait behind about one poll of a client's, however many are ready to run.
+
+use std::future::poll_fn;
+use std::mem;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::Principal;
+
+use crate::{FairQueue, Turn};
+
+/// After this much of clients' work, turns are kept back until a thread has run its other tasks and polled the network.
+/// A running task would otherwise always find a turn free, and tasks would run in the order of their arrival.
+const TIME_SLICE: Duration = Duration::from_micros(200);
+
+tokio::task_local! {
+    static PRINCIPAL: Principal;
+}
+
+/// The client whose request this task is answering. `None` is the work of a node or an operator, and all work on a
+/// node that doesn't [share its threads](crate::Router::share_threads).
+pub fn current_principal() -> Option<Principal> {
+    PRINCIPAL.try_get().ok()
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Scheduler(Option<Arc<Threads>>);
+
+struct Threads {
+    queue: Arc<FairQueue>,
+    slice: Mutex<TimeSlice>,
+}
+
+#[derive(Default)]
+struct TimeSlice {
+    used: Duration,
+    kept_back: Vec<Turn>,
+}
+
+impl Scheduler {
+    pub fn sharing(thread_count: usize) -> Self {
+        Self(Some(Arc::new(Threads { queue: FairQueue::new(thread_count), slice: Mutex::default() })))
+    }
+
+    /// Runs `work` in the share of whichever principal it is working for at each poll.
+    pub async fn run<F: Future>(
+        &self,
+        principal: impl Fn() -> Option<Principal>,
+        mut work: Pin<&mut F>,
+    ) -> F::Output {
+        while let Some((threads, principal)) = self.0.as_ref().zip(principal()) {
+            let turn = threads.queue.turn(principal).await;
+            let began = runtime::now();
+            let polled =
+                poll_fn(|cx| Poll::Ready(PRINCIPAL.sync_scope(principal, || work.as_mut().poll(cx)))).await;
+            threads.end_turn(turn, began.elapsed());
+            match polled {
+                Poll::Ready(output) => return output,
+                Poll::Pending => futures::pending!(),
+            }
+        }
+        work.await
+    }
+}
+
+impl Threads {
+    fn end_turn(self: &Arc<Self>, mut turn: Turn, cost: Duration) {
+        turn.charge(cost);
+        let mut slice = self.slice.lock();
+        slice.used += cost;
+        if slice.used < TIME_SLICE {
+            return;
+        }
+        slice.kept_back.push(turn);
+        if slice.kept_back.len() == 1 {
+            let threads = self.clone();
+            runtime::spawn(async move {
+                runtime::yield_now().await;
+                let ended = mem::take(&mut *threads.slice.lock());
+                drop(ended);
+            });
+        }
+    }
+}
