@@ -24,4 +24,5 @@ pub mod scenario;
 pub mod spells;
 pub mod supervise;
 pub mod synthetic;
+pub mod tenants;
 mod width_limits;

@@ -17,7 +17,7 @@ use tallyfs_lab::report::Report;
 use tallyfs_lab::rig::{SkippedSyncs, workspace};
 use tallyfs_lab::scenario::{Place, Scenario};
 use tallyfs_lab::synthetic::fake_chunkserver;
-use tallyfs_lab::{random_scenario, remote, run, scale, spells, supervise};
+use tallyfs_lab::{random_scenario, remote, run, scale, spells, supervise, tenants};
 
 /// Runs scenarios of load and faults on real processes, and checks every promise.
 ///
@@ -47,6 +47,13 @@ enum Cli {
         machine: Machine,
         #[command(subcommand)]
         measurement: scale::Measurement,
+    },
+    /// Has one tenant flood a secured cluster with each kind of request, and judges what that does to another
+    Tenants {
+        #[command(flatten)]
+        machine: Machine,
+        #[command(flatten)]
+        options: tenants::Options,
     },
     /// Records this machine's syncs, scheduling delay and round trips under a steady load, for `spells`
     Probe(spells::probe::Probe),
@@ -200,6 +207,9 @@ fn main() -> ExitCode {
         Cli::Check(args) => args.output.show(&args.histories[0], args.check()),
         Cli::Scale { machine, measurement } => {
             machine.binary().and_then(|binary| measurement.take(&binary, &machine.dir())).map(|()| true)
+        }
+        Cli::Tenants { machine, options } => {
+            machine.binary().and_then(|binary| options.run(&binary, &machine.dir()))
         }
         Cli::Probe(probe) => probe.run().map(|()| true),
         Cli::Spells(spells) => spells.report().map(|text| print!("{text}")).map(|()| true),

@@ -124,6 +124,14 @@ scenarios! {
     wide_failovers wide_partitions wide_power_loss wide_leader_loss wide_by_load
 }
 
+/// It fails if a flood is missing or isn't understood, if anything of the other tenant's fails, or if memory runs away.
+#[test]
+fn a_tenant_floods_with_every_kind_of_request() {
+    let _permit = ClusterPermit::take();
+    let small = "tenants --files 200 --leases 20 --seconds 0.2 --in-flight 256 --untimed";
+    assert!(lab().args(small.split(' ')).status().unwrap().success());
+}
+
 #[test]
 fn a_random_mix() {
     mix_is_safe(1);

@@ -17,6 +17,7 @@ use client::Client;
 use runtime::Instant;
 use tokio::runtime::Runtime;
 
+pub(crate) use self::background_load::next_lease;
 use crate::clients::{Share, WorkerPool};
 use crate::rig::workspace::Workspace;
 use crate::rig::{NodeId, Requirements, Rig};

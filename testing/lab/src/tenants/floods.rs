@@ -1,0 +1,212 @@
+//! The costliest use that we know of each kind of request that a token for one directory may send.
+
+#[path = "../../../fuzz/src/draw.rs"]
+#[expect(dead_code, reason = "the fuzzers use the rest")]
+mod draw;
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::BoxFuture;
+use protocol::frame::Header;
+use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail};
+use protocol::messages::housekeeping::{
+    EmptyTrash, GetRetention, Keep, ListTrash, PreviewDrop, Retention, SetRetention, Trim, Undelete,
+};
+use protocol::messages::layout::{AwaitLease, CannotReach, ListLeases, Locate, TailViaLeader, Watch};
+use protocol::messages::members::FindLeader;
+use protocol::messages::namespace::{List, MakeDirectory, Open, Remove, Rename, Stat};
+use protocol::messages::tokens::{GetFileToken, GetWriterId};
+use protocol::messages::width::{GetWidth, SetWidth, WidthLimits};
+use protocol::messages::{Visitor, visit_requests};
+use protocol::{Access, ChunkIndex, FileId, FilePath, Nonce, Offset, Request, Sequence, Version, WriterId};
+
+use self::draw::{Input, KnownValues};
+use super::attacker::{DIRECTORY, FULL_PAGE, Sender};
+
+const RETENTION: Option<Retention> = Some(Retention { age: Some(Duration::from_secs(3600)), bytes: None });
+
+#[derive(Clone)]
+pub struct Flood {
+    pub name: String,
+    /// The kind of request that it is a flood of. It may send others to give that one something to work on.
+    pub method: u16,
+    /// Gives `None` if a refusal cut it short.
+    pub step: fn(&Sender) -> BoxFuture<'_, Option<()>>,
+}
+
+/// Each entry is the kind of request, a suffix for the name if the kind has several floods, and one step of the flood.
+macro_rules! floods {
+    ($sender:ident; $($request:ident $($suffix:literal)? => $step:expr;)*) => {
+        vec![$(Flood {
+            name: concat!(stringify!($request) $(, "-", $suffix)?).to_owned(),
+            method: $request::METHOD,
+            step: |$sender| Box::pin(async move { _ = $step; Some(()) }),
+        }),*]
+    };
+}
+
+/// Fails if the protocol has a request that such a token may send, and that has no flood here.
+pub fn all() -> Result<Vec<Flood>> {
+    let floods = floods! { it;
+        FindLeader => it.call(FindLeader).await;
+        Stat => it.call(Stat { path: it.attacker.data.0.clone() }).await;
+        List => it.call(List { path: path(FULL_PAGE), after: None }).await;
+        Open => create(it).await;
+        MakeDirectory "same" => {
+            it.call(MakeDirectory { nonce: nonce(), path: it.path(vec!["x".repeat(255); 15].join("/")) }).await
+        };
+        MakeDirectory "deep" => {
+            let path = path(&format!("{}{}", it.new_path(), "/x".repeat(60)));
+            it.call(MakeDirectory { nonce: nonce(), path }).await
+        };
+        Rename => {
+            let (from, node) = create(it).await?;
+            it.call(Rename { nonce: nonce(), from, node, to: it.new_path(), replace: None }).await
+        };
+        Remove => remove(it, create(it).await?).await;
+        Remove "leased" => remove(it, create_with_lease(it).await?).await;
+
+        AwaitLease => it.call(AwaitLease { file: any_file(it), past: Version(0) }).await;
+        AwaitLease "new" => create_with_lease(it).await;
+        Locate => it.call(Locate { file: data_file(it), from: ChunkIndex(0), limit: u32::MAX }).await;
+        ListLeases => it.call(ListLeases { file: data_file(it) }).await;
+        Watch => it.call(Watch { file: data_file(it), past: Version(0) }).await;
+        CannotReach => {
+            let offer = it.call(AwaitLease { file: any_file(it), past: Version(0) }).await?.pop()?;
+            it.call(CannotReach { lease: offer.lease.id }).await
+        };
+        TailViaLeader => it.call(TailViaLeader { lease: lease(it).id, from: Offset(0), wait: false }).await;
+        GetFileToken => it.call(GetFileToken { token: it.attacker.key, file: any_file(it) }).await;
+        GetWriterId => it.call(GetWriterId { file: any_file(it), writer: WriterId(1) }).await;
+
+        GetWidth => it.call(GetWidth { path: path(FULL_PAGE) }).await;
+        SetWidth => {
+            let width = 1 + runtime::random_below(16) as u32;
+            it.call(SetWidth { path: it.path("data"), limits: Some(WidthLimits { min: width, max: width }) }).await
+        };
+        SetWidth "directory" => it.call(SetWidth { path: path(DIRECTORY), limits: None }).await;
+        GetRetention => it.call(GetRetention { path: path(FULL_PAGE) }).await;
+        SetRetention => {
+            let (path, node) = create(it).await?;
+            it.call(SetRetention { path, node, retention: RETENTION }).await
+        };
+        PreviewDrop => it.call(PreviewDrop::SetRetention { path: path(DIRECTORY), retention: RETENTION }).await;
+        Trim => {
+            let (path, file) = (it.attacker.data.0.clone(), data_file(it));
+            it.call(Trim { path, file, keep: Keep::From(Offset(0)) }).await
+        };
+        ListTrash => {
+            remove(it, create(it).await?).await;
+            it.call(ListTrash { within: path(DIRECTORY), after: None }).await
+        };
+        Undelete => {
+            let (path, node) = remove(it, create(it).await?).await?;
+            it.call(Undelete { nonce: nonce(), path, node, to: it.new_path() }).await
+        };
+        EmptyTrash => {
+            let (within, _) = remove(it, create(it).await?).await?;
+            let page = it.call(ListTrash { within: within.clone(), after: None }).await?;
+            it.call(EmptyTrash { within, entries: page.entries.iter().map(|entry| entry.key).collect() }).await
+        };
+
+        Ping => it.call_server(&lease(it).primary().addr, Ping, &[]).await;
+        Append => {
+            let (lease, writer) = (lease(it), WriterId(runtime::random()));
+            let frame = [&Header::record(writer, Sequence(0), b"x").encode()[..], b"x"].concat();
+            let append = Append { lease: lease.id, writer, oldest_outstanding: Sequence(0) };
+            it.call_server(&lease.primary().addr, append, &[frame.into()]).await
+        };
+        Tail => {
+            let lease = lease(it);
+            let tail = Tail { lease: lease.id, from: Offset(0), max_bytes: MAX_READ_BYTES, wait: false };
+            it.call_server(&lease.primary().addr, tail, &[]).await
+        };
+        Read => {
+            let (addr, Check { disk, handle }) = any_replica(it);
+            let read = Read { disk, handle, version: handle.lease.version, position: 0, length: MAX_READ_BYTES };
+            it.call_server(addr, read, &[]).await
+        };
+        Check => {
+            let (addr, check) = any_replica(it);
+            it.call_server(addr, check, &[]).await
+        };
+        ReportDamage => {
+            let (addr, Check { disk, handle }) = any_replica(it);
+            it.call_server(addr, ReportDamage { disk, handle }, &[]).await
+        };
+    };
+    let mut missing = Missing { floods: &floods, names: Vec::new() };
+    visit_requests(&mut missing);
+    ensure!(missing.names.is_empty(), "a tenant may send {:?}, so add a flood for each", missing.names);
+    Ok(floods)
+}
+
+/// Collects the requests that a token for one directory may send, and that have no flood.
+struct Missing<'a> {
+    floods: &'a [Flood],
+    names: Vec<&'static str>,
+}
+
+impl Visitor for Missing<'_> {
+    fn visit<R: Request>(&mut self) {
+        let mut known = KnownValues::default();
+        known.add_all([path(DIRECTORY)]);
+        let request: R = Input::new(&[]).draw(&known).expect("zeros and a path make any request");
+        let is_allowed = match request.access() {
+            Access::Anyone | Access::Path(..) | Access::Move(..) | Access::File(..) => true,
+            Access::Observer
+            | Access::Admin
+            | Access::Operator
+            | Access::Chunkserver
+            | Access::Coordinator => false,
+        };
+        if is_allowed && self.floods.iter().all(|flood| flood.method != R::METHOD) {
+            self.names.push(std::any::type_name::<R>());
+        }
+    }
+}
+
+fn nonce() -> Nonce {
+    Nonce(runtime::random())
+}
+
+fn path(text: &str) -> FilePath {
+    text.parse().expect("the floods' paths are valid")
+}
+
+fn data_file(sender: &Sender) -> FileId {
+    sender.attacker.data.1.id.file
+}
+
+fn any_file(sender: &Sender) -> FileId {
+    let files = &sender.attacker.files;
+    files[runtime::random_below(files.len() as u64) as usize]
+}
+
+fn lease(sender: &Sender) -> protocol::Lease {
+    sender.attacker.lease.lock().clone()
+}
+
+fn any_replica(sender: &Sender) -> (&protocol::Addr, Check) {
+    let lease = &sender.attacker.data.1;
+    let replica = &lease.replicas[runtime::random_below(3) as usize];
+    (&replica.addr, Check { disk: replica.disk, handle: lease.id.handle(lease.first) })
+}
+
+async fn create(sender: &Sender) -> Option<(FilePath, FileId)> {
+    let path = sender.new_path();
+    let opened = sender.call(Open { path: path.clone(), create: Some(nonce()) }).await?;
+    Some((path, opened.file))
+}
+
+async fn create_with_lease(sender: &Sender) -> Option<(FilePath, FileId)> {
+    let (path, file) = create(sender).await?;
+    sender.call(AwaitLease { file, past: Version(0) }).await?;
+    Some((path, file))
+}
+
+async fn remove(sender: &Sender, (path, file): (FilePath, FileId)) -> Option<(FilePath, FileId)> {
+    sender.call(Remove { nonce: nonce(), path: path.clone(), node: Some(file), recursive: true }).await?;
+    Some((path, file))
+}
