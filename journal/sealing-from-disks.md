@@ -49,6 +49,11 @@ real loss was enough. And adoption used the same timer, so it also removed a liv
 
 The copy needs room on the disk. A crash between its two renames leaves the disk with no replica, and the original in quarantine.
 
+## In the simulator
+
+One seed in ten has read errors that last for an hour or two, and that don't count as losses. 4,000 seeds passed, and a timer that was put back as a mutant failed 3 of the first 158.
+Simulating every second of those hours made one seed take minutes, so the cluster is frozen for most of them. The sweep takes about a quarter more steps than it did.
+
 ## Other timers
 
 We looked for any other passing of time that can give up acknowledged data, and found none. The grace period only starts copies. A stale replica is deleted only once three holders have verified

@@ -154,15 +154,15 @@ A group also leaves such a server less CPU for its heartbeats, and it sometimes 
 and discards made them stale. In 60 seeds of the test, 58 took 64 to 72 s and the others 102 and 119 s, and one run of a draft passed the limit of 120 s.
 One at a time, 100 replicas took over 150 s. With scrubs held back too, 240 seeds took about 3 s less, and the worst took 123 s, so that wasn't kept then.
 
-Seeds 428556, 434872 and 440755 later failed in the same way. In each, the only server of a rack is starved to 5 or 6 steps in 100 ms and misses heartbeats, so its chunks are copied
-elsewhere, and repair then wants them all back in that rack. We guessed that it was merely slow to delete. It was really doing work that didn't count. In two seeds the leader's timeout was
+Seeds 428556, 434872 and 440755 later failed in the same way. In each, the only server of a rack is starved to 5 or 6 steps in 100 ms, and has replicas of chunks that are now held
+elsewhere, and repair wants those back in that rack. We guessed that it was merely slow to delete. It was really doing work that didn't count. In two seeds the leader's timeout was
 1 or 1.5 s, so the server verified the same replicas again and again, and every reply was late. In the third, scrubs and copies shared its few steps with its audit. There were three changes:
 
 - A disk's timeout is twice its longest recent call, up to eight times the configured one.
 - While a disk is being audited, it gets no scrub, and no copy that is only for spread or balance.
 - A group of replicas to verify is no longer bounded by what fits in a log entry, which the simulator shrinks to as little as one.
 
-The table gives the seconds until the last excess replica was gone, at c92d183, against a limit of 120. The last column is five runs of the new test, with 30 replicas and a timeout of 1 s.
+The table gives about how many seconds passed until the last excess replica was gone, at c92d183, against a limit of 120. The last column is five runs of the new test, with 30 replicas and a timeout of 1 s.
 
 | | 428556 | 434872 | 440755 | The test |
 |---|---|---|---|---|
@@ -174,7 +174,7 @@ The table gives the seconds until the last excess replica was gone, at c92d183, 
 | All three changes | 72 | 12 | 46 | 28 to 46 |
 
 New timeouts change seed 434872 before its server is starved, so its last figure is from a build that turned the changes on only then. The time still grows with the replicas, so enough of them would still
-pass the limit. A disk that is left alone until it has *no* excess replica did no better, and one stuck chunk would have kept it from ever being scrubbed.
+pass the limit. Leaving a disk alone until it has *no* excess replica gained 7 s in one seed and nothing elsewhere, and one stuck chunk would have kept it from ever being scrubbed.
 
 Two fixes now stand between a rotten holder and a stuck seal, so that mutant undoes both. Seeds 572, 2144, 5302 and 54711 found mistakes in the
 simulator itself, which are described above and in [replaced-tests.md](replaced-tests.md), and have no test.
