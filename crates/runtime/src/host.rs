@@ -24,6 +24,10 @@ pub trait Host: Clock + Net + Disk {
         waker.wake_by_ref();
     }
 
+    fn worker_count(&self) -> usize {
+        1
+    }
+
     fn random(&self) -> u64;
 
     fn cover(&self, name: &'static str);
@@ -54,6 +58,11 @@ impl Drop for Entered {
     fn drop(&mut self) {
         ENTERED.set(self.previous.take());
     }
+}
+
+/// How many threads run this process's tasks, not counting disk threads.
+pub fn worker_count() -> usize {
+    with(|host| host.worker_count())
 }
 
 /// A random number, which is unpredictable on a real machine, even across a `fork`.
