@@ -7,7 +7,7 @@ use client::{Appender, Client};
 use protocol::Lease;
 use protocol::messages::admin::{ClusterStatus, Status};
 use runtime::{now, sleep};
-use sim_runtime::DiskLatency;
+use sim_runtime::{DiskLatency, Hang};
 use tallyfs_sim::{Cluster, Node, Settings};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -130,6 +130,25 @@ fn disks_that_all_stall_together_cause_no_failover() {
         disks().for_each(|disk| disk.set_latency(slow.clone()));
         story.append_for(10 * SECOND).await;
         assert_eq!(story.status().await.failover_count, 0);
+        disks().for_each(|disk| disk.set_latency(DiskLatency::default()));
+    });
+}
+
+#[test]
+fn a_disk_that_hangs_while_every_disk_is_slow_loses_its_lease_within_seven_seconds() {
+    tell(async |story| {
+        let disks = || story.cluster.servers.iter().flat_map(|server| server.volumes());
+        let slow = DiskLatency { sync: 2 * SECOND..=2 * SECOND, ..DiskLatency::default() };
+        disks().for_each(|disk| disk.set_latency(slow.clone()));
+        story.append_for(10 * SECOND).await;
+
+        story.replica(1).volumes().for_each(|disk| disk.hang(Hang::Syncs));
+        let watching = async {
+            sleep(7 * SECOND).await;
+            assert_eq!(story.status().await.failover_count, 1);
+        };
+        futures::join!(story.append_for(7 * SECOND), watching);
+        disks().for_each(|disk| disk.end_hang());
         disks().for_each(|disk| disk.set_latency(DiskLatency::default()));
     });
 }
