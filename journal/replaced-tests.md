@@ -512,7 +512,7 @@ These asserted mechanisms that [one failure detector](failure-detector.md) repla
 | Test | What it relied on | The new one |
 |---|---|---|
 | `no_overload_excuses_a_hung_replica_for_seven_seconds`, `a_replica_is_suspected_for_lagging_the_others_and_not_for_overload` | The primary's rule for a replica that lags | Deleted with the rule. `appends_leave_a_hung_disk_within_a_second…` is unchanged, and `failure_detection.rs` has `syncs_of_half_a_second_cause_no_failover`, `disks_that_all_stall_together_cause_no_failover` and `a_disk_that_hangs_while_every_disk_is_slow_loses_its_lease_within_seven_seconds` |
-| `a_slow_disk_is_left_behind_but_a_slow_cluster_is_left_alone` | The cause `Slow` | It expects `DiskStalled`. Its steps and limits are the same |
+| `a_slow_disk_is_left_behind_but_a_slow_cluster_is_left_alone` | The cause `Slow` | It expects `DiskSilent`. Its steps and limits are the same |
 | `timeouts_in_a_row_hold_back_only_the_lease_that_had_them` | A back-off for each file's line of leases | `a_servers_back_off_holds_back_only_timeouts_of_the_leases_that_it_was_given_meanwhile` makes the same four assertions of the server's back-off, which starts after one failure where the old one took three |
 | The three tests of `failover_limits.rs` that report primaries as unreachable | Such a report caused a failover | The same limits count the leases that move, and no failover is allowed at all |
 | `it_is_unhealthy_while_leases_keep_failing`, and the two tests of `power_cuts.rs` | They caused a failover by such a report | They use an operator's `FailOver`. Nothing else changed |

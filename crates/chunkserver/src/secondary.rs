@@ -64,5 +64,5 @@ pub(crate) async fn confirm(server: Arc<Server>, request: Confirm) -> Result<(),
 }
 
 pub(crate) async fn probe(server: Arc<Server>, request: Probe) -> Result<bool, Refusal> {
-    Ok(server.leases.secondary(request.lease)?.store.is_stalled())
+    Ok(server.leases.secondary(request.lease)?.store.is_silent())
 }

@@ -40,9 +40,10 @@ pub struct Config {
     pub quarantine_max_age: Duration,
     /// How often the health of a busy, full or failed disk is checked. An idle one is checked a fifth as often.
     pub check_interval: Duration,
-    /// A disk that has calls pending, and finishes none for this long, has stalled: leases leave it, and copies avoid
-    /// it. One whose calls have lately been slow gets longer.
+    /// A disk that has calls pending, and finishes none for this long, is avoided for new leases and copies.
     pub stall_timeout: Duration,
+    /// After a stall of this long, or more if its calls have lately been slow, the disk's leases are fenced.
+    pub silence_timeout: Duration,
     /// After a stall of this long, the disk counts as failed. A hard disk may take 7 s to give up on a bad sector.
     pub hang_timeout: Duration,
     /// How long to wait for the directory's lock, which a process that was just killed may still hold.
@@ -71,7 +72,8 @@ impl Default for Config {
             quarantine_bytes: 64 << 30,
             quarantine_max_age: Duration::from_secs(7 * 24 * 60 * 60),
             check_interval: Duration::from_secs(1),
-            stall_timeout: Duration::from_millis(650),
+            stall_timeout: Duration::from_millis(400),
+            silence_timeout: Duration::from_millis(650),
             hang_timeout: Duration::from_secs(8),
             lock_timeout: Duration::from_secs(1),
         }

@@ -295,9 +295,14 @@ impl Store {
         self.shared.failure()
     }
 
-    /// Whether calls are pending, and none has finished for at least [`Config::stall_timeout`].
+    /// Whether calls are pending, and none has finished for [`Config::stall_timeout`].
     pub fn is_stalled(&self) -> bool {
         self.shared.watchdog.is_stalled()
+    }
+
+    /// Whether it has been stalled for [`Config::silence_timeout`], and for longer than its recent calls would explain.
+    pub fn is_silent(&self) -> bool {
+        self.shared.watchdog.is_silent()
     }
 
     /// Whether a replica is being examined for a seal, or is adopting one.

@@ -19,8 +19,10 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 enum State {
     #[default]
     Answering,
-    /// It may only be busy, so leases leave it, but its chunks still count.
+    /// It may only be slow, so new leases and copies avoid it, and that is all.
     Stalled,
+    /// It has been stalled for longer than its recent calls would explain, so its leases are fenced.
+    Silent,
     /// It stays so until every call that is pending has returned.
     Hung,
 }
@@ -69,9 +71,14 @@ impl Watchdog {
         outcome
     }
 
-    /// True of a hung disk too.
+    /// True of a silent or a hung disk too.
     pub fn is_stalled(&self) -> bool {
         *self.state.borrow() != State::Answering
+    }
+
+    /// True of a hung disk too.
+    pub fn is_silent(&self) -> bool {
+        matches!(*self.state.borrow(), State::Silent | State::Hung)
     }
 
     pub fn is_hung(&self) -> bool {
@@ -87,22 +94,22 @@ impl Watchdog {
 impl Shared {
     pub async fn watch_for_hangs(self: Arc<Self>) {
         let watchdog = &self.watchdog;
-        let detector = FailureDetector::new(self.config.stall_timeout, TICK_INTERVAL);
+        let detector = FailureDetector::new(self.config.silence_timeout, TICK_INTERVAL);
         let mut detectors = [(&watchdog.reads, detector.clone()), (&watchdog.writes, detector)];
         loop {
-            let (mut is_idle, mut is_stalled, mut silence) = (true, false, Duration::ZERO);
+            let (mut is_idle, mut is_silent, mut silence) = (true, false, Duration::ZERO);
             for (calls, detector) in &mut detectors {
                 let is_waiting = calls.pending.load(SeqCst) > 0;
                 is_idle &= !is_waiting;
-                is_stalled |=
-                    detector.tick(calls.finished.load(SeqCst), is_waiting, runtime::now()).is_some();
+                is_silent |= detector.tick(calls.finished.load(SeqCst), is_waiting, runtime::now()).is_some();
                 silence = silence.max(detector.silence());
             }
             let before = *watchdog.state.borrow();
             let state = match before {
                 State::Hung if !is_idle => State::Hung,
                 _ if silence >= self.config.hang_timeout => State::Hung,
-                _ if is_stalled => State::Stalled,
+                _ if is_silent => State::Silent,
+                _ if silence >= self.config.stall_timeout => State::Stalled,
                 _ => State::Answering,
             };
             if state != before {

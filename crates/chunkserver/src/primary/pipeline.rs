@@ -206,19 +206,19 @@ impl Pipeline {
         waits != [None; 3]
     }
 
-    /// Asks a replica that owes an answer whether its disk has stalled, and reports it if it alone has, or `is_overdue`.
+    /// Asks a replica that owes an answer whether its disk has fallen silent, and reports it if it alone has, or `is_overdue`.
     fn probe(&self, slot: usize, is_alone: bool, is_overdue: bool) {
         let (server, lease, suspect) = (self.server.clone(), self.lease, self.replicas[slot]);
-        let hear = move |is_stalled| {
-            if is_overdue || (is_alone && is_stalled == Ok(true)) {
-                runtime::cover("a stalled disk is reported");
+        let hear = move |is_silent| {
+            if is_overdue || (is_alone && is_silent == Ok(true)) {
+                runtime::cover("a silent disk is reported");
                 runtime::spawn(async move {
-                    drop(server.report_failure(lease, suspect, Cause::DiskStalled).await)
+                    drop(server.report_failure(lease, suspect, Cause::DiskSilent).await)
                 });
             }
         };
         match slot {
-            OWN => hear(Ok(self.primary.replica.store.is_stalled())),
+            OWN => hear(Ok(self.primary.replica.store.is_silent())),
             _ => drop(self.connections[slot - 1].send_then(&Probe { lease }, 0, |_| {}, hear)),
         }
     }

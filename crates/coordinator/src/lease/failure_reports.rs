@@ -63,7 +63,7 @@ impl LeaseManager {
                 Ok(None)
             }
             // The lease was placed on a server that was backing off, so the next would have nowhere better to go.
-            (Cause::Silent | Cause::DiskStalled, Some(backoff_end)) if cx.now < backoff_end => {
+            (Cause::Silent | Cause::DiskSilent, Some(backoff_end)) if cx.now < backoff_end => {
                 runtime::cover("a failure report is turned down by back-off");
                 Err(Refusal::Unavailable("moving the lease now would only add to the load".to_owned()))
             }

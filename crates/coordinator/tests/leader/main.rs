@@ -217,7 +217,7 @@ fn a_slow_disk_is_left_behind_but_a_slow_cluster_is_left_alone() {
         let failover = cluster.status().await.failovers.remove(0);
         assert_eq!(
             (failover.reason, failover.suspect),
-            (Reason::Reported(Cause::DiskStalled), Some(addr(&laggard)))
+            (Reason::Reported(Cause::DiskSilent), Some(addr(&laggard)))
         );
 
         // Any three servers include a slow one now, so moving gains nothing.

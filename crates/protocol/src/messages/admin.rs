@@ -134,7 +134,7 @@ impl fmt::Display for Reason {
         f.write_str(match self {
             Self::Reported(Cause::Gone) => "a replica's connection broke",
             Self::Reported(Cause::Late | Cause::Silent) => "a replica fell silent",
-            Self::Reported(Cause::DiskStalled) => "a disk stopped answering",
+            Self::Reported(Cause::DiskSilent) => "a disk stopped answering",
             Self::Reported(Cause::Refused) => "a replica turned a batch down",
             Self::Reported(Cause::DiskFailed) | Self::DiskFailed => "a disk failed",
             Self::Restarted => "a server restarted",

@@ -190,7 +190,7 @@ pub enum Cause {
     /// It has stayed silent for longer than a lost packet would explain, on a new connection too.
     Silent,
     /// It answers, but its disk has stopped finishing anything, while another replica's goes on.
-    DiskStalled,
+    DiskSilent,
     DiskFailed,
     /// It refused a batch.
     Refused,

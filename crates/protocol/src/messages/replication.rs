@@ -29,7 +29,7 @@ pub struct Confirm {
 }
 
 /// Follows a batch that is unanswered, on the same connection. The reply shows that the connection works, and says
-/// whether the secondary's disk has stalled.
+/// whether the secondary's disk has fallen silent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
     pub lease: LeaseId,

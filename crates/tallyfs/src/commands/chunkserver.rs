@@ -32,7 +32,7 @@ pub struct Chunkserver {
     connection_timeout: Option<Duration>,
     /// How long a disk may finish nothing before its leases fail over, at the least [default: 650ms]
     #[arg(long, value_name = "TIME", value_parser = units::timeout)]
-    disk_stall_timeout: Option<Duration>,
+    disk_silence_timeout: Option<Duration>,
     /// How long a disk may finish nothing before it counts as failed, and its chunks are copied [default: 8s]
     #[arg(long, value_name = "TIME", value_parser = units::timeout)]
     disk_hang_timeout: Option<Duration>,
@@ -47,7 +47,7 @@ impl Chunkserver {
         let mut config = chunkserver::Config { connections: self.callers.limits(), ..Default::default() };
         config.silence_timeout = self.silence_timeout.unwrap_or(config.silence_timeout);
         config.connection_timeout = self.connection_timeout.unwrap_or(config.connection_timeout);
-        config.store.stall_timeout = self.disk_stall_timeout.unwrap_or(config.store.stall_timeout);
+        config.store.silence_timeout = self.disk_silence_timeout.unwrap_or(config.store.silence_timeout);
         config.store.hang_timeout = self.disk_hang_timeout.unwrap_or(config.store.hang_timeout);
         let options = chunkserver::StartOptions {
             advertise: self.callers.advertise(&self.listen)?,

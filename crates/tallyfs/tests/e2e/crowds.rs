@@ -59,7 +59,7 @@ fn assert_few_false_failovers(status: &ClusterStatus, files: usize, starved: Dur
     for failover in &status.failovers {
         let is_timeout = matches!(
             failover.reason,
-            Reason::Reported(Cause::Late | Cause::Silent | Cause::DiskStalled)
+            Reason::Reported(Cause::Late | Cause::Silent | Cause::DiskSilent)
                 | Reason::MissedHeartbeats
                 | Reason::LeaseUnacknowledged
                 | Reason::HandOverOverdue

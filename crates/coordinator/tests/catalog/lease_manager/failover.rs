@@ -143,7 +143,7 @@ fn restarted_replicas_are_merged_and_one_that_restarts_meanwhile_is_asked_again(
 fn a_servers_back_off_holds_back_only_timeouts_of_the_leases_that_it_was_given_meanwhile() {
     let (mut leader, [troubled, earlier]) = Leader::with_leases();
     let troubled = leader.time_out(troubled);
-    for cause in [Cause::Silent, Cause::DiskStalled] {
+    for cause in [Cause::Silent, Cause::DiskSilent] {
         assert!(matches!(leader.report(troubled, cause), Err(Refusal::Unavailable(_))));
     }
     assert!(leader.report(troubled, Cause::Gone).unwrap().is_some());
