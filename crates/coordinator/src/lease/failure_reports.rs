@@ -81,13 +81,15 @@ impl LeaseManager {
     ) -> Option<Command> {
         let grant = cx.catalog.lease(lease).filter(|grant| grant.stage.is_open())?;
         let primary = cx.catalog.server_of_incarnation(grant.lease.primary().incarnation)?;
-        if let Some(reported_at) = self.lifecycle(lease)?.unreachable_at {
+        let lifecycle = self.lifecycle(lease)?;
+        if let Some(reported_at) = lifecycle.unreachable_at {
             // Hundreds of appenders may report one lease at once, and that counts as one move.
             if cx.now < reported_at + cx.config.notify_timeout {
                 return None;
             }
             if grant.stage != Stage::Active {
-                let is_silent = cx.servers.state_of(primary)?.last_heard < Some(reported_at);
+                let is_silent =
+                    !lifecycle.is_draining && cx.servers.state_of(primary)?.last_heard < Some(reported_at);
                 let suspect = Some(grant.lease.primary().incarnation);
                 return is_silent.then_some(Command::End {
                     lease,

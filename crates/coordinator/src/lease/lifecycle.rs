@@ -35,6 +35,8 @@ pub struct Lifecycle {
     pub is_announced: bool,
     /// When a client that couldn't reach the primary had it handed over.
     pub unreachable_at: Option<Instant>,
+    /// Its primary has acknowledged a hand-over.
+    pub is_draining: bool,
     /// The first cause that was given.
     pub hand_over_cause: Option<HandOverCause>,
     phase: Phase,
@@ -74,6 +76,7 @@ impl Lifecycle {
             since: now,
             is_announced: false,
             unreachable_at: None,
+            is_draining: false,
             hand_over_cause: None,
             phase: Phase::New { is_inherited: false },
             actions: Vec::new(),
@@ -127,6 +130,7 @@ impl Lifecycle {
                 self.finish_announcing(grant, outcome, cx);
             }
             (Phase::HandingOver { deadline }, Event::Notified { is_acknowledged: true, .. }) => {
+                self.is_draining = true;
                 *deadline = cx.now + DRAIN_TIMEOUTS * cx.config.hand_over_timeout;
             }
             (Phase::Proposing { retry_at, .. }, Event::Refused) => {

@@ -183,3 +183,18 @@ fn a_client_can_move_two_leases_of_a_file_at_once_but_each_only_once() {
     }
     assert_eq!(leader.manager.unreachable_primaries(leader.file).len(), 1);
 }
+
+#[test]
+fn a_clients_second_report_fences_only_a_primary_that_has_not_acknowledged_the_hand_over() {
+    for is_acknowledged in [true, false] {
+        let (mut leader, [lease]) = Leader::with_leases();
+        leader.hand_over(&[lease], 1);
+        leader.event(lease, Event::Notified { slot: 0, is_acknowledged });
+        let client = Principal::at([127, 0, 0, 1].into());
+        for is_fenced in [false, !is_acknowledged] {
+            let command = leader.step(|manager, cx| manager.handle_cannot_reach(lease, client, cx));
+            assert_eq!(command.is_some(), is_fenced);
+            leader.advance(300);
+        }
+    }
+}
