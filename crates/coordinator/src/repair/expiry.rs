@@ -12,6 +12,8 @@ use crate::service::Leader;
 const TICKS_PER_CYCLE: u32 = 4;
 /// Limits the log entries spent on one batch in a cycle, so that one huge file doesn't keep all the others waiting.
 const ENTRIES_PER_CYCLE: usize = 32;
+/// Freeing a name takes far longer than dropping a chunk, so a purge has this many times as many entries, each smaller.
+const PURGE_SPLIT: u32 = 8;
 
 pub async fn expiry_loop(leader: Arc<Leader>) {
     loop {
@@ -54,9 +56,9 @@ async fn trim(leader: &Arc<Leader>, past_retention: Vec<FileId>) -> Result<(), R
 
 /// Marks these entries of the trash for purging, and frees some of what is marked. The next cycle goes on with it.
 pub async fn purge(leader: &Arc<Leader>, entries: &[(Uptime, FileId)]) -> Result<(), Refusal> {
-    let chunks_max = leader.config.repair.chunks_per_entry;
+    let chunks_max = leader.config.repair.chunks_per_entry.div_ceil(PURGE_SPLIT);
     let mut batches = entries.chunks(chunks_max as usize);
-    let mut entries_left = ENTRIES_PER_CYCLE;
+    let mut entries_left = ENTRIES_PER_CYCLE * PURGE_SPLIT as usize;
     while entries_left > 0 {
         let turn = leader.repair.purge_queue.turn(Leader::caller()).await;
         let trash = batches.next().unwrap_or_default().to_vec();

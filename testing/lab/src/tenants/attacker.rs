@@ -11,6 +11,7 @@ use coordinator_client::{CoordinatorClient, FileTokenCache};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use protocol::messages::data::MAX_READ_BYTES;
+use protocol::messages::housekeeping::EmptyTrash;
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::quotas::GetQuotas;
 use protocol::messages::relay::{Hop, Relayed, can_be_relayed};
@@ -176,11 +177,12 @@ impl Attacker {
                 client.remove(&directory, true).await?;
             }
             client.empty_trash(DIRECTORY, &client.list_trash(DIRECTORY).await?).await?;
+            // Even this frees some more of what is being purged.
+            client.change(&EmptyTrash { within: DIRECTORY.parse()?, entries: Vec::new() }).await?;
             let usage = operator.call(&GetQuotas).await?.names.top_tokens;
             if usage.iter().all(|(token, names)| *token != key.id || *names < 2 * PAGE_ENTRIES as u64) {
                 return Ok(());
             }
-            runtime::sleep(Duration::from_millis(50)).await;
         }
     }
 }
