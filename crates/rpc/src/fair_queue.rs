@@ -27,6 +27,7 @@ pub struct FairQueue(Mutex<State>);
 
 struct State {
     turns_max: usize,
+    spare_turns: usize,
     backlog_max: Duration,
     turns: usize,
     /// The sum of the estimates of the turns under way.
@@ -61,8 +62,15 @@ pub struct Turn {
 impl FairQueue {
     /// A queue that has `turns_max` turns under way at most.
     pub fn new(turns_max: usize) -> Arc<Self> {
+        Self::with_spare_turns(turns_max, 0)
+    }
+
+    /// A queue with further turns for the principals that have been using less than their share. Those then needn't even
+    /// wait for a flood's turn to end.
+    pub fn with_spare_turns(turns_max: usize, spare_turns: usize) -> Arc<Self> {
         Arc::new(Self(Mutex::new(State {
             turns_max,
+            spare_turns,
             backlog_max: Duration::MAX,
             turns: 0,
             backlog: Duration::ZERO,
@@ -78,7 +86,7 @@ impl FairQueue {
         let granted = {
             let mut state = self.0.lock();
             state.open_account(principal);
-            if state.has_room() {
+            if state.has_room_for(principal) {
                 return state.begin_turn(self, principal);
             }
             state.enqueue(principal)
@@ -112,8 +120,10 @@ impl FairQueue {
 }
 
 impl State {
-    fn has_room(&self) -> bool {
-        self.turns < self.turns_max && self.backlog < self.backlog_max
+    fn has_room_for(&self, principal: Principal) -> bool {
+        let has_credit = self.accounts[&principal].charged + CREDIT_MAX / 2 < self.virtual_time;
+        let spare_turns = if has_credit { self.spare_turns } else { 0 };
+        self.turns < self.turns_max + spare_turns && self.backlog < self.backlog_max
     }
 
     fn open_account(&mut self, principal: Principal) {
@@ -157,7 +167,7 @@ impl State {
 
     fn next_in_line(&mut self, queue: &Arc<FairQueue>) -> Option<(oneshot::Sender<Turn>, Turn)> {
         loop {
-            let (_, principal) = *self.line.first().filter(|_| self.has_room())?;
+            let (_, principal) = *self.line.first().filter(|(_, it)| self.has_room_for(*it))?;
             let waiter = self.update(principal, |account| account.waiters.pop_front())?;
             if !waiter.is_closed() {
                 return Some((waiter, self.begin_turn(queue, principal)));

@@ -2,7 +2,7 @@
 //!
 //! A task that works for a client takes a turn from a [`FairQueue`] each time that it is polled, and is charged for as
 //! long as the poll took. So a request holds nothing while it sleeps, and needs no declared cost. There is one turn for
-//! each thread. Other tasks take none, and so wait behind about one poll of a client's, however many are ready to run.
+//! each thread, and spare ones for light users. Other tasks take none, and so wait behind about one poll of a client's, however many are ready to run.
 
 use std::future::poll_fn;
 use std::mem;
@@ -16,6 +16,8 @@ use protocol::Principal;
 
 use crate::{FairQueue, Turn};
 
+/// A flood's turns can all be held up for milliseconds, by a thread that is preempted or busy with a long task.
+const SPARE_TURNS_PER_THREAD: usize = 8;
 /// After this much of clients' work, turns are kept back until a thread has run its other tasks and polled the network.
 /// A running task would otherwise always find a turn free, and tasks would run in the order of their arrival.
 const TIME_SLICE: Duration = Duration::from_micros(200);
@@ -46,7 +48,10 @@ struct TimeSlice {
 
 impl Scheduler {
     pub fn sharing(thread_count: usize) -> Self {
-        Self(Some(Arc::new(Threads { queue: FairQueue::new(thread_count), slice: Mutex::default() })))
+        Self(Some(Arc::new(Threads {
+            queue: FairQueue::with_spare_turns(thread_count, SPARE_TURNS_PER_THREAD * thread_count),
+            slice: Mutex::default(),
+        })))
     }
 
     /// Runs `work` in the share of whichever principal it is working for at each poll.

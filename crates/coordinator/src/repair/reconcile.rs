@@ -65,10 +65,10 @@ pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, items: &[I
     let (audited, mut is_clean) = (incarnation(), true);
     let per_entry = leader.config.repair.chunks_per_entry;
     for batch in items.chunks(per_entry.max(GROUP_REPLICAS_MAX) as usize) {
-        // Every open lease's replica is among the orphans, and none of those gives this anything to wait for.
-        runtime::yield_now().await;
         let mut unwanted = Vec::new();
         for group in batch.chunks(group_size(batch)) {
+            // Every open lease's replica is among the orphans, and none of those gives this anything to wait for.
+            runtime::yield_now().await;
             if incarnation() != audited || !leader.registry.read().is_up(disk) {
                 return false;
             }

@@ -75,6 +75,17 @@ fn a_principal_that_is_alone_gets_every_turn_until_their_cost_fills_the_backlog(
 }
 
 #[test]
+fn only_a_light_user_gets_a_spare_turn() {
+    simulated(async {
+        let queue = FairQueue::with_spare_turns(1, 1);
+        turns_of(&queue, [(1, MILLISECOND); 100]).await;
+        let _held = queue.turn(token(1)).await;
+        assert!(queue.turn(token(1)).now_or_never().is_none());
+        assert!(queue.turn(token(2)).now_or_never().is_some());
+    });
+}
+
+#[test]
 fn a_waiter_that_gives_up_loses_no_turn() {
     simulated(async {
         let queue = FairQueue::new(1);
