@@ -3,3 +3,56 @@
 **Chosen:** one fair queue (`rpc/src/fair_queue.rs`), which gives the next turn to the principal that has been charged least, and charges each turn the time that it really took.
 A coordinator takes a turn for each poll of a client's task (`rpc/src/scheduler.rs`), for each command that a client's request proposes (`coordinator/src/service/proposals.rs`), and for each
 long search. Chunkservers, operators and the leader's own work take none. As the Raft log fills, fewer commands get turns. The queue replaced a round-robin lock, and a separate limit on look-ups.
+
+## The problem
+
+[Fair shares](fair-shares.md) bounded a token's requests in flight at about 2,000, and then served everybody in order of arrival. A new file takes about eight trips through the leader, and each waited
+behind those 2,000. Repeating a `mkdir` also took the leader to 8 GB of memory and 7 GB of log in 72 s.
+
+**Why the log was never purged.** openraft puts a purge off while it is sending any of those entries to a follower. A quorum needs only the faster follower, so the slower one fell steadily behind,
+and each new snapshot moved the purge further ahead of it. In the simulator, with a limit of 8 MiB, one follower 100 ms away took the leader to 335 MB in 10 s.
+
+## The log
+
+Sending a slow follower a snapshot at once would bound the log, but a large snapshot takes seconds, and during a flood that follower would never catch up. So the leader first slows its clients, as
+CockroachDB's proposal quota does. Fewer commands get turns from a quarter of the limit, down to one at a time, which a light user hardly notices. From half, a follower that holds up the purge is cut off. At the
+limit clients wait, and a follower takes no more entries. In the same test, cutting off alone reached 19 MB, and with slow snapshots 108 MB. With backpressure they stay under 10 and 12 MiB.
+
+Our first count left out entries that were purged in memory but not yet on a slow disk, and reached 14 MB.
+
+**A command that changes nothing** skips the log only if its nonce has been answered before. A first `mkdir` of a directory that exists must be logged, or a delayed copy of it could bring the directory back after a removal.
+An attacker can always change something, so skipping more would protect nobody.
+
+## What was tried
+
+These are single runs of `tallyfs-lab tenants` with 2,000 files, for 3 to 5 s, with data in memory. They ran at a high priority on 32 cores that had two to four times as many runnable threads. Times are
+for an append to a new file, in ms, and take 8 at the median with no flood.
+
+| Clients' commands in flight, under a flood of renames | Median | p99 | The flood's requests a second |
+|---|---|---|---|
+| No limit, at c92d183 | 996 | 1,402 | 17,100 |
+| 4 ms of applying | 81 | 153 | 15,000 |
+| The same, applying to a copy so that readers never wait for the lock | 71 | 110 | 13,500 |
+| 2 ms, on a copy | 37 | 84 | 10,400 |
+| 1 ms, on a copy | 21 | 39 | 9,000 |
+
+We guessed that the catalog's lock was the trouble, but the copy gained little, and was dropped. What counts is the backlog, since every read waits for it too. It is now 1 ms plus the time of a sync, so that a slow disk still gets full batches.
+
+| Turns for each thread | Median under `Stat`, and under `List` | The flood's requests a second |
+|---|---|---|
+| No limit | 70; 364 | 125,000; 3,700 |
+| 64, within 4 ms | 38; 138 | 94,000; 2,500 |
+| 16, within 1 ms | 21; 40 | 83,000; 2,000 |
+| **1** | 12; 29 | 85,000; 1,700 |
+
+- **A turn for each poll** needs no table of costs, and a long poll holds nothing while it sleeps. We didn't build admission by declared costs, since one kind of request can differ a thousandfold in cost.
+- **One turn for each thread does nothing by itself**, since a task that is running always finds one free. So turns are kept back after each 200 µs until the thread has looked at its other work.
+- **Charges are noisy.** A light user that was preempted for 4 ms had to wait until the flood had been charged as much. It may now save up 20 ms, and while it has credit it gets spare turns. With all floods at once, the median
+  went from 124 to 92 with the credit, and to 47 with the spare turns.
+- **The leader's own tasks** were the rest. An audit looked at 10,000 open replicas without yielding, for up to 85 ms, and an entry that purged 512 names held the log for over 10 ms. Both now go in smaller steps.
+- **Names are memory.** A token made 200,000 a second, as chains of directories, at about 600 bytes each. Its default quota fell from 5 million to 500,000.
+- **Only an admin at `/` can make tokens**, and it can revoke all the others, so shares aren't nested. Nesting would also put every tenant that one admin had set up into one share.
+
+## What it costs
+
+A flood that is alone gets a half to two thirds of the reads that it got before, as the second table shows: threads stand idle while turns pass between tasks. 
