@@ -29,7 +29,7 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - run: rustup component add clippy rustfmt
-      - run: cargo xtask test
+      - run: .ci/run
 
   nightly:
     if: github.event_name == 'schedule'

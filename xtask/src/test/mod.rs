@@ -39,7 +39,7 @@ enum Stage {
     Doctests,
     /// Each known bug is put back, and must be caught
     Mutants,
-    /// The simulator's targets named `slow_*`, in an optimised build
+    /// The simulator's targets named `slow_*`, which run random seeds
     Seeds,
     /// The other targets named `slow_*`: the model, and the fuzzers' corpus
     Slow,
@@ -58,12 +58,11 @@ const LANES: [(usize, &[Stage]); 3] = [
     (1, &[Stage::Interop, Stage::Scale]),
 ];
 /// A smaller machine runs one lane at a time, on all of its cores.
-const CORES_FOR_LANES_MIN: usize = 16;
+const LARGE_MACHINE_CORES: usize = 16;
 
 /// What most stages run. Cargo would build another selection of packages again, with other features.
 const WORKSPACE: &[&str] = &["--locked", "--workspace", "--tests"];
-/// Optimisation halves the cost of a seed, which on many cores saves more than the second build takes.
-const SEEDS: &[&str] = &["--locked", "--release", "--package", "tallyfs-sim", "--test", "slow_*"];
+const OPTIMISED_SEEDS: &[&str] = &["--locked", "--release", "--package", "tallyfs-sim", "--test", "slow_*"];
 /// Without the feature, the Python package's crate is empty.
 const CLIPPY: &str =
     "clippy --workspace --all-targets --features tallyfs-python/extension --locked -- --deny warnings";
@@ -99,6 +98,16 @@ impl Suite<'_> {
         self.options.stages.is_empty() || self.options.stages.contains(&stage)
     }
 
+    fn is_on_large_machine(&self) -> bool {
+        self.cores.len() >= LARGE_MACHINE_CORES
+    }
+
+    /// Optimisation halves the cost of a seed. Seeds are counted by the core, so only a large machine saves more by it
+    /// than the second build takes.
+    fn targets(&self, stage: Stage) -> &'static [&'static str] {
+        if stage == Stage::Seeds && self.is_on_large_machine() { OPTIMISED_SEEDS } else { WORKSPACE }
+    }
+
     /// Builds, lints and installs side by side. Cargo locks its directory, so each build has one of its own.
     fn build(&self) -> Result<()> {
         use Stage::*;
@@ -108,11 +117,11 @@ impl Suite<'_> {
         thread::scope(|scope| {
             let start =
                 |jobs: Vec<Job>| drop(scope.spawn(|| jobs.into_iter().for_each(|job| job.run(tally))));
-            if [Quick, Doctests, Slow, E2e, Scale, Interop].into_iter().any(|stage| self.includes(stage)) {
-                start(vec![job("build", cmd!(sh, "cargo test {WORKSPACE...} --no-run --quiet")).builds()]);
-            }
-            if self.includes(Seeds) {
-                start(vec![job("build-seeds", cmd!(sh, "cargo test {SEEDS...} --no-run --quiet")).builds()]);
+            for (name, targets) in [("build", WORKSPACE), ("build-seeds", OPTIMISED_SEEDS)] {
+                let users = [Quick, Doctests, Seeds, Slow, E2e, Scale, Interop];
+                if users.into_iter().any(|stage| self.includes(stage) && self.targets(stage) == targets) {
+                    start(vec![job(name, cmd!(sh, "cargo test {targets...} --no-run --quiet")).builds()]);
+                }
             }
             if self.includes(Mutants) {
                 start(vec![job("build-mutants", cmd!(sh, "{xtask} mutants --no-run")).builds()]);
@@ -159,7 +168,7 @@ impl Suite<'_> {
             stages.map(|stage| self.job(*stage, cores)).collect()
         };
         let tally = &self.tally;
-        if self.cores.len() < CORES_FOR_LANES_MIN {
+        if !self.is_on_large_machine() {
             jobs(&lanes.concat(), self.cores.len())?.into_iter().for_each(|job| job.run(tally));
             return Ok(());
         }
@@ -183,8 +192,8 @@ impl Suite<'_> {
         let job = |command: xshell::Cmd| {
             Job::new(workspace, name, command.env("TALLYFS_BINARY", programs.join("tallyfs")))
         };
-        let nextest = |targets: &[&str], tests_at_once: usize| {
-            let threads = tests_at_once.to_string();
+        let nextest = |tests_at_once: usize| {
+            let (targets, threads) = (self.targets(stage), tests_at_once.to_string());
             let run = cmd!(sh, "cargo-nextest nextest run {targets...} --cargo-quiet --profile {name}");
             // The simulator's seeds are counted by the machine's cores, and not by the lane's.
             let run =
@@ -196,9 +205,9 @@ impl Suite<'_> {
         let clusters_at_once = (cores * 2 / 3).max(2);
         Ok(match stage {
             Stage::Lints | Stage::Dependencies => unreachable!("they run beside the builds"),
-            Stage::Quick | Stage::Slow => nextest(WORKSPACE, cores),
-            Stage::Seeds => nextest(SEEDS, cores),
-            Stage::E2e => nextest(WORKSPACE, clusters_at_once),
+            Stage::Quick | Stage::Seeds | Stage::Slow => nextest(cores),
+
+            Stage::E2e => nextest(clusters_at_once),
             Stage::Doctests => job(cmd!(sh, "cargo test --workspace --locked --doc --no-fail-fast --quiet")),
             Stage::Mutants => job(sh.cmd(std::env::current_exe()?).arg("mutants")),
             Stage::Scale => {
@@ -236,7 +245,7 @@ fn keep_to(cores: &[usize]) {
 
 #[test]
 fn every_core_is_in_one_lane_and_every_lane_has_two() {
-    for count in CORES_FOR_LANES_MIN..200 {
+    for count in LARGE_MACHINE_CORES..200 {
         let cores = Vec::from_iter(0..count);
         let lanes = divide(&cores, &LANES.map(|(share, _)| share));
         assert_eq!(lanes.concat(), cores);
