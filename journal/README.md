@@ -80,6 +80,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Faults that never end, and a hostile client](standing-faults-and-hostile-clients.md), in the simulator.
 - [A leader that is starved of CPU](starved-leader.md) hands over, by a measure that load can't lower.
 - [Planting shortcuts](planting-shortcuts.md), to see that the checkers can fail.
+- [Running the test suite](test-suite.md): build first, and then three lanes that share no cores. 27 minutes became 11.
 - [Making faults from outside](making-faults-from-outside.md), since the binary has no switches for them.
 - [The lab's blind spots](the-labs-blind-spots.md): hung disks, bad sectors, attackers, lost directory entries, and a limit on every stall.
 - [Judging a history](judging-a-history.md) without trusting any server, and what the first runs found.
