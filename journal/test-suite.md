@@ -40,8 +40,12 @@ Without incremental compilation the workspace's crates build in 103 s and not 11
 doctests, which ran, and three are the model's ignored tests. pytest ran all 146 that it collects, and all 54 mutants were caught.
 Seeds are still counted by the machine's cores, and not by the lane's. Examples are now only checked by clippy, and no longer linked.
 
-On two cores the stages take 35 minutes in sum, each measured by itself on a pair of the 32. The builds cost about 7,000 CPU-seconds
+On two cores the stages take 30 minutes in sum, each measured by itself on a pair of the 32. The builds cost about 7,000 CPU-seconds
 there, by estimate. The whole suite has not been timed on a machine with two cores.
+
+**Two tests fail on two cores, and did so before.** The two crowds of 3,000 writers in `crates/tallyfs/tests/e2e/crowds.rs` allow about 140
+false failovers. Run alone on two cores, without nextest, they exceeded that in 5 of 6 tries at c92d183 (104 to 357 failovers), and in 3 of 6
+at 2cdf90a (36 to 186). They passed in all five runs on 32 cores. The tests are unchanged, and the cause has not been traced.
 
 ## Wrong guesses
 
