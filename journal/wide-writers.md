@@ -50,6 +50,9 @@ That is 1 to 2% of the client's instructions, and none of the servers'. It hasn'
   acknowledgement up for 2 s, and had its record stored twice in every seed. There was a second way: a writer didn't wait at all if its next lease had been granted on request, and not in the hand-over's own entry.
   Now a writer waits unless the offer says that its lease was fenced, and only a failed connection or a failed ping ends that wait. The lab's run left no trace, so which of the two it met is unknown.
 
+Without the timer, a writer at first waited even for records that it had given up on. A primary that is cut off from the cluster answers pings and no appends, and a new leader doesn't know that it was fenced.
+A writer that gave up sooner than the 8 s of `silence_timeout` then never left that lease. It now waits only for records that are still outstanding.
+
 A hand-over can still store a record twice if the old primary's answer is lost. Readers drop the second copy.
 
 ## The gateway

@@ -148,9 +148,9 @@ impl<T> Writer<T> {
         self.wire_bytes
     }
 
-    /// Whether it has sent records whose replies have yet to take effect.
+    /// Whether it has sent records whose replies have yet to take effect. Those that it has given up on don't count.
     pub fn awaits_replies(&self) -> bool {
-        self.inflight.iter().any(|request| !request.sequences.is_empty())
+        self.oldest < self.next_to_send
     }
 
     pub fn push(&mut self, payload: Bytes, payload_checksum: u32, deadline: Instant, ack: T) -> Sequence {
