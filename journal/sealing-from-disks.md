@@ -47,7 +47,8 @@ real loss was enough. And adoption used the same timer, so it also removed a liv
 | The catalog marks the replica as destroyed | Not built. It needs new replicated state, and throws away the replica's readable frames, which may be the only copies and which readers have already seen |
 | The disk moves the replica to quarantine, and keeps a copy with zeros for what it can't read | Chosen. The bad sector becomes rot, for which the seal already has a rule, so the seal lost a case and gained none. The original is never truncated or swept |
 
-The copy needs room on the disk. A crash between its two renames leaves the disk with no replica, and the original in quarantine.
+The copy needs room on the disk. The first form renamed the original away and then renamed the copy in, and we took a crash between the two for harmless, since the original is in quarantine.
+But the disk then had no replica, so the seal went on without its readable frames, or waited for ever below a commit mark. The original now gets a hard link in quarantine, and one rename replaces it.
 
 ## In the simulator
 

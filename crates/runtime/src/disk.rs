@@ -1,6 +1,6 @@
 //! Files and directories, with only the durability that POSIX guarantees.
 //!
-//! A write is durable only once [`File::sync`] has returned. A create, rename or removal is durable only once
+//! A write is durable only once [`File::sync`] has returned. A create, link, rename or removal is durable only once
 //! [`sync_dir`] has returned for the directory that changed.
 
 use std::io;
@@ -21,6 +21,7 @@ pub trait Disk {
     fn sync_dir(&self, path: &Path) -> Io<()>;
     fn list(&self, dir: &Path) -> Io<Vec<Entry>>;
     fn rename(&self, from: &Path, to: &Path) -> Io<()>;
+    fn hard_link(&self, file: &Path, link: &Path) -> Io<()>;
     fn remove(&self, file: &Path) -> Io<()>;
     fn space(&self, path: &Path) -> Io<Space>;
 }
@@ -106,6 +107,11 @@ pub fn list(dir: &Path) -> Io<Vec<Entry>> {
 
 pub fn rename(from: &Path, to: &Path) -> Io<()> {
     host::with(|host| host.rename(from, to))
+}
+
+/// Gives a file a second name on the same file system.
+pub fn hard_link(file: &Path, link: &Path) -> Io<()> {
+    host::with(|host| host.hard_link(file, link))
 }
 
 pub fn remove(file: &Path) -> Io<()> {

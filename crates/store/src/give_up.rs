@@ -58,7 +58,8 @@ impl Shared {
         self.watchdog.write(copy.sync()).await
     }
 
-    /// A crash between the two renames leaves the disk with no replica, and the original in quarantine.
+    /// The replica's name always leads to the original or to the copy. After a crash that left neither, the seal would
+    /// go on without the frames that can be read.
     async fn set_aside(&self, handle: Handle, replica: Replica, copy: &Path) -> io::Result<()> {
         let path = self.path_of(handle, replica.name_version);
         // No sweep takes a file of this name.
@@ -68,14 +69,9 @@ impl Shared {
             replica_name(handle, replica.name_version)
         );
         let kept = self.dir.join(QUARANTINE).join(name);
-        disk::rename(&path, &kept).await?;
-        let replacing = async {
-            self.sync_quarantine().await?;
-            disk::rename(copy, &path).await
-        };
-        if let Err(error) = replacing.await {
-            return disk::rename(&kept, &path).await.and(Err(error));
-        }
+        disk::hard_link(&path, &kept).await?;
+        self.sync_quarantine().await?;
+        disk::rename(copy, &path).await?;
         runtime::cover("an unreadable replica is given up on");
         tracing::warn!(%handle, kept = %kept.display(), "an operator has given up on an unreadable replica");
         let _old_files = (self.journal.forget(handle), self.table.lock().close_file(handle));

@@ -178,6 +178,10 @@ impl Disk for Process {
         self.access(from).rename(from, to)
     }
 
+    fn hard_link(&self, file: &Path, link: &Path) -> Io<()> {
+        self.access(file).hard_link(file, link)
+    }
+
     fn remove(&self, file: &Path) -> Io<()> {
         self.access(file).remove(file)
     }

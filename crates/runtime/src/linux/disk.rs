@@ -89,6 +89,11 @@ impl Disk for Linux {
         at_path(from, |from| fs::rename(from, to))
     }
 
+    fn hard_link(&self, file: &Path, link: &Path) -> Io<()> {
+        let link = link.to_owned();
+        at_path(file, |file| fs::hard_link(file, link))
+    }
+
     fn remove(&self, file: &Path) -> Io<()> {
         at_path(file, |file| fs::remove_file(file))
     }

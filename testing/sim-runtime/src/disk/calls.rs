@@ -132,6 +132,14 @@ impl DiskAccess {
         })
     }
 
+    pub fn hard_link(&self, file: &Path, link: &Path) -> Io<()> {
+        let (file, link) = (key(file), key(link));
+        self.call(move |state| {
+            let file = Node::File(state.directories.file(&file)?);
+            state.directories.change(None, Some((link, file)))
+        })
+    }
+
     pub fn remove(&self, file: &Path) -> Io<()> {
         let file = key(file);
         self.call(move |state| {
