@@ -21,7 +21,7 @@ pub const INCOMING: &str = "incoming-";
 pub(crate) const HOLE: &str = "hole-";
 
 /// A file in the journal's directory, which lists the replicas that a bad sector may have kept a replay from completing.
-pub(crate) const INCOMPLETE: &str = "incomplete";
+const INCOMPLETE: &str = "incomplete";
 
 /// Begins the name of a segment in the journal's directory that a bad sector kept from being replayed whole.
 pub(crate) const UNREPLAYED: &str = "unreplayed-";
@@ -49,6 +49,11 @@ pub fn segment_paths(dir: &Path) -> Vec<PathBuf> {
 /// Whether a path is that of a segment which a bad sector kept from being replayed whole.
 pub fn is_kept_segment(path: &Path) -> bool {
     path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(UNREPLAYED))
+}
+
+/// The file that lists the replicas which the kept segments are still to be replayed into.
+pub fn incomplete_path(dir: &Path) -> PathBuf {
+    dir.join(JOURNAL).join(INCOMPLETE)
 }
 
 pub(crate) fn segment_path(dir: &Path, number: usize) -> PathBuf {

@@ -38,8 +38,8 @@ pub use identity::{RECORD_BYTES as IDENTITY_RECORD_BYTES, disk_named_in};
 pub use inspect::{DiskInspection, InspectError, Inspection, ReplicaInspection, inspect, inspect_frames};
 pub use journal::{JournalEntry, journal_entries};
 pub use layout::{
-    CHUNKS, INCOMING, QUARANTINE, identity_path, is_kept_segment, parse_replica_name, replica_at,
-    replica_path, segment_paths,
+    CHUNKS, INCOMING, QUARANTINE, identity_path, incomplete_path, is_kept_segment, parse_replica_name,
+    replica_at, replica_path, segment_paths,
 };
 pub use receive::Incoming;
 pub use replica_table::ReplicaInfo;

@@ -69,11 +69,17 @@ type Journal = BTreeMap<Handle, Vec<(usize, Vec<u8>)>>;
 
 fn durable_journal(dir: &Path, volume: &Volume, is_wanted: impl Fn(Handle) -> bool) -> Journal {
     let mut journal = Journal::new();
-    // A segment that couldn't be read at a start is kept, and replayed once it can be.
+    // A segment that couldn't be read at a start is kept. Its readable start is replayed from a salvaged copy, and the
+    // rest only into the replicas that are listed as incomplete.
     let kept = volume.files().into_iter().map(|(path, _)| path).filter(|path| store::is_kept_segment(path));
-    for path in store::segment_paths(dir).into_iter().chain(kept) {
+    let segments = store::segment_paths(dir).into_iter();
+    for path in segments.flat_map(|path| [path.with_added_extension("salvaged"), path]).chain(kept) {
+        let is_kept = store::is_kept_segment(&path);
+        let listed = if is_kept { listed_incomplete(dir, volume) } else { None };
+        let is_replayed = |handle| listed.as_ref().is_none_or(|listed| listed.contains(&handle));
         volume.with_durable(path, |segment| {
-            for entry in store::journal_entries(segment).filter(|entry| is_wanted(entry.handle)) {
+            let entries = store::journal_entries(segment);
+            for entry in entries.filter(|entry| is_wanted(entry.handle) && is_replayed(entry.handle)) {
                 journal
                     .entry(entry.handle)
                     .or_default()
@@ -82,6 +88,12 @@ fn durable_journal(dir: &Path, volume: &Volume, is_wanted: impl Fn(Handle) -> bo
         });
     }
     journal
+}
+
+/// `None` if the list is damaged, which a store takes for a list of every replica.
+fn listed_incomplete(dir: &Path, volume: &Volume) -> Option<Vec<Handle>> {
+    let list = volume.with_durable(store::incomplete_path(dir), <[u8]>::to_vec).unwrap_or_default();
+    String::from_utf8_lossy(&list).lines().map(|name| Some(store::parse_replica_name(name)?.0)).collect()
 }
 
 fn replayed<'a>(journal: &Journal, handle: Handle, version: Version, file: &'a [u8]) -> Cow<'a, [u8]> {

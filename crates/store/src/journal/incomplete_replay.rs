@@ -13,7 +13,7 @@ use runtime::disk::{self, Mode};
 
 use super::format::is_cut_short;
 use crate::layout::{
-    CHUNKS, INCOMPLETE, JOURNAL, QUARANTINE, UNREPLAYED, parse_replica_name, replica_name, segment_paths,
+    CHUNKS, JOURNAL, QUARANTINE, UNREPLAYED, incomplete_path, parse_replica_name, replica_name, segment_paths,
 };
 use crate::receive::remove_leftover;
 use crate::store::Shared;
@@ -74,7 +74,7 @@ impl Shared {
 
     async fn save_incomplete(&self, handles: &BTreeSet<Handle>) -> io::Result<()> {
         let lines = handles.iter().map(|handle| replica_name(*handle, handle.lease.version) + "\n");
-        disk::replace(&self.incomplete_path(), lines.collect::<String>().into()).await
+        disk::replace(&incomplete_path(&self.dir), lines.collect::<String>().into()).await
     }
 
     /// Marks the listed replicas in the table, and drops the list and the kept segments once all of them are sealed or gone.
@@ -85,7 +85,7 @@ impl Shared {
             return Ok(());
         }
         if !listed.is_empty() {
-            remove_leftover(&self.incomplete_path()).await;
+            remove_leftover(&incomplete_path(&self.dir)).await;
         }
         for path in self.kept_segments().await? {
             // No sweep takes a file of this name. It may hold the last copy of records that an operator gave up on.
@@ -99,7 +99,7 @@ impl Shared {
 
     /// A list that is damaged itself might have named any replica.
     async fn listed_incomplete(&self) -> io::Result<BTreeSet<Handle>> {
-        let listed = match disk::read(&self.incomplete_path()).await {
+        let listed = match disk::read(&incomplete_path(&self.dir)).await {
             Ok(list) => {
                 let list = String::from_utf8_lossy(&list.unwrap_or_default()).into_owned();
                 list.lines().map(|name| Some(parse_replica_name(name)?.0)).collect()
@@ -123,9 +123,5 @@ impl Shared {
             .filter(|(handle, version)| *version == handle.lease.version)
             .map(|(handle, _)| handle)
             .collect())
-    }
-
-    fn incomplete_path(&self) -> PathBuf {
-        self.dir.join(JOURNAL).join(INCOMPLETE)
     }
 }
