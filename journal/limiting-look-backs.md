@@ -26,7 +26,7 @@ One frame of 37 bytes with a bound of 0 made each run of `cat --cursor` read a w
 - **A reader that allows repeats**, as `tail` does, looks back over 256 MiB at most.
 
 **What is left.** A bound in an earlier lease can't be refuted, so a writer can still make a consumer reread a file until that has cost 128 GiB, and can do the same to each split of a job. A consumer with that debt may repeat an honest record that is resent from
-more than 256 MiB back. These options were reasoned about, and not built:
+more than 256 MiB back. Honest writers can run up the debt too, since each resumed reader scans afresh: 28 resumptions that each meet a resend from 5 GiB back, with little read in between, use it all. These options were reasoned about, and not built:
 
 | Option | Trouble |
 |---|---|
@@ -41,6 +41,9 @@ After eight look-backs that found no frame, a reader used to scan all the way to
 at a hand-over had its old lease's last mark as its bound, with nothing after it, and a file of width 16 has sixteen such leases. Eight readers of ten that started in the middle of such a file also read about all that came before.
 
 A record whose every send was refused has no copy, so it is now sent as a first send, and a hand-over costs readers nothing. And the defence now goes back only to the start of the gap that it is in, which reads no bytes.
+
+[The model of wide files](../docs/internals/model.md#wide-files) has sends that are refused or lost, and the primary's removal of a mark. The promises hold in 1.6 million states of one writer and three leases.
+A record is delivered twice if a refusal clears the bound of a record that an earlier lease stored, or if the primary also unmarks a bound just below its lease.
 
 ## The table of writers
 

@@ -5,8 +5,12 @@ use tallyfs_model::wide::Shortcut::*;
 const EVERY_FOCUS: [Focus; 6] = [Follower, BoundedRead, BareOffset, OffsetOrder, Trims, SplitsAndNarrowing];
 
 fn holds(leases: usize, width: u8, records: [u8; 2], focus: Focus) {
-    let findings = Scope { leases, width, records, focus, shortcut: None }.explore();
-    println!("{leases} leases, width {width}, records {records:?}, {focus:?}: {} states", findings.states);
+    holds_in(Scope { leases, width, records, sends_fail: false, focus, shortcut: None });
+}
+
+fn holds_in(scope: Scope) {
+    let findings = scope.explore();
+    println!("{scope:?}: {} states", findings.states);
     assert!(findings.broken.is_empty() && findings.unreached.is_empty(), "{findings:#?}");
 }
 
@@ -22,6 +26,18 @@ fn a_writer_that_moves_twice_reaches_every_reader_once_and_in_order() {
     }
     holds(3, 2, [1, 0], BoundedRead);
     holds(3, 2, [1, 0], Trims);
+}
+
+#[test]
+fn a_writer_whose_sends_are_refused_or_lost_reaches_every_reader_once_and_in_order() {
+    let holds = |leases, records, focus| {
+        holds_in(Scope { leases, width: 2, records, sends_fail: true, focus, shortcut: None })
+    };
+    for focus in EVERY_FOCUS {
+        holds(3, [1, 0], focus);
+    }
+    holds(3, [2, 0], Follower);
+    holds(3, [2, 0], SplitsAndNarrowing);
 }
 
 #[test]
@@ -46,6 +62,8 @@ fn the_promises_hold_for_a_follower_of_more_records_or_more_leases() {
 fn every_breach_of_a_rule_for_wide_files_breaks_a_promise() {
     // Each with a small scope that shows it, and some words of the promise that it breaks.
     let shortcuts = [
+        (ForgetTheBoundAtAnyRefusal, Follower, 2, [1, 0], "twice"),
+        (UnmarkAResendBoundedJustBelowTheLease, Follower, 2, [1, 0], "twice"),
         (GrantBesideAnExclusiveLease, Follower, 2, [2, 0], "disjoint"),
         (RaiseAnyLimit, Follower, 2, [2, 0], "disjoint"),
         (GiveBackAnyRange, Follower, 3, [1, 0], "disjoint"),
@@ -75,7 +93,9 @@ fn every_breach_of_a_rule_for_wide_files_breaks_a_promise() {
         (SplitAfterAnUndecidedSeal, SplitsAndNarrowing, 2, [1, 0], "splits"),
     ];
     for (shortcut, focus, leases, records, expected) in shortcuts {
-        let findings = Scope { leases, width: 2, records, focus, shortcut: Some(shortcut) }.explore();
+        let sends_fail = shortcut == ForgetTheBoundAtAnyRefusal;
+        let findings =
+            Scope { leases, width: 2, records, sends_fail, focus, shortcut: Some(shortcut) }.explore();
         let (promise, steps) =
             findings.broken.iter().find(|(promise, _)| promise.contains(expected)).unwrap_or_else(|| {
                 panic!("{shortcut:?} broke no promise with \"{expected}\" in it: {findings:#?}")

@@ -32,6 +32,8 @@ pub struct Scope {
     pub width: u8,
     /// How many records each writer appends.
     pub records: [u8; WRITERS],
+    /// Sends may be refused or lost, besides being stored.
+    pub sends_fail: bool,
     pub focus: Focus,
     pub shortcut: Option<Shortcut>,
 }
@@ -55,6 +57,8 @@ pub enum Focus {
 /// Breaches of the rules, in the order of the rules. Each breaks a promise, which shows that the model can tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortcut {
+    ForgetTheBoundAtAnyRefusal,
+    UnmarkAResendBoundedJustBelowTheLease,
     GrantBesideAnExclusiveLease,
     RaiseAnyLimit,
     GiveBackAnyRange,

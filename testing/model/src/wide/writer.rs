@@ -1,18 +1,27 @@
 //! A writer, which moves from lease to lease and resends what it hasn't heard about (W2, W6).
 
 use super::Shortcut::*;
-use super::file::{File, Frame};
+use super::file::{File, Frame, Lease};
 use super::{RECORDS_MAX, Scope};
 
-/// A record reaches a lease. If the lease is new to the writer, this is also the move.
-///
-/// Nobody can see a frame of an open lease before it is committed, so it is committed at once or never.
+/// A record is sent to a lease. If the lease is new to the writer, this is also the move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Append {
     pub writer: usize,
     pub sequence: u8,
     pub lease: usize,
-    pub committed: bool,
+    pub fate: Fate,
+}
+
+/// Nobody can see a frame of an open lease before it is committed, so it is committed at once or never.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Committed,
+    Uncommitted,
+    /// It isn't stored, and the writer is told so.
+    Refused,
+    /// It isn't stored, and the writer can't tell.
+    Lost,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -24,7 +33,7 @@ pub struct Writer {
     answered: u8,
     /// The next record to send to its lease.
     next: u8,
-    /// The lower bound of each record that has been sent.
+    /// The lower bound of each record that has had a send which wasn't refused (S9).
     bounds: [Option<u8>; RECORDS_MAX],
 }
 
@@ -48,31 +57,47 @@ impl Writer {
             let stays = self.lease == Some(lease as u8);
             let sequences = if stays { self.next..=self.next } else { self.answered..=self.acknowledged };
             for sequence in sequences.filter(|&sequence| sequence < scope.records[writer]) {
-                offer(Append { writer, sequence, lease, committed: false });
+                offer(Append { writer, sequence, lease, fate: Fate::Uncommitted });
                 if it.mark == it.end {
-                    offer(Append { writer, sequence, lease, committed: true });
+                    offer(Append { writer, sequence, lease, fate: Fate::Committed });
                 }
+                if scope.sends_fail {
+                    offer(Append { writer, sequence, lease, fate: Fate::Refused });
+                }
+            }
+            // Several sends are in flight, so a later one may be lost while an earlier one is refused.
+            for sequence in (self.next..scope.records[writer]).filter(|_| stays && scope.sends_fail) {
+                offer(Append { writer, sequence, lease, fate: Fate::Lost });
             }
         }
     }
 
     pub fn take(&mut self, scope: &Scope, file: &mut File, append: Append) {
-        let Append { writer, sequence, lease, committed } = append;
+        let Append { writer, sequence, lease, fate } = append;
         if self.lease.replace(lease as u8) != Some(lease as u8) {
-            self.answered = sequence;
+            (self.answered, self.next) = (sequence, sequence);
             self.bounds[..sequence.into()].fill(None);
         }
-        let own_mark = file.leases()[lease].mark;
+        let Lease { start, mark: own_mark, .. } = file.leases()[lease];
         let bound = &mut self.bounds[usize::from(sequence)];
-        let frame = Frame { writer: writer as u8, sequence, look_back_to: *bound };
+        if fate == Fate::Refused {
+            bound.take_if(|_| scope.takes(ForgetTheBoundAtAnyRefusal));
+            return;
+        }
+        // The primary removes the mark from a resend whose bound is within its own lease (S9).
+        let own_from = start.saturating_sub(scope.takes(UnmarkAResendBoundedJustBelowTheLease).into());
+        let frame = Frame { writer: writer as u8, sequence, look_back_to: bound.filter(|it| *it < own_from) };
         *bound = match scope.shortcut {
             Some(RenewTheBoundAtEachMove) => Some(own_mark),
             Some(BoundByAnyLeasesMark) => bound.or(file.leases().iter().map(|it| it.mark).max()),
             _ => bound.or(Some(own_mark)),
         };
+        if fate == Fate::Lost {
+            return;
+        }
         self.next = sequence + 1;
         file.lease_mut(lease).push(frame);
-        if committed {
+        if fate == Fate::Committed {
             file.lease_mut(lease).mark += 1;
             file.acknowledged_below_start |= own_mark < file.start;
             self.acknowledged = self.acknowledged.max(self.next);
