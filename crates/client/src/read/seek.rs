@@ -162,6 +162,9 @@ impl Client {
     /// Reads the one record that starts at `offset`, such as an offset that an [`Ack`](crate::Ack) gave. It returns
     /// the record even if that is a duplicate of an earlier copy.
     ///
+    /// The offset must come from an acknowledgement or a reader. At any other, a payload can pose as a record of any
+    /// writer.
+    ///
     /// # Errors
     ///
     /// [`Error::NoRecord`] if no record starts exactly there, and [`Error::Trimmed`] if that part of the file is
