@@ -136,10 +136,15 @@ pub fn all() -> Result<Vec<Flood>> {
             it.call_server(addr, ReportDamage { disk, handle }, &[]).await
         };
     };
-    let mut missing = Missing { floods: &floods, names: Vec::new() };
-    visit_requests(&mut missing);
-    ensure!(missing.names.is_empty(), "a tenant may send {:?}, so add a flood for each", missing.names);
+    let missing = requests_without(&floods);
+    ensure!(missing.is_empty(), "a tenant may send {missing:?}, so add a flood for each");
     Ok(floods)
+}
+
+fn requests_without(floods: &[Flood]) -> Vec<&'static str> {
+    let mut missing = Missing { floods, names: Vec::new() };
+    visit_requests(&mut missing);
+    missing.names
 }
 
 /// Collects the requests that a token for one directory may send, and that have no flood.
@@ -209,4 +214,13 @@ async fn create_with_lease(sender: &Sender) -> Option<(FilePath, FileId)> {
 async fn remove(sender: &Sender, (path, file): (FilePath, FileId)) -> Option<(FilePath, FileId)> {
     sender.call(Remove { nonce: nonce(), path: path.clone(), node: Some(file), recursive: true }).await?;
     Some((path, file))
+}
+
+#[test]
+fn every_request_that_a_tenant_may_send_has_a_flood_and_a_missing_one_is_noticed() {
+    let all = all().unwrap();
+    for left_out in &all {
+        let rest: Vec<_> = all.iter().filter(|flood| flood.method != left_out.method).cloned().collect();
+        assert_eq!(requests_without(&rest).len(), 1, "{}", left_out.name);
+    }
 }
