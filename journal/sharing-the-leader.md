@@ -55,4 +55,23 @@ We guessed that the catalog's lock was the trouble, but the copy gained little, 
 
 ## What it costs
 
-A flood that is alone gets a half to two thirds of the reads that it got before, as the second table shows: threads stand idle while turns pass between tasks. 
+A flood that is alone gets a half to two thirds of the reads that it got before, as the second table shows: threads stand idle while turns pass between tasks.
+Three thousand clients that start at once in an open cluster had longest appends of 382, 436, 879 and 306 ms, and without the scheduler and the queue 330, 617, 520 and 214 ms, in alternating runs on the busy machine. That shows no large change, and can't rule out a small one.
+
+## At full size
+
+This is one run of 30 s for each flood, with a million files and 20,000 leases, split between two clusters that ran at the same time. The machine was as busy as above, and others began to run at a higher priority for the last third.
+Figures are the p99 in ms of an append to a new file. Appends to open files stayed under 15 ms in the first two thirds.
+
+| Flood | At c92d183 | Now |
+|---|---|---|
+| None | 17 | 17 and 18 |
+| `Stat`; `List`; `Open`; `MakeDirectory-same` | 99; 909; 1,462; 1,374 | 24; 56; 60; 60 |
+| Twelve other kinds of read; `Remove`, `AwaitLease-new`, both `SetWidth`s and `SetRetention` | | 25 to 58; 33 to 93 |
+| `MakeDirectory-deep`; `Rename`; `Remove-leased` | | **101; 138; 127** |
+| In the last third: `Trim` and the three floods of the trash; the six floods of chunkservers | | **164 to 333; 241 to 841.** With an earlier build, for 5 s each, 54 to 98; 42 to 106 |
+| All at once; all through followers | | **704; 33,181.** In another run, with 100,000 files, **293; 351** |
+| The most that a coordinator grew, in MiB | 684, after those four floods | 466, and **635** after the last flood |
+
+No run had an election. **So the target of 100 ms isn't yet shown to be met**, and all floods at once miss it in every run. Those also load the chunkservers, whose threads aren't shared, and a new lease waits for three of them.
+The stall of 33 s also held up appends to open files, and the operator. It wasn't traced, since the run kept no logs.

@@ -48,8 +48,9 @@ pub struct Attacker {
     pub files: Vec<FileId>,
     client: Client,
     operator: Client,
-    leader: Addr,
-    followers: Vec<Addr>,
+    /// It follows an election, which only a timed run holds against the cluster.
+    leader: Mutex<Addr>,
+    members: Vec<Addr>,
     route: Route,
     /// To coordinators, and to chunkservers.
     pools: Vec<(Pool, Pool)>,
@@ -111,8 +112,8 @@ impl Attacker {
             files,
             client,
             operator: operator.client.clone(),
-            followers: operator.coordinators.iter().filter(|it| **it != leader).cloned().collect(),
-            leader,
+            members: operator.coordinators.clone(),
+            leader: Mutex::new(leader),
             route,
             pools: (0..CONNECTIONS).map(pools).collect(),
         }))
@@ -199,11 +200,13 @@ impl Sender {
     }
 
     pub async fn call<R: Request>(&self, request: R) -> Option<R::Reply> {
-        let Attacker { leader, followers, route, pools, .. } = &*self.attacker;
+        let Attacker { leader, members, route, pools, .. } = &*self.attacker;
+        let leader = &leader.lock().clone();
         let pool = &pools[self.index % CONNECTIONS].0;
         let outcome = if *route == Route::ThroughFollowers && can_be_relayed(&request) {
             let relayed = Relayed { hop: Hop::ToFollower { leader: leader.clone() }, request };
-            pool.get(&followers[self.index % followers.len()]).send(&relayed, &[]).await
+            let followers: Vec<_> = members.iter().filter(|it| *it != leader).collect();
+            pool.get(followers[self.index % followers.len()]).send(&relayed, &[]).await
         } else {
             pool.get(leader).send(&request, &[]).await
         };
@@ -226,6 +229,9 @@ impl Sender {
                     Refusal::Forbidden(_) | Refusal::Unauthenticated(_) | Refusal::Corrupt,
                 )),
             ) => replies.misunderstood = Some(error.clone()),
+            Err(CallError::Refused(Refusal::NotLeader { leader: Some(leader), .. })) => {
+                *self.attacker.leader.lock() = leader.clone();
+            }
             Err(CallError::Refused(_)) => replies.refused += 1,
         }
         Some(outcome.ok()?.0)
