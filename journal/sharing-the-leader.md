@@ -70,8 +70,8 @@ Figures are the p99 in ms of an append to a new file. Appends to open files stay
 | Twelve other kinds of read; `Remove`, `AwaitLease-new`, both `SetWidth`s and `SetRetention` | | 25 to 58; 33 to 93 |
 | `MakeDirectory-deep`; `Rename`; `Remove-leased` | | **101; 138; 127** |
 | In the last third: `Trim` and the three floods of the trash; the six floods of chunkservers | | **164 to 333; 241 to 841.** With an earlier build, for 5 s each, 54 to 98; 42 to 106 |
-| All at once; all through followers | | **704; 33,181.** In another run, with 100,000 files, **293; 351** |
+| All at once; all through followers | | **704; 33,181.** In two more runs, the first with 100,000 files, **293; 351** and **351; 354** |
 | The most that a coordinator grew, in MiB | 684, after those four floods | 466, and **635** after the last flood |
 
-No run had an election. **So the target of 100 ms isn't yet shown to be met**, and all floods at once miss it in every run. Those also load the chunkservers, whose threads aren't shared, and a new lease waits for three of them.
-The stall of 33 s also held up appends to open files, and the operator. It wasn't traced, since the run kept no logs.
+No run of this size had an election. **So the target of 100 ms isn't yet shown to be met**, and all floods at once miss it in every run of this size. Those also load the chunkservers, whose threads aren't shared, and a new lease waits for three of them.
+The stall of 33 s also held up appends to open files, and the operator. It wasn't traced, since the run kept no logs, and two more runs didn't show it.
