@@ -2,7 +2,8 @@ use tallyfs_model::wide::Focus::{self, *};
 use tallyfs_model::wide::Scope;
 use tallyfs_model::wide::Shortcut::*;
 
-const EVERY_FOCUS: [Focus; 6] = [Follower, BoundedRead, BareOffset, OffsetOrder, Trims, SplitsAndNarrowing];
+const EVERY_FOCUS: [Focus; 7] =
+    [Follower, BoundedRead, BareOffset, OffsetOrder, Trims, SplitsAndNarrowing, NoLostAnswers];
 
 fn holds(leases: usize, width: u8, records: [u8; 2], focus: Focus) {
     holds_in(Scope { leases, width, records, sends_fail: false, focus, shortcut: None });
@@ -21,7 +22,7 @@ fn two_writers_in_two_leases_reach_every_reader_once_and_in_order() {
 
 #[test]
 fn a_writer_that_moves_twice_reaches_every_reader_once_and_in_order() {
-    for focus in [Follower, BareOffset, OffsetOrder, SplitsAndNarrowing] {
+    for focus in [Follower, BareOffset, OffsetOrder, SplitsAndNarrowing, NoLostAnswers] {
         holds(3, 2, [2, 0], focus);
     }
     holds(3, 2, [1, 0], BoundedRead);
@@ -91,6 +92,13 @@ fn every_breach_of_a_rule_for_wide_files_breaks_a_promise() {
         (TrimToTheHighestPosition, Trims, 2, [1, 1], "below a trim"),
         (CheckOnlyTheHighestPositionForATrim, Trims, 2, [1, 1], "every acknowledged"),
         (SplitAfterAnUndecidedSeal, SplitsAndNarrowing, 2, [1, 0], "splits"),
+        (CloseAtTheCommitMark, Follower, 2, [1, 1], "every acknowledged"),
+        (GiveAMarkWhileClosed, BoundedRead, 2, [2, 0], "in order"),
+        (FollowPastAClosedLease, Follower, 2, [2, 0], "in order"),
+        (ResendWhileTheLeaseDrains, NoLostAnswers, 2, [1, 0], "committed twice"),
+        (TakeClosingForAnAnswer, Follower, 2, [2, 0], "every acknowledged"),
+        (TrimPastAClosedLease, Trims, 2, [1, 1], "below a trim"),
+        (SplitAfterAClosedLease, SplitsAndNarrowing, 2, [1, 0], "splits"),
     ];
     for (shortcut, focus, leases, records, expected) in shortcuts {
         let sends_fail = shortcut == ForgetTheBoundAtAnyRefusal;

@@ -1,7 +1,7 @@
 //! The file's leases, and what the coordinator does to them (W1, W2, W8).
 //!
-//! A hand-over seals a group of leases and grants their successors: a split is one to several, and a merge is several
-//! to one. Here those are separate steps in any order, which includes every policy that a coordinator could have.
+//! A hand-over closes or seals a group of leases and grants their successors: a split is one to several, and a merge is
+//! several to one. Here those are separate steps in any order, which includes every policy that a coordinator could have.
 
 use std::ops::Range;
 
@@ -27,6 +27,8 @@ pub struct Frame {
 pub enum Status {
     #[default]
     Open,
+    /// It has ended, and takes no more appends, but may still commit those that it took (W9).
+    Closed,
     /// It has ended with its seal undecided (S12). Readers get what a restarted replica has verified (S10).
     Skipped,
     /// Sealed with a tail that a second seal may drop (S13).
@@ -59,9 +61,14 @@ impl Lease {
         matches!(self.status, Status::Provisional | Status::Finalized)
     }
 
+    /// Whether its commit mark may yet rise.
+    pub fn may_commit(&self) -> bool {
+        matches!(self.status, Status::Open | Status::Closed)
+    }
+
     /// The offsets that a reader can be given.
     pub fn readable(&self) -> Range<u8> {
-        self.start..if self.is_open() { self.mark } else { self.end }
+        self.start..if self.may_commit() { self.mark } else { self.end }
     }
 
     /// The offsets that can no longer be truncated.
@@ -91,6 +98,9 @@ pub enum CoordinatorStep {
         is_concurrent: bool,
     },
     RaiseLimit {
+        lease: usize,
+    },
+    Close {
         lease: usize,
     },
     Skip {
@@ -137,6 +147,14 @@ impl File {
 
     pub fn lease_mut(&mut self, lease: usize) -> &mut Lease {
         &mut self.leases[lease]
+    }
+
+    /// Commits the lease's next frame, and returns it.
+    pub fn commit(&mut self, lease: usize) -> Frame {
+        let it = &mut self.leases[lease];
+        self.acknowledged_below_start |= it.mark < self.start;
+        it.mark += 1;
+        it.frame(it.mark - 1)
     }
 
     pub fn ids(&self) -> Range<usize> {
@@ -186,7 +204,9 @@ impl File {
 
     /// Whether the first chunk is neither beyond the frontier nor one that an unsealed lease could yet fill (W8).
     fn can_expire(&self, scope: &Scope) -> bool {
-        let is_unfinished = |it: &Lease| !it.is_sealed() && (it.mark..it.limit).contains(&self.start);
+        let is_passed = |it: &Lease| it.status == Status::Closed && scope.takes(TrimPastAClosedLease);
+        let is_unfinished =
+            |it: &Lease| !it.is_sealed() && !is_passed(it) && (it.mark..it.limit).contains(&self.start);
         self.leases().iter().any(|it| it.readable().end > self.start.max(it.start))
             && (scope.takes(TrimPastAnUnsealedLease) || !self.leases().iter().any(is_unfinished))
     }
@@ -210,7 +230,11 @@ impl File {
             if it.is_open() && needs_room && (!it.is_concurrent || scope.takes(RaiseAnyLimit)) {
                 offer(CoordinatorStep::RaiseLimit { lease });
             }
-            if it.is_open() {
+            // With nothing left to commit, a closed lease would be just like a skipped one.
+            if it.is_open() && it.mark < it.end {
+                offer(CoordinatorStep::Close { lease });
+            }
+            if it.may_commit() {
                 offer(CoordinatorStep::Skip { lease });
             }
             if !it.is_sealed() {
@@ -234,6 +258,16 @@ impl File {
             CoordinatorStep::RaiseLimit { lease } => {
                 self.leases[lease].limit += 1;
                 self.frontier = self.frontier.max(self.leases[lease].limit);
+            }
+            CoordinatorStep::Close { lease } => {
+                self.leases[lease].status = Status::Closed;
+                if !self.leases[lease].is_concurrent {
+                    self.give_back(lease);
+                    if scope.takes(CloseAtTheCommitMark) {
+                        self.frontier = self.leases[lease].mark;
+                        self.leases[lease].limit = self.frontier;
+                    }
+                }
             }
             CoordinatorStep::Skip { lease } => self.leases[lease].status = Status::Skipped,
             CoordinatorStep::Seal { lease, end } => {

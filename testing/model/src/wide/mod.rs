@@ -1,5 +1,5 @@
 //! An exhaustive model of one wide file: a file with several leases open at once.
-//! `journal/wide-files-model.md` states the rules W1 to W8 that this checks, and what it found.
+//! `journal/wide-files-model.md` states the rules W1 to W9 that this checks, and what it found.
 //!
 //! A lease is reduced to what the crate's other model shows of it: a committed prefix, and an unacknowledged tail
 //! that a seal may keep and a second seal may drop. A chunk holds one record, so an offset is a chunk's index.
@@ -13,7 +13,7 @@ mod writer;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use self::file::{CoordinatorStep, File};
+use self::file::{CoordinatorStep, File, Status};
 use self::reader::{Reader, ReaderStep};
 use self::writer::{Append, Writer};
 use crate::Findings;
@@ -52,6 +52,8 @@ pub enum Focus {
     Trims,
     /// A job reads the file as two splits, and the maximum width is lowered.
     SplitsAndNarrowing,
+    /// There is no reader, and each writer gets every answer that a primary gives. In the other scopes any may be lost.
+    NoLostAnswers,
 }
 
 /// Breaches of the rules, in the order of the rules. Each breaks a promise, which shows that the model can tell.
@@ -86,6 +88,13 @@ pub enum Shortcut {
     TrimToTheHighestPosition,
     CheckOnlyTheHighestPositionForATrim,
     SplitAfterAnUndecidedSeal,
+    CloseAtTheCommitMark,
+    GiveAMarkWhileClosed,
+    FollowPastAClosedLease,
+    ResendWhileTheLeaseDrains,
+    TakeClosingForAnAnswer,
+    TrimPastAClosedLease,
+    SplitAfterAClosedLease,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -108,6 +117,10 @@ impl State {
 pub enum Step {
     Coordinator(CoordinatorStep),
     Writer(Append),
+    /// A closed lease commits its next frame.
+    Drain {
+        lease: usize,
+    },
     Reader(ReaderStep),
 }
 
@@ -147,6 +160,11 @@ impl Model for Scope {
         for (id, writer) in state.writers.iter().enumerate().take(if only_first { 1 } else { WRITERS }) {
             writer.appends(id, self, &state.file, |append| steps.push(Step::Writer(append)));
         }
+        for (lease, it) in state.file.leases().iter().enumerate() {
+            if it.status == Status::Closed && it.mark < it.end {
+                steps.push(Step::Drain { lease });
+            }
+        }
         state.reader.steps(self, &state.file, |step| steps.push(Step::Reader(step)));
     }
 
@@ -155,6 +173,10 @@ impl Model for Scope {
         match step {
             Step::Coordinator(step) => next.file.take(self, step),
             Step::Writer(append) => next.writers[append.writer].take(self, &mut next.file, append),
+            Step::Drain { lease } => {
+                let frame = next.file.commit(lease);
+                next.writers[usize::from(frame.writer)].handle_commit(frame);
+            }
             Step::Reader(step) => {
                 next.reader.take(self, &mut next.file, state.writers.map(|it| it.acknowledged), step)
             }

@@ -1,5 +1,7 @@
 //! What must hold in every state of a wide file, and the situations that each scope must reach.
 
+use std::collections::BTreeSet;
+
 use stateright::Property;
 
 use super::file::{File, Lease, Status};
@@ -9,7 +11,7 @@ use super::{Focus, Scope, State, splits};
 type Check = fn(&Scope, &State) -> bool;
 
 pub fn promises() -> Vec<Property<Scope>> {
-    let checks: [(&str, Check); 12] = [
+    let checks: [(&str, Check); 13] = [
         ("ranges are disjoint, and rise with the grants", |_, state| {
             state.file.leases().windows(2).all(|pair| pair[0].limit <= pair[1].start)
         }),
@@ -34,6 +36,9 @@ pub fn promises() -> Vec<Property<Scope>> {
         ("a trim to a cursor takes nothing unread", |_, state| {
             state.reader.fault != Some(Fault::TrimmedUnread)
         }),
+        ("a record is committed twice only if an answer is lost", |scope, state| {
+            scope.focus != Focus::NoLostAnswers || !has_committed_twice(&state.file)
+        }),
         ("splits give each record once", |scope, state| {
             scope.focus != Focus::SplitsAndNarrowing || splits::give_each_record_once(scope, state)
         }),
@@ -41,18 +46,24 @@ pub fn promises() -> Vec<Property<Scope>> {
     checks.into_iter().map(|(name, check)| Property::always(name, check)).collect()
 }
 
-/// A follower is excused only while it waits for an undecided seal, or has been told of a trim.
+/// A follower is excused only while it waits for the seal of a lease that has ended, or has been told of a trim.
 fn has_missed_nothing(scope: &Scope, state: &State) -> bool {
     let State { file, writers, reader } = state;
     let waits_for_seal = |it: &Lease| match reader.mode {
         Mode::OffsetOrder => !it.is_sealed(),
-        _ => it.status == Status::Skipped,
+        _ => matches!(it.status, Status::Closed | Status::Skipped),
     };
     matches!(reader.mode, Mode::Idle | Mode::Bounded(_))
         || writers.iter().zip(reader.delivered).all(|(writer, delivered)| delivered >= writer.acknowledged)
         || file.leases().iter().any(waits_for_seal)
         || reader.is_trimmed(scope, file)
         || file.ids().any(|lease| reader.next_offset(scope, file, lease).is_some())
+}
+
+fn has_committed_twice(file: &File) -> bool {
+    let frames = file.leases().iter().flat_map(|it| (it.start..it.mark).map(|offset| it.frame(offset)));
+    let mut seen = BTreeSet::new();
+    !frames.into_iter().all(|frame| seen.insert((frame.writer, frame.sequence)))
 }
 
 fn precedence_carries_forward(file: &File) -> bool {
@@ -72,6 +83,10 @@ pub fn coverage_properties(scope: Scope) -> Vec<Property<Scope>> {
     let everywhere: &[(&str, Check)] = &[
         ("a writer may use none of the open leases", |scope, state| {
             has_status(state, Status::Open) && state.has_stranded_writer(scope)
+        }),
+        ("a lease commits a record while the one before it is still closed", |_, State { file, .. }| {
+            let [first, second, ..] = file.leases() else { return false };
+            first.status == Status::Closed && file.precedes(0, 1) && second.mark > second.start
         }),
         ("range is given back and granted again", |_, state| {
             state.file.leases().windows(2).any(|pair| pair[1].start == pair[0].start + 1)
@@ -130,6 +145,9 @@ pub fn coverage_properties(scope: Scope) -> Vec<Property<Scope>> {
                 file.leases().iter().any(|it| it.is_open() && it.start < file.start)
             }),
         ],
+        Focus::NoLostAnswers => &[("a record is resent after a fence", |_, State { file, .. }| {
+            file.leases().iter().any(|it| it.mark > it.start && it.frame(it.start).look_back_to.is_some())
+        })],
         Focus::SplitsAndNarrowing => &[
             ("a split begins above an open lease", |scope, State { file, .. }| {
                 splits::cuts(scope, file)

@@ -99,7 +99,7 @@ impl Reader {
         let mode = match focus {
             Focus::Follower | Focus::BareOffset | Focus::Trims => Mode::SideBySide,
             Focus::OffsetOrder => Mode::OffsetOrder,
-            Focus::BoundedRead | Focus::SplitsAndNarrowing => Mode::Idle,
+            Focus::BoundedRead | Focus::SplitsAndNarrowing | Focus::NoLostAnswers => Mode::Idle,
         };
         Self { mode, ..Self::default() }
     }
@@ -119,7 +119,7 @@ impl Reader {
             Mode::SideBySide | Mode::OffsetOrder => it.readable().end,
             Mode::Bounded(listing) => {
                 let is_listed = lease < listing.granted.into() || scope.takes(ReadLeasesSealedSinceTheList);
-                listing.marks[lease].or((is_listed && !it.is_open()).then_some(it.end))?
+                listing.marks[lease].or((is_listed && !it.may_commit()).then_some(it.end))?
             }
         };
         let offset = self.cursor.position(file, lease).max(file.start);
@@ -133,6 +133,7 @@ impl Reader {
         let is_passed = match scope.shortcut {
             Some(FollowWithoutWaiting) => true,
             Some(FollowPastASkippedLease) => it.status == Status::Skipped,
+            Some(FollowPastAClosedLease) => it.status == Status::Closed,
             Some(PassAnOpenLeaseInOffsetOrder) => it.is_open(),
             _ => false,
         };
@@ -174,7 +175,11 @@ impl Reader {
             Mode::SideBySide | Mode::OffsetOrder => offer(ReaderStep::ResumeFromCursor),
             Mode::Bounded(listing) => {
                 let mut listed = 0..usize::from(listing.granted);
-                let can_answer = |&id: &usize| file.leases()[id].is_open() && listing.marks[id].is_none();
+                let can_answer = |&id: &usize| {
+                    let it = &file.leases()[id];
+                    let gives_marks = it.is_open() || it.may_commit() && scope.takes(GiveAMarkWhileClosed);
+                    gives_marks && listing.marks[id].is_none()
+                };
                 listed.clone().filter(can_answer).for_each(|lease| offer(ReaderStep::TakeMark { lease }));
                 if listed.all(|lease| self.has_reached_end(file, lease)) {
                     offer(ReaderStep::End);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::Shortcut::SplitAfterAnUndecidedSeal;
+use super::Shortcut::{SplitAfterAClosedLease, SplitAfterAnUndecidedSeal};
 use super::file::{CoordinatorStep, File, Lease, Status};
 use super::filter::Filter;
 use super::{RECORDS_MAX, Scope, State, WRITERS};
@@ -13,6 +13,7 @@ pub fn cuts<'a>(scope: &'a Scope, file: &'a File) -> impl Iterator<Item = u8> + 
     file.leases().iter().flat_map(Lease::readable).filter(|&cut| {
         file.leases().iter().filter(|it| it.start < cut).all(|it| match it.status {
             Status::Open | Status::Finalized => true,
+            Status::Closed => scope.takes(SplitAfterAClosedLease),
             Status::Skipped => scope.takes(SplitAfterAnUndecidedSeal),
             Status::Provisional => false,
         })
@@ -20,11 +21,13 @@ pub fn cuts<'a>(scope: &'a Scope, file: &'a File) -> impl Iterator<Item = u8> + 
 }
 
 /// Whether the splits give each acknowledged record once and no record twice, at every cut, and whichever of them
-/// runs after seals have dropped the tails.
+/// runs after seals have dropped the tails, or closed leases have drained.
 pub fn give_each_record_once(scope: &Scope, state: &State) -> bool {
     let (before, after) = (&state.file, &without_tails(scope, state.file));
+    let drained = &drained(state.file);
+    let runs = [(before, before), (before, after), (after, before), (before, drained), (drained, before)];
     cuts(scope, before).all(|cut| {
-        [(before, before), (before, after), (after, before)].into_iter().all(|(lower, upper)| {
+        runs.into_iter().all(|(lower, upper)| {
             let mut copies = [[0; RECORDS_MAX]; WRITERS];
             read(scope, lower, 0..cut, &mut copies);
             read(scope, upper, cut..u8::MAX, &mut copies);
@@ -39,6 +42,16 @@ fn without_tails(scope: &Scope, mut file: File) -> File {
     for lease in file.ids() {
         let end = file.leases()[lease].lasting().end;
         file.take(scope, CoordinatorStep::SealAgain { lease, end });
+    }
+    file
+}
+
+fn drained(mut file: File) -> File {
+    for lease in file.ids() {
+        let it = file.lease_mut(lease);
+        if it.status == Status::Closed {
+            it.mark = it.end;
+        }
     }
     file
 }

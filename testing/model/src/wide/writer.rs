@@ -1,8 +1,10 @@
 //! A writer, which moves from lease to lease and resends what it hasn't heard about (W2, W6).
 
+use std::ops::Range;
+
 use super::Shortcut::*;
-use super::file::{File, Frame, Lease};
-use super::{RECORDS_MAX, Scope};
+use super::file::{File, Frame, Lease, Status};
+use super::{Focus, RECORDS_MAX, Scope};
 
 /// A record is sent to a lease. If the lease is new to the writer, this is also the move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +57,7 @@ impl Writer {
                 continue;
             }
             let stays = self.lease == Some(lease as u8);
-            let sequences = if stays { self.next..=self.next } else { self.answered..=self.acknowledged };
+            let sequences = if stays { self.next..self.next + 1 } else { self.restarts(writer, scope, file) };
             for sequence in sequences.filter(|&sequence| sequence < scope.records[writer]) {
                 offer(Append { writer, sequence, lease, fate: Fate::Uncommitted });
                 if it.mark == it.end {
@@ -69,6 +71,24 @@ impl Writer {
             for sequence in (self.next..scope.records[writer]).filter(|_| stays && scope.sends_fail) {
                 offer(Append { writer, sequence, lease, fate: Fate::Lost });
             }
+        }
+    }
+
+    /// The records that the writer could begin with at its next lease.
+    fn restarts(&self, writer: usize, scope: &Scope, file: &File) -> Range<u8> {
+        let is_draining = self.lease.is_some_and(|own| {
+            let it = &file.leases()[usize::from(own)];
+            it.status == Status::Closed
+                && (it.mark..it.end).any(|at| usize::from(it.frame(at).writer) == writer)
+        });
+        if is_draining && scope.takes(TakeClosingForAnAnswer) {
+            self.next..self.next + 1
+        } else if scope.focus != Focus::NoLostAnswers {
+            self.answered..self.acknowledged + 1
+        } else if is_draining && !scope.takes(ResendWhileTheLeaseDrains) {
+            0..0
+        } else {
+            self.acknowledged..self.acknowledged + 1
         }
     }
 
@@ -98,9 +118,11 @@ impl Writer {
         self.next = sequence + 1;
         file.lease_mut(lease).push(frame);
         if fate == Fate::Committed {
-            file.lease_mut(lease).mark += 1;
-            file.acknowledged_below_start |= own_mark < file.start;
-            self.acknowledged = self.acknowledged.max(self.next);
+            self.handle_commit(file.commit(lease));
         }
+    }
+
+    pub fn handle_commit(&mut self, frame: Frame) {
+        self.acknowledged = self.acknowledged.max(frame.sequence + 1);
     }
 }
