@@ -23,6 +23,8 @@ pub struct Config {
     pub notify_timeout: Duration,
     /// How long a primary has to acknowledge a hand-over, before it is fenced. It then has twelve times as long to drain.
     pub hand_over_timeout: Duration,
+    /// A lease is closed before it has drained (W9) only while the median disk's delay is shorter than this.
+    pub early_close_delay_max: Duration,
     /// How long a seal waits for the other replicas' reports, once the first has come (S10).
     pub seal_delay_max: Duration,
 
@@ -55,6 +57,7 @@ impl Default for Config {
             rotation_interval: Duration::from_secs(60),
             notify_timeout: Duration::from_millis(300),
             hand_over_timeout: Duration::from_secs(5),
+            early_close_delay_max: Duration::from_millis(50),
             seal_delay_max: Duration::from_millis(100),
             backoff_min: Duration::from_secs(1),
             backoff_max: Duration::from_secs(60),

@@ -76,7 +76,7 @@ pub struct ConcurrentLease {
 }
 
 impl ConcurrentLease {
-    /// Whether `other` had ended, by a seal or a skip, when this one was granted.
+    /// Whether `other` had been closed, sealed or skipped when this one was granted.
     pub fn is_preceded_by(&self, other: Version) -> bool {
         other < self.version && !self.overlaps.contains(&other)
     }

@@ -1,6 +1,6 @@
 //! Wide files in the catalog: commands that move their leases on, and the rules W1, W2 and W8 as invariants.
 
-use coordinator::catalog::{Catalog, Command, Grant, Housekeeping, LeaseTerms, Stage};
+use coordinator::catalog::{Catalog, Command, Grant, Housekeeping, LeaseTerms};
 use coordinator::lease::seal::{SealDecision, SealedChunk};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Progress;
@@ -36,6 +36,7 @@ enum Action {
     Skip,
     Seal,
     TrimToItsLimit,
+    Close,
 }
 
 impl LeaseStep {
@@ -62,6 +63,7 @@ impl LeaseStep {
                 let leases = others.chain([lease.version]).collect();
                 Command::HandOver { file, leases, successors: self.successors.into() }
             }
+            Action::Close => Command::Close { lease, until: first + count, next },
             Action::Release => Command::Release { progress, next },
             Action::End => Command::End { lease, reason: Reason::Restarted, suspect: None },
             Action::Skip => Command::Skip(lease),
@@ -88,6 +90,10 @@ pub fn check_step(before: &Catalog, after: &Catalog) {
         let concurrent = after.concurrent_lease(grant);
         assert_eq!(before.concurrent_lease(old), concurrent, "a lease's list or kind has changed");
         assert!(
+            !old.is_closed || old.lease.limit == grant.lease.limit,
+            "W9: a closed lease's limit has changed"
+        );
+        assert!(
             concurrent.is_none() || old.lease.limit == grant.lease.limit,
             "W1: a fixed range has changed"
         );
@@ -96,7 +102,7 @@ pub fn check_step(before: &Catalog, after: &Catalog) {
 
 fn check_grant(before: &Catalog, after: &Catalog, grant: &Grant) {
     let LeaseId { file, version } = grant.lease.id;
-    let is_fixed = |other: &&Grant| other.stage == Stage::Skipped || before.concurrent_lease(other).is_some();
+    let is_fixed = |other: &&Grant| !other.is_current() || before.concurrent_lease(other).is_some();
     let limits = before.leases_of(file).filter(is_fixed).map(|other| other.lease.limit);
     let frontier = limits.chain(before.file(file).map(|file| file.next)).max();
     assert!(frontier <= Some(grant.lease.first), "W1: a range starts below the frontier");
@@ -154,7 +160,7 @@ fn leases_in_layouts(catalog: &Catalog, file: FileId) -> Option<Vec<LeaseId>> {
         let grant = catalog.lease(lease).expect("a layout names an unsealed lease");
         let listed = layout.concurrent.iter().find(|it| it.version == lease.version);
         assert_eq!(listed, catalog.concurrent_lease(grant), "a layout hides that its tail is concurrent");
-        if listed.is_none() && grant.stage != Stage::Skipped {
+        if listed.is_none() && grant.is_current() {
             return Some(shown);
         }
         from = grant.lease.limit;

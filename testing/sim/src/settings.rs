@@ -140,6 +140,7 @@ impl ConfigRandomizer<'_> {
         self.vary_ms(&mut config.rotation_interval, 300, 10_000);
         self.vary_ms(&mut config.notify_timeout, 100, 1000);
         self.vary_ms(&mut config.hand_over_timeout, 100, 5000);
+        self.vary_ms(&mut config.early_close_delay_max, 1, 1000);
         self.vary_ms(&mut config.seal_delay_max, 1, 500);
         self.vary_ms(&mut config.backoff_min, 100, 1000);
         self.vary(&mut config.reserve_bytes, 1, 4096);

@@ -71,7 +71,8 @@ struct State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     Serving,
-    /// Takes no more appends, and releases the lease once those it took are committed.
+    /// Takes no more appends and gives no commit marks. It closes the lease at once, and releases it once the appends that
+    /// it took are committed.
     HandingOver {
         idle: bool,
     },
@@ -302,10 +303,14 @@ impl Primary {
         state.unanswered.clear();
         // Puts the commit mark in our replica's fence reply, so that the seal can treat everything below it as final.
         let _ = self.replica.confirm(state.flights.commit());
-        self.room.close();
-        self.own_room.close();
+        self.refuse_waiting_appends();
         self.work.notify_one();
         self.news.notify_waiters();
+    }
+
+    fn refuse_waiting_appends(&self) {
+        self.room.close();
+        self.own_room.close();
     }
 
     pub fn progress(&self) -> Progress {

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture, join};
-use protocol::messages::heartbeat::{Cause, Release};
+use protocol::messages::heartbeat::{Cause, Close, Release};
 use protocol::messages::replication::{Confirm, Probe, Replicate};
 use protocol::{Incarnation, Lease, LeaseId, Offset, Refusal};
 use rpc::{CallError, Connection, Payload};
-use runtime::FailureDetector;
+use runtime::{FailureDetector, Task};
 
 use super::flights::Round;
 use super::{Primary, Stage, State};
@@ -46,6 +46,8 @@ pub(super) struct Pipeline {
     /// The last bare confirmation that was begun, and whether both secondaries gave it.
     last_confirm: Round,
     confirming: Fuse<BoxFuture<'static, bool>>,
+    /// The call that closes the lease, from when a hand-over begins.
+    closing: Option<Task>,
 }
 
 impl Pipeline {
@@ -62,6 +64,7 @@ impl Pipeline {
             detectors: [detector.clone(), detector],
             last_confirm: Round::default(),
             confirming: Fuse::terminated(),
+            closing: None,
             secondaries,
             server,
             primary,
@@ -108,6 +111,7 @@ impl Pipeline {
                 return Err(End::Failed { slot: *slot, cause: cause_of(error) });
             }
             Stage::HandingOver { idle } if state.is_drained() => return Err(End::Drained { idle }),
+            Stage::HandingOver { idle: false } if self.closing.is_none() => self.close(state),
             Stage::Serving | Stage::HandingOver { .. } => {}
         }
         let queue = primary.queue(state);
@@ -121,6 +125,16 @@ impl Pipeline {
             self.confirm(state);
         }
         Ok(())
+    }
+
+    /// Says where the lease will end, so that its writers can move on while it drains (W9). If the call fails, they
+    /// move at the release.
+    fn close(&mut self, state: &State) {
+        self.primary.refuse_waiting_appends();
+        let until = self.primary.replica.chunk_size.index_of(state.sequencer.end());
+        let (server, close) = (self.server.clone(), Close { lease: self.lease, until });
+        let call = async move { drop(server.coordinators.call(&close, COORDINATOR_TIMEOUT).await) };
+        self.closing = Some(Task::spawn(call));
     }
 
     fn send(&mut self, mut batch: Batch, round: Round, commit: Offset) {
@@ -224,7 +238,11 @@ impl Pipeline {
     }
 
     /// Tells the coordinator. This gives up only by being cancelled, when a heartbeat reply shows the lease sealed.
-    async fn report(self, end: End) {
+    async fn report(mut self, end: End) {
+        if let (End::Drained { .. }, Some(closing)) = (&end, self.closing.take()) {
+            // Otherwise both calls would have successors placed, and the leader would count their load twice.
+            closing.await;
+        }
         loop {
             let told = match end {
                 End::Fenced => Ok(()),

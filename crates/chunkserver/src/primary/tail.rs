@@ -49,7 +49,8 @@ impl Primary {
         });
         runtime::timeout(LONG_POLL, confirmed).await.map_err(|_| Refusal::NoLease)?;
         let state = self.state.lock();
-        if state.stage == Stage::Stopped || runtime::now() >= state.live_until {
+        // Once a hand-over has begun, a successor may have acknowledged more, so this mark is no end of the file (W9).
+        if state.stage != Stage::Serving || runtime::now() >= state.live_until {
             return Err(Refusal::NoLease);
         }
         Ok(state.flights.commit())

@@ -162,7 +162,7 @@ impl FileSender {
         });
     }
 
-    /// Takes the coordinator's reply to an `AwaitLease` for `past`, and returns whether it shows that `past` has ended.
+    /// Takes the coordinator's reply to an `AwaitLease` for `past`, and returns whether it has news of its end.
     pub fn handle_offers(&self, past: Version, reply: Result<Vec<LeaseOffer>, Error>) -> bool {
         let (now, mut state) = (runtime::now(), self.state.lock());
         if let Err(cause @ (Error::Removed | Error::Unauthenticated(_) | Error::Forbidden(_))) = &reply {

@@ -164,7 +164,7 @@ impl LeaseSender {
         reply
     }
 
-    /// Takes the coordinator's reply to `AwaitLease`, and returns whether it shows that the lease has ended.
+    /// Takes the coordinator's reply to `AwaitLease`, and returns whether it has news of the lease's end.
     pub fn handle_offers(&mut self, reply: Result<Vec<LeaseOffer>, Error>) -> bool {
         self.last_coordinator_error = reply.as_ref().err().cloned();
         self.route.handle_offers(reply.unwrap_or_default())

@@ -91,15 +91,21 @@ impl Route {
         Some((lease, KnownCommitMark { offset: self.mark, is_fresh }))
     }
 
-    /// Takes the reply to an `AwaitLease` for this lease, and returns whether it shows that the lease has ended.
+    /// Takes the reply to an `AwaitLease` for this lease, and returns whether it is news: that the lease has ended, or
+    /// that it has been fenced since.
     pub fn handle_offers(&mut self, mut offers: Vec<LeaseOffer>) -> bool {
         // Going back would put a writer's records out of order.
         offers.retain(|offer| offer.lease.id.version > self.version());
-        if !offers.is_empty() {
-            let was_fenced = offers.iter().any(|offer| offer.past_was_fenced);
+        let was_fenced = offers.iter().any(|offer| offer.past_was_fenced);
+        let is_news = !offers.is_empty()
+            && self.successors.as_ref().is_none_or(|known| was_fenced && !known.was_fenced);
+        if is_news && self.successors.is_some() {
+            runtime::cover("a writer hears that a closed lease was fenced");
+        }
+        if is_news {
             self.successors = Some(Successors { offers, was_fenced });
         }
-        self.successors.is_some()
+        is_news
     }
 
     pub fn handle_commit_mark(&mut self, mark: Offset, now: Instant) {
@@ -128,9 +134,10 @@ impl Route {
         let waited = now - self.last_progress;
         let check_primary = self.offer.is_some() && waited >= config.ping_delay;
         if self.successors.is_some() {
-            // A failed ping closes the connection, which ends the wait for replies that can't come.
+            // The wait for replies that can't come is ended by a failed ping, which closes the connection, or by news
+            // that the lease was fenced while it drained.
             let next_check = now + config.stall_timeout;
-            return StallChecks { await_lease: false, check_primary, next_check };
+            return StallChecks { await_lease: check_primary, check_primary, next_check };
         }
         let stalled = waited >= config.stall_timeout;
         let next_check = if stalled { now } else { self.last_progress } + config.stall_timeout;

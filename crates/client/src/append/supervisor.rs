@@ -69,7 +69,7 @@ impl ReplyCount {
 }
 
 /// Long-polls the coordinator once for a lease's successors, on behalf of all the writers that are on it. Meanwhile
-/// they carry on with the lease. If it has ended, this returns its connection's count from before the poll.
+/// they carry on with the lease. With news of its end, this returns its connection's count from before the poll.
 async fn await_lease(sender: &FileSender, past: Version) -> Option<ReplyCount> {
     let (client, config) = (&sender.client, sender.client.config());
     let began = runtime::now();

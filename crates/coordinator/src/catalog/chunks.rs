@@ -90,7 +90,7 @@ impl Catalog {
         let tail = match unsealed {
             _ if more.is_some() => LayoutTail::More,
             None => LayoutTail::End { next: file.next },
-            Some(grant) if grant.stage.is_open() => LayoutTail::Open(grant.lease.clone()),
+            Some(grant) if grant.is_serving() => LayoutTail::Open(grant.lease.clone()),
             Some(grant) => LayoutTail::Unsealed {
                 lease: grant.lease.id,
                 indices: until..grant.lease.limit,
@@ -107,7 +107,7 @@ impl Catalog {
         let file = self.live_file(id)?;
         let describe = |grant: &Grant| UnsealedLease {
             lease: grant.lease.clone(),
-            is_open: grant.stage.is_open(),
+            is_open: grant.is_serving(),
             is_skipped: grant.stage == Stage::Skipped,
             concurrent: self.concurrent_lease(grant).cloned(),
         };

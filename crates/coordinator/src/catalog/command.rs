@@ -14,8 +14,8 @@ use protocol::messages::quotas::SetQuota;
 use protocol::messages::tokens::CreateToken;
 use protocol::messages::width::SetWidth;
 use protocol::{
-    Addr, FileId, FilePath, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce, Refusal, ReplicaSlot, Secret,
-    TokenId, Version,
+    Addr, ChunkIndex, FileId, FilePath, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce, Refusal,
+    ReplicaSlot, Secret, TokenId, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +67,13 @@ pub enum Command {
         leases: Vec<Version>,
         successors: u32,
     },
-    /// Seals a lease that was handed over.
+    /// Ends a lease whose primary has stopped taking appends, and grants its successors while it drains (W9).
+    Close {
+        lease: LeaseId,
+        until: ChunkIndex,
+        next: Vec<LeaseTerms>,
+    },
+    /// Seals a lease that was handed over, and grants its successors unless it was closed.
     Release {
         progress: Progress,
         next: Vec<LeaseTerms>,
@@ -197,6 +203,7 @@ impl Catalog {
                 reports.iter().for_each(|it| self.record_progress(it, chunk_allowance))
             }
             Command::HandOver { file, leases, successors } => self.hand_over(file, &leases, successors)?,
+            Command::Close { lease, until, next } => self.close(lease, until, next)?,
             Command::Release { progress, next } => self.release(&progress, next)?,
             Command::End { lease, reason, suspect } => self.end(lease, reason, suspect)?,
             Command::Seal { lease, decision, next } => self.seal(lease, &decision, next)?,

@@ -93,6 +93,7 @@ impl Catalog {
             lease,
             disks,
             stage: Stage::Active,
+            is_closed: false,
             commit: self.chunk_size().start_of(first),
             open_chunk: ChunkDigest::default(),
             predecessors: predecessors.to_vec(),

@@ -1,6 +1,6 @@
 //! Finding the leases under one directory, and counting the cluster's, with no walk of all its leases or files.
 //!
-//! A file is *leased* if it has a current lease, and a directory if something in it is leased. Each directory lists its
+//! A file is *leased* if it has a live lease, and a directory if something in it is leased. Each directory lists its
 //! leased entries, so a grant, a seal or a move costs at most one step for each directory above it.
 
 use std::cmp::Reverse;
@@ -43,7 +43,7 @@ pub struct LeaseCounts {
 }
 
 impl Catalog {
-    /// The files at or beneath `top` that have current leases.
+    /// The files at or beneath `top` that have live leases.
     pub fn leased_files_under(&self, top: FileId) -> impl Iterator<Item = FileId> {
         let mut unvisited = vec![self.leased_entries(top)];
         let beneath = std::iter::from_fn(move || {
@@ -55,7 +55,7 @@ impl Catalog {
                 }
             }
         });
-        (self.width(top) > 0).then_some(top).into_iter().chain(beneath)
+        self.live_leases(top).next().map(|_| top).into_iter().chain(beneath)
     }
 
     /// A file in the trash that was at `path` or beneath it, and may still take an append (S3).
@@ -131,8 +131,8 @@ impl Catalog {
     /// Ends the first few leases under an entry of the trash. The seal of each then ends one more, under whichever
     /// leader, so removing a directory neither holds up the log nor has thousands of leases fenced at once.
     fn end_removed_leases(&mut self, top: FileId) {
-        let current = self.leased_files_under(top).flat_map(|file| self.current_leases(file));
-        let open = current.take(REMOVED_LEASES_ENDING_MAX).filter(|grant| grant.stage.is_open());
+        let live = self.leased_files_under(top).flat_map(|file| self.live_leases(file));
+        let open = live.take(REMOVED_LEASES_ENDING_MAX).filter(|grant| grant.stage.is_open());
         for lease in open.map(|grant| grant.lease.id).collect::<Vec<_>>() {
             self.end(lease, Reason::Removed, None).expect("it is open");
         }
@@ -147,7 +147,7 @@ impl Catalog {
         } else {
             self.indices.leases.short_of_indices.remove(&id);
         }
-        if self.width(id) > 0 {
+        if self.live_leases(id).next().is_some() {
             self.list_as_leased(id);
         } else if self.file(id).is_some() {
             self.unlist_as_leased(id);

@@ -5,6 +5,9 @@
 //!    └──────────┴──▶ Ending ──seal──▶ sealed
 //!                      └──▶ Skipped ──seal──▶ sealed
 //! ```
+//!
+//! A lease *ends*, and so makes way for its successors, when it is first closed, skipped or sealed. One that is closed is
+//! being handed over, and goes on from that stage like any other.
 
 use std::sync::Arc;
 
@@ -16,6 +19,7 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::quotas::Owner;
 use super::{Catalog, Change, DiskNumber, LeaseTerms, Provisional, Row, Succession};
 use crate::lease::seal::SealDecision;
 
@@ -26,6 +30,8 @@ pub struct Grant {
     /// The replicas' disks, by slot.
     pub disks: [DiskNumber; 3],
     pub stage: Stage,
+    /// Its primary takes no more appends, and has said where they end. It may still be committing them (W9).
+    pub is_closed: bool,
     /// The highest commit mark that the primary has reported.
     pub commit: Offset,
     /// What the chunk `unrecorded` holds below that mark.
@@ -40,6 +46,16 @@ pub struct Grant {
 }
 
 impl Grant {
+    /// Whether it has yet to end, by being closed or skipped.
+    pub fn is_current(&self) -> bool {
+        !self.is_closed && self.stage != Stage::Skipped
+    }
+
+    /// Whether writers and readers may be sent to its primary.
+    pub fn is_serving(&self) -> bool {
+        !self.is_closed && self.stage.is_open()
+    }
+
     /// The replica that the lease is ending because of, if any was named.
     pub fn suspect(&self) -> Option<&ReplicaSlot> {
         let Stage::Ending { suspect, .. } = self.stage else { return None };
@@ -102,7 +118,7 @@ impl Catalog {
             self.record_finished(progress.lease, &unrecorded[..finished]);
             let grant = self.grant_mut(progress.lease);
             grant.open_chunk = unrecorded.get(finished).copied().unwrap_or_default();
-            if is_exclusive {
+            if is_exclusive && !grant.is_closed {
                 grant.lease.limit =
                     grant.lease.limit.max(index_after(grant.lease.unrecorded, chunk_allowance));
             }
@@ -155,6 +171,34 @@ impl Catalog {
         Ok(())
     }
 
+    /// Ends a lease whose primary has taken nothing from chunk `until` on, and never will (W9).
+    pub(super) fn close(
+        &mut self,
+        id: LeaseId,
+        until: ChunkIndex,
+        next: Vec<LeaseTerms>,
+    ) -> Result<(), Refusal> {
+        let grant = self.leases.get(&id).filter(|grant| grant.is_serving()).ok_or(Refusal::NoLease)?.clone();
+        let is_in_range = grant.lease.first < until && until <= grant.lease.limit;
+        if !is_in_range || self.chunk_size().start_of(until) < grant.commit {
+            return Err(Refusal::Invalid(format!("lease {id} can't be closed at chunk {until}")));
+        }
+        // It counts against its quota until its seal, so closing it could leave the file short of successors.
+        let owner = self.ledgers.leases.owner(&id);
+        self.check_quota_for_leases(owner, self.successor_count(&grant).into())?;
+        if self.concurrent_lease(&grant).is_none() {
+            self.grant_mut(id).lease.limit = until;
+        }
+        let closed = self.grant_mut(id);
+        closed.stage = Stage::HandOver;
+        closed.is_closed = true;
+        self.advance_frontier(id.file, until);
+        self.raise_version(id.file);
+        let successors = self.grant_successors(&grant, next, owner);
+        self.note_hand_over(successors);
+        Ok(())
+    }
+
     /// Seals a lease from its primary's release. That is valid at any stage: a primary that has stopped with
     /// everything committed knows the end exactly.
     pub(super) fn release(&mut self, progress: &Progress, next: Vec<LeaseTerms>) -> Result<(), Refusal> {
@@ -175,10 +219,15 @@ impl Catalog {
         }
         self.raise_version(progress.lease.file);
         let unrecorded = self.leases[&progress.lease].lease.unrecorded;
-        for successor in self.close_lease(progress.lease, unrecorded, next) {
+        let successors = self.remove_lease(progress.lease, unrecorded, next);
+        self.note_hand_over(successors);
+        Ok(())
+    }
+
+    fn note_hand_over(&mut self, successors: Vec<LeaseId>) {
+        for successor in successors {
             self.grant_mut(successor).follows_hand_over = true;
         }
-        Ok(())
     }
 
     pub(super) fn end(
@@ -224,14 +273,16 @@ impl Catalog {
                 .insert(id, Provisional { disks, first: from + nth as u32, version: sealed, commit });
             self.changes.push(Change::Sealed(id));
         }
-        self.close_lease(id, until, next);
+        self.remove_lease(id, until, next);
         Ok(())
     }
 
     pub(super) fn skip(&mut self, id: LeaseId) -> Result<(), Refusal> {
         self.transition_lease(id, |stage| matches!(stage, Stage::Ending { .. }), Stage::Skipped)?;
         self.advance_frontier(id.file, self.leases[&id].lease.limit);
-        self.note_lease_end(id.file);
+        if !self.leases[&id].is_closed {
+            self.note_lease_end(id.file);
+        }
         self.raise_version(id.file);
         Ok(())
     }
@@ -239,14 +290,13 @@ impl Catalog {
     /// Forgets a skipped lease that has been trimmed away. Audits find whatever is left of its replicas.
     pub(super) fn drop_skipped_lease(&mut self, id: LeaseId) {
         self.raise_version(id.file);
-        self.close_lease(id, self.leases[&id].lease.limit, Vec::new());
+        self.remove_lease(id, self.leases[&id].lease.limit, Vec::new());
     }
 
-    /// Forgets a sealed lease whose chunks stop short of `until`. If it is the last of its group to end, this grants
-    /// the successors, and returns them.
-    fn close_lease(&mut self, id: LeaseId, until: ChunkIndex, mut next: Vec<LeaseTerms>) -> Vec<LeaseId> {
+    /// Forgets a sealed lease whose chunks stop short of `until`. Unless it had ended already, this grants
+    /// the successors that are due, and returns them.
+    fn remove_lease(&mut self, id: LeaseId, until: ChunkIndex, next: Vec<LeaseTerms>) -> Vec<LeaseId> {
         let grant = self.leases[&id].clone();
-        next.truncate(self.successor_count(&grant) as usize);
         // A lease that had ended may have shown readers records that its seal dropped, so W7 still needs its range.
         let was_never_read = until == grant.lease.first && grant.stage.is_open();
         if was_never_read && self.concurrent_lease(&grant).is_some() {
@@ -257,17 +307,23 @@ impl Catalog {
         let owner = self.ledgers.leases.refund(&id, 1);
         self.advance_frontier(id.file, until);
         self.record_seal(id);
-        if grant.stage != Stage::Skipped {
-            self.note_lease_end(id.file);
-        }
-        if self.current_leases(id.file).any(|other| other.succession.group == grant.succession.group) {
-            return Vec::new();
-        }
-        // If the grants are refused the seal still holds, and the next writer to ask gets a new placement.
-        self.grant_all(id.file, next, &grant.succession.group, owner).unwrap_or_default()
+        if grant.is_current() { self.grant_successors(&grant, next, owner) } else { Vec::new() }
     }
 
-    /// Records that one of the file's leases has been sealed or skipped, and so precedes none of the others.
+    /// Follows the end of a lease, which is given as it was before. If it is the last of its group to end, this grants
+    /// the successors, and returns them.
+    fn grant_successors(&mut self, ended: &Grant, mut next: Vec<LeaseTerms>, owner: Owner) -> Vec<LeaseId> {
+        let (file, group) = (ended.lease.id.file, &ended.succession.group);
+        self.note_lease_end(file);
+        if self.current_leases(file).any(|other| other.succession.group == *group) {
+            return Vec::new();
+        }
+        next.truncate(self.successor_count(ended) as usize);
+        // If the grants are refused the lease has still ended, and the next writer to ask gets a new placement.
+        self.grant_all(file, next, group, owner).unwrap_or_default()
+    }
+
+    /// Records that one of the file's leases has ended, and so precedes none of the others.
     fn note_lease_end(&mut self, file: FileId) {
         let overlapping = self.leases_of(file).filter(|grant| grant.follows_every_end);
         for id in overlapping.map(|grant| grant.lease.id).collect::<Vec<_>>() {

@@ -208,8 +208,12 @@ impl Catalog {
 
     /// Refuses with a retryable error, since an idle file gives its lease back.
     pub fn check_lease_quota(&self, token: Option<TokenId>) -> Result<(), Refusal> {
+        self.check_quota_for_leases(token, 1)
+    }
+
+    pub(super) fn check_quota_for_leases(&self, token: Option<TokenId>, count: u64) -> Result<(), Refusal> {
         let remedy = "append to fewer files at once";
-        let checked = self.ledgers.leases.check(self.quotas.leases, token, 1, "leases", remedy);
+        let checked = self.ledgers.leases.check(self.quotas.leases, token, count, "leases", remedy);
         checked.map_err(Refusal::Unavailable)
     }
 }

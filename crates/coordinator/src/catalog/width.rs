@@ -27,13 +27,18 @@ pub struct Succession {
 }
 
 impl Catalog {
-    /// The file's leases that are neither sealed nor skipped, oldest first.
+    /// The file's leases that are neither closed, sealed nor skipped, oldest first.
     pub fn current_leases(&self, file: FileId) -> impl Iterator<Item = &Grant> {
+        self.leases_of(file).filter(|grant| grant.is_current())
+    }
+
+    /// The file's leases that may still acknowledge an append: the current ones, and closed ones that may be draining.
+    pub fn live_leases(&self, file: FileId) -> impl Iterator<Item = &Grant> {
         self.leases_of(file).filter(|grant| grant.stage != Stage::Skipped)
     }
 
     pub fn is_current(&self, lease: LeaseId) -> bool {
-        self.lease(lease).is_some_and(|grant| grant.stage != Stage::Skipped)
+        self.lease(lease).is_some_and(Grant::is_current)
     }
 
     pub fn width(&self, file: FileId) -> u32 {
@@ -105,7 +110,7 @@ impl Catalog {
 
     /// How many leases to grant when the group of this one has ended.
     pub fn successor_count(&self, grant: &Grant) -> u32 {
-        if grant.stage == Stage::Skipped {
+        if !grant.is_current() {
             return 0;
         }
         let Succession { ref group, successors } = grant.succession;

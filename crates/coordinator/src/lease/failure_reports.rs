@@ -79,7 +79,8 @@ impl LeaseManager {
         principal: Principal,
         cx: Context,
     ) -> Option<Command> {
-        let grant = cx.catalog.lease(lease).filter(|grant| grant.stage.is_open())?;
+        // A closed lease's writers have somewhere to go already, and a fence would only have the others resend.
+        let grant = cx.catalog.lease(lease).filter(|grant| grant.is_serving())?;
         let primary = cx.catalog.server_of_incarnation(grant.lease.primary().incarnation)?;
         let lifecycle = self.lifecycle(lease)?;
         if let Some(reported_at) = lifecycle.unreachable_at {

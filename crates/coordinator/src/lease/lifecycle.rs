@@ -5,7 +5,8 @@
 //!      └────────────┴─────────────┴──▶ FailingOver ──seal──▶ sealed
 //! ```
 //!
-//! Only the catalog moves a lease to `HandingOver` or `FailingOver`, whoever proposed that.
+//! Only the catalog moves a lease to `HandingOver` or `FailingOver`, whoever proposed that. A lease that is closed (W9)
+//! is handing over like any other, with the same deadline.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -245,6 +246,9 @@ impl Lifecycle {
 
     fn fail_over(&mut self, grant: &Grant, cx: Context) {
         self.actions.push(LeaseAction::CancelCalls);
+        if grant.is_closed {
+            runtime::cover("a closed lease is fenced");
+        }
         if let Stage::Ending { reason, suspect } = grant.stage
             && matches!(
                 reason,

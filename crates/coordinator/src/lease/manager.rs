@@ -16,7 +16,7 @@ use super::lifecycle::Lifecycle;
 use super::progress::ProgressQueue;
 use super::width_limits::WidthEnforcer;
 use super::{Action, Context, Event, LeaseAction};
-use crate::catalog::{Command, DiskNumber, Grant};
+use crate::catalog::{Command, DiskNumber, Grant, Stage};
 
 /// How long the leader remembers how a lease ended. A writer that has appends unanswered asks long before that. One that
 /// isn't told of a fence finds out from its primary, or by a ping.
@@ -85,7 +85,7 @@ impl LeaseManager {
         let failed_over =
             self.leases.range(id(0)..=id(u32::MAX)).filter(|(_, it)| it.lifecycle.failover().is_some());
         for id in failed_over.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.close_if_sealed(id, cx);
+            self.forget_if_sealed(id, cx);
         }
     }
 
@@ -95,7 +95,7 @@ impl LeaseManager {
         let id = ended.lease.id;
         let cause = self.lifecycle(id).and_then(|lifecycle| lifecycle.hand_over_cause);
         self.handle_file_change(id.file, cx);
-        self.close_if_sealed(id, cx);
+        self.forget_if_sealed(id, cx);
         cause
     }
 
@@ -135,6 +135,19 @@ impl LeaseManager {
     ) -> Command {
         leases.iter().for_each(|&version| self.record_cause(LeaseId { file, version }, cause));
         Command::HandOver { file, leases, successors }
+    }
+
+    /// Whether to close a lease whose primary has stopped taking appends, so that its writers move before it has drained
+    /// (W9). In overload they don't: waiting for the drain is what keeps them from swamping the successors too.
+    pub fn handle_close(&mut self, lease: LeaseId, is_delay_short: bool, cx: Context) -> bool {
+        let Some(grant) = cx.catalog.lease(lease).filter(|grant| grant.is_serving()) else { return false };
+        if grant.stage == Stage::Active {
+            self.record_cause(lease, HandOverCause::Exhausted);
+        }
+        if !is_delay_short {
+            runtime::cover("a lease drains before its successors are granted");
+        }
+        is_delay_short
     }
 
     /// The first cause given for a lease stands.
@@ -223,7 +236,7 @@ impl LeaseManager {
         self.leases.insert(id, Entry { lifecycle, disks: grant.disks, timer: None, listing: None });
     }
 
-    fn close_if_sealed(&mut self, id: LeaseId, cx: Context) {
+    fn forget_if_sealed(&mut self, id: LeaseId, cx: Context) {
         if cx.catalog.lease(id).is_some() {
             return;
         }
@@ -236,7 +249,7 @@ impl LeaseManager {
         if entry.lifecycle.failover().is_some() && cx.catalog.provisional(id).is_none() {
             self.actions.push_back(Action::Lease(id, LeaseAction::Audit(entry.disks)));
         }
-        self.actions.push_back(Action::Lease(id, LeaseAction::Closed));
+        self.actions.push_back(Action::Lease(id, LeaseAction::Forgotten));
     }
 
     fn sweep(&mut self, cx: Context) {

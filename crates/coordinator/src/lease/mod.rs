@@ -79,7 +79,7 @@ pub enum LeaseAction {
     /// Have these disks checked for replicas beyond the seal.
     Audit([DiskNumber; 3]),
     /// The lease is sealed, and nothing more will be asked for it.
-    Closed,
+    Forgotten,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

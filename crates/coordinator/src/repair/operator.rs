@@ -153,7 +153,7 @@ pub async fn rebalance(leader: Arc<Leader>, Rebalance: Rebalance) -> Result<(), 
 /// Chunks that were finished a moment ago reach the table with their primary's next heartbeat.
 async fn await_finished_chunks(leader: &Leader, file: FileId, keep: Keep) {
     let is_behind = |catalog: &Catalog| {
-        catalog.current_leases(file).any(|grant| match keep {
+        catalog.live_leases(file).any(|grant| match keep {
             Keep::From(offset) => catalog.chunk_size().index_of(offset) > grant.lease.unrecorded,
             Keep::Within(_) => true,
         })

@@ -58,6 +58,7 @@ impl CoordinatorService {
         self.route(router, Leader::register_partial);
         self.route(router, Leader::heartbeat);
         self.route(router, requests::report_failure);
+        self.route(router, requests::close);
         self.route(router, requests::release);
 
         self.route(router, Leader::status);

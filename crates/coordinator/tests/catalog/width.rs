@@ -49,7 +49,7 @@ impl Log {
         leases
     }
 
-    fn split(&mut self, leases: &[LeaseId], successors: u32) -> Result<Answer, Refusal> {
+    pub fn split(&mut self, leases: &[LeaseId], successors: u32) -> Result<Answer, Refusal> {
         let (file, leases) = (leases[0].file, leases.iter().map(|lease| lease.version).collect());
         self.apply(Command::HandOver { file, leases, successors })
     }
@@ -60,25 +60,25 @@ impl Log {
         progress(lease, from, u64::from(from + count) * CHUNK)
     }
 
-    fn finish_chunks(&mut self, lease: LeaseId, count: u32) {
+    pub fn finish_chunks(&mut self, lease: LeaseId, count: u32) {
         self.report(self.progress_by(lease, count));
     }
 
-    fn release(&mut self, lease: LeaseId, count: u32, next: Vec<LeaseTerms>) {
+    pub fn release(&mut self, lease: LeaseId, count: u32, next: Vec<LeaseTerms>) {
         self.apply(Command::Release { progress: self.progress_by(lease, count), next }).unwrap();
     }
 
-    fn seal_empty(&mut self, lease: LeaseId, next: Option<LeaseTerms>) {
+    pub fn seal_empty(&mut self, lease: LeaseId, next: Option<LeaseTerms>) {
         let from = self.lease(lease).unwrap().lease.unrecorded.0;
         let start = u64::from(from) * CHUNK;
         self.apply(seal(lease, from, start, start, next)).unwrap();
     }
 
-    fn offers(&self, past: LeaseId) -> Vec<LeaseId> {
+    pub fn offers(&self, past: LeaseId) -> Vec<LeaseId> {
         self.leases_after(past).map(|grant| grant.lease.id).collect()
     }
 
-    fn trim_all(&mut self, file: FileId) {
+    pub fn trim_all(&mut self, file: FileId) {
         self.discards(Housekeeping::Trim { file, keep: Keep::From(Offset(u64::MAX)), chunks_max: 100 });
     }
 }
@@ -88,7 +88,7 @@ fn new_writer(file: FileId) -> LeaseId {
 }
 
 /// `/dir/file`, with `N` leases whose ranges start at 0, and the default limits.
-fn wide_file<const N: usize>() -> (Log, FileId, [LeaseId; N]) {
+pub fn wide_file<const N: usize>() -> (Log, FileId, [LeaseId; N]) {
     let mut log = Log::new(3, 3);
     let file = log.create("/dir/file");
     log.set_width("/dir/file", N as u32, MAX_WIDTH).unwrap();

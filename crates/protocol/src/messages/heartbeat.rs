@@ -16,6 +16,7 @@ requests! {
     502: ReportFailure => (), |_| Chunkserver;
     503: Release => (), |_| Chunkserver;
     504: RegisterPartial => Registered, |_| Chunkserver;
+    505: Close => (), |_| Chunkserver;
 }
 
 /// A server process introduces itself: at start, and whenever it is told `NotRegistered`.
@@ -164,7 +165,7 @@ pub struct Assignment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
     Active,
-    /// The primary is asked to finish up, and [`Release`] the lease.
+    /// The primary is asked to [`Close`] the lease, drain it, and [`Release`] it.
     HandOver,
     /// The lease is over, and each replica fences itself. It must remember its report until the seal (S10).
     Ending,
@@ -194,6 +195,15 @@ pub enum Cause {
     DiskFailed,
     /// It refused a batch.
     Refused,
+}
+
+/// A primary has stopped taking appends for good, so the lease's successors needn't wait for it to drain (W9). The
+/// coordinator may ignore this, and the [`Release`] that follows is enough by itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Close {
+    pub lease: LeaseId,
+    /// All that the primary took is before this chunk.
+    pub until: ChunkIndex,
 }
 
 /// A graceful hand-over. The primary has stopped for good, reads included, and all that it took is below the

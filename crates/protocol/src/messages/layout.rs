@@ -99,7 +99,7 @@ pub enum LayoutTail {
     End { next: ChunkIndex },
     /// A lease's chunks, from its `unrecorded` on. Only its primary knows how far they go (S15).
     Open(Lease),
-    /// A lease that has ended, but whose end isn't known yet (S10). This is never the end of the file.
+    /// A lease that has ended, but whose end isn't known yet (S10, W9). This is never the end of the file.
     Unsealed {
         lease: LeaseId,
         /// Where its data may be: from its `unrecorded` to its `limit`.
@@ -128,7 +128,7 @@ pub struct LeaseList {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnsealedLease {
     pub lease: Lease,
-    /// It takes appends, or will once its servers have heard of it. Otherwise it is being failed over, or has been skipped.
+    /// It takes appends, or will once its servers have heard of it. Otherwise it is closed, is being failed over, or has been skipped.
     pub is_open: bool,
     /// It has run out with its end unknown, and will acknowledge nothing more (S12).
     pub is_skipped: bool,

@@ -132,7 +132,7 @@ proptest! {
             width: SetWidth GetWidth;
             data: Append Read Tail Ping ReportDamage Check;
             replication: Replicate Confirm Fetch Probe;
-            heartbeat: Register Heartbeat ReportFailure Release RegisterPartial;
+            heartbeat: Register Heartbeat ReportFailure Release RegisterPartial Close;
             chunkserver_control: NotifyLease Fence Adopt MakeCopy Examine ExamineRest SetAside Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens GetFileToken;
             admin: Status FailOver;

@@ -15,7 +15,8 @@ pub struct Append {
     pub fate: Fate,
 }
 
-/// Nobody can see a frame of an open lease before it is committed, so it is committed at once or never.
+/// Nobody can see a frame of an open lease before it is committed, so it is committed at once, or else only once its
+/// lease has been closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
     Committed,

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use protocol::Request;
 use protocol::messages::chunkserver_control::{Adopt, Discard, Examine, Fence, MakeCopy, NotifyLease};
 use protocol::messages::data::{Append, Tail};
-use protocol::messages::heartbeat::{Register, Release, ReportFailure};
+use protocol::messages::heartbeat::{Close, Register, Release, ReportFailure};
 use protocol::messages::replication::{Fetch, Replicate};
 
 use super::Nemesis;
@@ -16,12 +16,13 @@ use super::faults::Fault;
 use crate::node::Node;
 
 /// The requests whose replies can trigger a fault.
-const TRIGGERS: [u16; 12] = [
+const TRIGGERS: [u16; 13] = [
     Append::METHOD,
     Replicate::METHOD,
     Tail::METHOD,
     Register::METHOD,
     NotifyLease::METHOD,
+    Close::METHOD,
     Release::METHOD,
     ReportFailure::METHOD,
     Fence::METHOD,

@@ -48,6 +48,9 @@ fn on_grant(cluster: &Cluster, catalog: &Catalog, lease: &Lease) {
         (Some(true), None) if grant.follows_hand_over => runtime::cover("leases are merged into one"),
         _ => {}
     }
+    if catalog.leases_of(id.file).any(|other| other.is_closed) {
+        runtime::cover("a lease is granted while a closed one drains");
+    }
     let mut skipped = catalog.leases_of(id.file).filter(|other| other.stage == Stage::Skipped);
     if skipped.any(|other| catalog.concurrent_lease(other).is_some()) {
         runtime::cover("a file goes on past a skipped concurrent lease");
@@ -93,6 +96,9 @@ pub(crate) fn on_acknowledgement(cluster: &Cluster, exchange: &Exchange, lease: 
         owner == lease.version,
         "chunk {index} has appends from lease {lease}, and from version {owner}"
     );
+    if file.ends_before(cluster.world.now()).any(|(other, _)| file.precedes(lease.version, other)) {
+        runtime::cover("a lease acknowledges an append after its successor has");
+    }
     for (other, end) in file.ends_before(exchange.asked_at) {
         require!(
             !file.precedes(lease.version, other),

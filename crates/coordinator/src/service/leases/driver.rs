@@ -119,7 +119,7 @@ fn act_for_lease(leader: &Arc<Leader>, calls: &mut Calls, lease: LeaseId, action
         }
         LeaseAction::Announced => leader.file_watchers.notify(lease.file),
         LeaseAction::Audit(disks) => leader.repair.request_audits(disks),
-        LeaseAction::Closed => {
+        LeaseAction::Forgotten => {
             calls.remove(&lease);
             placement::refresh_lease_rates(leader, lease.file);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::admin::{FailOver, Reason};
-use protocol::messages::heartbeat::{Release, ReportFailure};
+use protocol::messages::heartbeat::{Close, Release, ReportFailure};
 use protocol::messages::layout::{AwaitLease, CannotReach, LeaseOffer};
 use protocol::{Access, FileId, LeaseId, Principal, Refusal, Rights, TokenId, Version};
 use runtime::Instant;
@@ -103,6 +103,19 @@ impl Drop for Granting<'_> {
     fn drop(&mut self) {
         self.leader.leases.manager().finish_grant(self.file, self.version);
     }
+}
+
+pub async fn close(leader: Arc<Leader>, Close { lease, until }: Close) -> Result<(), Refusal> {
+    let is_delay_short = is_typical_delay_short(&leader);
+    if !step(&leader, |manager, cx| manager.handle_close(lease, is_delay_short, cx)) {
+        return Ok(());
+    }
+    let next = placement::successor_terms(&leader, lease);
+    unless_ended(placement::propose_placed(&leader, lease.file, Command::Close { lease, until, next }).await)
+}
+
+fn is_typical_delay_short(leader: &Leader) -> bool {
+    leader.registry.read().delays().typical_delay() < leader.config.early_close_delay_max
 }
 
 pub async fn release(leader: Arc<Leader>, Release { progress, idle }: Release) -> Result<(), Refusal> {

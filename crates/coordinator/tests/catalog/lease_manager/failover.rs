@@ -67,7 +67,7 @@ fn the_seal_is_proposed_as_soon_as_all_but_the_suspect_have_replied() {
     assert_eq!(leader.fenced(lease, 1, live(2300)), NOTHING);
     assert_eq!(leader.fenced(lease, 2, live(2000)), ["seal at 2000"]);
     leader.seal();
-    assert_eq!(leader.transcript(), ["notify 0", "notify 1", "notify 2", "closed"]);
+    assert_eq!(leader.transcript(), ["notify 0", "notify 1", "notify 2", "forgotten"]);
 }
 
 #[test]

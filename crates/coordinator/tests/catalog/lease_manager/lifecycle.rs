@@ -23,7 +23,7 @@ fn a_lease_is_announced_rotated_and_released() {
     leader.hand_over(&[lease], 1);
     assert_eq!(leader.transcript(), ["notify 0"]);
     leader.release(lease, 1);
-    assert_eq!(leader.transcript(), ["notify 0", "notify 1", "notify 2", "closed"]);
+    assert_eq!(leader.transcript(), ["notify 0", "notify 1", "notify 2", "forgotten"]);
     assert_eq!(leader.causes, [Some(HandOverCause::Rotation)]);
 }
 
@@ -86,6 +86,37 @@ fn a_primary_that_acknowledges_a_hand_over_has_a_minute_to_drain() {
     assert_eq!(leader.transcript(), ["notify 0"]);
     leader.advance(1);
     assert_eq!(leader.transcript(), ["end: HandOverOverdue"]);
+}
+
+#[test]
+fn a_lease_is_closed_early_only_while_the_clusters_delay_is_short() {
+    let (mut leader, [lease]) = Leader::with_leases();
+    leader.hand_over(&[lease], 1);
+    for is_delay_short in [false, true] {
+        assert_eq!(
+            leader.step(|manager, cx| manager.handle_close(lease, is_delay_short, cx)),
+            is_delay_short
+        );
+    }
+    leader.close(lease, 1);
+    assert!(!leader.step(|manager, cx| manager.handle_close(lease, true, cx)));
+}
+
+#[test]
+fn a_closed_leases_successor_is_announced_at_once_and_a_drain_that_is_overdue_is_fenced_by_any_leader() {
+    let (mut leader, [lease]) = Leader::with_leases();
+    leader.hand_over(&[lease], 1);
+    assert_eq!(leader.transcript(), ["notify 0"]);
+    let [successor] = leader.close(lease, 1)[..] else { panic!() };
+    assert_eq!(leader.transcript(), ["notify 0", "notify 1", "notify 2"]);
+
+    let mut leader = Leader::elect(leader.log);
+    [lease, successor].into_iter().for_each(|lease| leader.announce(lease));
+    leader.transcript();
+    leader.advance(5000);
+    assert_eq!(leader.transcript(), ["end: HandOverOverdue"]);
+    leader.end(lease, Reason::HandOverOverdue, None);
+    assert_eq!(leader.transcript(), ["penalize", "fence 0", "fence 1", "fence 2"]);
 }
 
 #[test]
@@ -169,7 +200,7 @@ fn narrowing_waits_for_the_hand_over_that_is_under_way() {
     assert_eq!(leader.transcript(), ["notify 0"]);
     assert_eq!(leader.release(slow, 1), []);
     leader.advance(250);
-    assert_eq!(leader.transcript(), ["closed", "hand 2 over to 1"]);
+    assert_eq!(leader.transcript(), ["forgotten", "hand 2 over to 1"]);
     assert!(leader.log.current_leases(leader.file).all(|grant| grant.stage == Stage::Active));
 }
 

@@ -95,6 +95,12 @@ impl Leader {
         self.commit(Command::HandOver { file: self.file, leases, successors });
     }
 
+    /// Closes a lease with one chunk taken, and places up to `successors`.
+    fn close(&mut self, lease: LeaseId, successors: usize) -> Vec<LeaseId> {
+        let until = self.log.lease(lease).unwrap().lease.first + 1;
+        self.commit(Command::Close { lease, until, next: vec![terms([3, 4, 5]); successors] })
+    }
+
     /// Releases a lease with one chunk written, and places up to `successors`.
     fn release(&mut self, lease: LeaseId, successors: usize) -> Vec<LeaseId> {
         let first = self.log.lease(lease).unwrap().lease.first.0;
@@ -191,7 +197,7 @@ fn describe(action: &Action) -> Option<String> {
         LeaseAction::Seal(decision) => format!("seal at {}", decision.end.0),
         LeaseAction::Penalize { .. } => "penalize".to_owned(),
         LeaseAction::Audit(_) => "audit".to_owned(),
-        LeaseAction::Skip | LeaseAction::Announced | LeaseAction::Closed => {
+        LeaseAction::Skip | LeaseAction::Announced | LeaseAction::Forgotten => {
             format!("{action:?}").to_lowercase()
         }
     })

@@ -166,3 +166,16 @@ fn each_lease_of_a_merge_is_remembered_for_a_while_as_fenced_or_not() {
     leader.advance(2_000);
     assert_eq!(were_fenced(&leader), [None, None]);
 }
+
+#[test]
+fn a_closed_leases_writers_are_offered_its_successor_and_told_if_it_is_then_fenced() {
+    let (mut leader, [closed]) = Leader::with_leases();
+    let successors = leader.close(closed, 1);
+    leader.announce(successors[0]);
+    assert_eq!(
+        (leader.ask(closed), leader.manager.was_fenced(closed)),
+        (Offer(successors.clone()), Some(false))
+    );
+    leader.end(closed, Reason::Requested, None);
+    assert_eq!((leader.ask(closed), leader.manager.was_fenced(closed)), (Offer(successors), Some(true)));
+}
