@@ -156,8 +156,9 @@ impl Catalog {
 
     pub(super) fn list_as_leased(&mut self, mut id: FileId) {
         let index = &mut self.indices.leases;
-        loop {
-            match &self.nodes[&id].location {
+        // A damaged snapshot may have a lease whose file, or a directory above it, is missing.
+        while let Some(node) = self.nodes.get(&id) {
+            match &node.location {
                 NodeLocation::In { directory, .. } if !index.leased.contains(&(*directory, id)) => {
                     index.leased.insert((*directory, id));
                     id = *directory;
