@@ -517,3 +517,9 @@ These asserted mechanisms that [one failure detector](failure-detector.md) repla
 | The three tests of `failover_limits.rs` that report primaries as unreachable | Such a report caused a failover | The same limits count the leases that move, and no failover is allowed at all |
 | `it_is_unhealthy_while_leases_keep_failing`, and the two tests of `power_cuts.rs` | They caused a failover by such a report | They use an operator's `FailOver`. Nothing else changed |
 >>>>>>> step-b
+
+## A read that was judged after its disk had been wiped
+
+| Test | What was wrong | The new one |
+|---|---|---|
+| The simulator's `same_bytes::on_read` | It looks at a server's disks just after a reply has left, and a fault can come in between. In one seed a server had a chunk at version 4 on one disk and a stale copy at version 1 on its other. It served version 4, that disk was wiped, and 1 µs later the check found only the stale copy. Printing the replicas before the wipe showed both | It leaves a read unjudged only if the server is down and the disk that the read named is gone. The old check passed such a read too, unless another disk had a stale copy. With that change alone the seed passes. Restoring an old image at that instant could still raise a false alarm. **Not yet read independently** |

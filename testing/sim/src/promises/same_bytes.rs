@@ -32,9 +32,14 @@ pub(crate) fn on_commit_mark(cluster: &Cluster, exchange: &Exchange, lease: Leas
 }
 
 /// A server whose only replica is older than the version asked for serves nothing (S14).
-pub(crate) fn on_read(cluster: &Cluster, exchange: &Exchange, &Read { handle, version, .. }: &Read) {
+pub(crate) fn on_read(cluster: &Cluster, exchange: &Exchange, &Read { disk, handle, version, .. }: &Read) {
     let server = cluster.node(&exchange.callee).expect("a read goes to a server");
     if server.with_replica(handle, version, |_| ()).is_some() {
+        return;
+    }
+    // A fault can come between a reply and this check. If it has wiped the disk that was read, what is left on the
+    // server's other disks says nothing of what was served.
+    if !server.machine.is_running() && server.disk_named(disk).is_none() {
         return;
     }
     let mut newest = None;
