@@ -95,7 +95,7 @@ Grants, skips, seals, second seals, appends, moves and reads happen in every ord
 | Trims | 2,852,821 | 80,781 | | | 22,915,588 | | |
 | Splits, and a lower maximum width | 100,578 | | 238,756 | | 967,422 | | |
 
-An empty cell isn't tested. On a busy machine, the first command took 10 s and the second 403 s. Each scope must also reach
+These counts are from before [closed leases](early-hand-overs.md#the-model), which about doubled them. An empty cell isn't tested. On a busy machine, the first command took 10 s and the second 403 s. Each scope must also reach
 the situations that it is for, such as a merge, a delivered record that is truncated, or a refused offset.
 
 ## What the model leaves out
