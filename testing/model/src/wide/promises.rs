@@ -84,14 +84,15 @@ pub fn coverage_properties(scope: Scope) -> Vec<Property<Scope>> {
         ("a writer may use none of the open leases", |scope, state| {
             has_status(state, Status::Open) && state.has_stranded_writer(scope)
         }),
-        ("a lease commits a record while the one before it is still closed", |_, State { file, .. }| {
-            let [first, second, ..] = file.leases() else { return false };
-            first.status == Status::Closed && file.precedes(0, 1) && second.mark > second.start
-        }),
         ("range is given back and granted again", |_, state| {
             state.file.leases().windows(2).any(|pair| pair[1].start == pair[0].start + 1)
         }),
     ];
+    let with_a_closed_lease: &[(&str, Check)] =
+        &[("a lease commits a record while the one before it is still closed", |_, State { file, .. }| {
+            let [first, second, ..] = file.leases() else { return false };
+            first.status == Status::Closed && file.precedes(0, 1) && second.mark > second.start
+        })];
     let with_three_leases: &[(&str, Check)] = &[
         ("a lease splits", |_, State { file, .. }| {
             file.ids().end > 2 && file.precedes(0, 1) && file.lists(2, 1)
@@ -159,8 +160,11 @@ pub fn coverage_properties(scope: Scope) -> Vec<Property<Scope>> {
         ],
     };
     let with_three_leases = with_three_leases.iter().filter(|_| scope.leases >= 3);
+    // If the only record waits for its answer from the closed lease, the successor has nothing to commit.
+    let can_overtake = scope.focus != Focus::NoLostAnswers || scope.records.iter().sum::<u8>() > 1;
     everywhere
         .iter()
+        .chain(with_a_closed_lease.iter().filter(|_| can_overtake))
         .chain(with_three_leases)
         .chain(in_focus)
         .map(|&(name, check)| Property::sometimes(name, check))
