@@ -4,8 +4,6 @@
 //! placement on [`servers`], and the [`balance`] of load. The `service` moves messages for them: it routes each request to this member's
 //! `Leader`, or says which member leads. A `Leader` lasts for one leader epoch, and also runs [`repair`].
 
-#[macro_use]
-mod knob;
 pub mod balance;
 pub mod catalog;
 mod config;

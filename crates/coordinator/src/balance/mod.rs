@@ -39,9 +39,9 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            split_rate_min: (knob!("SPLIT_MB", 8.0) * 1e6) as u64,
-            delay_floor: Duration::from_millis(knob!("FLOOR", 10.0) as u64),
-            split_interval: Duration::from_secs_f64(knob!("SETTLE", 1.0)),
+            split_rate_min: 8_000_000,
+            delay_floor: Duration::from_millis(10),
+            split_interval: Duration::from_secs(1),
             narrow_delay: Duration::from_secs(60),
         }
     }
@@ -55,7 +55,7 @@ impl Config {
 
     /// The rate above which a lease that keeps up is split.
     pub fn split_rate(&self, mean_disk_rate: f64) -> f64 {
-        (knob!("SHARE", 0.5) * mean_disk_rate).max(self.split_rate_min as f64)
+        (mean_disk_rate / 2.0).max(self.split_rate_min.max(1) as f64)
     }
 }
 

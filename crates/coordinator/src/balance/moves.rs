@@ -10,7 +10,7 @@ use super::Config;
 use crate::catalog::DiskNumber;
 use crate::servers::{PlacementRequest, ServerRegistry};
 
-/// A disk is overloaded while its expected delay is over this many times the median disk's.
+/// A disk is overloaded while its expected delay is over this many times the acceptable one.
 const IMBALANCE_MAX: f64 = 1.3;
 /// It loses leases once its excess over that, as a fraction, has added up to this many seconds. So a sick disk is left
 /// at once, and a burst is over before anything moves.
@@ -31,7 +31,7 @@ const FAILED_TRIALS_MAX: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Mover {
-    /// The number of recent moves, each of which fades over [`BUDGET_MEMORY`].
+    /// Recent moves, which fade over [`BUDGET_MEMORY`]. Each counts as 1 over the gain that it promised.
     spent: f64,
     /// Each overloaded disk, and the excess that it has had since its last turn.
     excesses: BTreeMap<DiskNumber, f64>,
@@ -52,10 +52,10 @@ impl Mover {
         elapsed: Duration,
         now: Instant,
     ) -> Vec<LeaseId> {
-        self.spent *= (-elapsed.as_secs_f64() / knob!("MEMORY", BUDGET_MEMORY.as_secs_f64())).exp();
-        let typical = registry.median_expected_delay().max(1.0);
+        self.spent *= (-elapsed.as_secs_f64() / BUDGET_MEMORY.as_secs_f64()).exp();
+        let acceptable = registry.acceptable_delay();
         let add_excess = |disk| {
-            let excess = staying_delay(registry, disk) / (knob!("IMBALANCE", IMBALANCE_MAX) * typical) - 1.0;
+            let excess = staying_delay(registry, disk) / (IMBALANCE_MAX * acceptable) - 1.0;
             let before = self.excesses.get(&disk).unwrap_or(&0.0);
             (excess > 0.0).then(|| (disk, before + excess * elapsed.as_secs_f64()))
         };
@@ -63,11 +63,11 @@ impl Mover {
         self.excesses = disks.filter_map(add_excess).collect();
 
         let mut due: Vec<_> = self.excesses.iter().map(|(disk, excess)| (*excess, *disk)).collect();
-        due.retain(|(excess, _)| *excess >= knob!("PATIENCE", EXCESS_TOLERATED));
+        due.retain(|(excess, _)| *excess >= EXCESS_TOLERATED);
         due.sort_by(|a, b| b.0.total_cmp(&a.0));
         let mut round = Round { moves: Vec::new(), trials_left: TRIALS_PER_ROUND, now };
         for (_, disk) in due {
-            self.relieve(registry, disk, knob!("TARGET", IMBALANCE_TARGET) * typical, &mut round);
+            self.relieve(registry, disk, IMBALANCE_TARGET * acceptable, &mut round);
             if round.trials_left == 0 {
                 break;
             }
@@ -92,7 +92,7 @@ impl Mover {
             match registry.plan(request, round.now) {
                 Ok(placement) if placement.expected_delay * gain < delay_here => {
                     registry.reserve(request, &placement);
-                    self.spent += 1.0;
+                    self.spent += placement.expected_delay / delay_here;
                     round.moves.push(lease);
                 }
                 _ => failed_trials += 1,
@@ -109,14 +109,11 @@ fn staying_delay(registry: &ServerRegistry, disk: DiskNumber) -> f64 {
 /// The budget is a price and not a quota: the gain that a move needs doubles for each time that every lease has lately
 /// been moved. So churn stops itself, and can never use up what a flight from a sick disk needs.
 fn gain_needed(spent: f64, lease_count: usize) -> f64 {
-    knob!("GAIN_MIN", GAIN_MIN) * (knob!("PRICE", 1.0) * spent / lease_count as f64).exp2()
+    GAIN_MIN * (spent / lease_count as f64).exp2()
 }
 
 /// Evening out load gains nothing if the disk answers quickly as it is, or if every lease would use the same devices.
 fn would_gain_by_moves(registry: &ServerRegistry, disk: DiskNumber, config: &Config) -> bool {
-    let is_quick = registry
-        .delays()
-        .delay(disk)
-        .is_none_or(|delay| delay < config.delay_floor.mul_f64(knob!("QUIET", 0.5)));
+    let is_quick = registry.delays().delay(disk).is_none_or(|delay| delay < config.delay_floor / 2);
     registry.delays().is_slow(disk) || (!is_quick && registry.device_count() > 3)
 }

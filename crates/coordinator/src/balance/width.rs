@@ -96,7 +96,7 @@ fn merge(load: &FileLoad, peak_share: f64) -> Option<HandOver> {
 fn splits(load: &FileLoad, cluster: ClusterLoad, config: &Config) -> Vec<HandOver> {
     let share = |lease: &LeaseLoad| share_of_split_rate(lease, cluster, config);
     let useful_successors = |lease: &LeaseLoad| {
-        let offered = lease.rate * if lease.is_backlogged { knob!("BACKLOG", BACKLOG_FACTOR) } else { 1.0 };
+        let offered = lease.rate * if lease.is_backlogged { BACKLOG_FACTOR } else { 1.0 };
         let needed = leases_for(offered / config.split_rate(cluster.mean_disk_rate)).max(2);
         let disjoint = cluster.device_count.div_ceil(3);
         needed.min(lease.divisible_into).min(disjoint).min(MAX_SUCCESSORS)

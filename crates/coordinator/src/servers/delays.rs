@@ -17,19 +17,25 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(1500);
 /// A delay that rests on fewer batches than this counts for less.
 const BATCHES_TRUSTED: u32 = 8;
 
-/// Bounds on a disk's delay as a multiple of its peers'. They limit how much load one disk can attract, and how long a
-/// disk that has recovered goes unused.
-const RATIO_MIN: f64 = 0.7;
-const RATIO_MAX: f64 = 3.0;
+/// A delay within this factor of the typical one is noise. Slowness tends to a power of what is beyond that, so a disk
+/// with twice the typical delay is worse when idle than the others are under load, and is left.
+const NOISE_FACTOR: f64 = 1.25;
+const SLOWNESS_POWER: i32 = 3;
+/// Limits how much load a fast disk attracts.
+const SLOWNESS_MIN: f64 = 0.5;
+/// A disk's expected delay is capped at this many seconds, as a multiple of the typical delay that is within the range
+/// below. In a busy cluster a little more load makes much more delay, and to empty a disk would overload the rest. So
+/// there a disk sheds its load in steps, each only if it is still slow after the last.
+const EXPECTED_DELAY_MAX: f64 = 0.06;
+const EXPECTED_RATIO_MAX: (f64, f64) = (1.4, 4.5);
 
-/// The time constants, in seconds, with which slowness follows the samples up and down.
+/// The time constants, in seconds, with which slowness follows a sample that differs from it by a factor of e.
 const RISE_TIME: f64 = 2.0;
 const FALL_TIME: f64 = 4.0;
-/// Slowness always decays towards 1, so a disk that was left is tried again by real appends.
+/// Slowness decays towards 1, so a disk that was left is tried again by real appends.
 const FORGET_TIME: f64 = 30.0;
 /// A high rate is remembered for as long as its queue can show in reports.
 const PEAK_RATE_TIME: f64 = 2.0;
-const USUAL_RATE_TIME: f64 = 5.0;
 
 /// Operators are told of a disk from the first of these values of slowness, until it falls to the second.
 const SLOW_FROM: f64 = 2.0;
@@ -47,7 +53,6 @@ struct Disk {
     /// What those reports amount to.
     observed: Option<Observation>,
     peak_rate: f64,
-    usual_rate: f64,
     slowness: f64,
     is_slow: bool,
 }
@@ -109,7 +114,7 @@ impl Delays {
         let typical_rate = median(in_use().map(|(_, rate)| rate).collect()).unwrap_or(0.0);
         let typical = Typical { delay: self.typical_delay, rate: typical_rate.max(config.disk_rate_min()) };
         for disk in self.disks.values_mut() {
-            disk.learn(typical, config.delay_floor.as_secs_f64(), elapsed);
+            disk.learn(typical, config.delay_floor.as_secs_f64().max(1e-6), elapsed);
         }
     }
 
@@ -134,72 +139,53 @@ impl Delays {
 
 impl Default for Disk {
     fn default() -> Self {
-        Self {
-            reports: BTreeMap::new(),
-            observed: None,
-            peak_rate: 0.0,
-            usual_rate: 0.0,
-            slowness: 1.0,
-            is_slow: false,
-        }
+        Self { reports: BTreeMap::new(), observed: None, peak_rate: 0.0, slowness: 1.0, is_slow: false }
     }
 }
 
 impl Disk {
     /// Takes the median of the primaries' reports, so that one slow or lying primary condemns nobody.
     fn observe(&mut self, rate: f64, elapsed: f64, now: Instant) {
-        self.peak_rate = rate.max(self.peak_rate * decay(elapsed, knob!("PEAK", PEAK_RATE_TIME)));
-        self.usual_rate = rate + (self.usual_rate - rate) * decay(elapsed, USUAL_RATE_TIME);
+        self.peak_rate = rate.max(self.peak_rate * decay(elapsed, PEAK_RATE_TIME));
         self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFETIME);
         let reports = || self.reports.values().map(|(_, seen)| seen);
         let batches = reports().map(|seen| seen.batches).fold(0, u32::saturating_add);
-        let mut delays: Vec<_> = reports().map(|seen| seen.delay).collect();
-        delays.sort_by(f64::total_cmp);
-        let delay = if knob!("POOL", 1.0) > 0.0 {
-            let mut all: Vec<_> = reports().copied().collect();
-            all.sort_by(|a, b| a.delay.total_cmp(&b.delay));
-            all.truncate(all.len().max(2) - 1);
-            all.into_iter()
-                .map(|it| Observation { batches: it.batches.min(100), ..it })
-                .reduce(Observation::merge)
-                .map(|it| it.delay)
-        } else {
-            delays.get((delays.len().saturating_sub(1) as f64 * knob!("QUANTILE", 0.5)) as usize).copied()
-        };
+        let delay = median(reports().map(|seen| seen.delay).collect());
         self.observed = delay.map(|delay| Observation { batches, delay });
     }
 
-    /// Slowness moves with the square of its error, so a fault shows within a second while noise averages out.
     fn learn(&mut self, typical: Typical, delay_floor: f64, elapsed: f64) {
-        let mut level = self.slowness.ln() * decay(elapsed, knob!("FORGET", FORGET_TIME));
+        let mut slowness = self.slowness.powf(decay(elapsed, FORGET_TIME));
         if let Some(Observation { batches, delay }) = self.observed {
             let typical_delay = typical.delay.max(delay_floor);
-            let ratio = delay.max(delay_floor) / typical_delay;
-            // Load may account for a difference from the peers, but never makes one.
-            let explained = self.ratio_due_to_load(typical.rate).clamp(ratio.min(1.0), ratio.max(1.0));
-            let band = knob!("BAND", 1.25);
-            let explained = explained * (ratio / explained).clamp(1.0 / band, band);
-            let sample = (ratio / explained).powf(knob!("GAIN", 3.0)).max(RATIO_MIN * RATIO_MIN);
-            let expected_max = (knob!("CAP_MS", 60.0) / 1e3 / typical_delay)
-                .clamp(knob!("CAP_MIN", 1.4), RATIO_MAX * RATIO_MAX / 2.0);
-            let sample_max = (expected_max / load_factor(self.peak_rate, typical.rate)).max(1.0);
-            let error = sample.min(sample_max).ln() - level;
-            let urgency = if knob!("URGENT", 1.0) > 0.0 { (sample.ln() - level).abs() } else { error.abs() };
+            let load = load_factor(self.peak_rate, typical.rate);
+            let sample = slowness_sample(delay.max(delay_floor) / typical_delay, load);
             let trust = f64::from(batches.min(BATCHES_TRUSTED)) / f64::from(BATCHES_TRUSTED);
-            let time = if error > 0.0 { knob!("RISE", RISE_TIME) } else { knob!("FALL", FALL_TIME) };
-            level += error * (1.0 - decay(elapsed * trust * urgency, time));
+            let ratio_max =
+                (EXPECTED_DELAY_MAX / typical_delay).clamp(EXPECTED_RATIO_MAX.0, EXPECTED_RATIO_MAX.1);
+            slowness = follow(slowness, sample, (ratio_max / load).max(1.0), trust * elapsed);
+            // A disk that keeps up only because it has less load than its peers is no faster than it was thought to be.
+            slowness = slowness.max(self.slowness.min(delay / typical_delay / load));
         }
-        self.slowness = level.exp();
-        self.is_slow = self.slowness > if self.is_slow { SLOW_UNTIL } else { SLOW_FROM };
+        self.slowness = slowness;
+        self.is_slow = slowness > if self.is_slow { SLOW_UNTIL } else { SLOW_FROM };
     }
+}
 
-    /// How many times the typical delay this disk's load would cause on a healthy disk. A load that is new to the disk
-    /// may be more than it can take, and so explains far more than a load that it has been carrying.
-    fn ratio_due_to_load(&self, typical_rate: f64) -> f64 {
-        let peak = load_factor(self.peak_rate, typical_rate);
-        let surge = peak / load_factor(self.usual_rate.max(typical_rate), typical_rate);
-        peak * surge.max(1.0).powf(knob!("SURGE", 0.0))
-    }
+/// Moves a slowness towards a sample, but not above `max`. The further off the sample is, the faster it is followed. So a
+/// fault shows at once, and noise averages out.
+fn follow(slowness: f64, sample: f64, max: f64, elapsed: f64) -> f64 {
+    let target = sample.min(max);
+    let time = if target > slowness { RISE_TIME } else { FALL_TIME };
+    target * (slowness / target).powf(decay(elapsed * (sample / slowness).ln().abs(), time))
+}
+
+/// The slowness that one observation suggests, from the disk's delay and its load factor, each as a multiple of the
+/// typical disk's. Load may account for a difference in delay, but never makes one.
+fn slowness_sample(delay_ratio: f64, load: f64) -> f64 {
+    let unexplained = delay_ratio / load.clamp(delay_ratio.min(1.0), delay_ratio.max(1.0));
+    let beyond_noise = unexplained / unexplained.clamp(1.0 / NOISE_FACTOR, NOISE_FACTOR);
+    beyond_noise.powi(SLOWNESS_POWER).max(SLOWNESS_MIN)
 }
 
 /// How delay grows with load: a disk at the `typical` rate is taken to have twice the delay of an idle one.

@@ -50,7 +50,7 @@ pub struct LeaseRate {
     /// Its primary's latest report.
     pub report: Option<LeaseReport>,
     /// How many reports its rate is an average of.
-    report_count: u32,
+    report_count: u64,
     /// `false` once it is being handed over or failed over.
     is_active: bool,
     /// Its successors have been placed, and count on the disks instead of it.
@@ -222,14 +222,11 @@ impl LeaseRates {
         let file = self.files.get_mut(&report.lease.file);
         let Some(lease) = file.and_then(|file| file.leases.get_mut(&report.lease.version)) else { return };
         let reported = report.bytes_per_second.min(RATE_MAX);
-        let is_near = reported.max(lease.rate)
-            <= STEADY_FACTOR * reported.min(lease.rate) + knob!("SLACK", RATE_NOISE as f64) as u64;
-        let is_steady = is_near && lease.report.is_some();
-        let n = u64::from(lease.report_count + 1).min(knob!("SMOOTH", REPORTS_AVERAGED as f64) as u64);
+        let is_near = reported.max(lease.rate) <= STEADY_FACTOR * reported.min(lease.rate) + RATE_NOISE;
+        let earlier = if is_near && reported > 0 { lease.report_count.min(REPORTS_AVERAGED - 1) } else { 0 };
         self.totals.change(report.lease, lease, |lease| {
-            lease.report_count = if is_steady { n as u32 } else { 1 };
-            lease.rate =
-                if is_steady && reported > 0 { (lease.rate * (n - 1) + reported) / n } else { reported };
+            lease.rate = (earlier * lease.rate + reported) / (earlier + 1);
+            lease.report_count = earlier + 1;
             lease.report = Some(report);
         });
     }

@@ -17,13 +17,16 @@ use crate::catalog::{Catalog, DiskNumber, ServerNumber, Stage};
 /// Bounds the delays that a primary can claim.
 const DELAY_MAX: Duration = Duration::from_secs(60);
 
+/// Above this typical delay, most disks are saturated.
+const SATURATED_DELAY: Duration = Duration::from_millis(100);
+
 /// The disks that can be given leases, as of the last [survey](ServerRegistry::survey).
 #[derive(Default)]
 pub(super) struct Survey {
     disk_count: usize,
     /// Servers on one machine may share a device, as those of `tallyfs dev` do.
     device_count: u32,
-    median_expected_delay: f64,
+    acceptable_delay: f64,
 }
 
 impl ServerRegistry {
@@ -74,7 +77,8 @@ impl ServerRegistry {
         self.survey.disk_count = disks.len();
         self.survey.device_count = self.count_devices(&disks);
         let expected = disks.iter().map(|&disk| self.expected_delay(disk, self.disk_rate(disk)));
-        self.survey.median_expected_delay = median(expected.collect()).unwrap_or(1.0);
+        let is_saturated = self.delays.typical_delay() > SATURATED_DELAY;
+        self.survey.acceptable_delay = acceptable_delay(expected.collect(), is_saturated);
     }
 
     fn usable_disks(&self) -> impl Iterator<Item = DiskNumber> {
@@ -107,8 +111,9 @@ impl ServerRegistry {
         self.delays.slowness(disk) * load_factor(rate as f64, self.mean_disk_rate())
     }
 
-    pub fn median_expected_delay(&self) -> f64 {
-        self.survey.median_expected_delay
+    /// The expected delay that moves aim for, and beside which a disk counts as overloaded.
+    pub fn acceptable_delay(&self) -> f64 {
+        self.survey.acceptable_delay
     }
 
     /// The mean rate of the disks that can be given leases, but at least a floor. The busiest primary's leases are left
@@ -170,4 +175,12 @@ impl ServerRegistry {
     fn server_of(&self, disk: DiskNumber) -> Option<ServerNumber> {
         Some(self.disk_entries.get(&disk)?.server)
     }
+}
+
+/// That of the median disk, or of a healthy disk at the mean rate if that is higher. But a median disk that is saturated
+/// is no standard, while another disk has room.
+fn acceptable_delay(expected: Vec<f64>, is_saturated: bool) -> f64 {
+    let least = expected.iter().copied().fold(1.0, f64::min);
+    let typical = median(expected).unwrap_or(1.0).max(1.0);
+    if is_saturated { (1.5 * least).clamp(0.8, typical) } else { typical }
 }

@@ -150,8 +150,7 @@ impl<'a> Planner<'a> {
     /// The link between two machines fills up as a disk does, so what the primary already sends to a secondary counts
     /// twice on the secondary's disk.
     fn lease_cost(&self, disks: ReplicaDisks) -> Cost {
-        let [first, second] = links(disks)
-            .map(|link| self.replica_cost(link.1, (knob!("LINK", 1.0) * self.link_rate(link) as f64) as u64));
+        let [first, second] = links(disks).map(|link| self.replica_cost(link.1, self.link_rate(link)));
         let costs = [self.replica_cost(disks[0], 0), first, second];
         Cost {
             unreachable_rank: self.unreachable_rank(disks[0]),
@@ -186,7 +185,7 @@ impl<'a> Planner<'a> {
         Cost {
             unreachable_rank: None,
             stalled_count: registry.is_stalled(disk).into(),
-            load: delay.powi(DELAY_POWER) + f64::from(sibling_count) * knob!("SIBLING", SIBLING_COST),
+            load: delay.powi(DELAY_POWER) + f64::from(sibling_count) * SIBLING_COST,
         }
     }
 
@@ -198,7 +197,7 @@ impl<'a> Planner<'a> {
             .map(|disk| weight(self.load(disk)))
             .collect();
         let weight = (weights.iter().sum::<f64>() + self.rate as f64 + LEASE_WEIGHT) / weights.len() as f64;
-        knob!("PRIMARY", PRIMARY_COST) * self.registry.delays.slowness(disk) * weight / self.mean_disk_rate
+        PRIMARY_COST * self.registry.delays.slowness(disk) * weight / self.mean_disk_rate
     }
 
     fn unreachable_rank(&self, disk: DiskNumber) -> Option<usize> {

@@ -20,6 +20,9 @@ const REVIEWS_PER_INTERVAL: u32 = 50;
 /// The watched files are reviewed, and leases moved, this many times in each.
 const ROUNDS_PER_INTERVAL: u32 = 5;
 
+/// Other tasks get a turn after this many reviews, however many files were reported.
+const REVIEWS_PER_TURN: usize = 256;
+
 /// What the task shares with the rest of the leader.
 #[derive(Default)]
 pub(super) struct BalancerHandle {
@@ -55,28 +58,15 @@ pub(super) async fn run(leader: Arc<Leader>) {
         if now >= next_round {
             files.extend(balancer.watched_files());
         }
-        for file in files {
+        for (nth, file) in files.into_iter().enumerate() {
+            if nth % REVIEWS_PER_TURN == REVIEWS_PER_TURN - 1 {
+                runtime::yield_now().await;
+            }
             let (load, cluster) = leader.read(|catalog| snapshot(catalog, &leader.registry.read(), file));
             balancer.review(&load, cluster, now).into_iter().for_each(|it| propose(&leader, it));
         }
         if now >= next_round {
             let moves = balancer.poll_moves(&mut leader.registry.write(), now);
-            if knob!("TRACE", 0.0) > 0.0 {
-                let registry = leader.registry.read();
-                let mut disks: Vec<_> = registry.disks().collect();
-                disks.sort();
-                let delays = registry.delays();
-                let disks = disks.into_iter().map(|disk| {
-                    let delay = delays.delay(disk).unwrap_or_default().as_millis();
-                    format!("{}/{delay}/{:.1}", registry.disk_rate(disk) / 1_000_000, delays.slowness(disk))
-                });
-                tracing::info!(
-                    "disks: {} moves, mean {:.0}: {}",
-                    moves.len(),
-                    registry.mean_disk_rate() / 1e6,
-                    disks.collect::<Vec<_>>().join(" ")
-                );
-            }
             moves.into_iter().for_each(|it| propose(&leader, it));
             next_round = now + interval / ROUNDS_PER_INTERVAL;
         }
@@ -87,13 +77,8 @@ pub(super) async fn run(leader: Arc<Leader>) {
 fn snapshot(catalog: &Catalog, registry: &ServerRegistry, file: FileId) -> (FileLoad, ClusterLoad) {
     let leases = catalog.current_leases(file).map(|grant| lease_load(catalog, registry, grant)).collect();
     let load = FileLoad { file, limits: catalog.attainable_width_limits(file), leases };
-    (
-        load,
-        ClusterLoad {
-            mean_disk_rate: registry.measured_mean_disk_rate(),
-            device_count: registry.device_count(),
-        },
-    )
+    let mean_disk_rate = registry.measured_mean_disk_rate();
+    (load, ClusterLoad { mean_disk_rate, device_count: registry.device_count() })
 }
 
 fn lease_load(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant) -> LeaseLoad {
@@ -127,29 +112,19 @@ fn propose(leader: &Arc<Leader>, HandOver { file, leases, successors, cause }: H
         if outcome.is_err() {
             return;
         }
-        let path = leader.read(|catalog| catalog.path_of(file));
+        if let HandOverCause::Split | HandOverCause::Merge = cause {
+            let file = leader.read(|catalog| catalog.path_of(file));
+            let change = if cause == HandOverCause::Split { "widening" } else { "narrowing" };
+            tracing::info!(file, predecessors, successors, "{change}, because {}", cause.describe());
+        }
         let totals = &mut *leader.balancer.totals.lock();
         match cause {
             HandOverCause::Split => {
                 runtime::cover("the balancer widens a file");
-                tracing::info!(
-                    file = path,
-                    predecessors,
-                    successors,
-                    "widening, because {}",
-                    cause.describe()
-                );
                 totals.splits += 1;
             }
             HandOverCause::Merge => {
                 runtime::cover("the balancer narrows a file");
-                tracing::info!(
-                    file = path,
-                    predecessors,
-                    successors,
-                    "narrowing, because {}",
-                    cause.describe()
-                );
                 totals.merges += 1;
             }
             HandOverCause::Move => {

@@ -32,6 +32,15 @@ pub struct Coordinator {
     /// [default: 5s]
     #[arg(long, value_name = "TIME", value_parser = units::timeout)]
     hand_over_timeout: Option<Duration>,
+    /// A lease that keeps up is never split below this many bytes a second [default: 8MB]
+    #[arg(long, value_name = "SIZE", value_parser = units::bytes_with_unit)]
+    split_rate_min: Option<u64>,
+    /// A disk whose batches take less than this never counts as slow [default: 10ms]
+    #[arg(long, value_name = "TIME", value_parser = units::duration)]
+    delay_floor: Option<Duration>,
+    /// How long a file's load must stay low before the file is narrowed [default: 1m]
+    #[arg(long, value_name = "TIME", value_parser = units::timeout)]
+    narrow_delay: Option<Duration>,
     #[command(flatten)]
     callers: node::Callers,
     #[command(flatten)]
@@ -46,6 +55,10 @@ impl Coordinator {
         if let Some(count) = self.old_images_tolerated {
             config.consensus.old_images_tolerated = count.get();
         }
+        let balance = &mut config.balance;
+        balance.split_rate_min = self.split_rate_min.unwrap_or(balance.split_rate_min);
+        balance.delay_floor = self.delay_floor.unwrap_or(balance.delay_floor);
+        balance.narrow_delay = self.narrow_delay.unwrap_or(balance.narrow_delay);
         config.notify_timeout = self.notify_timeout.unwrap_or(config.notify_timeout);
         config.hand_over_timeout = self.hand_over_timeout.unwrap_or(config.hand_over_timeout);
         let options = coordinator::StartOptions {
