@@ -491,7 +491,7 @@ not because the system was mended. [The weakness](simulator.md#each-bug-has-a-sc
 
 ## Tests of the timer on unreadable frames
 
-These asserted that a frame is given up on after a time. That rule [lost acknowledged records](sealing-from-disks.md#bad-sectors), and is gone. Nobody else has read these changes yet.
+These asserted that a frame is given up on after a time. That rule [lost acknowledged records](sealing-from-disks.md#bad-sectors), and is gone.
 
 | Test | What was wrong | The new one |
 |---|---|---|
@@ -502,3 +502,31 @@ These asserted that a frame is given up on after a time. That rule [lost acknowl
 | `a_chunk_ends_only_where_no_replica_might_have_the_next_frame` | Two assertions were about the answer of a replica whose timer had run out | That answer no longer exists |
 | The simulator's liveness phase | It relied on a timer of 20 s to get past sectors that stay bad | Every 20 s its operator gives up on the frames that the alarms name, but only on replicas that the loss budget counts as lost. Its limits and checks are the same |
 | `a_finished_chunk_whose_end_is_in_three_unreadable_journals_is_not_lost`, before it was first committed | It turns the scrubber off to set its trap, and the liveness phase then waited for a torn replica that only a scrub or a read finds | It has each replica checked once, as `fsck` would, while the journals are still unreadable. Its limits and seeds are the same |
+
+## An independent reading of the changes since the seal lost its timer
+
+The reader wrote none of them. It read every change to an existing test, checker, mutant or scenario from c92d183 to 3f9e092, and the sections above on provisional seals, refused records and the timer.
+
+| Change | Verdict |
+|---|---|
+| The tests of the timer | **The rule changed, and they are as strict under the new one.** A replica that has lost part of its journal may now decide the end alone, but only after `GiveUp`. No test crashed a server during `GiveUp`. One now does, and [it failed](sealing-from-disks.md#bad-sectors) |
+| `a_finished_chunk_whose_end_is_in_three_unreadable_journals…` | **The draft was wrong**, by its author's account: it waited for the scrubber that it had turned off. The mutant `adopt-without-replaying` was run, and the new form catches it |
+| The liveness phase's operator | **As strict or stricter.** The timer gave up on any frame. The operator gives up only on a replica that the loss budget has counted, a frame that reads is never given up, and every check still follows. But only one seed of 1,500 reached it, and never among faults, so scripted tests have to cover it |
+| Read errors that last for hours, while the nodes are frozen | **They can fail.** Seed 13 caught `time-out-unreadable-frames`, whose timer is at a chunkserver. They show less of a timer at the leader, which each freeze resets: about one seed in 170 runs unfrozen, and for 15 minutes. The scripted tests run unfrozen for 11 to 22. Nothing would catch a longer timer there |
+| The checker of narrower excuses | **Stricter.** Each new excuse needs a trim or a provisional range where the old one did, but for a copy that was cut, which only a provisional seal can cause. `ReadCheck::stop` went because a skipped record is now reported at once |
+| `a_hand_over_duplicates_nothing…` | **The rule changed.** The model had not been extended for it, and [now is](limiting-look-backs.md#hand-overs-looked-like-an-attack) |
+
+These had no row.
+
+| Change | Verdict |
+|---|---|
+| `durable_state.rs` counts a journal's kept segments as durable | **Right in principle, since they are replayed, but it was weaker:** it counted them for every replica, and a store replays them only into those that it has listed as incomplete. It now counts them only for those. 1,500 seeds and the scripted tests pass. The reader made that change, and nobody else has read it |
+| The mutant `take-back-one-at-a-time` names a new test | **As strict.** Its edit is the same. Repair had become quick enough to pass the old test even with that bug, and the old test is kept, with its 90 replicas and its limit. The mutant was run, and the new test catches it |
+| The mutant `check-only-the-highest-position-for-a-trim` moved with its code | **The same bug.** It was run, and its story catches it |
+| `a_servers_tables_of_writers_share_a_limit…` has a pool of 24, for 8 | **The rule changed:** a sender may borrow a third of the pool for one file. The assertions are the same |
+| Two rows left `a_lease_is_split_only_as_far_as_that_helps`, and one assertion left `a_merge_grants_an_exclusive_lease…` | **Moved with their code**, to `lease_manager/width_limits.rs` and `offers.rs` |
+| The tests of removal no longer expect `AwaitLeaseEnds` | **As strict.** They ask the index that the leader now waits on, for more paths |
+| `an_acknowledgement_that_is_later_than_a_writer_waits…` | **Only renamed** |
+| The tests of refused offsets, and of the gateway's headers | **The interface changed.** They forbid the hint to seek, which they had required. A producer needs no sequence, and two other bad headers took that case's place |
+| The simulator's settings draw a width of 16, and its seeds are counted from `MACHINE_CORES` | **Nothing is loosened.** As many seeds run as before |
+| Requests that now carry ids, in many tests | **Only the arguments changed** |
