@@ -45,6 +45,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Floods](floods.md): they wait in the store's memory, where a quiet file can pass. Holding them at the door cost a quarter of the disk.
 - [The appender](appender.md): no task and no timer for a record.
 - [Duplicates](duplicates.md): a reader looks back, and a cursor carries what a look-back can't find.
+- [Tails that fall behind](tails-that-fall-behind.md): one connection was the limit, so a follower reads from the least busy replica.
 - [Wire encoding](wire-encoding.md): plain Rust types in place of protobuf, and records framed once.
 - [The table of files](file-table.md): a rush of connections that stalled in the kernel.
 

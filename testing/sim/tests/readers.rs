@@ -11,6 +11,7 @@ use protocol::messages::layout::ListLeases;
 use protocol::messages::width::WidthLimits;
 use protocol::{Lease, Offset};
 use runtime::{now, sleep};
+use sim_runtime::Conditions;
 use tallyfs_sim::{Cluster, Node, Settings, Stop};
 
 const PATH: &str = "/queues/0";
@@ -195,4 +196,39 @@ fn a_slow_lease_holds_back_retention_and_offset_order_for_a_minute_or_two() {
         println!("offset order lagged by {lag:?}, and retention kept {excess:?} of traffic too much");
         assert!(lag < 150 * SECOND && excess < 150 * SECOND);
     });
+}
+
+/// Leases that are granted after this one has ended wait for it (W3), so the follower of a whole file can go no faster.
+#[test]
+fn a_follower_that_is_behind_in_one_lease_reads_it_faster_than_one_connection_could() {
+    const RECORDS: usize = 20;
+    const RECORD_BYTES: usize = 100_000;
+    const WINDOW_BYTES: usize = 4000;
+    const LATENCY: Duration = Duration::from_millis(1);
+    for width in [1, 16] {
+        let mut settings = Settings::plain(4 << 20);
+        settings.client.read_bytes = 32 << 10;
+        tell(settings, async move |cluster, client| {
+            set_width(&client, width).await;
+            let writer = client.appender(PATH).await.unwrap();
+            for _ in 0..RECORDS {
+                write(cluster, &writer, RECORD_BYTES).await;
+            }
+            cluster.world.network().set_conditions(Conditions {
+                latency: LATENCY..=LATENCY,
+                window_bytes: WINDOW_BYTES,
+                ..Conditions::default()
+            });
+
+            let options = ReadOptions { follow: true, ..ReadOptions::default() };
+            let mut follower = client.reader(PATH, options).await.unwrap();
+            let began = now();
+            for _ in 0..RECORDS {
+                follower.next().await.unwrap().unwrap();
+            }
+            let (took, by_one) = (began.elapsed(), LATENCY * (RECORDS * RECORD_BYTES / WINDOW_BYTES) as u32);
+            println!("at width {width} it took {took:?}, and one connection would take {by_one:?}");
+            assert!(took < by_one * 3 / 4);
+        });
+    }
 }

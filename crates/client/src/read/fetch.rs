@@ -33,20 +33,51 @@ pub struct ChunkReplicas {
     pub holders: Vec<Holder>,
 }
 
-/// What a client uses to choose among replicas: the servers to try last, the primaries that are out of reach, and the
-/// average latency of a read.
+/// Which of a chunk's healthy replicas a read goes to first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Preference {
+    /// The first in the list, so that one disk reads the chunk sequentially.
+    Listed,
+    /// The one whose server has the fewest of this client's reads in flight, so that no one connection is the limit.
+    LeastBusy,
+}
+
+/// What a client uses to choose among replicas: the servers to try last, the reads in flight, the primaries that are
+/// out of reach, and the average latency of a read.
 #[derive(Default)]
 pub struct ReplicaSelector(Mutex<SelectorState>);
 
 #[derive(Default)]
 struct SelectorState {
     deprioritized_until: FxHashMap<Addr, Instant>,
+    reads_in_flight: FxHashMap<Addr, usize>,
     /// Until then, the client's readers ask these primaries for their commit marks through the leader.
     unreachable_until: FxHashMap<Incarnation, Instant>,
     average_latency: Duration,
 }
 
+/// Counts as a read in flight to a server until it is dropped.
+struct ReadInFlight<'a> {
+    selector: &'a ReplicaSelector,
+    addr: &'a Addr,
+}
+
+impl Drop for ReadInFlight<'_> {
+    fn drop(&mut self) {
+        let reads = &mut self.selector.0.lock().reads_in_flight;
+        match reads.get_mut(self.addr) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => _ = reads.remove(self.addr),
+        }
+    }
+}
+
 impl ReplicaSelector {
+    fn begin_read<'a>(&'a self, addr: &'a Addr) -> ReadInFlight<'a> {
+        *self.0.lock().reads_in_flight.entry(addr.clone()).or_default() += 1;
+        ReadInFlight { selector: self, addr }
+    }
+
     pub(super) fn is_unreachable(&self, primary: Incarnation) -> bool {
         self.0.lock().unreachable_until.get(&primary).is_some_and(|until| *until > runtime::now())
     }
@@ -73,12 +104,13 @@ impl Client {
         replicas: Arc<ChunkReplicas>,
         position: u32,
         length: u32,
+        preference: Preference,
     ) -> Result<(Bytes, Holder), Error> {
         let attempt = |holder: Holder| {
             let (client, replicas) = (self.clone(), replicas.clone());
             async move { Ok((client.read_replica(&replicas, &holder, position, length).await?, holder)) }
         };
-        self.hedged_read(&replicas, position, attempt).await
+        self.hedged_read(&replicas, position, preference, attempt).await
     }
 
     /// Fetches and verifies one whole frame from a single replica, so that a bad frame shows which replica is
@@ -100,7 +132,7 @@ impl Client {
                 Ok((bytes.slice(..length), holder))
             }
         };
-        self.hedged_read(replicas, position, attempt).await
+        self.hedged_read(replicas, position, Preference::Listed, attempt).await
     }
 
     async fn read_replica(
@@ -113,6 +145,7 @@ impl Client {
         let ChunkReplicas { handle, version, .. } = *replicas;
         let request = Read { disk: holder.disk, handle, version, position, length };
         let (connection, began) = (self.shared.reads.get(&holder.addr), runtime::now());
+        let _in_flight = self.shared.replica_selector.begin_read(&holder.addr);
         let ((), mut bytes) = connection
             .transfer(&request, &[], self.config().read_timeout)
             .await
@@ -129,13 +162,14 @@ impl Client {
         &self,
         replicas: &ChunkReplicas,
         position: u32,
+        preference: Preference,
         attempt: impl Fn(Holder) -> F,
     ) -> Result<T, Error>
     where
         T: Send + 'static,
         F: Future<Output = Result<T, FetchFailure>> + Send + 'static,
     {
-        let (holders, hedge_delay) = self.rank(&replicas.holders);
+        let (holders, hedge_delay) = self.rank(&replicas.holders, preference);
         let mut untried = holders.iter().enumerate();
         let (mut running, mut failures) = (FuturesUnordered::new(), Vec::new());
         loop {
@@ -159,13 +193,16 @@ impl Client {
         }
     }
 
-    /// Sorts deprioritized servers last, and returns the delay before a read is hedged.
-    fn rank(&self, holders: &[Holder]) -> (Vec<Holder>, Duration) {
+    /// Sorts the holders by `preference`, with deprioritized servers last, and returns the delay before a read is hedged.
+    fn rank(&self, holders: &[Holder], preference: Preference) -> (Vec<Holder>, Duration) {
         let (now, config) = (runtime::now(), self.config());
         let state = self.shared.replica_selector.0.lock();
         let mut holders = holders.to_vec();
         holders.sort_by_key(|holder| {
-            state.deprioritized_until.get(&holder.addr).filter(|until| **until > now).copied()
+            let until = state.deprioritized_until.get(&holder.addr).filter(|until| **until > now);
+            let reads =
+                state.reads_in_flight.get(&holder.addr).filter(|_| preference == Preference::LeastBusy);
+            (until.is_some(), reads, until)
         });
         (holders, (state.average_latency * HEDGE_FACTOR).min(config.read_timeout / 4).max(config.hedge_delay))
     }

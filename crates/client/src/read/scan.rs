@@ -9,6 +9,7 @@ use protocol::{Holder, Offset};
 use runtime::Task;
 
 use super::decode::{Frame, FrameDecoder};
+use super::fetch::Preference;
 use super::locate::Locator;
 use super::plan::{Extent, ExtentEnd};
 use super::read_ahead::{ReadAhead, Share};
@@ -160,12 +161,16 @@ impl FrameScanner {
     fn start_fetches(&mut self) {
         let client = &self.locator.source.client;
         let Share { reads, read_bytes } = self.read_ahead.share(client.config());
+        // A follower must keep up with each lease, and what it reads is usually in every replica's page cache.
+        let follows = self.locator.mode == ReadMode::Follow;
+        let preference = if follows { Preference::LeastBusy } else { Preference::Listed };
         while self.fetches.len() < reads
             && let Some(extent) = self.extents.front_mut()
         {
             let piece = extent.split_to(read_bytes);
             self.extents.pop_front_if(|extent| extent.from == extent.to);
-            let fetch = client.clone().fetch_bytes(piece.replicas.clone(), piece.from, piece.to - piece.from);
+            let length = piece.to - piece.from;
+            let fetch = client.clone().fetch_bytes(piece.replicas.clone(), piece.from, length, preference);
             self.fetches.push_back((piece, Fetch::Running(Task::spawn(fetch))));
         }
     }
