@@ -47,7 +47,7 @@ fn needs(method: u16) -> Needs {
         700 | 701 | 704 | 720 | 723 | 800 => Needs::Observer,
         706 | 721 | 722 | 724 | 725 | 733 | 760..=762 | 764 | 780 | 781 | 801 | 802 => Needs::AdminRoot,
         702 | 703 | 705 | 803 | 900 | 901 => Needs::Operator,
-        400..=402 | 500..=505 => Needs::Chunkserver,
+        400..=403 | 500..=505 => Needs::Chunkserver,
         600..=609 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
         _ => panic!("method {method} isn't in the access matrix"),
     }
