@@ -300,7 +300,8 @@ impl Store {
         self.shared.watchdog.is_stalled()
     }
 
-    /// Whether it has been stalled for [`Config::silence_timeout`], and for longer than its recent calls would explain.
+    /// Whether it has been stalled for [`Config::silence_timeout`], and for longer than its recent calls would explain,
+    /// or has had one sync pending for [`Config::hang_timeout`].
     pub fn is_silent(&self) -> bool {
         self.shared.watchdog.is_silent()
     }

@@ -3,10 +3,12 @@
 //! A slow or overloaded disk finishes some call now and then, so the sign of a hung one is that calls are pending and
 //! none finishes. Reads and writes are judged apart, since the page cache answers reads while the drive answers nothing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use runtime::FailureDetector;
 use tokio::sync::{Notify, watch};
 
@@ -21,7 +23,8 @@ enum State {
     Answering,
     /// It may only be slow, so new leases and copies avoid it, and that is all.
     Stalled,
-    /// It has been stalled for longer than its recent calls would explain, so its leases are fenced.
+    /// It has been stalled for longer than its recent calls would explain, or has finished other syncs and never one,
+    /// so its leases are fenced.
     Silent,
     /// It stays so until every call that is pending has returned.
     Hung,
@@ -37,16 +40,18 @@ pub(crate) struct Watchdog {
 
 #[derive(Default)]
 struct Calls {
-    pending: AtomicU64,
+    begun: AtomicU64,
+    /// Calls are numbered as they begin.
+    pending: Mutex<BTreeSet<u64>>,
     finished: AtomicU64,
 }
 
 /// Counts as pending until it is dropped.
-struct Pending<'a>(&'a Calls);
+struct Pending<'a>(&'a Calls, u64);
 
 impl Drop for Pending<'_> {
     fn drop(&mut self) {
-        self.0.pending.fetch_sub(1, SeqCst);
+        self.0.pending.lock().remove(&self.1);
     }
 }
 
@@ -61,8 +66,13 @@ impl Watchdog {
     }
 
     async fn watch<T>(&self, calls: &Calls, call: impl Future<Output = T>) -> T {
-        let was_idle = calls.pending.fetch_add(1, SeqCst) == 0;
-        let _pending = Pending(calls);
+        let number = calls.begun.fetch_add(1, SeqCst);
+        let was_idle = {
+            let mut pending = calls.pending.lock();
+            pending.insert(number);
+            pending.len() == 1
+        };
+        let _pending = Pending(calls, number);
         if was_idle {
             self.call_begun.notify_one();
         }
@@ -95,15 +105,20 @@ impl Shared {
     pub async fn watch_for_hangs(self: Arc<Self>) {
         let watchdog = &self.watchdog;
         let detector = FailureDetector::new(self.config.silence_timeout, TICK_INTERVAL);
+        let mut oldest_write = detector.clone();
         let mut detectors = [(&watchdog.reads, detector.clone()), (&watchdog.writes, detector)];
         loop {
             let (mut is_idle, mut is_silent, mut silence) = (true, false, Duration::ZERO);
             for (calls, detector) in &mut detectors {
-                let is_waiting = calls.pending.load(SeqCst) > 0;
+                let is_waiting = !calls.pending.lock().is_empty();
                 is_idle &= !is_waiting;
                 is_silent |= detector.tick(calls.finished.load(SeqCst), is_waiting, runtime::now()).is_some();
                 silence = silence.max(detector.silence());
             }
+            // One sync can be lost while the others go on. Only the end of the oldest counts as a reply here.
+            let oldest = watchdog.writes.pending.lock().first().copied();
+            oldest_write.tick(oldest.unwrap_or(u64::MAX), oldest.is_some(), runtime::now());
+            is_silent |= oldest_write.silence() >= self.config.hang_timeout;
             let before = *watchdog.state.borrow();
             let state = match before {
                 State::Hung if !is_idle => State::Hung,

@@ -21,9 +21,13 @@ struct Story {
 }
 
 fn tell(story: impl AsyncFn(&Story) + Copy + 'static) {
+    tell_with_files(1, story);
+}
+
+fn tell_with_files(files: usize, story: impl AsyncFn(&Story) + Copy + 'static) {
     for seed in 0..5 {
         sim_runtime::run(seed, move |world| async move {
-            let cluster = Cluster::start(&world, Settings::plain(1 << 20)).await;
+            let cluster = Cluster::start(&world, Settings { files, ..Settings::plain(1 << 20) }).await;
             let operator = cluster.operator.clone();
             let telling = async move {
                 let client = cluster.client();
@@ -150,6 +154,39 @@ fn a_disk_that_hangs_while_every_disk_is_slow_loses_its_lease_within_seven_secon
         futures::join!(story.append_for(7 * SECOND), watching);
         disks().for_each(|disk| disk.end_hang());
         disks().for_each(|disk| disk.set_latency(DiskLatency::default()));
+    });
+}
+
+#[test]
+fn one_sync_that_does_not_return_ends_its_lease_in_ten_seconds_though_its_disk_finishes_others() {
+    tell_with_files(13, async |story| {
+        let (cluster, server) = (&story.cluster, story.replica(1));
+        let mut others = Vec::new();
+        for file in &cluster.files()[1..] {
+            let other = story.client.appender(&file.path).await.unwrap();
+            cluster.append(&other, "r".into()).await.unwrap().await.unwrap();
+            others.push(other);
+        }
+        sleep(SECOND / 10).await;
+
+        let stuck = DiskLatency { sync: 100 * SECOND..=100 * SECOND, ..DiskLatency::default() };
+        server.volumes().for_each(|disk| disk.set_latency(stuck.clone()));
+        let appending = async {
+            // This is too large for the disk's journal, which the other files go on using.
+            let (began, record) = (now(), vec![1; cluster.chunk_size().max_record_bytes()]);
+            cluster.append(&story.appender, record.into()).await.unwrap().await.unwrap();
+            assert!(began.elapsed() < 10 * SECOND, "{:?}", began.elapsed());
+        };
+        let keeping_busy = async {
+            sleep(20 * MILLISECOND).await;
+            server.volumes().for_each(|disk| disk.set_latency(DiskLatency::default()));
+            for other in others.iter().cycle().take(1500) {
+                cluster.append(other, "r".into()).await.unwrap().await.unwrap();
+                sleep(10 * MILLISECOND).await;
+            }
+        };
+        futures::join!(appending, keeping_busy);
+        sleep(100 * SECOND).await;
     });
 }
 
