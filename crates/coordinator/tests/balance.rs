@@ -169,6 +169,19 @@ fn a_slow_machine_or_a_passing_stall_does_not_widen_a_file() {
 }
 
 #[test]
+fn a_file_that_a_stall_widened_in_a_quiet_cluster_does_not_stay_wide() {
+    let changes = play(1000, QUIET, |second| if second < 6 { 2.0 } else { 100.0 }, |_| 5.0, &[]);
+    assert!(matches!(changes[..], [.., (..120, 1)]), "{changes:?}");
+}
+
+#[test]
+fn a_file_that_was_split_because_it_fell_behind_is_not_merged_within_a_minute() {
+    let changes = play(1000, QUIET, |_| 4.0, |_| 5.0, &[]);
+    let mut merges = changes.windows(2).filter(|pair| pair[1].1 < pair[0].1);
+    assert!(merges.all(|pair| pair[1].0 - pair[0].0 >= 60), "{changes:?}");
+}
+
+#[test]
 fn only_files_that_are_wide_or_being_widened_are_watched() {
     for (load, is_watched) in [(file(&[10.0]), false), (file(&[40.0]), true), (file(&[0.0, 0.0]), true)] {
         let mut balancer = balancer();

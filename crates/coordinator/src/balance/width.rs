@@ -51,7 +51,8 @@ impl FileHistory {
             && let splits = splits(load, cluster, config)
             && !splits.is_empty()
         {
-            self.last_split = Some(now);
+            // A lease that falls behind is split at a rate that would otherwise have it merged again at once.
+            *self = Self { last_split: Some(now), ..Self::new(now) };
             return splits;
         }
         let running_out = load.leases.iter().filter(|lease| lease.is_active && lease.is_running_out);
