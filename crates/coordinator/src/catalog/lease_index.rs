@@ -22,10 +22,10 @@ pub(super) struct LeaseIndex {
     /// Each directory's leased entries.
     leased: OrdSet<(FileId, FileId)>,
     leased_trash: PathIndex,
-    /// How many open leases each file has, if it has any.
-    open_counts: OrdMap<FileId, u32>,
+    /// How many open leases each file has, if it has any, and how many of those aren't closed.
+    open_counts: OrdMap<FileId, (u32, u32)>,
     open_total: u64,
-    /// The files that have several open leases, widest first.
+    /// The files that have several leases which take appends, widest first.
     wide: OrdSet<(Reverse<u32>, FileId)>,
     /// The files that have a lease which has ended, and isn't sealed.
     unsealed: OrdSet<FileId>,
@@ -77,7 +77,7 @@ impl Catalog {
         }
     }
 
-    /// The files that have several open leases, widest first, and how many each has.
+    /// The files that have several leases which take appends, widest first, and how many each has.
     pub fn wide_files(&self) -> impl Iterator<Item = (FileId, u32)> {
         self.indices.leases.wide.iter().map(|&(Reverse(width), file)| (file, width))
     }
@@ -141,7 +141,8 @@ impl Catalog {
     pub(super) fn index_leases_of(&mut self, id: FileId) {
         let open = self.leases_of(id).filter(|grant| grant.stage.is_open()).count() as u32;
         let has_unsealed = self.leases_of(id).any(|grant| !grant.stage.is_open());
-        self.indices.leases.set_counts(id, open, has_unsealed);
+        let serving = self.leases_of(id).filter(|grant| grant.is_serving()).count() as u32;
+        self.indices.leases.set_counts(id, open, serving, has_unsealed);
         if open > 0 && self.percent_of_indices_used(id) >= 50 {
             self.indices.leases.short_of_indices.insert(id);
         } else {
@@ -190,13 +191,16 @@ impl Catalog {
 }
 
 impl LeaseIndex {
-    fn set_counts(&mut self, file: FileId, open: u32, has_unsealed: bool) {
-        let before =
-            if open > 0 { self.open_counts.insert(file, open) } else { self.open_counts.remove(&file) };
-        let before = before.unwrap_or(0);
-        self.open_total = self.open_total + u64::from(open) - u64::from(before);
-        self.wide.remove(&(Reverse(before), file));
-        self.wide.extend((open > 1).then_some((Reverse(open), file)));
+    fn set_counts(&mut self, file: FileId, open: u32, serving: u32, has_unsealed: bool) {
+        let before = if open > 0 {
+            self.open_counts.insert(file, (open, serving))
+        } else {
+            self.open_counts.remove(&file)
+        };
+        let (open_before, serving_before) = before.unwrap_or_default();
+        self.open_total = self.open_total + u64::from(open) - u64::from(open_before);
+        self.wide.remove(&(Reverse(serving_before), file));
+        self.wide.extend((serving > 1).then_some((Reverse(serving), file)));
         if has_unsealed {
             self.unsealed.insert(file);
         } else {

@@ -115,3 +115,9 @@ fn a_lease_is_not_closed_unless_its_tokens_quota_has_room_for_all_its_successors
     log.release(lease, 1, plenty_of_terms());
     assert_eq!(log.offers(lease).len(), 2);
 }
+
+#[test]
+fn a_closed_lease_does_not_make_its_file_count_as_wide() {
+    let (log, ..) = closed_and_successor();
+    assert_eq!((log.wide_files().count(), log.lease_counts().wide_files), (0, 0));
+}
