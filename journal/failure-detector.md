@@ -19,7 +19,7 @@ brought failovers with no machine down, mostly because [one client's ping was la
 | A lease that commits nothing for 10 s | `commit_timeout` | The detector, on the connection (`connection_timeout`). One batch may take a minute at most |
 | A disk that finishes nothing, with its own count of ticks | `stall_timeout`, `hang_timeout` | The detector counts the silence. Both settings stay, and the store's `silence_timeout` takes the place of `slow_timeout` |
 | A client's ping, with a fixed timeout that counted the client's own pauses | `ping_delay`, `ping_interval` | The detector, through the same `rpc::Keepalive` as the servers. It causes a hand-over |
-| A hand-over that takes 5 s | `hand_over_timeout` | It applies until the primary acknowledges. The drain then has a minute |
+| A hand-over that takes 5 s | `hand_over_timeout` | It applies until the primary acknowledges. The drain then has a minute, or 15 s if the lease is [closed](early-hand-overs.md) |
 | A server that is silent when it is told of a lease | `notify_timeout` | Kept |
 | A server that misses its heartbeats | `heartbeat_timeout` | Kept. Repair and the leases' expiry go by the same fixed time |
 | A rack with two suspects | | Kept. It only steers placement |
@@ -98,5 +98,5 @@ A draft of those two offered slower disks nearly all that they could carry, and 
 
 - **A disk whose syncs turn slow drains slowly.** The store gives it only 4 MiB and a few syncs at once. With syncs of 500 ms, what piles up before the hand-over takes 5 to 7 s to drain, where a fence used to cut it short.
   If every disk is like that, twelve of them carry 12 MB/s, so `all-disks-slow.toml` misses its limit on the longest append. Its clients also replace connections that have been silent for 8 s, which stored 4% twice.
-- **One call that never returns,** on a disk that finishes others, holds its lease for a minute, unless the disk falls silent meanwhile. Such a replica used to be fenced after 0.7 s. A queue that knew its oldest request would mend that.
+- **One call that never returns,** on a disk that finishes others, holds its lease for 8 s, unless the disk falls silent meanwhile. Such a replica used to be fenced after 0.7 s. At first it took a minute, by when writers had given up, so the watchdog now knows its oldest sync.
 - **A black-holed connection** takes 2 s to notice, where it used to take 0.7.

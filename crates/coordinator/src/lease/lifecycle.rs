@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Only the catalog moves a lease to `HandingOver` or `FailingOver`, whoever proposed that. A lease that is closed (W9)
-//! is handing over like any other, with the same deadline.
+//! is handing over like any other, with an earlier deadline.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -28,6 +28,9 @@ const SLOW_FILE_ROTATION_INTERVALS: u32 = 10;
 /// A primary that has acknowledged a hand-over has this many hand-over timeouts to drain. It reports any replica that
 /// falls silent meanwhile, and a fence would only have the writers send a slow one's backlog again.
 const DRAIN_TIMEOUTS: u32 = 12;
+/// A closed lease has only this many. It was closed because the cluster isn't overloaded, so its successors can take that
+/// backlog, and readers can't go on to them until it is sealed.
+const CLOSED_DRAIN_TIMEOUTS: u32 = 3;
 
 pub struct Lifecycle {
     /// When this leader granted it, or inherited it.
@@ -115,6 +118,7 @@ impl Lifecycle {
             (Phase::Proposing { from: Stage::Active, .. }, Stage::HandOver) if self.is_announced => {
                 self.serve(grant, cx);
             }
+            (Phase::HandingOver { deadline }, _) => *deadline = drain_deadline(grant, cx).min(*deadline),
             _ => {}
         }
     }
@@ -132,7 +136,7 @@ impl Lifecycle {
             }
             (Phase::HandingOver { deadline }, Event::Notified { is_acknowledged: true, .. }) => {
                 self.is_draining = true;
-                *deadline = cx.now + DRAIN_TIMEOUTS * cx.config.hand_over_timeout;
+                *deadline = drain_deadline(grant, cx);
             }
             (Phase::Proposing { retry_at, .. }, Event::Refused) => {
                 *retry_at = Some(cx.now + cx.config.progress_interval);
@@ -272,6 +276,11 @@ impl Lifecycle {
         self.actions.push(LeaseAction::Propose(command.clone()));
         self.phase = Phase::Proposing { command: Box::new(command), from: grant.stage, retry_at: None };
     }
+}
+
+fn drain_deadline(grant: &Grant, cx: Context) -> Instant {
+    cx.now
+        + cx.config.hand_over_timeout * if grant.is_closed { CLOSED_DRAIN_TIMEOUTS } else { DRAIN_TIMEOUTS }
 }
 
 /// How long until a lease is handed over, so that its file's chunks spread over the cluster.

@@ -28,8 +28,8 @@ pub struct Coordinator {
     /// How long a server may be silent when it is told of a new lease, at the least [default: 300ms]
     #[arg(long, value_name = "TIME", value_parser = units::timeout)]
     notify_timeout: Option<Duration>,
-    /// How long a primary has to acknowledge a hand-over before it is fenced. It then has twelve times as long to drain
-    /// [default: 5s]
+    /// How long a primary has to acknowledge a hand-over before it is fenced. It then has three times as long to drain,
+    /// or twelve in overload [default: 5s]
     #[arg(long, value_name = "TIME", value_parser = units::timeout)]
     hand_over_timeout: Option<Duration>,
     /// A lease that keeps up is never split below this many bytes a second [default: 8MB]

@@ -88,6 +88,26 @@ fn a_primary_that_acknowledges_a_hand_over_has_a_minute_to_drain() {
     assert_eq!(leader.transcript(), ["end: HandOverOverdue"]);
 }
 
+/// Readers wait for its seal, and give up after 20 s.
+#[test]
+fn a_closed_lease_has_fifteen_seconds_to_drain() {
+    for is_closed_first in [true, false] {
+        let (mut leader, [lease]) = Leader::with_leases();
+        leader.hand_over(&[lease], 1);
+        for is_closing in [is_closed_first, !is_closed_first] {
+            if is_closing {
+                leader.close(lease, 0);
+            } else {
+                leader.event(lease, Event::Notified { slot: 0, is_acknowledged: true });
+            }
+        }
+        leader.advance(14_999);
+        assert_eq!(leader.transcript(), ["notify 0"]);
+        leader.advance(1);
+        assert_eq!(leader.transcript(), ["end: HandOverOverdue"]);
+    }
+}
+
 #[test]
 fn a_lease_is_closed_early_only_while_the_clusters_delay_is_short() {
     let (mut leader, [lease]) = Leader::with_leases();
