@@ -505,7 +505,12 @@ These asserted that a frame is given up on after a time. That rule [lost acknowl
 
 ## Tests of the rules that fenced a slow replica
 
-These asserted mechanisms that [one failure detector](failure-detector.md) replaced. Nobody else has read these changes yet.
+These asserted mechanisms that [one failure detector](failure-detector.md) replaced.
+
+An independent reading found the last four rows as strict as before, and **the first row weaker**. The deleted tests had a replica suspected within 7 s of leaving one batch unsynced, whatever else its disk did.
+The new ones hang the whole disk. One sync that never returned, on a disk that finished others, held its lease for up to a minute, which is as long as a writer waits. That is mended, and
+`one_sync_that_does_not_return_ends_its_lease_in_ten_seconds…` failed before. Two things are no longer promised: that such a sync is left within a second, and that a replica which only lags is fenced at all.
+The mutant `acknowledge-on-two` makes the same breach as before, and `assert_few_false_failovers` counts the new causes in place of `Slow`.
 
 | Test | What it relied on | The new one |
 |---|---|---|
@@ -519,7 +524,7 @@ These asserted mechanisms that [one failure detector](failure-detector.md) repla
 
 | Test | What was wrong | The new one |
 |---|---|---|
-| The simulator's `same_bytes::on_read` | It looks at a server's disks just after a reply has left, and a fault can come in between. In one seed a server had a chunk at version 4 on one disk and a stale copy at version 1 on its other. It served version 4, that disk was wiped, and 1 µs later the check found only the stale copy. Printing the replicas before the wipe showed both | It leaves a read unjudged only if the server is down and the disk that the read named is gone. The old check passed such a read too, unless another disk had a stale copy. With that change alone the seed passes. Restoring an old image at that instant could still raise a false alarm. **Not yet read independently** |
+| The simulator's `same_bytes::on_read` | It looks at a server's disks just after a reply has left, and a fault can come in between. In one seed a server had a chunk at version 4 on one disk and a stale copy at version 1 on its other. It served version 4, that disk was wiped, and 1 µs later the check found only the stale copy. Printing the replicas before the wipe showed both | It leaves a read unjudged only if the server is down and the disk that the read named is gone. The old check passed such a read too, unless another disk had a stale copy. With that change alone the seed passes. Restoring an old image at that instant could still raise a false alarm. An independent reading agrees: both conditions must hold, so no read of a running server or of a disk that is still there goes unjudged |
 
 ## An independent reading of the changes since the seal lost its timer
 
@@ -548,3 +553,33 @@ These had no row.
 | The tests of refused offsets, and of the gateway's headers | **The interface changed.** They forbid the hint to seek, which they had required. A producer needs no sequence, and two other bad headers took that case's place |
 | The simulator's settings draw a width of 16, and its seeds are counted from `MACHINE_CORES` | **Nothing is loosened.** As many seeds run as before |
 | Requests that now carry ids, in many tests | **Only the arguments changed** |
+
+## Checkers that learned of closed leases
+
+An independent reading found these changes as strict as [W9](../docs/protocol.md#wide-files) allows. The transcripts of the lease manager changed only the word `closed` to `forgotten`.
+
+| Checker | The change | The verdict |
+|---|---|---|
+| The model's `has_missed_nothing` | A follower is excused while it waits for a closed lease, as it was for a skipped one | **Weaker, by design.** It is no longer promised that a follower can read an acknowledged record while an earlier lease drains. It must still have every record once that lease is sealed |
+| The fuzzer's `check_grant` and `leases_in_layouts` | A closed lease is treated as a skipped one is | Stricter. A new range must start above a closed lease's limit, which may never change |
+| The simulator's triggers and settings | `Close` can trigger a fault, and new settings are varied in place of those that went | Every seed takes another path. No check or limit changed |
+| The model's demand that a successor overtakes a closed lease | It isn't made where there is one record, and no answer is lost | Right, since that record waits for the closed lease. No promise changed |
+
+## Tests of capacities, backlogs and moves
+
+Placement no longer estimates a capacity, so `balance.rs` has rates in place of shares, and `catalog/moves.rs` closes the loop over disks that queue. The author of the change rewrote them, and these are the verdicts of an independent reading.
+
+| Test | The new one | The verdict |
+|---|---|---|
+| The tables of splits and merges, `noise_bursts_and_elections…`, and the tests of watched files and of ranges | The same cases, with a share of 0.1 written as 10 MB/s | As strict, but for one row. **It is no longer promised that nothing is split when every disk is overloaded.** Only the number of devices bounds that |
+| `a_saturated_file_widens_in_a_few_steps…` | It widens in one step | As strict. It narrows at the same second |
+| `a_lease_that_is_limited_by_something_other_than_its_disks_is_split_and_stays_so` | `a_lease_whose_own_limit_is_below_the_floor…` | Weaker, since the case of a load just over the limit was dropped. **That hid a bug:** such a file was merged and split again every second, from its 75th on. `a_file_that_was_split_because_it_fell_behind…` failed before that was mended. It is no longer promised that the file stays split: it is merged and split again about once a minute |
+| `a_slow_machine_or_a_passing_stall…`, `a_brief_backlog_does_not_widen_a_light_file` | `a_slow_machine_or_a_passing_stall_does_not_widen_a_file` | As strict in a busy cluster. **In a quiet one it is no longer promised**, since one report of a long delay splits a lease that takes a megabyte or two a second |
+| `a_file_whose_lease_once_stalled_does_not_stay_wide` | It was deleted | Restored, as `a_file_that_a_stall_widened_in_a_quiet_cluster_does_not_stay_wide`, with the shorter of its two limits |
+| `a_lease_is_moved_only_if_its_disk_stays_busy…`, `a_disk_loses_its_busiest_lease_first_and_one_at_a_time` | `moves.rs` | Stricter about outcomes. A disk may now lose several leases at once. A cluster that is overloaded everywhere may move each lease once a minute, where it used to move none |
+| `bursts_move_a_lease_at_most_once_a_minute` | It was deleted | **No longer promised.** In the harness of `moves.rs`, one file of 96 that took 70 MB/s for one second in four caused 56 to 164 moves in two minutes, over five seeds. Only the rising price of a move bounds that |
+| `servers_get_load_in_proportion_to_what_they_can_do` | `unequal_disks_settle…` | No proportion is promised any more. The new test bounds the delay instead |
+| `unequal_disks_settle…`, which failed | It is unchanged, and **ignored**. `neither_load_nor_a_spent_budget_keeps_leases_on_a_sick_disk` has the same faults | **Weaker, and no replacement.** It asks only that p99 is below a sick disk's 30 ms. No test that runs asks that unequal disks settle, or that p99 is back within 1.5 times its healthy figure 5 s after a fault |
+| `a_server_cannot_claim_every_lease_or_misreport_anothers` | `a_server_can_misreport_neither…`, and two tests of liars in `moves.rs` | Its first half was dropped. It is restored with the same limit, as `a_server_that_says_its_leases_are_idle_cannot_claim_every_lease`. A lease's claimed rate is no longer bounded by its disks, so a liar can make their other leases move |
+
+`no_figure_in_a_heartbeat_stops_the_leader` now sends absurd rates and delays too.

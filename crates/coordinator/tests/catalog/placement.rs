@@ -251,6 +251,19 @@ fn an_empty_server_is_not_made_the_bottleneck_of_a_busy_cluster() {
 }
 
 #[test]
+fn a_server_that_says_its_leases_are_idle_cannot_claim_every_lease() {
+    with_servers(30, 5, |harness| {
+        let servers = (0..300).flat_map(|file| {
+            let servers = harness.place(file);
+            harness.run_at(&[(harness.leases(file)[0], if servers[0] == 0 { 0 } else { MB })]);
+            servers
+        });
+        let claimed = tally(servers)[&0];
+        assert!(claimed <= 8 * 30, "{claimed}");
+    });
+}
+
+#[test]
 fn a_server_can_misreport_neither_another_s_lease_nor_the_mean_rate() {
     with_servers(30, 5, |harness| {
         harness.load(300, MB);

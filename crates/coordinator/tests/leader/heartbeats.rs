@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, Progress};
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, LeaseReport, Progress};
 use protocol::messages::housekeeping::{GetRepairInfo, ListServers};
 use protocol::messages::traffic::{AppendTally, GetTraffic, LATENCY_BUCKETS, RecentAppends};
 use protocol::{ChunkIndex, Lease, Offset, ReplicaSlot};
@@ -27,11 +27,19 @@ fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -
         first: ChunkIndex(count as u32),
         chunks: Vec::new(),
     };
+    let report = LeaseReport {
+        lease: lease.id,
+        bytes_per_second: count,
+        divisible_into: count as u32,
+        is_backlogged: true,
+        batches: count as u32,
+        delays: [time; 3],
+    };
     let tally = AppendTally { bytes: count, waited: time, by_latency: [count; LATENCY_BUCKETS] };
     let appends = RecentAppends { over: time, tally, busiest: vec![(lease.id.file, count)] };
     Heartbeat {
         leases_as_of: None,
-        leases: Vec::new(),
+        leases: vec![report],
         failed_disks: Vec::new(),
         incarnation: replica.incarnation,
         log_position: None,
