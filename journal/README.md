@@ -21,11 +21,12 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [What healthy means](what-healthy-means.md): nothing known to be wrong, and nothing left to hear.
 - [A failover on a busy disk](failover-under-load.md): the writers go first, and the tidying-up gives way.
 - [Rotation interval](rotation-interval.md): a lease stays put for a minute.
+- [Placing leases by rate and delay](placing-by-delay.md): rates decide how wide a file is, and delay beside its peers' decides which disks are used.
 - [Placement](placement.md): hashed rings for few copysets, and the least busy of them for each lease.
-- [Measuring what a disk can do](disk-capacity.md): from its own syncs, since a disk with group commit is always busy, and from its server's CPU time.
+- [Measuring what a disk can do](disk-capacity.md): from its own syncs and its server's CPU time. Placement no longer uses it.
 - [A model of wide files](wide-files-model.md): eight rules for several leases on one file, and the seven ways in which it broke them.
 - [Simulating wide files](simulating-wide-files.md): what seeds reach, and how soon they catch a breach of each rule.
-- [When a file is widened, narrowed and moved](widening.md): by shares of each disk's capacity, with the figures and one miss.
+- [When a file is widened, narrowed and moved](widening.md): the earlier policy, by shares of each disk's capacity.
 - [Early hand-overs](early-hand-overs.md): a lease is closed, and its successors granted, before it has drained.
 - [Reading a wide file](wide-readers.md): a head in offset order, and a scan for each concurrent lease below it.
 

@@ -1,5 +1,7 @@
 # Measuring what a disk can do
 
+**Placement [no longer estimates capacities](placing-by-delay.md), and the limit by CPU time is gone.** This is as of commit `c92d183`. The store's own estimate remains, only to size the flushes of a copy.
+
 What was chosen: each disk estimates its own capacity from the syncs that it does anyway, with no setting and no probe
 ([`store/src/capacity.rs`](../crates/store/src/capacity.rs)). Syncs that end together are one flush. A flush's sample is how many more bytes it
 carried than the quickest sync, over how much longer it took. The estimate is the median of the last 256 samples, weighted by bytes and by
@@ -58,7 +60,7 @@ one file flat out on the real disk and tmpfs. Until a disk has had 3 MiB in larg
 On virtual machines with 4 cores, which do 245 MB/s each flat out, the disks' estimates were 658 to 1,362 when saturated. A sync there only reaches the host's
 cache, and the limit is the processor and the network. So a saturated cluster looked a third used.
 
-Each server now measures its process's CPU time for each byte that it appends ([`chunkserver/src/cpu_capacity.rs`](../crates/chunkserver/src/cpu_capacity.rs)).
+Each server now measures its process's CPU time for each byte that it appends (`chunkserver/src/cpu_capacity.rs`).
 It puts the first tenth of its processors down to fixed costs, and extends the rest in a straight line. No disk reports more than an equal part of the result.
 The number of processors follows the affinity and the cgroup's quota. Under 8 MB/s there is no sample, since the time may have gone on reads.
 

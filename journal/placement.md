@@ -1,5 +1,7 @@
 # Placing leases: rings for copysets, utilisation for load
 
+**The rings are still in use, but [expected delay](placing-by-delay.md) has replaced utilisation.** The cost described here, and the example `placement_model`, are as of commit `c92d183`.
+
 What was chosen: a lease goes to the copyset whose busiest disk would be the least busy, against [what that disk can do](disk-capacity.md). The search
 tries the copysets of three lightly loaded servers, so its cost doesn't grow with the cluster. A file's leases go on different machines. The code is
 [`servers/planner.rs`](../crates/coordinator/src/servers/planner.rs).

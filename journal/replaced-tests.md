@@ -583,3 +583,9 @@ Placement no longer estimates a capacity, so `balance.rs` has rates in place of 
 | `a_server_cannot_claim_every_lease_or_misreport_anothers` | `a_server_can_misreport_neither…`, and two tests of liars in `moves.rs` | Its first half was dropped. It is restored with the same limit, as `a_server_that_says_its_leases_are_idle_cannot_claim_every_lease`. A lease's claimed rate is no longer bounded by its disks, so a liar can make their other leases move |
 
 `no_figure_in_a_heartbeat_stops_the_leader` now sends absurd rates and delays too.
+
+## A story that damaged servers which no longer held the chunk
+
+| Test | What was wrong | The new one |
+|---|---|---|
+| `the_last_holder_of_a_finished_chunk_may_be_unreadable_for_a_while` | It waits 90 s and then damages the lease's three servers, but rebalancing moves a replica meanwhile. It failed in its set-up when the one that moved was to be made unreadable. If another had moved, a sound copy was left and the story proved nothing | It damages the three servers that hold the chunk, and asserts that there are three. Its times, seed and checks are the same |

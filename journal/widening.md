@@ -1,5 +1,7 @@
 # When a file is widened, narrowed and moved
 
+**This policy was replaced by [placement by rate and delay](placing-by-delay.md).** It is described as of commit `c92d183`. Surge reports, merges and the limits by writers and devices remain.
+
 What was chosen, in [`coordinator/src/balance`](../crates/coordinator/src/balance). A lease's *share* is its rate over the capacity of its slowest disk. A disk's
 *utilisation* is the rate of all its leases over its capacity. There are three settings: a busy share of 0.3, 2 s to settle, and a minute before narrowing.
 
