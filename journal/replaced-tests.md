@@ -589,3 +589,9 @@ Placement no longer estimates a capacity, so `balance.rs` has rates in place of 
 | Test | What was wrong | The new one |
 |---|---|---|
 | `the_last_holder_of_a_finished_chunk_may_be_unreadable_for_a_while` | It waits 90 s and then damages the lease's three servers, but rebalancing moves a replica meanwhile. It failed in its set-up when the one that moved was to be made unreadable. If another had moved, a sound copy was left and the story proved nothing | It damages the three servers that hold the chunk, and asserts that there are three. Its times, seed and checks are the same |
+
+## A story whose batch was given up before it could arrive
+
+| Test | What was wrong | The new one |
+|---|---|---|
+| `a_batch_that_arrives_after_a_second_seal_is_not_acknowledged` | It holds a batch up for 11 s on its way to a secondary. A primary now closes a connection that has been silent for 2 s, so the batch failed before any fence was needed, and the mutant `reseal-without-fencing` survived | The story sets `connection_timeout` to 60 s, as an operator may, and is otherwise the same. The mutant was run, `saved_on_three` catches it, and the real code passes. **Not yet read independently** |

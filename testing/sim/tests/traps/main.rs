@@ -177,7 +177,10 @@ fn an_old_image_does_not_give_a_deposed_leader_its_quorum_back() {
 
 #[test]
 fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
-    set_trap(async |cluster| {
+    // A primary that closed its silent connection would give the batch up, and nothing would be left for a fence to stop.
+    let mut settings = Settings::plain(1 << 20);
+    settings.chunkserver.connection_timeout = 60 * SECOND;
+    set_trap_on(settings, async |cluster| {
         let old = lease_after(cluster, Version(0)).await;
         // A record is synced on two replicas, and held up on its way to the third.
         let ([primary, reporting, late], network) = (cluster.replicas(&old), cluster.world.network());
