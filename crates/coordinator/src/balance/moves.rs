@@ -19,6 +19,8 @@ const EXCESS_TOLERATED: f64 = 0.4;
 const IMBALANCE_TARGET: f64 = 1.15;
 /// A move has to promise a delay that is shorter by this factor, and by more as the budget is spent.
 const GAIN_MIN: f64 = 1.1;
+/// What a move off a slow link is taken to promise, since a trial placement knows nothing of links that are slow.
+const SLOW_LINK_GAIN: f64 = 1.5;
 /// A move counts against the budget for about this long.
 const BUDGET_MEMORY: Duration = Duration::from_secs(15);
 /// A cluster with fewer busy leases than this has the budget of one with this many.
@@ -73,7 +75,19 @@ impl Mover {
             }
             self.excesses.remove(&disk);
         }
+        for lease in registry.take_leases_on_slow_links().into_iter().take(round.trials_left) {
+            if self.gain_needed(registry) < SLOW_LINK_GAIN && !round.moves.contains(&lease) {
+                self.spent += 1.0 / SLOW_LINK_GAIN;
+                round.moves.push(lease);
+            }
+        }
         round.moves
+    }
+
+    /// The budget is a price and not a quota: the gain that a move needs doubles for each time that every lease has lately
+    /// been moved. So churn stops itself, and can never use up what a flight from a sick disk needs.
+    fn gain_needed(&self, registry: &ServerRegistry) -> f64 {
+        GAIN_MIN * (self.spent / registry.busy_lease_count().max(BUDGET_LEASES_MIN) as f64).exp2()
     }
 
     /// Moves the disk's busiest leases, each if a trial placement promises enough, until its expected delay is `target`.
@@ -88,7 +102,7 @@ impl Mover {
             round.trials_left -= 1;
             let request =
                 PlacementRequest { predecessors: &[lease.version], ..PlacementRequest::new(lease.file, 1) };
-            let gain = gain_needed(self.spent, registry.busy_lease_count().max(BUDGET_LEASES_MIN));
+            let gain = self.gain_needed(registry);
             match registry.plan(request, round.now) {
                 Ok(placement) if placement.expected_delay * gain < delay_here => {
                     registry.reserve(request, &placement);
@@ -104,12 +118,6 @@ impl Mover {
 /// The delay to expect of the disk once the leases that are ending have gone.
 fn staying_delay(registry: &ServerRegistry, disk: DiskNumber) -> f64 {
     registry.expected_delay(disk, registry.staying_rate(disk))
-}
-
-/// The budget is a price and not a quota: the gain that a move needs doubles for each time that every lease has lately
-/// been moved. So churn stops itself, and can never use up what a flight from a sick disk needs.
-fn gain_needed(spent: f64, lease_count: usize) -> f64 {
-    GAIN_MIN * (spent / lease_count as f64).exp2()
 }
 
 /// Evening out load gains nothing if the disk answers quickly as it is, or if every lease would use the same devices.

@@ -51,6 +51,8 @@ pub struct LeaseRate {
     pub report: Option<LeaseReport>,
     /// How many reports its rate is an average of.
     report_count: u64,
+    /// How many reports in a row have shown a slow link.
+    slow_link_reports: u32,
     /// `false` once it is being handed over or failed over.
     is_active: bool,
     /// Its successors have been placed, and count on the disks instead of it.
@@ -65,6 +67,7 @@ impl LeaseRate {
             rate: rate.min(RATE_MAX),
             report: None,
             report_count: 0,
+            slow_link_reports: 0,
             is_active: true,
             is_replaced: false,
             last_sample: None,
@@ -215,6 +218,14 @@ impl LeaseRates {
         }
         lease.last_sample = Some((progress.commit, now));
         (progress.commit > commit).then_some((lease.disks, then))
+    }
+
+    /// Notes whether an active lease's latest report shows a slow link, and returns how many in a row have.
+    pub fn count_slow_link(&mut self, id: LeaseId, is_slow: bool) -> u32 {
+        let lease = self.files.get_mut(&id.file).and_then(|file| file.leases.get_mut(&id.version));
+        let Some(lease) = lease.filter(|lease| lease.is_active) else { return 0 };
+        lease.slow_link_reports = if is_slow { lease.slow_link_reports.saturating_add(1) } else { 0 };
+        lease.slow_link_reports
     }
 
     /// Updates the lease's rate. The first report replaces what it inherited.

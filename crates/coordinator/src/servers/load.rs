@@ -20,6 +20,10 @@ const DELAY_MAX: Duration = Duration::from_secs(60);
 /// Above this typical delay, most disks are saturated.
 const SATURATED_DELAY: Duration = Duration::from_millis(100);
 
+/// A link is slow if it takes this many times as long as anything that it can be compared with, in this many reports.
+const SLOW_LINK_FACTOR: u32 = 4;
+const SLOW_LINK_REPORTS: u32 = 5;
+
 /// The disks that can be given leases, as of the last [survey](ServerRegistry::survey).
 #[derive(Default)]
 pub(super) struct Survey {
@@ -44,6 +48,11 @@ impl ServerRegistry {
                 continue;
             };
             self.lease_rates.handle_report(*report);
+            let usual = disks.map(|disk| self.delays.delay(disk).unwrap_or_default());
+            let is_slow = shows_slow_link(report.delays, usual, self.config.balance.delay_floor);
+            if self.lease_rates.count_slow_link(report.lease, is_slow) >= SLOW_LINK_REPORTS {
+                self.on_slow_links.insert(report.lease);
+            }
             // A delay that both secondaries show is likelier to be the primary's doing than theirs.
             let [own, first, second] = report.delays.map(|delay| delay.min(DELAY_MAX).as_secs_f64());
             for (disk, delay) in disks.into_iter().zip([own.max(first.min(second)), first, second]) {
@@ -149,6 +158,10 @@ impl ServerRegistry {
         self.lease_rates.busy_leases(disk)
     }
 
+    pub fn take_leases_on_slow_links(&mut self) -> BTreeSet<LeaseId> {
+        std::mem::take(&mut self.on_slow_links)
+    }
+
     pub fn busy_lease_count(&self) -> usize {
         self.lease_rates.busy_lease_count()
     }
@@ -175,6 +188,14 @@ impl ServerRegistry {
     fn server_of(&self, disk: DiskNumber) -> Option<ServerNumber> {
         Some(self.disk_entries.get(&disk)?.server)
     }
+}
+
+/// Whether one secondary takes far longer for this primary than the other replicas do, and than it `usual`ly does for
+/// other primaries. No disk's slowness shows that, since only one primary sees it.
+fn shows_slow_link(delays: [Duration; 3], usual: [Duration; 3], delay_floor: Duration) -> bool {
+    [(1, 2), (2, 1)].into_iter().any(|(slot, other)| {
+        delays[slot] / SLOW_LINK_FACTOR > delays[0].max(delays[other]).max(usual[slot]).max(delay_floor)
+    })
 }
 
 /// That of the median disk, or of a healthy disk at the mean rate if that is higher. But a median disk that is saturated

@@ -18,8 +18,8 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::DiskId;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, FailedDisk, Heartbeat};
+use protocol::{DiskId, LeaseId};
 use runtime::Instant;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -49,6 +49,8 @@ pub struct ServerRegistry {
     /// The server that was last seen to have the highest rate as a primary.
     busiest_primary: Option<ServerNumber>,
     delays: Delays,
+    /// The leases that have been found to have a slow link since the balancer last asked.
+    on_slow_links: BTreeSet<LeaseId>,
     survey: Survey,
 }
 
@@ -114,6 +116,7 @@ impl ServerRegistry {
             lease_rates: LeaseRates::default(),
             busiest_primary: None,
             delays: Delays::default(),
+            on_slow_links: BTreeSet::new(),
             survey: Survey::default(),
         };
         catalog.servers().for_each(|(number, _)| registry.refresh_server(catalog, number, now));

@@ -152,6 +152,22 @@ fn a_sick_disk_is_left_within_three_seconds_and_is_named() {
 }
 
 #[test]
+fn leases_leave_a_link_that_is_slow_for_one_primary_alone() {
+    with_servers(12, 4, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
+        let (lease, [primary, ..], _) = cluster.leases()[0];
+        let stall = |report: LeaseReport| {
+            let [own, _, second] = report.delays;
+            LeaseReport { delays: [own, Duration::from_secs(2), second], ..report }
+        };
+        cluster.liar = Some((primary, stall));
+        cluster.run(7);
+        assert_ne!(cluster.leases()[0].0, lease);
+        assert_eq!(cluster.slow_servers(), BTreeSet::new());
+    });
+}
+
+#[test]
 fn a_disk_that_has_recovered_is_used_again_as_leases_rotate() {
     with_servers(12, 4, |harness| {
         let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
