@@ -58,7 +58,13 @@ impl SocketWriter {
 
     pub fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.error.take().map_or(Ok(()), Err)?;
+        static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("K_YIELD").map_or(usize::MAX / 2, |it| it.parse().unwrap()));
+        let limit = self.written_bytes + *K;
         while !self.unwritten.is_empty() {
+            if self.written_bytes >= limit {
+                let _ = std::pin::pin!(runtime::yield_now()).poll(context);
+                return Poll::Pending;
+            }
             let slices: Vec<_> = self.unwritten.iter().map(|piece| IoSlice::new(piece)).collect();
             match ready!(Pin::new(&mut self.writer).poll_write_vectored(context, &slices))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
