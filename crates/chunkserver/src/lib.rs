@@ -169,7 +169,6 @@ fn routes(server: &Arc<Server>) -> Router {
         .call(server, secondary::probe)
         .call(server, heartbeat::notify_lease)
         .call(server, fence::handle_fence);
-    if std::env::var_os("K_SHARE").is_some() { router.share_threads(); }
     repair::add_routes(&mut router, server);
     router
 }

@@ -48,7 +48,6 @@ struct TimeSlice {
 
 impl Scheduler {
     pub fn sharing(thread_count: usize) -> Self {
-        let thread_count = if std::env::var_os("K_HALF").is_some() { thread_count.div_ceil(2) } else { thread_count };
         Self(Some(Arc::new(Threads {
             queue: FairQueue::with_spare_turns(thread_count, SPARE_TURNS_PER_THREAD * thread_count),
             slice: Mutex::default(),

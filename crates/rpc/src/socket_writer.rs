@@ -1,7 +1,7 @@
 //! A socket's sending half, with the write that is under way. Any thread can carry that write on.
 
 use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes};
@@ -9,6 +9,10 @@ use runtime::net::WriteHalf;
 use tokio::io::AsyncWrite;
 
 use crate::Charge;
+
+/// A write lets other tasks run after this much. Encrypting a window of replies takes milliseconds, and a busy thread polls
+/// the network only after dozens of tasks, so a few fast readers would otherwise delay every other connection.
+const BYTES_PER_YIELD: usize = 128 << 10;
 
 pub(crate) struct SocketWriter {
     writer: WriteHalf,
@@ -58,12 +62,10 @@ impl SocketWriter {
 
     pub fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.error.take().map_or(Ok(()), Err)?;
-        static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("K_YIELD").map_or(usize::MAX / 2, |it| it.parse().unwrap()));
-        let limit = self.written_bytes + *K;
+        let yield_at = self.written_bytes + BYTES_PER_YIELD;
         while !self.unwritten.is_empty() {
-            if self.written_bytes >= limit {
-                let _ = std::pin::pin!(runtime::yield_now()).poll(context);
-                return Poll::Pending;
+            if self.written_bytes >= yield_at {
+                ready!(pin!(runtime::yield_now()).poll(context));
             }
             let slices: Vec<_> = self.unwritten.iter().map(|piece| IoSlice::new(piece)).collect();
             match ready!(Pin::new(&mut self.writer).poll_write_vectored(context, &slices))? {
@@ -84,6 +86,50 @@ impl SocketWriter {
             piece.advance(written);
             bytes -= written;
             !piece.is_empty()
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use super::*;
+
+    /// Like TLS to a fast reader, it takes a part of each write, and is never full.
+    struct OnePieceAtATime;
+
+    impl AsyncWrite for OnePieceAtATime {
+        fn poll_write(self: Pin<&mut Self>, _: &mut Context<'_>, piece: &[u8]) -> Poll<io::Result<usize>> {
+            Poll::Ready(Ok(piece.len()))
+        }
+
+        fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+
+        fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+    }
+
+    #[test]
+    fn a_long_write_yields_even_if_the_socket_never_fills() {
+        sim_runtime::run(0, |world| async move {
+            let writing = async {
+                let mut socket = SocketWriter::new(Box::new(OnePieceAtATime));
+                let mut pieces = vec![Bytes::from(vec![0; BYTES_PER_YIELD]); 3];
+                socket.load(&mut pieces, &mut Vec::new());
+                let mut written = Vec::new();
+                let polling = poll_fn(|context| {
+                    let polled = socket.poll_write(context);
+                    written.push(socket.written_bytes() / BYTES_PER_YIELD);
+                    polled
+                });
+                polling.await.unwrap();
+                assert_eq!(written, [1, 2, 3]);
+            };
+            world.machine("server").run(writing).await;
         });
     }
 }

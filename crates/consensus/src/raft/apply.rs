@@ -42,13 +42,11 @@ impl<M: StateMachine> LiveState<M> {
     fn apply(&self, entry: Entry) -> io::Result<Outcome> {
         self.unsaved_bytes.fetch_add(entry.bytes(), Ordering::Relaxed);
         let index = LogIndex(entry.id.index);
-        static LOCK: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("K_LOCK").is_some());
-        let asked = runtime::now();
         let mut live = self.live.write();
         let outcome: Outcome = match entry.content {
             Content::Blank => Box::new(()),
             Content::Command(bytes) => {
-                let began = if *LOCK { asked } else { runtime::now() };
+                let began = runtime::now();
                 let command = postcard::from_bytes(&bytes).map_err(|_| {
                     io::Error::other(format!("this program doesn't understand log entry {index}; upgrade it"))
                 })?;
