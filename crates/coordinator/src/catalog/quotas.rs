@@ -33,7 +33,7 @@ pub(super) struct Quotas {
 impl Default for Quotas {
     fn default() -> Self {
         Self {
-            names: Quota { cluster: 20_000_000, per_token: 500_000 },
+            names: Quota { cluster: 20_000_000, per_token: 250_000 },
             leases: Quota { cluster: 400_000, per_token: 100_000 },
             chunks: Quota { cluster: 200_000_000, per_token: 100_000_000 },
         }
