@@ -51,8 +51,9 @@ pub struct Options {
 /// Fields are dropped in order, so the clients go first, and the disks last.
 struct Trial<'a> {
     options: &'a Options,
-    /// The attacker has threads of its own, so that the others' clients don't wait for it.
+    /// Each tenant has threads of its own, so that the timed clients wait for the cluster, and not for other clients.
     attacking: Runtime,
+    crowding: Runtime,
     honest: Runtime,
     operator: Operator,
     cluster: LocalCluster,
@@ -94,13 +95,16 @@ impl<'a> Trial<'a> {
         let client = Client::with_credentials(coordinators.clone(), patient(), credentials);
         let threads = || Builder::new_multi_thread().worker_threads(4).enable_all().build();
         let operator = Operator { coordinators, certificate, client };
-        Ok(Self { options, attacking: threads()?, honest: threads()?, operator, cluster, _space: space })
+        let (attacking, crowding, honest) = (threads()?, threads()?, threads()?);
+        Ok(Self { options, attacking, crowding, honest, operator, cluster, _space: space })
     }
 
     fn run(&self, phases: &[(String, Vec<Flood>, Route)]) -> Result<bool> {
         let Self { options, attacking, honest, operator, .. } = self;
         let began = runtime::now();
         honest.block_on(self.fill())?;
+        let token = honest.block_on(operator.create_token(Rights::APPEND, "/crowd"))?;
+        self.crowding.block_on(self.keep_open(&token))?;
         let bystander = honest.block_on(Bystander::new(operator))?;
         let token = honest.block_on(operator.create_token(Rights::ADMIN, attacker::DIRECTORY))?;
         attacking.block_on(attacker::prepare(&operator.client_with(&token)))?;
@@ -140,21 +144,25 @@ impl<'a> Trial<'a> {
         Ok(growth < GROWTH_MIB_MAX && (options.untimed || p99 <= P99_MAX && elections == 0))
     }
 
-    /// Makes the files, and has a third tenant keep some of them open from now on.
     async fn fill(&self) -> Result<()> {
-        let path = |nth: usize| format!("/crowd/{}/{nth}", nth % 1000);
         let create = |nth| {
             let client = self.operator.client.clone();
-            async move { anyhow::Ok(tokio::spawn(async move { client.open(&path(nth), true).await }).await??) }
+            async move {
+                anyhow::Ok(tokio::spawn(async move { client.open(&crowd_path(nth), true).await }).await??)
+            }
         };
         stream::iter(0..self.options.files)
             .map(create)
             .buffer_unordered(512)
             .try_for_each(async |_| Ok(()))
-            .await?;
-        let crowd = self.operator.client_with(&self.operator.create_token(Rights::APPEND, "/crowd").await?);
+            .await
+    }
+
+    /// Has a third tenant keep some of the files open from now on.
+    async fn keep_open(&self, token: &Token) -> Result<()> {
+        let crowd = self.operator.client_with(token);
         let (leases, append) =
-            (self.options.leases, move |nth| bystander::append_one(crowd.clone(), path(nth)));
+            (self.options.leases, move |nth| bystander::append_one(crowd.clone(), crowd_path(nth)));
         let mut opening = stream::iter(0..leases).map(|nth| tokio::spawn(append(nth))).buffer_unordered(64);
         while let Some(appended) = opening.next().await {
             appended??;
@@ -207,6 +215,10 @@ impl Operator {
     fn client_with(&self, token: &Token) -> Client {
         Client::with_token(self.coordinators.clone(), patient(), token)
     }
+}
+
+fn crowd_path(nth: usize) -> String {
+    format!("/crowd/{}/{nth}", nth % 1000)
 }
 
 /// A stall should show as a latency, and not end the run.
