@@ -176,5 +176,20 @@ The table gives about how many seconds passed until the last excess replica was 
 New timeouts change seed 434872 before its server is starved, so its last figure is from a build that turned the changes on only then. The time still grows with the replicas, so enough of them would still
 pass the limit. Leaving a disk alone until it has *no* excess replica gained 7 s in one seed and nothing elsewhere, and one stuck chunk would have kept it from ever being scrubbed.
 
+Seed 1026195 failed in the same way, with a starved server that had two disks and only had to delete. It had two causes:
+
+- Each page of a listing had to come within the heartbeat timeout, because the whole cycle of audits waited for it, and one late page threw the listing away. While one disk was deleting,
+  no audit of the other was completed in 100 s. The cycle now goes on without a late disk, whose listing gets the timeout of any other call.
+- A `Discard` named no more replicas than a log entry may change, which was one, and the disk saved a log position for each. That entry changes no chunk, so a group's replicas now go together.
+  This alters nothing at the default of 512.
+
+The table gives the time of the server's last discard, from a build that turned the changes on only when the server was starved, since they change the seed's earlier course. The limit was at about 143 s.
+
+| As it was | Late listings count | A group's discards are sent side by side | Both of those | A group goes in one `Discard` | That, and late listings count |
+|---|---|---|---|---|---|
+| Fails | Fails | Fails | Fails | 96 s | 85 s |
+
+Sending the discards side by side was our first guess. It saved the server no work, and the server then missed its heartbeats.
+
 Two fixes now stand between a rotten holder and a stuck seal, so that mutant undoes both. Seeds 572, 2144, 5302 and 54711 found mistakes in the
 simulator itself, which are described above and in [replaced-tests.md](replaced-tests.md), and have no test.

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use protocol::inventory::{Bucket, BucketHashes, Item, Listing};
 use protocol::messages::chunkserver_control::Audit;
 use protocol::{FileId, Handle, Incarnation};
@@ -136,11 +137,31 @@ async fn audit(leader: &Arc<Leader>, disks: Vec<DiskNumber>) -> Duration {
     let (catalog, began) = (Arc::new(leader.read(Catalog::clone)), runtime::now());
     let (scanned, chosen) = (catalog.clone(), disks.clone());
     let expected = runtime::on_disk_thread(async move { expected_hashes(&scanned, &chosen) }).await;
-    let mut scan_duration = began.elapsed();
+    let scan_duration = began.elapsed();
 
-    let asking =
-        disks.iter().zip(expected).map(|(disk, expected)| fetch_listing(leader, &catalog, *disk, expected));
-    let mut results = join_all(asking).await;
+    let ask = |(disk, expected)| {
+        let (leader, catalog) = (leader.clone(), catalog.clone());
+        async move { (disk, fetch_listing(&leader, &catalog, disk, expected).await) }
+    };
+    let mut asking: FuturesUnordered<_> = disks.into_iter().zip(expected).map(ask).collect();
+    // A slow disk mustn't hold up the others' audits, nor be given up on, or it would never be audited.
+    let prompt = asking.by_ref().take_until(runtime::sleep(leader.config.heartbeat_timeout)).collect().await;
+    if !asking.is_empty() {
+        runtime::cover("a disk's listing is late");
+        let (owned, catalog) = (leader.clone(), catalog.clone());
+        leader.spawn(async move { _ = apply_results(&owned, &catalog, asking.collect().await).await });
+    }
+    scan_duration + apply_results(leader, &catalog, prompt).await
+}
+
+/// Finds what the listings lack, and starts a task for each disk. Returns how long the scan took, if one was needed.
+async fn apply_results(
+    leader: &Arc<Leader>,
+    catalog: &Arc<Catalog>,
+    listed: Vec<(DiskNumber, Option<AuditResult>)>,
+) -> Duration {
+    let (disks, mut results): (Vec<_>, Vec<_>) = listed.into_iter().unzip();
+    let mut scan_duration = Duration::ZERO;
     if results.iter().flatten().any(|result| !result.incomplete_buckets.is_empty()) {
         let (scanned, began) = (catalog.clone(), runtime::now());
         results = runtime::on_disk_thread(async move {
@@ -148,7 +169,7 @@ async fn audit(leader: &Arc<Leader>, disks: Vec<DiskNumber>) -> Duration {
             results
         })
         .await;
-        scan_duration += began.elapsed();
+        scan_duration = began.elapsed();
     }
 
     // Such a lease may yet put chunks in the table, or leave replicas out of it, unseen by this audit.
@@ -200,9 +221,8 @@ async fn fetch_listing(
     let mut listing = Listing { more: true, ..Listing::default() };
     for _ in 0..LISTING_PAGES_MAX {
         let request = Audit { disk: holder.disk, expected: listing.rest_of(&expected) };
-        let asking = chunkserver_calls::call(leader, &holder.addr, disk, &request, Duration::ZERO);
-        // The whole cycle waits for this, and listing takes no disk access.
-        listing.extend(runtime::timeout(leader.config.heartbeat_timeout, asking).await.ok()?.ok()?);
+        let page = chunkserver_calls::call(leader, &holder.addr, disk, &request, Duration::ZERO).await;
+        listing.extend(page.ok()?);
         if !listing.more {
             break;
         }

@@ -63,8 +63,7 @@ pub async fn remove_missing_holders(
 pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, items: &[Item]) -> bool {
     let incarnation = || leader.read(|catalog| catalog.incarnation_of(disk));
     let (audited, mut is_clean) = (incarnation(), true);
-    let per_entry = leader.config.repair.chunks_per_entry;
-    for batch in items.chunks(per_entry.max(GROUP_REPLICAS_MAX) as usize) {
+    for batch in items.chunks(leader.config.repair.chunks_per_entry.max(GROUP_REPLICAS_MAX) as usize) {
         let mut unwanted = Vec::new();
         for group in batch.chunks(group_size(batch)) {
             // Every open lease's replica is among the orphans, and none of those gives this anything to wait for.
@@ -82,7 +81,7 @@ pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, items: &[I
             }
         }
         let per_step = gc::DISCARD_BATCH_BYTES / leader.read(Catalog::chunk_size).bytes();
-        for step in unwanted.chunks(per_step.clamp(1, per_entry) as usize) {
+        for step in unwanted.chunks(per_step.max(1) as usize) {
             gc::throttle_discards(leader, disk, step).await;
             is_clean &= gc::discard_replicas(leader, disk, step).await;
         }

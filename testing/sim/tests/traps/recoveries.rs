@@ -138,6 +138,61 @@ fn take_back_while_starved(chunks: usize, adjust: fn(&mut Settings)) {
     });
 }
 
+/// A server with two disks is away while its replicas are replaced, and comes back starved. It gets as long to discard them
+/// as a step of the liveness phase does.
+fn discard_while_starved(chunks: usize, adjust: fn(&mut Settings)) {
+    let mut settings = Settings { disks_by_server: vec![2, 1, 1, 1], racks: 4, ..Settings::plain(1000) };
+    adjust(&mut settings);
+    settings.cluster.repair_delay = SECOND;
+    settings.chunkserver.idle_timeout = SECOND;
+    set_trap_on(settings, async move |cluster| {
+        let held = |server: &Node| {
+            let files = server.disks.iter().flat_map(|(_, disk)| disk.files());
+            files.filter(|(path, _)| store::replica_at(path).is_some()).count()
+        };
+        // With the last server down, this one has a replica of every chunk.
+        let (server, spare) = (&cluster.servers[0], &cluster.servers[3]);
+        spare.stop(Stop::Crash);
+        sleep(5 * SECOND).await;
+        let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
+        for _ in 0..chunks {
+            cluster.append(&appender, vec![1; 800].into()).await.unwrap().await.unwrap();
+        }
+        sleep(10 * SECOND).await;
+        server.stop(Stop::Crash);
+        spare.restart();
+        sleep(30 * SECOND).await;
+        assert_eq!((held(server), held(spare)), (chunks, chunks));
+
+        server.restart();
+        server.machine.set_cpu_quota(Some(CpuQuota { steps: 6, period: SECOND / 10 }));
+        let discarding = async {
+            while held(server) + held(spare) > chunks {
+                sleep(SECOND).await;
+            }
+        };
+        runtime::timeout(120 * SECOND, discarding).await.expect("every excess replica is discarded");
+        server.machine.set_cpu_quota(None);
+    });
+}
+
+#[test]
+fn a_starved_server_discards_replicas_however_few_chunks_a_log_entry_may_change() {
+    discard_while_starved(200, |settings| {
+        settings.coordinator.repair.chunks_per_entry = 1;
+        settings.coordinator.heartbeat_interval = SECOND / 4;
+    });
+}
+
+#[test]
+fn a_starved_server_is_audited_though_its_listings_outlast_the_heartbeat_timeout() {
+    discard_while_starved(200, |settings| {
+        settings.chunkserver.listing_items = 1;
+        settings.coordinator.heartbeat_interval = SECOND / 10;
+        settings.coordinator.heartbeat_timeout = 3 * SECOND / 10;
+    });
+}
+
 #[test]
 fn a_coordinator_that_cannot_read_a_sector_of_its_log_rejoins_by_itself() {
     set_trap(async |cluster| {
