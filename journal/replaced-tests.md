@@ -543,7 +543,7 @@ These had no row.
 
 | Change | Verdict |
 |---|---|
-| `durable_state.rs` counts a journal's kept segments as durable | **Right in principle, since they are replayed, but it was weaker:** it counted them for every replica, and a store replays them only into those that it has listed as incomplete. It now counts them only for those. 1,500 seeds and the scripted tests pass. The reader made that change, and nobody else has read it |
+| `durable_state.rs` counts a journal's kept segments as durable | **Right in principle, since they are replayed, but it was weaker:** it counted them for every replica, and a store replays them only into those that it has listed as incomplete. It now counts them only for those. 1,500 seeds and the scripted tests pass. The reader made that change, and [another has read it](#an-independent-reading-of-a9dc12e-ef14e29-69b452f-and-108bb70-to-5cde33f) |
 | The mutant `take-back-one-at-a-time` names a new test | **As strict.** Its edit is the same. Repair had become quick enough to pass the old test even with that bug, and the old test is kept, with its 90 replicas and its limit. The mutant was run, and the new test catches it |
 | The mutant `check-only-the-highest-position-for-a-trim` moved with its code | **The same bug.** It was run, and its story catches it |
 | `a_servers_tables_of_writers_share_a_limit…` has a pool of 24, for 8 | **The rule changed:** a sender may borrow a third of the pool for one file. The assertions are the same |
@@ -594,4 +594,19 @@ Placement no longer estimates a capacity, so `balance.rs` has rates in place of 
 
 | Test | What was wrong | The new one |
 |---|---|---|
-| `a_batch_that_arrives_after_a_second_seal_is_not_acknowledged` | It holds a batch up for 11 s on its way to a secondary. A primary now closes a connection that has been silent for 2 s, so the batch failed before any fence was needed, and the mutant `reseal-without-fencing` survived | The story sets `connection_timeout` to 60 s, as an operator may, and is otherwise the same. The mutant was run, `saved_on_three` catches it, and the real code passes. **Not yet read independently** |
+| `a_batch_that_arrives_after_a_second_seal_is_not_acknowledged` | It holds a batch up for 11 s on its way to a secondary. A primary now closes a connection that has been silent for 2 s, so the batch failed before any fence was needed, and the mutant `reseal-without-fencing` survived | The story sets `connection_timeout` to 60 s, as an operator may, and is otherwise the same. The mutant was run, `saved_on_three` catches it, and the real code passes. The verdict is below |
+
+## An independent reading of a9dc12e, ef14e29, 69b452f, and 108bb70 to 5cde33f
+
+The reader wrote none of these changes. It read them against the code, and ran none of the tests.
+
+| Change | Verdict |
+|---|---|
+| `durable_state.rs`, a9dc12e | **Stricter.** A kept segment counts only for the replicas on the durable list of incomplete ones, or for all if that list is damaged, as in the store. A salvaged copy counts for every replica. That is right, since a start replays it as an ordinary segment, and it holds only bytes that the old check counted too |
+| `the_last_holder_of_a_finished_chunk…`, ef14e29 | **The old story was wrong, and the new one is stricter.** It asserts that exactly three servers hold the chunk, so no sound copy can be left over. The faults, times, seed and checks are the same |
+| `a_batch_that_arrives_after_a_second_seal…`, 69b452f | **Stricter.** The old form still passed, but no longer reached the fence. Only one setting changed, and a chunkserver has a flag for it. The story doesn't assert that the batch arrives, so only the mutant would show that it had become empty again |
+| `one-slow-small-records.toml`, 108bb70. Its limit on p99 rose from 15 ms to 25, after runs that measured 17 to 18 | **The old limit was wrong, and the new one is looser as a number.** The scenario's rule has always been 1.3 times the healthy p99. That measured 19 to 20 ms, so 15 was a guess that even a healthy cluster missed, and the rule gives 24.7 to 26. It can still fail, since an append on the slow disk takes over 25 ms. But the number stands for the rule only on those VMs. On a faster machine it allows more than 1.3 times, and the lab doesn't compare the two windows |
+| The lab's `tenants`, 6aaed28 | **As strict on the cluster.** The tenant that keeps 20,000 files open no longer shares four threads with the timed client, so the times leave out a wait inside the lab. The loads, the limits and the check that those leases stay open are the same. Times from before and after it can't be compared |
+| A token's default quota of names was halved, f4b18cb | **The system changed, and no test did.** The attacker in `tenants` can now make half as many names, so a pass of the limit on memory holds for the new default only |
+
+The other commits from 108bb70 to 5cde33f only add tests.

@@ -50,7 +50,7 @@ We guessed that the catalog's lock was the trouble, but the copy gained little, 
 - **Charges are noisy.** A light user that was preempted for 4 ms had to wait until the flood had been charged as much. It may now save up 20 ms, and while it has credit it gets spare turns. With all floods at once, the median
   went from 124 to 92 with the credit, and to 47 with the spare turns.
 - **The leader's own tasks** were the rest. An audit looked at 10,000 open replicas without yielding, for up to 85 ms, and an entry that purged 512 names held the log for over 10 ms. Both now go in smaller steps.
-- **Names are memory.** A token made 200,000 a second, as chains of directories, at about 600 bytes each. Its default quota fell from 5 million to 500,000.
+- **Names are memory.** A token made 200,000 a second, as chains of directories, at about 600 bytes each. Its default quota fell from 5 million to 500,000, and later to 250,000.
 - **Only an admin at `/` can make tokens**, and it can revoke all the others, so shares aren't nested. Nesting would also put every tenant that one admin had set up into one share.
 
 ## What it costs
