@@ -115,6 +115,12 @@ The aim is 1.3 times the healthy figure. None of those 33 runs had a failover or
 | 2% loss everywhere | 1, 1 and 65 failovers, on starved VMs | **One storm** |
 | Every disk takes 500 ms to sync | No failover, but appends time out, and 4 to 12% is stored twice | **Missed**, for the store's window |
 
+The older scenarios were run once each at `108bb70`, on a busy machine at a high priority. All 27 fault scenarios passed at full rates but `bad-sectors`, in which a sector that went bad at 10 s was found only at 20 s.
+Four more runs passed, as did four of the earlier code, which found such sectors as late. `swamped-disk`, both floods and `hand-overs` passed. In `wide/`, `cold-start` had a p99 of 34, and one file flat out took 553 MB/s against 570 for a hundred.
+`reshuffle` missed its 50 ms, as it did before. The earlier code had 809 failovers in `all-disks-slow`, and stored 45% twice.
+
+On [56 VMs](../docs/many-machines.md#placement-by-delay-on-56-vms), p99 at 2,000 MB/s was 43, 54, 45, 39 and 46.
+
 ## What is still weak
 
 - **Unequal disks.** When a fast disk is left, slow ones get too much of its load for some seconds, since nothing knows how near they are to their limit. In a model of disks that queue, p99 is still up to 1.7 times its healthy figure after 5 s, in about half of the seeds.
