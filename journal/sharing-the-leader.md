@@ -58,7 +58,7 @@ We guessed that the catalog's lock was the trouble, but the copy gained little, 
 A flood that is alone gets a half to two thirds of the reads that it got before, as the second table shows: threads stand idle while turns pass between tasks.
 Three thousand clients that start at once in an open cluster had longest appends of 382, 436, 879 and 306 ms, and without the scheduler and the queue 330, 617, 520 and 214 ms, in alternating runs on the busy machine. That shows no large change, and can't rule out a small one.
 
-## At full size
+## At full size, on a busy machine
 
 This is one run of 30 s for each flood, with a million files and 20,000 leases, split between two clusters that ran at the same time. The machine was as busy as above, and others began to run at a higher priority for the last third.
 Figures are the p99 in ms of an append to a new file. Appends to open files stayed under 15 ms in the first two thirds.
@@ -73,5 +73,60 @@ Figures are the p99 in ms of an append to a new file. Appends to open files stay
 | All at once; all through followers | | **704; 33,181.** In two more runs, the first with 100,000 files, **293; 351** and **351; 354** |
 | The most that a coordinator grew, in MiB | 684, after those four floods | 466, and **635** after the last flood |
 
-No run of this size had an election. **So the target of 100 ms isn't yet shown to be met**, and all floods at once miss it in every run of this size. Those also load the chunkservers, whose threads aren't shared, and a new lease waits for three of them.
-The stall of 33 s also held up appends to open files, and the operator. It wasn't traced, since the run kept no logs, and two more runs didn't show it.
+No run of this size had an election. The stall of 33 s is [discussed below](#the-stall).
+
+## At full size, on a machine of its own
+
+**The target of 100 ms is met by 33 of the 34 floods in one run each, and isn't reliably met by all of them at once.** These runs had a million files and 20,000 leases, with data in memory, on a VM with 32 cores
+that ran nothing else. Its host did: the VM's cores together waited for the host's for about 1.2 s in each second, 2.8 in the run on 32 cores, and 6.4 in the runs on 16.
+Four clusters ran side by side on 8 cores each, with their load, unless the table says otherwise. Figures are the p99 in ms of an append to a new file. No run that finished had an election.
+
+| Flood | At 26d16b1, for 12 s | At 6aaed28, for 30 s |
+|---|---|---|
+| None | 19 to 30 | 12 to 15; **40 and 41 on 16 cores** |
+| `FindLeader`; `AwaitLease`; `ListLeases`; `TailViaLeader`; `GetFileToken` | | 18; 22; 17; 32; 28 |
+| `GetWriterId`; `GetWidth`; `GetRetention` | | 17; 17; 17 |
+| `Stat`; `List`; `Locate`; `Watch`; `CannotReach`; `PreviewDrop` | 13; 47; 14; 25; 18; 16 | 18; 37; 17; 25; 43; 15 |
+| `Open`; `MakeDirectory-same`; `MakeDirectory-deep`; `Rename`; `Remove` | 35; 40; 36; 38; 39 | 30; 32; 33; 36; 45 |
+| `Remove-leased`; `AwaitLease-new` | 47; 36 | **110**; 69 |
+| `SetWidth`; `SetWidth-directory`; `SetRetention`; `Trim` | 17; 16; 27; 16 | 20; 18; 35; 16 |
+| `ListTrash`; `Undelete`; `EmptyTrash` | 36; 36; 24 | 39; 70; 43 |
+| `Ping`; `Append`; `Check`; `ReportDamage` | 18; 17; 63; 54 | 19; 33; 83; 73 |
+| `Tail`; `Read` | **180; 142**, and **162** for open files under `Read` | 95; 67. `Tail` on 16 cores, **136** |
+| All at once, for 30 s | **264** | 90 on 32 cores, and **226** on 16 |
+| All through followers, for 30 s | **235**, and **258** for open files | **193** on 32 cores |
+| Cleaning up after the floods | 21 to 56 | 23 to 85, and **114** after all at once |
+| The most that a coordinator grew, in MiB | **561** | 398 |
+
+Between the two, a token's default quota of names was halved to 250,000, for the sake of the last row. The runs on 16 cores were cut off before their second floods ended.
+
+We haven't traced the misses that remain. `Remove-leased` makes the leader announce, fence and seal hundreds of leases a second, and audit
+their disks, and none of that is charged to the tenant. Under all the floods at once, a new file waits on both busy chunkservers and a busy leader, several times each.
+
+### Fast readers
+
+A chunkserver could encrypt and write up to 9 MiB of replies in one poll, and a busy tokio thread looks at the network only after 61 tasks. **A write now yields after each 128 KiB.** We tried four remedies, which are all
+in 948c584. These are single runs of 7 s with 2,000 files, two at a time on 16 cores each, while the host was busy, so only large differences mean anything.
+
+| | `Tail` | `Read` | All at once |
+|---|---|---|---|
+| No change | 109 | 83 | 166 |
+| The fair queue for chunkservers' threads | 49 | 77 | 146 |
+| **Yielding during long writes** | 39 | 31 | 188 |
+| Both | 19 | 28 | 167 |
+| Both, with turns for only half of each node's threads | 20 | 78 | 179 |
+| Both, charging a command for its wait for the catalog's lock | 22 | 69 | 201 |
+
+We had guessed that chunkservers needed the fair queue. Yielding gained most of what both did, and adds no lock to the path of every append. Four short benchmarks of appends, two with the queue, differed by
+up to a factor of two within a pair, so the queue's cost is unknown. A tenant with many more connections than these 16 still gets more of a chunkserver's time.
+
+### The stall
+
+It came back twice in two runs that confined a cluster and its load to four busy cores, with p99s of 27 s and 23 s. **The Raft log wasn't the cause.** In the first run, the leader went on committing hand-overs. In the second,
+the lab's operator waited up to 21 s, while `tallyfs token create` from another process took 504 ms at most. So the wait was in the lab's process or on its connections. There the timed clients shared four threads with
+the tenant that keeps 20,000 files open, which starts 500 appenders a second however far behind it is. That tenant now has its own threads.
+
+That cure is unconfirmed, since two more such runs were starved so badly that the cluster had elections, and the lab gave up. In the first of them most of that tenant's leases went idle, and we don't know why it fell behind.
+
+Reading the code did show a way for the log to stall. Backpressure goes by the leader's log alone, so followers that sync quickly but apply or take snapshots slowly can fill theirs, and if no quorum is left, even seals wait.
+Followers with syncs of 500 ms didn't bring that about in the simulator. The remedy would be for followers to report how full their logs are.
