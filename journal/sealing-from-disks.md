@@ -75,3 +75,11 @@ A retry in the background wasn't built. It could lengthen a replica that a seal 
 So a replica that no seal or adoption asks about stays short, and is repaired from the others like any damaged one.
 
 The bundles after the bad sector aren't replayed. A replay takes a gap between a replica's entries to mean that its file was synced there.
+
+## A journal that only a copy's target replayed
+
+One seed of 195,400 left an acknowledged record unreadable for good. Two replicas of a finished chunk had rotted at the same frame, and the third had that frame only in a journal that couldn't be read for two hours.
+A kept journal was replayed only for a seal, or for a replica that was asked to adopt its chunk. Repair kept choosing the rotten two as its targets, so the third was only ever asked for its bytes, and gave its torn file.
+
+A replica now replays a kept journal before it serves a copy, too. With that switched on only once the errors had passed, the seed took the same course and recovered. A story with three servers didn't reproduce the fault,
+so the test is the store's `a_copy_gets_the_bytes_of_a_journal_that_has_become_readable_again`.

@@ -180,6 +180,10 @@ impl Store {
     /// Like [`read`](Self::read), at whatever version the replica has, but it stops short at a bad sector. It fails only
     /// if that leaves nothing.
     pub async fn salvage(&self, handle: Handle, position: u32, length: u32) -> Result<Bytes, StoreError> {
+        if self.shared.table.lock().get(handle).is_some_and(|replica| replica.may_be_short(handle)) {
+            // The journal may have the only sound copy of these bytes. If it is still unreadable, the file's will do.
+            let _ = self.run(self.shared.clone().replay_for_copy(handle, position)).await;
+        }
         let version = self.replica(handle).ok_or(StoreError::NoReplica)?.version;
         let (bytes, error) = self.unless_hung(self.shared.read(handle, version, position, length)).await?;
         error.filter(|_| bytes.is_empty()).map_or(Ok(bytes), Err)

@@ -2,7 +2,7 @@
 //!
 //! The disk opens all the same, but the replicas that may lack acknowledged records are first listed as incomplete, on
 //! the disk. Their frames are as good as any. The segment is kept, and tried again whenever a seal asks what follows
-//! those frames (S10).
+//! those frames (S10), or a copy asks for their bytes.
 
 use std::collections::BTreeSet;
 use std::io;

@@ -1,7 +1,7 @@
 //! Trying again the segments that a bad sector kept from being replayed, since the error may pass (S10).
 //!
-//! It is done for one replica at a time, when a seal asks what follows its frames or it is asked to adopt a chunk. A
-//! replay that came unasked could lengthen a replica that has since been cut.
+//! It is done for one replica at a time, when a seal asks what follows its frames, or it is asked to adopt a chunk or to
+//! be the source of a copy. A replica that a seal has cut has a new version, and is never replayed.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -36,6 +36,16 @@ impl Journal {
 }
 
 impl Shared {
+    /// Replays a replica that a copy is about to read from `position` on.
+    pub async fn replay_for_copy(self: Arc<Self>, handle: Handle, position: u32) -> Result<(), StoreError> {
+        let (_guard, replica) = self.lock_replica(handle).await.ok_or(StoreError::NoReplica)?;
+        if replica.may_be_short(handle) {
+            replica.check_replayed(handle)?;
+            self.replay_again(handle, position).await?;
+        }
+        Ok(())
+    }
+
     /// Replays a locked replica again, if the kept segments have bytes for it past `verified`. Gives the error that may
     /// still be keeping some of those out, if there is one.
     pub async fn replay_again(

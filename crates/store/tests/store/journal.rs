@@ -310,3 +310,23 @@ fn appends_after_a_failed_bundle_outlast_a_power_cut() {
     };
     across_a_power_cut(fail_and_go_on, all_is_there);
 }
+
+#[test]
+fn a_copy_gets_the_bytes_of_a_journal_that_has_become_readable_again() {
+    for seed in 0..20 {
+        sim_runtime::run(seed, async move |world| {
+            let machine = world.machine("a");
+            machine.run(async { append_each(&open().await, &Sample::small(0)).await }).await;
+            machine.cut_power();
+            let disk = machine.disk();
+            assert!(disk.make_bad_sector(&segment_paths(Path::new(DIR))[0], 0));
+            let copying = async move {
+                let (store, sample) = (open().await, Sample::small(0));
+                disk.clear_bad_sectors();
+                runtime::sleep(Duration::from_secs(10)).await;
+                assert!(store.salvage(sample.handle, 0, u32::MAX).await.unwrap() == sample.bytes(5));
+            };
+            machine.run(copying).await;
+        });
+    }
+}
