@@ -103,6 +103,18 @@ Between the two, a token's default quota of names was halved to 250,000, for the
 We haven't traced the misses that remain. `Remove-leased` makes the leader announce, fence and seal hundreds of leases a second, and audit
 their disks, and none of that is charged to the tenant. Under all the floods at once, a new file waits on both busy chunkservers and a busy leader, several times each.
 
+The floods that missed were then run at `f95875a` on a quiet machine of 32 cores, with one cluster and nothing else, for 30 s each. None missed, so sharing the cores was probably most of the cause.
+
+| p99 of appends to new files, in ms | Runs |
+|---|---|
+| No flood | 15, 18, 13, 15 |
+| `Remove-leased` | 39, 40, 37 |
+| `Tail` | 25, 25, 26 |
+| All at once | 27 |
+| Cleaning up | 82, 97, 95 |
+
+The three runs that finished had no election, and no coordinator grew by more than 116 MiB in any. The first run's time limit ended it during its flood of all kinds. All through followers wasn't run again.
+
 ### Fast readers
 
 A chunkserver could encrypt and write up to 9 MiB of replies in one poll, and a busy tokio thread looks at the network only after 61 tasks. **A write now yields after each 128 KiB.** We tried four remedies, which are all
