@@ -1,7 +1,7 @@
 //! Files and directories, with only the durability that POSIX guarantees.
 //!
-//! A write is durable only once [`File::sync`] has returned. A create, link, rename or removal is durable only once
-//! [`sync_dir`] has returned for the directory that changed.
+//! A write is durable only once [`File::sync`] has returned, unless its file was opened as [`Mode::WriteDirect`]. A create,
+//! link, rename or removal is durable only once [`sync_dir`] has returned for the directory that changed.
 
 use std::io;
 use std::path::Path;
@@ -11,6 +11,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 
 use crate::host;
+
+/// A write under [`Mode::WriteDirect`] begins and ends at multiples of this.
+pub const BLOCK_BYTES: usize = 4096;
 
 /// A disk call. Nothing happens until it is awaited.
 pub type Io<T> = BoxFuture<'static, io::Result<T>>;
@@ -40,6 +43,9 @@ pub trait File: Send + Sync {
 
     fn set_length(&self, length: u64) -> Io<()>;
 
+    /// Lengthens the file with zeros to at least `length`, and sets space aside for them without writing it.
+    fn allocate(&self, length: u64) -> Io<()>;
+
     /// Drops the file's clean pages from memory, so that the next read shows what the disk really holds.
     fn evict(&self) -> Io<()>;
 
@@ -59,6 +65,11 @@ pub enum Mode {
     Update,
     /// Read and write a file, which is created if it is missing and kept as it is otherwise.
     Create,
+    /// Read what the disk itself holds, whatever the page cache says, and leave nothing in the cache.
+    ReadDirect,
+    /// Write whole [blocks](BLOCK_BYTES) of a file, which is created if it is missing. Each write is durable when it
+    /// returns, and succeeds or fails by itself.
+    WriteDirect,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,14 +7,14 @@ use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use rustix::fs::Advice;
+use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::retry_on_intr;
 
-use super::Linux;
+use super::{Linux, direct};
 use crate::disk::{Disk, Entry, File, Io, Mode, Space};
 
 /// Tells this machine from others, whose devices have the same numbers.
@@ -54,8 +54,12 @@ impl Disk for Linux {
     fn open(&self, path: &Path, mode: Mode) -> Io<Arc<dyn File>> {
         at_path(path, move |path| {
             let mut options = fs::File::options();
-            options.read(true).write(mode != Mode::Read).create(mode == Mode::Create).mode(FILE_MODE);
-            Ok(Arc::new(OpenFile(Arc::new(options.open(path)?))) as Arc<dyn File>)
+            options.read(true).mode(FILE_MODE);
+            options.write(!matches!(mode, Mode::Read | Mode::ReadDirect));
+            options.create(matches!(mode, Mode::Create | Mode::WriteDirect));
+            let (file, is_direct) = direct::open(&mut options, path, mode)?;
+            let file = Descriptor { file, mode, is_direct, one_write_at_a_time: Mutex::default() };
+            Ok(Arc::new(OpenFile(Arc::new(file))) as Arc<dyn File>)
         })
     }
 
@@ -110,21 +114,37 @@ impl Disk for Linux {
     }
 }
 
-struct OpenFile(Arc<fs::File>);
+struct OpenFile(Arc<Descriptor>);
+
+struct Descriptor {
+    file: fs::File,
+    mode: Mode,
+    /// It has `O_DIRECT`. Otherwise the direct modes go through the page cache.
+    is_direct: bool,
+    /// The page cache reports an error to only one of two writes that share a descriptor, and maybe the wrong one.
+    one_write_at_a_time: Mutex<()>,
+}
 
 impl OpenFile {
     fn call<T: Send + 'static>(
         &self,
         call: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
     ) -> Io<T> {
-        let file = self.0.clone();
-        blocking(move || call(&file))
+        let descriptor = self.0.clone();
+        blocking(move || call(&descriptor.file))
     }
 }
 
 impl File for OpenFile {
     fn read_at(&self, position: u64, length: usize) -> Io<Bytes> {
+        let (mode, is_direct) = (self.0.mode, self.0.is_direct);
         self.call(move |file| {
+            if is_direct {
+                return direct::read(file, position, length);
+            }
+            if mode == Mode::ReadDirect {
+                rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?;
+            }
             let mut bytes = Vec::with_capacity(length);
             while bytes.len() < length {
                 let from = position + bytes.len() as u64;
@@ -141,6 +161,13 @@ impl File for OpenFile {
     }
 
     fn write_at(&self, mut position: u64, pieces: Vec<Bytes>) -> Io<()> {
+        if self.0.mode == Mode::WriteDirect {
+            let descriptor = self.0.clone();
+            return self.call(move |file| {
+                let _alone = (!descriptor.is_direct).then(|| descriptor.one_write_at_a_time.lock());
+                direct::write(file, position, &pieces)
+            });
+        }
         self.call(move |file| {
             let mut slices: Vec<_> =
                 pieces.iter().filter(|piece| !piece.is_empty()).map(|piece| IoSlice::new(piece)).collect();
@@ -171,6 +198,10 @@ impl File for OpenFile {
 
     fn set_length(&self, length: u64) -> Io<()> {
         self.call(move |file| file.set_len(length))
+    }
+
+    fn allocate(&self, length: u64) -> Io<()> {
+        self.call(move |file| Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, length)?))
     }
 
     fn evict(&self) -> Io<()> {
@@ -210,6 +241,21 @@ fn start_writeback(file: &fs::File, position: u64, bytes: usize) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn direct_writes_of_any_size_read_back_from_any_position() {
+        let dir = tempfile::tempdir().unwrap();
+        for blocks in [1, 100, 10_000] {
+            let whole: Bytes = (0..blocks * 4096).map(|at: usize| (at % 251) as u8).collect();
+            let path = dir.path().join(blocks.to_string());
+            let file = Linux.open(&path, Mode::WriteDirect).await.unwrap();
+            file.write_at(4096, vec![whole.slice(..77), whole.slice(77..)]).await.unwrap();
+            let file = Linux.open(&path, Mode::ReadDirect).await.unwrap();
+            assert!(file.read_at(4096 + 5, whole.len()).await.unwrap() == whole[5..]);
+            assert_eq!(file.read_at(4096 + 9, 3).await.unwrap(), whole[9..12]);
+            assert!(file.read_at(1 << 40, 3).await.unwrap().is_empty());
+        }
+    }
 
     #[tokio::test]
     async fn a_write_lands_whole_however_its_pieces_lie_across_strides() {

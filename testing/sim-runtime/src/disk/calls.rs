@@ -7,11 +7,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use runtime::disk::{Entry, File, Io, Mode, Space};
+use runtime::disk::{BLOCK_BYTES, Entry, File, Io, Mode, Space};
 use rustc_hash::FxBuildHasher;
 use tokio::sync::oneshot;
 
-use super::contents::{Change, Inode};
+use super::contents::{Change, Covered, Inode};
 use super::directories::{Node, key};
 use super::{Hang, State, UNLIMITED_BYTES, Volume, inode};
 use crate::process::LivenessFlag;
@@ -76,7 +76,7 @@ impl DiskAccess {
     pub fn open(&self, path: &Path, mode: Mode) -> Io<Arc<dyn File>> {
         let (access, path) = (self.clone(), key(path));
         self.call(move |state| {
-            if mode == Mode::Create && !state.directories.cached.contains_key(&path) {
+            if matches!(mode, Mode::Create | Mode::WriteDirect) && !state.directories.cached.contains_key(&path) {
                 state.directories.change(None, Some((path.clone(), Node::File(Inode::default()))))?;
             }
             let handle = Arc::new(access.liveness.clone());
@@ -188,18 +188,35 @@ struct OpenFile {
 }
 
 impl OpenFile {
-    fn change(&self, effect: impl FnOnce(&mut State, Inode) -> io::Result<()> + Send + 'static) -> Io<()> {
+    fn change<T: Send + 'static>(
+        &self,
+        effect: impl FnOnce(&mut State, Inode) -> io::Result<T> + Send + 'static,
+    ) -> Io<T> {
         let (inode, mode) = (self.inode.clone(), self.mode);
         self.access.call(move |state| match mode {
-            Mode::Read => Err(ErrorKind::PermissionDenied.into()),
-            Mode::Update | Mode::Create => effect(state, inode),
+            Mode::Read | Mode::ReadDirect => Err(ErrorKind::PermissionDenied.into()),
+            Mode::Update | Mode::Create | Mode::WriteDirect => effect(state, inode),
         })
+    }
+
+    /// Makes the changes that `covered` picks durable, or fails them.
+    fn sync_changes(access: DiskAccess, inode: Inode, covered: Covered) -> Io<()> {
+        Box::pin(access.perform(Call::Sync, move |state: &mut State| {
+            state.syncs += 1;
+            let outcome = fail_if_due(&mut state.failing_syncs);
+            match outcome {
+                Ok(()) => inode.lock().sync(covered),
+                Err(_) => inode.lock().fail_sync(covered, &state.timeline.random),
+            }
+            outcome
+        }))
     }
 }
 
 impl File for OpenFile {
     fn read_at(&self, position: u64, length: usize) -> Io<Bytes> {
         let (access, inode, position) = (self.access.clone(), self.inode.clone(), position as usize);
+        let is_direct = self.mode == Mode::ReadDirect;
         Box::pin(async move {
             let bytes = inode.lock().within(position, length).len();
             let effect = move |state: &mut State| {
@@ -211,15 +228,18 @@ impl File for OpenFile {
                     return Err(io::Error::from_raw_os_error(EIO));
                 }
                 state.bytes_read += range.len() as u64;
-                Ok(Bytes::copy_from_slice(&contents.cached[range]))
+                Ok(if is_direct { contents.uncached(range) } else { contents.cached[range].to_vec() }.into())
             };
             access.perform(Call::Read { bytes }, effect).await
         })
     }
 
     fn write_at(&self, position: u64, pieces: Vec<Bytes>) -> Io<()> {
-        self.change(move |state, inode| {
+        let is_direct = self.mode == Mode::WriteDirect;
+        let writing = self.change(move |state, inode| {
             let mut bytes = pieces.concat();
+            let is_aligned = [position as usize, bytes.len()].iter().all(|it| it.is_multiple_of(BLOCK_BYTES));
+            assert!(is_aligned || !is_direct, "a direct write is of whole blocks");
             if inode.lock().must_read_bad_sector_to_write(position as usize..position as usize + bytes.len())
             {
                 state.bad_sector_errors += 1;
@@ -237,7 +257,12 @@ impl File for OpenFile {
             }
             state.timeline.add_to_trace(FxBuildHasher.hash_one(&bytes));
             inode.lock().change(Change::Write { position: position as usize, bytes });
-            outcome
+            outcome.map(|()| inode.lock().changes)
+        });
+        let (access, inode) = (self.access.clone(), self.inode.clone());
+        Box::pin(async move {
+            let number = writing.await?;
+            if is_direct { Self::sync_changes(access, inode, Covered::Only(number)).await } else { Ok(()) }
         })
     }
 
@@ -245,16 +270,20 @@ impl File for OpenFile {
         let (access, inode) = (self.access.clone(), self.inode.clone());
         Box::pin(async move {
             let up_to = inode.lock().changes;
-            let effect = move |state: &mut State| {
-                state.syncs += 1;
-                let outcome = fail_if_due(&mut state.failing_syncs);
-                match outcome {
-                    Ok(()) => inode.lock().sync(up_to),
-                    Err(_) => inode.lock().fail_sync(up_to, &state.timeline.random),
-                }
-                outcome
-            };
-            access.perform(Call::Sync, effect).await
+            Self::sync_changes(access, inode, Covered::UpTo(up_to)).await
+        })
+    }
+
+    fn allocate(&self, length: u64) -> Io<()> {
+        self.change(move |state, inode| {
+            let more = length.saturating_sub(inode.lock().cached.len() as u64);
+            if more > state.free_bytes() {
+                return Err(ErrorKind::StorageFull.into());
+            }
+            if more > 0 {
+                inode.lock().change(Change::SetLength(length as usize));
+            }
+            Ok(())
         })
     }
 

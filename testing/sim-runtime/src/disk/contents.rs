@@ -32,6 +32,14 @@ pub(super) enum Change {
     SetLength(usize),
 }
 
+/// Which of a file's unsynced changes a sync covers, by their numbers.
+#[derive(Clone, Copy)]
+pub(super) enum Covered {
+    UpTo(u64),
+    /// One direct write, and the changes of length before it.
+    Only(u64),
+}
+
 impl Change {
     fn apply(&self, file: &mut Vec<u8>) {
         match self {
@@ -110,21 +118,49 @@ impl Contents {
         self.dirty.push_back((self.changes, change));
     }
 
-    pub fn sync(&mut self, up_to: u64) {
-        while let Some((_, change)) = self.dirty.pop_front_if(|(number, _)| *number <= up_to) {
+    fn take_dirty(&mut self, covered: Covered) -> VecDeque<(u64, Change)> {
+        let is_covered = |(number, change): &(u64, Change)| match (covered, change) {
+            (Covered::UpTo(last), _) | (Covered::Only(last), Change::SetLength(_)) => *number <= last,
+            (Covered::Only(only), Change::Write { .. }) => *number == only,
+        };
+        let (taken, left) = self.dirty.drain(..).partition(is_covered);
+        self.dirty = left;
+        taken
+    }
+
+    pub fn sync(&mut self, covered: Covered) {
+        for (_, change) in self.take_dirty(covered) {
             change.apply(&mut self.durable);
         }
     }
 
     /// Fails a sync. As in Linux, the pages count as clean afterwards: they read back, and no later sync writes them.
-    pub fn fail_sync(&mut self, up_to: u64, random: &Random) {
-        while let Some((_, change)) = self.dirty.pop_front_if(|(number, _)| *number <= up_to) {
+    pub fn fail_sync(&mut self, covered: Covered, random: &Random) {
+        for (_, change) in self.take_dirty(covered) {
             if matches!(change, Change::SetLength(_)) {
                 change.apply(&mut self.durable);
             } else if random.one_in(2) {
                 change.tear(&mut self.durable, random);
             }
         }
+    }
+
+    /// What the range would read as if the file were evicted first.
+    pub fn uncached(&self, range: Range<usize>) -> Vec<u8> {
+        let mut read = self.durable.get(range.start..range.end.min(self.durable.len())).unwrap_or_default().to_vec();
+        for (_, change) in &self.dirty {
+            match change {
+                Change::SetLength(length) => read.truncate(length.saturating_sub(range.start)),
+                Change::Write { position, bytes } => {
+                    let (start, end) = (range.start.max(*position), range.end.min(position + bytes.len()));
+                    if start < end {
+                        write(&mut read, start - range.start, &bytes[start - position..end - position]);
+                    }
+                }
+            }
+        }
+        read.resize(range.len(), 0);
+        read
     }
 
     pub fn evict(&mut self) {

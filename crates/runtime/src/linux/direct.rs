@@ -1,0 +1,108 @@
+//! Reads and writes that bypass the page cache, and the aligned buffers that they need.
+
+use std::fs;
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::{LazyLock, Mutex};
+
+use bytes::Bytes;
+use memmap2::{Advice, MmapMut};
+
+use crate::disk::{BLOCK_BYTES, Mode};
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Only the part of a buffer that has been used takes memory.
+const BUFFER_BYTES: usize = 32 << 20;
+/// A shorter write uses ordinary pages, so a server that is never busy holds no huge page.
+const HUGE_WRITE_BYTES_MIN: usize = 320 << 10;
+
+/// From 4 KiB pages, a long direct write becomes many requests, and is slower than one through the page cache.
+static HAS_HUGE_PAGES: LazyLock<bool> = LazyLock::new(|| {
+    fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled").is_ok_and(|it| !it.contains("[never]"))
+});
+
+/// The buffer that was used last is used next, since the processor may still have it cached.
+static BUFFERS: Mutex<Vec<MmapMut>> = Mutex::new(Vec::new());
+
+/// Opens a file with the flags that `mode` needs, and says whether it got `O_DIRECT`.
+pub fn open(options: &mut fs::OpenOptions, path: &Path, mode: Mode) -> io::Result<(fs::File, bool)> {
+    let flags = if mode == Mode::WriteDirect { libc::O_DSYNC } else { 0 };
+    if mode == Mode::ReadDirect || mode == Mode::WriteDirect && *HAS_HUGE_PAGES {
+        match options.custom_flags(flags | libc::O_DIRECT).open(path) {
+            // Not every file system has it.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+            opened => return Ok((opened?, true)),
+        }
+    }
+    Ok((options.custom_flags(flags).open(path)?, false))
+}
+
+pub fn read(file: &fs::File, position: u64, length: usize) -> io::Result<Bytes> {
+    let skipped = position as usize % BLOCK_BYTES;
+    let wanted = (skipped + length).next_multiple_of(BLOCK_BYTES);
+    let mut buffer = vec![0; wanted + BLOCK_BYTES];
+    let start = buffer.as_ptr().align_offset(BLOCK_BYTES);
+    let mut filled = 0;
+    // A read that ends inside a block has met the end of the file.
+    while filled < wanted && filled.is_multiple_of(BLOCK_BYTES) {
+        match file.read_at(&mut buffer[start + filled..start + wanted], position - skipped as u64 + filled as u64) {
+            Ok(0) => break,
+            Ok(bytes) => filled += bytes,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(Bytes::from(buffer).slice(start + skipped.min(filled)..start + filled.min(skipped + length)))
+}
+
+pub fn write(file: &fs::File, position: u64, pieces: &[Bytes]) -> io::Result<()> {
+    let length: usize = pieces.iter().map(Bytes::len).sum();
+    if length < HUGE_WRITE_BYTES_MIN {
+        let mut buffer: Vec<u8> = Vec::with_capacity(length + BLOCK_BYTES);
+        let start = buffer.as_ptr().align_offset(BLOCK_BYTES);
+        buffer.resize(start, 0);
+        pieces.iter().for_each(|piece| buffer.extend_from_slice(piece));
+        return file.write_all_at(&buffer[start..], position);
+    }
+    let spare = BUFFERS.lock().expect("no holder panics").pop();
+    let mut buffer = spare.map_or_else(map_huge_pages, Ok)?;
+    let start = buffer.as_ptr().align_offset(HUGE_PAGE_BYTES);
+    let written = write_through(&mut buffer[start..][..BUFFER_BYTES], file, position, pieces);
+    BUFFERS.lock().expect("no holder panics").push(buffer);
+    written
+}
+
+/// Gathers the pieces in `buffer`, and writes it each time that it fills.
+fn write_through(buffer: &mut [u8], file: &fs::File, mut position: u64, pieces: &[Bytes]) -> io::Result<()> {
+    let mut filled = 0;
+    for mut piece in pieces.iter().map(|piece| &piece[..]) {
+        while !piece.is_empty() {
+            if filled == buffer.len() {
+                file.write_all_at(buffer, position)?;
+                position += filled as u64;
+                filled = 0;
+            }
+            filled += piece.read(&mut buffer[filled..])?;
+        }
+    }
+    file.write_all_at(&buffer[..filled], position)
+}
+
+#[allow(unsafe_code)]
+fn map_huge_pages() -> io::Result<MmapMut> {
+    // The allocator turns huge pages off for the whole process. From Linux 6.18 they can be allowed just where they are
+    // asked for, and before that only everywhere.
+    const EXCEPT_ADVISED: libc::c_ulong = 2;
+    let (off, on, unused): (libc::c_ulong, libc::c_ulong, libc::c_ulong) = (0, 1, 0);
+    // SAFETY: the calls take no pointers.
+    unsafe {
+        if libc::prctl(libc::PR_SET_THP_DISABLE, on, EXCEPT_ADVISED, unused, unused) != 0 {
+            libc::prctl(libc::PR_SET_THP_DISABLE, off, unused, unused, unused);
+        }
+    }
+    let buffer = MmapMut::map_anon(BUFFER_BYTES + HUGE_PAGE_BYTES)?;
+    // Without them the write is only slower.
+    let _ = buffer.advise(Advice::HugePage);
+    Ok(buffer)
+}
