@@ -2,36 +2,27 @@
 
 use std::time::Duration;
 
+use runtime::disk::Space;
+
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// How many replicas may be writing and syncing at once. Each takes a thread while it does.
-    pub concurrent_syncs: usize,
-    /// The fewest syncs that a disk may be given at once. A slower disk is given more.
-    pub least_window_syncs: usize,
-    /// The syncs under way hold what the disk gets through in this time, plus `least_window_bytes`. The rest wait in
-    /// memory.
-    pub window_duration: Duration,
-    pub least_window_bytes: usize,
-    /// A group of appends smaller than this costs the disk less to write twice than to sync by itself.
-    pub journal_below_bytes: usize,
-    /// The journal grows, as it is used, to four segments at most. Each is at most 1/200 of the disk.
-    pub journal_segment_bytes: u64,
-    /// A segment is closed at this age, however little it holds.
-    pub journal_segment_max_age: Duration,
-    /// The journal is emptied once nothing has been added for this long.
-    pub journal_idle_timeout: Duration,
-    pub concurrent_reads: usize,
-    /// How many replicas may be being read from end to end, or replayed from the journal.
-    pub concurrent_scans: usize,
-    /// The files kept open between uses. Each sync, read, scan and copy under way may hold one more.
-    pub open_files: usize,
-    /// A file that goes unused for this long is closed, and its pages no longer count as hot.
-    pub idle_file_timeout: Duration,
-    pub scan_piece_bytes: usize,
-    /// A copy syncs each time it has written this much, so that no append waits behind a whole chunk.
-    pub copy_sync_bytes: usize,
-    /// The size of the reserve file, which is deleted to make space when the disk fills. At most a hundredth of the
-    /// disk, and enough to replace its identity file.
+    /// A segment of the log is closed at this size, or at a hundredth of the disk. The drain holds one in memory.
+    pub segment_bytes: u64,
+    /// A log that is larger than this is drained even if that holds up appends. A start reads an index for each segment.
+    pub log_bytes: u64,
+    /// The same for its number of extents, each of which takes 16 bytes of memory.
+    pub log_extents: usize,
+    /// A segment is left in the log for this long, so that a burst isn't written twice while it lasts, and a file that
+    /// is soon removed never is.
+    pub drain_delay: Duration,
+    /// Once appends have stopped for this long, the whole log is drained.
+    pub idle_timeout: Duration,
+    /// How much of what was last appended stays in memory, for readers at the tail.
+    pub cache_bytes: usize,
+    /// The least that the queue limits one read or write to, however slow the disk. The most is 64 times this.
+    pub transfer_bytes: usize,
+    /// The least size of the reserve file, which is deleted to make space when the disk fills. At most a hundredth of
+    /// the disk, and enough to replace its identity file.
     pub reserve_bytes: u64,
     /// A full disk takes writes again once this much is free, or a fiftieth of it.
     pub resume_free_bytes: u64,
@@ -50,23 +41,37 @@ pub struct Config {
     pub lock_timeout: Duration,
 }
 
+impl Config {
+    /// The limits for each of a server's disks, if together they are to take the memory that one does alone.
+    pub fn shared_by(self, disk_count: usize) -> Self {
+        Self {
+            segment_bytes: self.segment_bytes / disk_count.min(4) as u64,
+            log_extents: self.log_extents / disk_count,
+            cache_bytes: self.cache_bytes / disk_count,
+            ..self
+        }
+    }
+
+    pub(crate) fn segment_bytes_on(&self, space: Space) -> u64 {
+        self.segment_bytes.min(space.total_bytes / 100).max(1)
+    }
+
+    /// How much of a replica a scan or a copy holds in memory at a time.
+    pub(crate) fn piece_bytes(&self) -> u32 {
+        16 * self.transfer_bytes as u32
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {
-            concurrent_syncs: 64,
-            least_window_syncs: 3,
-            window_duration: Duration::from_millis(40),
-            least_window_bytes: 4 << 20,
-            journal_below_bytes: 48 << 10,
-            journal_segment_bytes: 64 << 20,
-            journal_segment_max_age: Duration::from_secs(20),
-            journal_idle_timeout: Duration::from_secs(1),
-            concurrent_reads: 32,
-            concurrent_scans: 8,
-            open_files: 4096,
-            idle_file_timeout: Duration::from_secs(30),
-            scan_piece_bytes: 1 << 20,
-            copy_sync_bytes: 4 << 20,
+            segment_bytes: 64 << 20,
+            log_bytes: 64 << 30,
+            log_extents: 4 << 20,
+            drain_delay: Duration::from_secs(60),
+            idle_timeout: Duration::from_secs(3),
+            cache_bytes: 64 << 20,
+            transfer_bytes: 256 << 10,
             reserve_bytes: 256 << 10,
             resume_free_bytes: 128 << 20,
             quarantine_bytes: 64 << 30,

@@ -1,17 +1,14 @@
-//! Group commit for syncs of the `chunks` directory.
+//! Group commit for the syncs of one directory.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use runtime::disk;
 use tokio::sync::Mutex;
 
 use crate::StoreError;
-use crate::layout::CHUNKS;
-use crate::store::Shared;
 
 /// Syncs are numbered from 1, and run one at a time.
 #[derive(Default)]
-pub(crate) struct DirectorySyncs {
+pub struct DirectorySyncs {
     begun: AtomicU64,
     ended: Mutex<Ended>,
 }
@@ -22,17 +19,16 @@ struct Ended {
     last_failure: Option<(u64, StoreError)>,
 }
 
-impl Shared {
-    /// Makes every create, rename and removal of a replica so far durable.
-    pub async fn sync_directory(&self) -> Result<(), StoreError> {
-        let syncs = &self.directory_syncs;
+impl DirectorySyncs {
+    /// Awaits `sync`, unless another caller's sync begins first and so covers this caller's changes.
+    pub async fn share(&self, sync: impl Future<Output = Result<(), StoreError>>) -> Result<(), StoreError> {
         // A sync that is already under way may have begun before the caller's change.
-        let needed = syncs.begun.load(SeqCst) + 1;
-        let mut ended = syncs.ended.lock().await;
+        let needed = self.begun.load(SeqCst) + 1;
+        let mut ended = self.ended.lock().await;
         if ended.last < needed {
-            let number = syncs.begun.fetch_add(1, SeqCst) + 1;
-            if let Err(error) = self.watchdog.write(disk::sync_dir(&self.dir.join(CHUNKS))).await {
-                ended.last_failure = Some((number, self.write_failed(&error)));
+            let number = self.begun.fetch_add(1, SeqCst) + 1;
+            if let Err(error) = sync.await {
+                ended.last_failure = Some((number, error));
             }
             ended.last = number;
         }

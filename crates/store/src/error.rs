@@ -18,6 +18,11 @@ pub enum OpenError {
         "{0} is damaged, or isn't a chunkserver's; restore it, or empty its directory to start as a new disk"
     )]
     DamagedIdentity(PathBuf),
+    #[error(
+        "{path} is in disk format {format}, which this program no longer reads; \
+         use an empty directory, and bring the data over with the earlier program's `cat` and this one's `append`"
+    )]
+    OldFormat { path: PathBuf, format: u32 },
     #[error("{path} is in disk format {format}, which this program doesn't know; upgrade the program")]
     UnknownFormat { path: PathBuf, format: u32 },
     #[error("can't use {dir} as a disk: {error}")]
@@ -30,10 +35,6 @@ pub enum StoreError {
     NoReplica,
     #[error("the disk is full; remove or trim files, or add disks")]
     Full,
-    #[error(
-        "the end of replica {0} is in the journal, and the disk is too full to replay it; free some space"
-    )]
-    Unreplayed(Handle),
     #[error("{0}")]
     Failed(String),
     #[error("replica {handle} takes no append at position {position}")]
@@ -53,7 +54,6 @@ impl From<StoreError> for Refusal {
         match error {
             StoreError::NoReplica => Self::NoReplica,
             StoreError::Full => Self::Full,
-            StoreError::Unreplayed(_) => Self::Unavailable(error.to_string()),
             StoreError::Failed(reason) => Self::DiskFailed(reason),
             StoreError::NotAppendable { .. } => Self::OutOfOrder,
             StoreError::Damaged { .. } | StoreError::BadCopy(_) => Self::Corrupt,
@@ -62,4 +62,15 @@ impl From<StoreError> for Refusal {
             }
         }
     }
+}
+
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// The process is short of memory or of file descriptors, which says nothing about the disk.
+pub(crate) fn is_resource_exhaustion(error: &io::Error) -> bool {
+    const ENFILE: i32 = 23;
+    const EMFILE: i32 = 24;
+    error.kind() == io::ErrorKind::OutOfMemory || matches!(error.raw_os_error(), Some(ENFILE | EMFILE))
 }

@@ -14,13 +14,11 @@ use crate::layout::IDENTITY;
 
 const MAGIC: [u8; 8] = *b"TLFSDISK";
 /// The version of everything in the directory, replicas included.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 pub const RECORD_BYTES: usize = 52;
 /// Where the two copies are. A page apart, so that no one bad sector has both.
 const POSITIONS: [usize; 2] = [0, 4096];
 pub(crate) const FILE_BYTES: u64 = (POSITIONS[1] + RECORD_BYTES) as u64;
-/// Where earlier programs put the second copy.
-const ADJACENT_POSITION: usize = RECORD_BYTES;
 const HAS_CLUSTER: u32 = 1;
 const HAS_LOG_POSITION: u32 = 2;
 
@@ -43,24 +41,21 @@ pub fn disk_named_in(file: &[u8]) -> Option<DiskId> {
 }
 
 impl Identity {
-    /// The identity in `dir`, and whether both of its copies were sound.
+    /// The identity in `dir`, and whether both of its copies were sound. It is the drive that answers.
     pub async fn load(dir: &Path) -> Result<Option<(Self, bool)>, OpenError> {
         let path = dir.join(IDENTITY);
         let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
-        let file = match disk::open(&path, Mode::Read).await {
+        let file = match disk::open(&path, Mode::ReadDirect).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             file => file.map_err(failed)?,
         };
         let read = async |position: usize| {
             Self::decode(&file.read_at(position as u64, RECORD_BYTES).await.map_err(BadRecord::Unreadable)?)
         };
-        let (first, mut second) = (read(POSITIONS[0]).await, read(POSITIONS[1]).await);
-        if let (Err(_), Err(BadRecord::Damaged)) = (&first, &second) {
-            second = read(ADJACENT_POSITION).await;
-        }
-        match (first, second) {
+        match (read(POSITIONS[0]).await, read(POSITIONS[1]).await) {
             (Ok(first), Ok(second)) => Ok(Some((first, first == second))),
             (Ok(identity), _) | (_, Ok(identity)) => Ok(Some((identity, false))),
+            (Err(BadRecord::Format(format @ ..FORMAT)), _) => Err(OpenError::OldFormat { path, format }),
             (Err(BadRecord::Format(format)), _) => Err(OpenError::UnknownFormat { path, format }),
             (Err(BadRecord::Unreadable(error)), _) | (_, Err(BadRecord::Unreadable(error))) => {
                 Err(failed(error))

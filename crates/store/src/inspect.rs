@@ -2,18 +2,21 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use futures::TryStreamExt;
 use protocol::frame::{BadFrame, Header};
 use protocol::{ChunkDigest, ClusterId, DiskId, Handle, LogPosition, Version};
 use runtime::disk::{self, Mode};
 
+use crate::OpenError;
 use crate::identity::Identity;
-use crate::journal::{journal_entries, read_segments};
-use crate::layout::{CHUNKS, JOURNAL, QUARANTINE, parse_replica_name};
-use crate::verify::{Scan, Verifier, scan};
-use crate::watchdog::Watchdog;
-use crate::{Config, OpenError};
+use crate::layout::{QUARANTINE, ReplicaName, replica_at};
+use crate::log::Extent;
+use crate::open::read_contents;
+use crate::span::{self, Place, Span};
+use crate::verifier::Verifier;
+
+const PIECE_BYTES: usize = 4 << 20;
 
 #[derive(Debug)]
 pub enum Inspection {
@@ -28,9 +31,8 @@ pub struct DiskInspection {
     pub log_position: Option<LogPosition>,
     /// In order of handle.
     pub replicas: Vec<ReplicaInspection>,
-    /// What the journal holds, after a stop that wasn't clean. If the power was cut, the replicas' files may lack
-    /// these bytes until a server has started on the disk.
-    pub journaled_bytes: u64,
+    /// How many of the replicas' bytes are in the log, and have yet to be drained into their files.
+    pub logged_bytes: u64,
     /// Oldest first.
     pub quarantined: Vec<PathBuf>,
 }
@@ -40,11 +42,22 @@ pub struct ReplicaInspection {
     pub path: PathBuf,
     pub handle: Handle,
     pub version: Version,
-    pub file_bytes: u64,
+    /// In its file and in the log together.
+    pub length: u32,
     /// The good frames at its start.
     pub digest: ChunkDigest,
     /// What is wrong with the bytes after those, if there are any.
     pub fault: Option<BadFrame>,
+}
+
+/// Where a replica's bytes are: in these extents, each with the path of its segment, and otherwise in its file.
+#[derive(Debug)]
+pub struct ReplicaLayout {
+    pub name: ReplicaName,
+    pub path: PathBuf,
+    pub length: u32,
+    pub extents: Vec<(Extent, Arc<PathBuf>)>,
+    spans: Vec<Span>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -72,45 +85,74 @@ pub async fn inspect(path: &Path) -> Result<Inspection, InspectError> {
     }
 }
 
-/// Verifies one replica's file, and shows `visit` the position, header and payload of each good frame.
+/// Verifies one replica, and shows `visit` the position, header and payload of each good frame.
 pub async fn inspect_frames(
     path: &Path,
     visit: impl FnMut(u32, &Header, &[u8]),
 ) -> Result<ReplicaInspection, InspectError> {
     let failed = |error| InspectError::Io { path: path.to_owned(), error };
-    let (handle, version) = name_of(path).ok_or_else(|| InspectError::NotAReplica(path.to_owned()))?;
+    let name = name_of(path).ok_or_else(|| InspectError::NotAReplica(path.to_owned()))?;
+    if !name.is_whole && replica_at(path).is_some() {
+        let layouts = inspect_layout(path.ancestors().nth(2).expect("it is in a chunks directory")).await?;
+        let layout = layouts.into_iter().find(|layout| layout.name == name);
+        return verify(layout.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))?, visit).await;
+    }
     let file = disk::open(path, Mode::Read).await.map_err(failed)?;
-    let file_bytes = file.length().await.map_err(failed)?;
-    let (length, piece_bytes) =
-        (file_bytes.try_into().unwrap_or(u32::MAX), Config::default().scan_piece_bytes);
-    let verifier = Verifier::new(handle, ChunkDigest::default());
-    let scan = scan(&*file, &Watchdog::default(), None, verifier, length, piece_bytes, visit).await;
-    let Scan { digest, fault, .. } = scan.unless_unreadable().map_err(failed)?;
-    Ok(ReplicaInspection { path: path.to_owned(), handle, version, file_bytes, digest, fault })
+    let length = file.length().await.map_err(failed)?.try_into().unwrap_or(u32::MAX);
+    let span = Span { handle: name.handle, position: 0, length, place: Place::File { is_whole: true } };
+    verify(
+        ReplicaLayout { name, path: path.to_owned(), length, extents: Vec::new(), spans: vec![span] },
+        visit,
+    )
+    .await
+}
+
+/// Where each of a disk's replicas is, in order of handle. It reads none of them.
+pub async fn inspect_layout(dir: &Path) -> Result<Vec<ReplicaLayout>, InspectError> {
+    let contents =
+        read_contents(dir).await.map_err(|error| InspectError::Io { path: dir.to_owned(), error })?;
+    let segment_of = |extent: &Extent| contents.log.get(extent.segment).expect("it is live").path.clone();
+    let layouts = contents.replicas.all().map(|replica| ReplicaLayout {
+        name: replica.name,
+        path: replica.name.path(dir),
+        length: replica.length,
+        extents: replica.extents().iter().map(|extent| (*extent, segment_of(extent))).collect(),
+        spans: replica.spans(0..u32::MAX, false, &contents.log).into(),
+    });
+    Ok(layouts.collect())
+}
+
+async fn verify(
+    layout: ReplicaLayout,
+    mut visit: impl FnMut(u32, &Header, &[u8]),
+) -> Result<ReplicaInspection, InspectError> {
+    let ReplicaLayout { name: ReplicaName { handle, version, .. }, path, length, spans, .. } = layout;
+    let failed = |error| InspectError::Io { path: path.clone(), error };
+    let file = disk::open(&path, Mode::Read).await.map_err(failed)?;
+    let (mut spans, mut verifier, mut fault) =
+        (spans.into(), Verifier::new(handle, ChunkDigest::default()), None);
+    while fault.is_none()
+        && let taken @ [_, ..] = &span::take_for_one_turn(&mut spans, PIECE_BYTES)[..]
+    {
+        let (pieces, error) = span::read_spans(taken, Some(&*file), Mode::Read).await;
+        error.map_or(Ok(()), Err).map_err(failed)?;
+        fault = pieces.iter().find_map(|piece| verifier.feed(piece, &mut visit).err());
+    }
+    let digest = verifier.digest;
+    let fault = fault.or((digest.length < length).then_some(BadFrame::Incomplete));
+    Ok(ReplicaInspection { path, handle, version, length, digest, fault })
 }
 
 async fn inspect_disk(dir: &Path) -> Result<DiskInspection, InspectError> {
     let (identity, _) = Identity::load(dir).await?.ok_or_else(|| InspectError::NotADisk(dir.to_owned()))?;
-    let mut replicas = Vec::new();
-    for path in paths_in(&dir.join(CHUNKS)).await?.iter().filter(|path| name_of(path).is_some()) {
-        replicas.push(inspect_frames(path, |_, _, _| ()).await?);
-    }
-    replicas.sort_by_key(|replica| (replica.handle, replica.version));
-    let mut journaled_bytes = 0;
-    let mut segments = read_segments(dir);
-    let unreadable = |error| InspectError::Io { path: dir.join(JOURNAL), error };
-    while let Some((_, segment)) = segments.try_next().await.map_err(unreadable)? {
-        journaled_bytes += journal_entries(&segment).map(|entry| entry.bytes.len() as u64).sum::<u64>();
+    let (mut replicas, mut logged_bytes) = (Vec::new(), 0);
+    for layout in inspect_layout(dir).await? {
+        logged_bytes += layout.extents.iter().map(|(extent, _)| u64::from(extent.length)).sum::<u64>();
+        replicas.push(verify(layout, |_, _, _| ()).await?);
     }
     let Identity { disk, cluster, log_position } = identity;
-    Ok(DiskInspection {
-        disk,
-        cluster,
-        log_position,
-        replicas,
-        journaled_bytes,
-        quarantined: paths_in(&dir.join(QUARANTINE)).await?,
-    })
+    let quarantined = paths_in(&dir.join(QUARANTINE)).await?;
+    Ok(DiskInspection { disk, cluster, log_position, replicas, logged_bytes, quarantined })
 }
 
 async fn paths_in(dir: &Path) -> Result<Vec<PathBuf>, InspectError> {
@@ -122,6 +164,6 @@ async fn paths_in(dir: &Path) -> Result<Vec<PathBuf>, InspectError> {
 }
 
 /// A replica in quarantine has its name after a prefix.
-fn name_of(path: &Path) -> Option<(Handle, Version)> {
-    parse_replica_name(path.file_name()?.to_str()?.rsplit('_').next()?)
+fn name_of(path: &Path) -> Option<ReplicaName> {
+    ReplicaName::parse(path.file_name()?.to_str()?.rsplit('_').next()?)
 }

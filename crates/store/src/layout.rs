@@ -1,5 +1,6 @@
 //! What is where in a disk's directory.
 
+use std::fmt;
 use std::path::{Path, PathBuf};
 
 use protocol::{Handle, Version};
@@ -8,65 +9,102 @@ pub(crate) const LOCK: &str = "lock";
 pub(crate) const IDENTITY: &str = "identity";
 pub(crate) const RESERVE: &str = "reserve";
 pub const CHUNKS: &str = "chunks";
-pub(crate) const JOURNAL: &str = "journal";
+pub const LOG: &str = "log";
 pub const QUARANTINE: &str = "quarantine";
-
-/// The journal's files: one being filled, one whose replicas are being synced, and room to fall behind.
-pub(crate) const SEGMENTS: usize = 4;
 
 /// Begins the name of a copy that isn't whole yet. It lies among the replicas, so one directory sync admits it.
 pub const INCOMING: &str = "incoming-";
+const PARTIAL: &str = ".partial";
 
-/// Begins the name of an empty file in the journal's directory, which says that a replay left a hole in a replica.
-pub(crate) const HOLE: &str = "hole-";
+/// The name of a replica's file. Of two names for one chunk, the greater is the newer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReplicaName {
+    pub handle: Handle,
+    pub version: Version,
+    /// The file has all of the replica's bytes. Otherwise the replica is *partial*, and the log's extents lie over it.
+    pub is_whole: bool,
+}
 
-/// A file in the journal's directory, which lists the replicas that a bad sector may have kept a replay from completing.
-const INCOMPLETE: &str = "incomplete";
+impl ReplicaName {
+    /// The name that a replica's first append gives it.
+    pub fn first(handle: Handle) -> Self {
+        Self { handle, version: handle.lease.version, is_whole: false }
+    }
 
-/// Begins the name of a segment in the journal's directory that a bad sector kept from being replayed whole.
-pub(crate) const UNREPLAYED: &str = "unreplayed-";
+    pub fn parse(name: &str) -> Option<Self> {
+        let stem = name.strip_suffix(PARTIAL);
+        let (handle, version) = stem.unwrap_or(name).split_once(".v")?;
+        let parsed = Self {
+            handle: handle.parse().ok()?,
+            version: Version(version.parse().ok()?),
+            is_whole: stem.is_none(),
+        };
+        // "07" parses too, but isn't where we would look for it.
+        (parsed.to_string() == name).then_some(parsed)
+    }
+
+    pub fn path(self, dir: &Path) -> PathBuf {
+        dir.join(CHUNKS).join(self.to_string())
+    }
+}
+
+impl fmt::Display for ReplicaName {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}.v{}{}", self.handle, self.version, if self.is_whole { "" } else { PARTIAL })
+    }
+}
+
+/// The name of one use of a segment's file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SegmentId {
+    pub number: u32,
+    /// Begins each of its tables. It is random, so neither an earlier use of the file nor a record can forge one.
+    pub salt: u64,
+}
+
+impl SegmentId {
+    pub fn parse(name: &str) -> Option<Self> {
+        let (number, salt) = name.split_once('-')?;
+        let parsed =
+            Self { number: u32::from_str_radix(number, 16).ok()?, salt: u64::from_str_radix(salt, 16).ok()? };
+        (parsed.to_string() == name).then_some(parsed)
+    }
+
+    /// The segment that a path is for, if it is one that [`path`](Self::path) gives.
+    pub fn at(path: &Path) -> Option<Self> {
+        Self::parse(name_in(LOG, path)?)
+    }
+
+    pub fn path(self, dir: &Path) -> PathBuf {
+        dir.join(LOG).join(self.to_string())
+    }
+
+    pub fn index_path(self, dir: &Path) -> PathBuf {
+        self.path(dir).with_added_extension("index")
+    }
+}
+
+impl fmt::Display for SegmentId {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:08x}-{:016x}", self.number, self.salt)
+    }
+}
 
 pub fn identity_path(dir: &Path) -> PathBuf {
     dir.join(IDENTITY)
 }
 
-/// Where the disk at `dir` keeps a replica.
+/// Where the disk at `dir` keeps a replica once it is whole.
 pub fn replica_path(dir: &Path, handle: Handle, version: Version) -> PathBuf {
-    dir.join(CHUNKS).join(replica_name(handle, version))
+    ReplicaName { handle, version, is_whole: true }.path(dir)
 }
 
-/// The replica that a path is for, if it is one that [`replica_path`] gives.
+/// The replica that a path is for, whole or partial.
 pub fn replica_at(path: &Path) -> Option<(Handle, Version)> {
-    path.parent().filter(|dir| dir.ends_with(CHUNKS))?;
-    parse_replica_name(path.file_name()?.to_str()?)
+    ReplicaName::parse(name_in(CHUNKS, path)?).map(|name| (name.handle, name.version))
 }
 
-/// Every file that the journal of the disk at `dir` may have.
-pub fn segment_paths(dir: &Path) -> Vec<PathBuf> {
-    (0..SEGMENTS).map(|number| segment_path(dir, number)).collect()
-}
-
-/// Whether a path is that of a segment which a bad sector kept from being replayed whole.
-pub fn is_kept_segment(path: &Path) -> bool {
-    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(UNREPLAYED))
-}
-
-/// The file that lists the replicas which the kept segments are still to be replayed into.
-pub fn incomplete_path(dir: &Path) -> PathBuf {
-    dir.join(JOURNAL).join(INCOMPLETE)
-}
-
-pub(crate) fn segment_path(dir: &Path, number: usize) -> PathBuf {
-    dir.join(JOURNAL).join(number.to_string())
-}
-
-pub(crate) fn replica_name(handle: Handle, version: Version) -> String {
-    format!("{handle}.v{version}")
-}
-
-pub fn parse_replica_name(name: &str) -> Option<(Handle, Version)> {
-    let (handle, version) = name.split_once(".v")?;
-    let (handle, version) = (handle.parse().ok()?, Version(version.parse().ok()?));
-    // "07" parses too, but isn't where we would look for it.
-    (replica_name(handle, version) == name).then_some((handle, version))
+fn name_in<'a>(directory: &str, path: &'a Path) -> Option<&'a str> {
+    path.parent().filter(|parent| parent.ends_with(directory))?;
+    path.file_name()?.to_str()
 }

@@ -1,46 +1,52 @@
 //! The replicas on one disk. `docs/reference/chunk-format.md` has the layout.
 //!
-//! A replica is one file that holds exactly its chunk's frames, with its handle and version in its name. The
-//! store knows nothing of leases or of other servers: it is told what to append, which version to take and what
-//! to delete, and it says that a thing is done only once a power cut could no longer undo it. Small appends get
-//! there by way of a journal, which all the replicas share.
+//! Every append goes into one log, in commit groups that all the disk's replicas share, and is drained into its
+//! replica's own file when the disk has time. A replica's handle and version are in its file's name. The store knows
+//! nothing of leases or of other servers: it is told what to append, which version to take and what to delete, and it
+//! says that a thing is done only once a power cut could no longer undo it.
+//!
+//! | Layer | Modules | |
+//! |---|---|---|
+//! | Formats | `layout`, `identity`, `log`, `verifier` | What the bytes and names on the disk mean |
+//! | Decisions | `state` | All that is known of the disk, and what it does next. No IO, lock or clock |
+//! | The owner | `disk` | Holds that state, and gives each call its turn |
+//! | Procedures | `write`, `read`, `scan`, `seal`, `receive`, `quarantine`, `drain`, `upkeep`, `open` | The calls to the disk, in the order that makes a crash harmless |
 //!
 //! Any call may run beside any other, and a caller that stops waiting leaves nothing half done.
 
-mod append;
-mod capacity;
-mod chunk_locks;
 mod config;
 mod directory_sync;
+mod disk;
+mod drain;
 mod error;
-mod give_up;
-mod health;
 mod identity;
 mod inspect;
-mod journal;
 mod layout;
-mod meter;
+mod log;
 mod open;
 mod quarantine;
 mod read;
 mod receive;
-mod replica_table;
+mod scan;
 mod seal;
-mod sectors;
+mod span;
+mod state;
 mod store;
-mod verify;
-mod watchdog;
+mod upkeep;
+mod verifier;
+mod write;
 
-pub use append::Syncing;
 pub use config::Config;
 pub use error::{OpenError, StoreError};
 pub use identity::{RECORD_BYTES as IDENTITY_RECORD_BYTES, disk_named_in};
-pub use inspect::{DiskInspection, InspectError, Inspection, ReplicaInspection, inspect, inspect_frames};
-pub use journal::{JournalEntry, journal_entries};
-pub use layout::{
-    CHUNKS, INCOMING, QUARANTINE, identity_path, incomplete_path, is_kept_segment, parse_replica_name,
-    replica_at, replica_path, segment_paths,
+pub use inspect::{
+    DiskInspection, InspectError, Inspection, ReplicaInspection, ReplicaLayout, inspect, inspect_frames,
+    inspect_layout,
 };
+pub use layout::{
+    CHUNKS, INCOMING, LOG, QUARANTINE, ReplicaName, SegmentId, identity_path, replica_at, replica_path,
+};
+pub use log::{Extent, extents_in_index, extents_in_segment};
 pub use receive::Incoming;
-pub use replica_table::ReplicaInfo;
+pub use state::{Appended, ReplicaInfo};
 pub use store::Store;

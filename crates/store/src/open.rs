@@ -1,28 +1,43 @@
 //! Start-up: taking a directory, and finding out what it holds.
 //!
-//! The journal is replayed. No replica is read, unless a replay left a hole in it, and none is cut. A tail that
-//! doesn't verify may be torn or may be rotten, and only a seal can say which (S11).
+//! No replica is read, and none is cut. A tail may be unconfirmed or may be all that is left of acknowledged records, and
+//! only a seal can say which (S11).
 
+use std::collections::BTreeMap;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use protocol::DiskId;
 use runtime::disk::{self, Entry, File, Mode};
 
+use crate::disk::{Disk, State, remove_leftover};
 use crate::identity::Identity;
-use crate::layout::{CHUNKS, IDENTITY, INCOMING, JOURNAL, LOCK, QUARANTINE, RESERVE, parse_replica_name};
-use crate::receive::remove_leftover;
-use crate::store::Shared;
-use crate::{Config, OpenError};
+use crate::layout::{CHUNKS, IDENTITY, INCOMING, LOCK, LOG, QUARANTINE, RESERVE, ReplicaName, SegmentId};
+use crate::state::{Damage, Log, Replicas, Segment, Stage};
+use crate::{Config, OpenError, log, quarantine, upkeep};
 
 /// What an empty file system holds, what is left of a format that was cut short, and what a probe may leave
 /// on a disk that was swapped beneath it.
 const BLANK_NAMES: [&str; 4] = ["lost+found", LOCK, "identity.draft", RESERVE];
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// Enough for a spinning disk to put its seeks in order.
+const CONCURRENT_INDEX_READS: usize = 16;
 
-pub(crate) async fn open(dir: &Path, config: Config) -> Result<Arc<Shared>, OpenError> {
+/// What a disk's directory holds.
+pub struct Contents {
+    pub replicas: Replicas,
+    pub log: Log,
+    pub has_rot: bool,
+    /// Files that hold nothing of any replica.
+    leftovers: Vec<PathBuf>,
+    /// The older of two files for one chunk, which a crash can leave.
+    superseded: Vec<ReplicaName>,
+}
+
+pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
     disk::create_dir_all(dir).await.map_err(failed)?;
     check_is_formatted_or_empty(dir, &disk::list(dir).await.map_err(failed)?)?;
@@ -34,29 +49,128 @@ pub(crate) async fn open(dir: &Path, config: Config) -> Result<Arc<Shared>, Open
     disk::sync_dir(dir).await.map_err(failed)?;
     let entries = disk::list(dir).await.map_err(failed)?;
     let has = |name| entries.iter().any(|entry| entry.name == name);
-    let identity = establish_identity(dir, has(CHUNKS)).await?;
-    for name in [CHUNKS, JOURNAL, QUARANTINE] {
+    let identity = establish_identity(dir, has(CHUNKS) && has(LOG)).await?;
+    for name in [QUARANTINE, LOG, CHUNKS] {
         if !has(name) {
             disk::create_dir_all(&dir.join(name)).await.map_err(failed)?;
         }
     }
-    let shared = Arc::new(Shared::new(dir, config, lock, identity, disk::space(dir).await.map_err(failed)?));
-    shared.find_replicas().await.map_err(failed)?;
-    if shared.is_replay_postponed() {
-        shared.mark_unreplayed().await.map_err(failed)?;
+    for name in [LOG, CHUNKS] {
+        disk::sync_dir(&dir.join(name)).await.map_err(failed)?;
     }
-    shared.mark_incomplete().await.map_err(failed)?;
-    shared.verify_holes().await.map_err(failed)?;
-    // The replay may have used the reserve up.
-    let entries = disk::list(dir).await.map_err(failed)?;
-    if !shared.is_replay_postponed()
-        && !entries.iter().any(|entry| entry.name == RESERVE && entry.length >= shared.reserve_bytes())
-        && let Err(error) = shared.fill_reserve().await
-    {
-        // A full disk must still open, to be read and deleted from.
-        shared.write_failed(&error);
+
+    let space = disk::space(dir).await.map_err(failed)?;
+    let Contents { replicas, mut log, has_rot, leftovers, superseded } =
+        read_contents(dir).await.map_err(failed)?;
+    log.segment_bytes = config.segment_bytes_on(space);
+    let mut state = State::new(identity, replicas, log, space, &config, runtime::now());
+    state.wants_scrub = has_rot;
+    let disk = Arc::new(Disk::new(dir, config, state, lock));
+    for path in leftovers {
+        remove_leftover(&path).await;
     }
-    Ok(shared)
+    // A full disk must still open, to be read and deleted from.
+    for name in superseded {
+        runtime::cover("a crash left two versions of a replica");
+        disk.state().quarantine_grew = true;
+        let _ = disk.write(disk::rename(&name.path(dir), &quarantine::expiring_path(&disk, name))).await;
+    }
+    if !has(RESERVE) {
+        let _ = disk.write(upkeep::fill_reserve(&disk)).await;
+    }
+    Ok(disk)
+}
+
+/// Lists the replicas' files, and lays the log's extents over them. It changes nothing.
+pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
+    let log = Log::new(runtime::now());
+    let mut contents = Contents {
+        replicas: Replicas::default(),
+        log,
+        has_rot: false,
+        leftovers: Vec::new(),
+        superseded: Vec::new(),
+    };
+    let file_lengths = contents.find_files(dir).await?;
+    contents.find_extents(dir).await?;
+    let last_incomplete =
+        contents.log.all().filter(|it| it.stage == Stage::Incomplete).map(|it| it.id.number).max();
+    for (name, file_bytes) in file_lengths.into_iter().filter(|(name, _)| !name.is_whole) {
+        let replica = contents.replicas.get_mut(name.handle).expect("each file has been entered");
+        let began_in =
+            replica.extents().first().filter(|first| first.position == 0).map(|first| first.segment);
+        replica.may_be_short = last_incomplete.is_some_and(|last| began_in.is_none_or(|began| began <= last));
+        if replica.has_gap(file_bytes) {
+            runtime::cover("a start found a gap in a replica");
+            contents.replicas.note_damage(name.handle, Damage::Unverifiable);
+        } else if replica.length == 0 && !replica.may_be_short && name == ReplicaName::first(name.handle) {
+            contents.replicas.remove(name.handle, &mut contents.log);
+            contents.leftovers.push(name.path(dir));
+        }
+    }
+    Ok(contents)
+}
+
+impl Contents {
+    /// Enters each chunk's newest file, and returns their lengths.
+    async fn find_files(&mut self, dir: &Path) -> io::Result<Vec<(ReplicaName, u32)>> {
+        let mut lengths = BTreeMap::new();
+        for entry in disk::list(&dir.join(CHUNKS)).await? {
+            let path = || dir.join(CHUNKS).join(&entry.name);
+            match ReplicaName::parse(&entry.name).filter(|_| !entry.is_dir) {
+                Some(name) => _ = lengths.insert(name, entry.length.try_into().unwrap_or(u32::MAX)),
+                None if entry.name.starts_with(INCOMING) => self.leftovers.push(path()),
+                None => tracing::warn!(path = %path().display(), "this isn't a replica, and is left alone"),
+            }
+        }
+        let mut newest: Vec<(ReplicaName, u32)> = Vec::new();
+        for (name, length) in lengths {
+            self.superseded
+                .extend(newest.pop_if(|(older, _)| older.handle == name.handle).map(|(older, _)| older));
+            self.replicas.insert(name, length, &mut self.log);
+            newest.push((name, length));
+        }
+        Ok(newest)
+    }
+
+    async fn find_extents(&mut self, dir: &Path) -> io::Result<()> {
+        let entries = disk::list(&dir.join(LOG)).await?;
+        let mut segments = BTreeMap::new();
+        for entry in &entries {
+            if let Some(id) = SegmentId::parse(&entry.name) {
+                if segments.insert(id.number, (id, entry.length)).is_some() {
+                    return Err(io::Error::other(format!("two segments of the log have the number of {id}")));
+                }
+            } else if let Some(id) = entry.name.strip_suffix(".index").and_then(SegmentId::parse)
+                && segments.get(&id.number).is_none_or(|(segment, _)| *segment != id)
+            {
+                self.leftovers.push(id.index_path(dir));
+            }
+        }
+        let indexes =
+            stream::iter(segments.into_values()).map(async |it| (it, log::read_index(dir, it.0).await));
+        let mut indexes = indexes.buffered(CONCURRENT_INDEX_READS);
+        while let Some(((id, bytes), index)) = indexes.next().await {
+            let (stage, extents) = match index {
+                Some(extents) => (Stage::Indexed, extents),
+                None => {
+                    let recovered = log::read_segment(dir, id).await?;
+                    self.has_rot |= recovered.has_rot || recovered.is_incomplete;
+                    (
+                        if recovered.is_incomplete { Stage::Incomplete } else { Stage::Closed },
+                        recovered.extents,
+                    )
+                }
+            };
+            self.log.insert(Segment::found(dir, id, stage, bytes, runtime::now()));
+            for (handle, extent) in extents {
+                if let Some(replica) = self.replicas.get_mut(handle) {
+                    replica.recover(extent, &mut self.log);
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 fn check_is_formatted_or_empty(dir: &Path, entries: &[Entry]) -> Result<(), OpenError> {
@@ -80,11 +194,11 @@ async fn lock(dir: &Path, timeout: Duration) -> io::Result<Arc<dyn File>> {
     }
 }
 
-async fn establish_identity(dir: &Path, has_chunks: bool) -> Result<Identity, OpenError> {
+async fn establish_identity(dir: &Path, has_replicas: bool) -> Result<Identity, OpenError> {
     let new_disk = DiskId(runtime::random());
     let identity = match Identity::load(dir).await? {
         // Without its replicas it is a new disk, or it would report that they were empty (S10).
-        Some((old, _)) if !has_chunks => Identity { disk: new_disk, ..old },
+        Some((old, _)) if !has_replicas => Identity { disk: new_disk, ..old },
         Some((identity, true)) => return Ok(identity),
         Some((identity, false)) => {
             runtime::cover("one copy of a disk's identity was damaged");
@@ -97,35 +211,4 @@ async fn establish_identity(dir: &Path, has_chunks: bool) -> Result<Identity, Op
     };
     identity.save(dir).await.map_err(|error| OpenError::Io { dir: dir.to_owned(), error })?;
     Ok(identity)
-}
-
-impl Shared {
-    async fn find_replicas(self: &Arc<Self>) -> io::Result<()> {
-        let chunks = self.dir.join(CHUNKS);
-        disk::sync_dir(&chunks).await?;
-        self.replay_or_postpone().await?;
-        for entry in disk::list(&chunks).await? {
-            let Some((handle, version)) = parse_replica_name(&entry.name).filter(|_| !entry.is_dir) else {
-                let path = chunks.join(&entry.name);
-                if entry.name.starts_with(INCOMING) {
-                    remove_leftover(&path).await;
-                } else {
-                    tracing::warn!(path = %path.display(), "this isn't a replica, and is left alone");
-                }
-                continue;
-            };
-            let other = self.table.lock().get(handle).map(|other| other.version);
-            if other.is_none_or(|other| other < version) {
-                let length = entry.length.try_into().unwrap_or(u32::MAX);
-                self.table.lock().insert(handle, version, length).is_cache_trusted = false;
-            }
-            if let Some(other) = other {
-                runtime::cover("a crash left two versions of a replica");
-                if let Err(error) = self.quarantine_file(handle, other.min(version)).await {
-                    self.write_failed(&error);
-                }
-            }
-        }
-        Ok(())
-    }
 }

@@ -1,138 +1,186 @@
-//! Removing replicas, and keeping in quarantine for a while those bytes that may be needed if a removal or a cut was a
-//! mistake (S11, S20).
+//! Removing replicas, and keeping in quarantine those bytes that may be needed if a removal, a cut or giving up on a frame
+//! was a mistake (S10, S11, S20).
 
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
-use protocol::{Handle, Version};
-use runtime::disk::{self, Entry, File, Mode};
+use protocol::{ChunkDigest, Handle};
+use runtime::disk::{self, Entry};
 
-use crate::health::is_out_of_space;
-use crate::layout::{QUARANTINE, replica_name};
-use crate::receive::remove_leftover;
-use crate::sectors::read_until_error;
-use crate::store::Shared;
+use crate::disk::{Disk, ReplicaGuard, remove_leftover};
+use crate::layout::{QUARANTINE, ReplicaName};
+use crate::receive::Draft;
+use crate::scan::examine_rest;
+use crate::state::{Class, Stage};
 use crate::{ReplicaInfo, StoreError};
 
-#[derive(Clone, Copy)]
-pub(crate) enum Removal {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Removal {
     Delete,
     Quarantine,
     Preserve,
 }
 
-impl Shared {
-    /// Returns whether there was a replica, and `should_remove` agreed to its removal.
-    pub async fn remove(
-        self: Arc<Self>,
-        handle: Handle,
-        removal: Removal,
-        should_remove: impl FnOnce(ReplicaInfo) -> bool,
-    ) -> Result<bool, StoreError> {
-        let Some((_guard, replica)) = self.lock_replica(handle).await else { return Ok(false) };
-        if !should_remove(replica.info(handle)) {
-            return Ok(false);
-        }
-        if let Removal::Quarantine | Removal::Preserve = removal {
-            replica.check_replayed(handle)?;
-        }
-        self.drain(handle).await;
-        // So that it is the removal, on its own thread, that frees the blocks.
-        self.table.lock().close_file(handle);
-        let removed = match removal {
-            Removal::Delete => disk::remove(&self.path_of(handle, replica.name_version)).await,
-            Removal::Quarantine => self.quarantine_file(handle, replica.name_version).await,
-            Removal::Preserve => self.preserve_file(handle, replica.name_version).await,
-        };
-        match removed {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(self.write_failed(&error)),
-            _ => self.table.lock().remove(handle),
-        }
-        self.note_activity();
-        if let Removal::Quarantine | Removal::Preserve = removal {
-            self.sync_quarantine().await.map_err(|error| self.write_failed(&error))?;
-        }
-        self.sync_directory().await?;
-        if let Some(last_use) = self.journal.forget(handle) {
-            runtime::on_disk_thread(async move { drop(last_use) }).await;
-        }
-        Ok(true)
+/// Returns whether there was a replica, and `should_remove` agreed to its removal.
+pub async fn remove(
+    disk: Arc<Disk>,
+    handle: Handle,
+    removal: Removal,
+    should_remove: impl FnOnce(ReplicaInfo) -> bool,
+) -> Result<bool, StoreError> {
+    let info = || {
+        let state = disk.state();
+        state.replicas.get(handle).map(|replica| (state.info(replica), replica.name))
+    };
+    if info().is_none() {
+        return Ok(false);
     }
+    let guard = disk.lock(handle).await;
+    if !info().is_some_and(|(info, _)| should_remove(info)) {
+        return Ok(false);
+    }
+    disk.close(handle).await;
+    let Some((ReplicaInfo { length, .. }, name)) = info() else { return Ok(true) };
 
-    pub async fn quarantine_file(&self, handle: Handle, name_version: Version) -> io::Result<()> {
-        let to = self.quarantine_path(&replica_name(handle, name_version));
-        disk::rename(&self.path_of(handle, name_version), &to).await?;
-        self.quarantine_grew.store(true, Relaxed);
-        Ok(())
-    }
-
-    /// Moves a replica's file to quarantine for good: its new name has no time in it, so no sweep deletes it.
-    async fn preserve_file(&self, handle: Handle, name_version: Version) -> io::Result<()> {
-        let to = self.dir.join(QUARANTINE).join(format!("lost_{}", replica_name(handle, name_version)));
-        disk::rename(&self.path_of(handle, name_version), &to).await
-    }
-
-    /// Copies what `file` holds from `position` on, up to any bad sector. A full disk skips the copy, or it could never
-    /// be sealed.
-    pub async fn quarantine_tail(
-        &self,
-        file: &dyn File,
-        handle: Handle,
-        name_version: Version,
-        position: u32,
-    ) -> io::Result<()> {
-        let path = self.quarantine_path(&format!("{}.from{position}", replica_name(handle, name_version)));
-        let copying = async {
-            let copy = disk::open(&path, Mode::Create).await?;
-            let mut copied_bytes = 0;
-            loop {
-                let from = u64::from(position) + copied_bytes;
-                let piece = read_until_error(file, from, self.config.scan_piece_bytes).await.bytes;
-                if piece.is_empty() {
-                    break;
-                }
-                let piece_bytes = piece.len() as u64;
-                copy.write_at(copied_bytes, vec![piece]).await?;
-                copied_bytes += piece_bytes;
-            }
-            self.watchdog.write(copy.sync()).await?;
-            self.sync_quarantine().await
-        };
-        let Err(error) = copying.await else { return Ok(()) };
-        remove_leftover(&path).await;
-        if !is_out_of_space(&error) {
-            return Err(error);
+    let whole_name = ReplicaName { is_whole: true, ..name };
+    let kept_path = match removal {
+        Removal::Delete => None,
+        Removal::Quarantine => Some(expiring_path(&disk, whole_name)),
+        Removal::Preserve => Some(disk.dir.join(QUARANTINE).join(format!("lost_{whole_name}"))),
+    };
+    if let Some(kept_path) = kept_path.as_ref().filter(|_| !name.is_whole) {
+        let mut copy = Draft::create(&disk, handle, Class::Repair).await?;
+        copy.copy_from(handle, 0..length).await?;
+        if removal == Removal::Preserve {
+            link_unreadable_segments(&disk, &guard).await?;
         }
-        runtime::cover("no room to quarantine a tail");
-        tracing::warn!(%handle, position, "the disk is full, so what a seal cuts off isn't kept in quarantine");
-        Ok(())
+        copy.rename(kept_path).await?;
+        sync_quarantine(&disk).await?;
     }
-
-    /// Names begin with the time, so that they sort oldest first.
-    fn quarantine_path(&self, name: &str) -> PathBuf {
-        let (seconds, unique) = (since_epoch().as_secs(), runtime::random() as u32);
-        self.dir.join(QUARANTINE).join(format!("{seconds:012}_{unique:08x}_{name}"))
+    let path = name.path(&disk.dir);
+    disk.state().locked_replica(handle).0.is_being_removed = true;
+    let removed = match kept_path.as_ref().filter(|_| name.is_whole) {
+        Some(kept_path) => disk::rename(&path, kept_path).await,
+        None => disk::remove(&path).await,
+    };
+    if let Some(error) = removed.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
+        return Err(disk.write_failed(&error));
     }
-
-    pub async fn sync_quarantine(&self) -> io::Result<()> {
-        self.quarantine_grew.store(true, Relaxed);
-        self.watchdog.write(disk::sync_dir(&self.dir.join(QUARANTINE))).await
+    if kept_path.is_some() && name.is_whole {
+        sync_quarantine(&disk).await?;
     }
+    // Until the removal is durable the replica could come back, so the log keeps its extents.
+    disk.sync_chunks_directory().await?;
+    disk.change(|state| {
+        state.replicas.remove(handle, &mut state.log);
+        state.is_active = true;
+    });
+    Ok(true)
+}
 
-    /// Brings the quarantine back within its limits.
-    pub async fn sweep_quarantine(&self, disk_bytes: u64) -> io::Result<()> {
-        let dir = self.dir.join(QUARANTINE);
-        let entries = disk::list(&dir).await?;
-        let max_bytes = self.config.quarantine_bytes.min(disk_bytes / 20);
-        let oldest_kept = since_epoch().saturating_sub(self.config.quarantine_max_age);
-        for entry in expired(&entries, max_bytes, oldest_kept) {
-            remove_leftover(&dir.join(&entry.name)).await;
+/// Copies what a replica holds from `position` on. A full disk skips the copy, or it could never be sealed.
+pub async fn keep_tail(disk: &Arc<Disk>, guard: &ReplicaGuard<'_>, position: u32) -> Result<(), StoreError> {
+    let handle = guard.handle;
+    let (name, length) = {
+        let mut state = disk.state();
+        let (replica, _) = state.locked_replica(handle);
+        (ReplicaName { is_whole: true, ..replica.name }, replica.length)
+    };
+    if length <= position {
+        return Ok(());
+    }
+    runtime::cover("a seal cut a replica short");
+    let copying = async {
+        let mut copy = Draft::create(disk, handle, Class::Tail).await?;
+        copy.copy_from(handle, position..length).await?;
+        copy.rename(&expiring_path(disk, format!("{name}.from{position}"))).await?;
+        sync_quarantine(disk).await
+    };
+    match copying.await {
+        Err(StoreError::Full) => {
+            runtime::cover("no room to quarantine a tail");
+            tracing::warn!(%handle, position, "the disk is full, so what a seal cuts off isn't kept in quarantine");
+            Ok(())
         }
-        Ok(())
+        copied => copied,
     }
+}
+
+/// Gives up on the frame that follows `after`, which only an operator can ask for (S10).
+///
+/// The replica stays in quarantine, in case its sectors read again. The copy that takes its place has zeros for them. So
+/// from then on the bad sector is rot like any other, and the frames around it still count towards the seal.
+pub async fn give_up(disk: Arc<Disk>, handle: Handle, after: ChunkDigest) -> Result<(), StoreError> {
+    let guard = disk.lock_closed(handle).await.ok_or(StoreError::NoReplica)?;
+    disk.state().check_writable()?;
+    if examine_rest(&disk, handle, after, u32::MAX).await.is_ok() {
+        return Ok(());
+    }
+    disk.check_drive_reads().await?;
+    let (name, length) = {
+        let mut state = disk.state();
+        let (replica, _) = state.locked_replica(handle);
+        (replica.name, replica.length)
+    };
+    let mut copy = Draft::create(&disk, handle, Class::Repair).await?;
+    copy.copy_from(handle, 0..length).await?;
+    // A link, so that the replica's name always leads to the original or to the copy. After a crash that left neither,
+    // the seal would go on without the frames that can be read.
+    let kept = lasting_path(&disk, name);
+    disk.write(disk::hard_link(&name.path(&disk.dir), &kept)).await?;
+    link_unreadable_segments(&disk, &guard).await?;
+    sync_quarantine(&disk).await?;
+    runtime::cover("an unreadable replica is given up on");
+    tracing::warn!(%handle, kept = %kept.display(), "an operator has given up on an unreadable replica");
+    copy.install(&guard, name.version, length).await
+}
+
+/// Links into quarantine each segment that may have bytes of the replica which can't be read.
+async fn link_unreadable_segments(disk: &Disk, guard: &ReplicaGuard<'_>) -> Result<(), StoreError> {
+    let segments: Vec<_> = {
+        let mut state = disk.state();
+        let (replica, log) = state.locked_replica(guard.handle);
+        let has_extent = |number| replica.extents().iter().any(|extent| extent.segment == number);
+        let unreadable = log.all().filter(|segment| match segment.stage {
+            Stage::Incomplete => replica.may_be_short || has_extent(segment.id.number),
+            _ => segment.has_read_error && has_extent(segment.id.number),
+        });
+        unreadable.map(|segment| (segment.id, segment.path.clone())).collect()
+    };
+    for (id, path) in segments {
+        disk.write(disk::hard_link(&path, &lasting_path(disk, id))).await?;
+    }
+    Ok(())
+}
+
+/// These names begin with the time, so that they sort oldest first.
+pub fn expiring_path(disk: &Disk, name: impl std::fmt::Display) -> PathBuf {
+    let (seconds, unique) = (since_epoch().as_secs(), runtime::random() as u32);
+    disk.dir.join(QUARANTINE).join(format!("{seconds:012}_{unique:08x}_{name}"))
+}
+
+/// No sweep takes a file of this name.
+fn lasting_path(disk: &Disk, name: impl std::fmt::Display) -> PathBuf {
+    disk.dir.join(QUARANTINE).join(format!("unreadable_{:08x}_{name}", runtime::random() as u32))
+}
+
+async fn sync_quarantine(disk: &Disk) -> Result<(), StoreError> {
+    disk.state().quarantine_grew = true;
+    disk.write(disk::sync_dir(&disk.dir.join(QUARANTINE))).await
+}
+
+/// Brings the quarantine back within its limits.
+pub async fn sweep(disk: &Disk) -> io::Result<()> {
+    let dir = disk.dir.join(QUARANTINE);
+    let entries = disk::list(&dir).await?;
+    let max_bytes = disk.config.quarantine_bytes.min(disk.state().space.total_bytes / 20);
+    let oldest_kept = since_epoch().saturating_sub(disk.config.quarantine_max_age);
+    for entry in expired(&entries, max_bytes, oldest_kept) {
+        remove_leftover(&dir.join(&entry.name)).await;
+    }
+    Ok(())
 }
 
 /// Files that aren't named as we name them are somebody else's, and are left alone.

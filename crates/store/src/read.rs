@@ -1,83 +1,140 @@
-//! Serving a replica's bytes.
+//! Reading a replica's bytes, from memory, the log and its file, a turn at a time.
 
+use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use protocol::{Handle, Version};
-use runtime::disk::{self, File, Mode};
+use protocol::Handle;
+use runtime::disk::{File, Mode};
 
 use crate::StoreError;
-use crate::replica_table::Replica;
-use crate::sectors::{PartialRead, read_until_error};
-use crate::store::Shared;
+use crate::disk::Disk;
+use crate::error::is_resource_exhaustion;
+use crate::span::{self, Place, Span};
+use crate::state::{Access, Class};
 
-impl Shared {
-    /// Gives what could be read, and the error that stopped it short, if one did.
-    pub async fn read(
-        self: &Arc<Self>,
-        handle: Handle,
-        version: Version,
-        position: u32,
-        length: u32,
-    ) -> Result<(Bytes, Option<StoreError>), StoreError> {
-        let mut guard = None;
-        loop {
-            let replica = self.table.lock().get(handle).filter(|replica| replica.version == version);
-            let replica = replica.ok_or(StoreError::NoReplica)?;
-            let length = length.min(replica.length.saturating_sub(position));
-            if replica.unreplayed_from.is_some_and(|from| position + length > from) {
-                return Err(StoreError::Unreplayed(handle));
-            }
-            match self.read_file(handle, replica, position, length).await {
-                Ok(PartialRead { bytes, error }) => {
-                    return Ok((bytes, error.map(|it| self.read_failed(handle, &it))));
-                }
-                // Its name may be changing. Under the replica's lock, the table and the directory agree.
-                Err(error) if error.kind() == io::ErrorKind::NotFound && guard.is_none() => {
-                    runtime::cover("a read raced with a rename");
-                    guard = Some(self.chunk_locks.lock(handle).await);
-                }
-                Err(error) => return Err(self.read_failed(handle, &error)),
-            }
-        }
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    /// Whatever is nearest.
+    Cache,
+    /// What would be there after a power cut.
+    Drive,
+}
+
+/// The start of a range, and the error that stopped it short, if one did.
+pub struct PartialRead {
+    pub pieces: Vec<Bytes>,
+    pub error: Option<StoreError>,
+    /// How many of the bytes that follow are in the sector that couldn't be read.
+    pub unreadable_bytes: usize,
+}
+
+impl PartialRead {
+    fn failed(error: StoreError) -> Self {
+        Self { pieces: Vec::new(), error: Some(error), unreadable_bytes: 0 }
     }
 
-    async fn read_file(
-        self: &Arc<Self>,
-        handle: Handle,
-        replica: Replica,
-        position: u32,
-        length: u32,
-    ) -> io::Result<PartialRead> {
-        if length == 0 {
-            return Ok(PartialRead { bytes: Bytes::new(), error: None });
+    pub fn joined(&self) -> Bytes {
+        match &self.pieces[..] {
+            [only] => only.clone(),
+            pieces => pieces.concat().into(),
         }
-        let permit = self.read_permits.clone().acquire_owned().await.expect("it is never closed");
-        let shared = self.clone();
-        // The permit goes with the thread, which a hung disk keeps long after the reader has given up.
-        runtime::on_disk_thread(async move {
-            let _permit = permit;
-            let reading = async {
-                let file = shared.file(handle, replica, Mode::Read).await?;
-                Ok(read_until_error(&*file, position.into(), length as usize).await)
-            };
-            shared.watchdog.read(reading).await
-        })
-        .await
     }
+}
 
-    /// A replica's file, which is kept open for the next append or read.
-    pub async fn file(&self, handle: Handle, replica: Replica, mode: Mode) -> io::Result<Arc<dyn File>> {
-        if let Some(borrower) = self.journal.borrower(handle) {
-            return Ok(borrower.file.clone());
+/// Without an error, it stops short only where the replica does.
+pub async fn read(
+    disk: &Arc<Disk>,
+    handle: Handle,
+    positions: Range<u32>,
+    class: Class,
+    source: Source,
+) -> PartialRead {
+    let planned = {
+        let state = disk.state();
+        state
+            .replicas
+            .get(handle)
+            .map(|replica| replica.spans(positions, source == Source::Cache, &state.log))
+    };
+    let Some(mut spans) = planned else { return PartialRead::failed(StoreError::NoReplica) };
+    let mut pieces = Vec::new();
+    while let Some(next) = spans.front() {
+        if let Place::Memory(bytes) = &next.place {
+            pieces.push(bytes.clone());
+            spans.pop_front();
+            continue;
         }
-        if let Some(file) = self.table.lock().file(handle, mode) {
-            return Ok(file);
+        let (taken, read) = read_one_turn(disk, &mut spans, class, source).await;
+        let is_short =
+            read.pieces.last().is_none_or(|last| last.len() < taken[read.pieces.len() - 1].length as usize);
+        pieces.extend(read.pieces);
+        if read.error.is_some() || is_short {
+            return PartialRead { pieces, ..read };
         }
-        let file = disk::open(&self.path_of(handle, replica.name_version), mode).await?;
-        let limit = self.config.open_files.saturating_sub(self.journal.open_files());
-        self.table.lock().keep_open(handle, replica.serial, file.clone(), mode, limit);
-        Ok(file)
+    }
+    PartialRead { pieces, error: None, unreadable_bytes: 0 }
+}
+
+/// Takes as many of `spans` as one turn allows, and returns them with a piece for each that it could read.
+pub async fn read_one_turn(
+    disk: &Arc<Disk>,
+    spans: &mut VecDeque<Span>,
+    class: Class,
+    source: Source,
+) -> (Vec<Span>, PartialRead) {
+    let mode = if source == Source::Cache { Mode::Read } else { Mode::ReadDirect };
+    let wanted_bytes = span::cost_bytes(spans);
+    let begin = |granted_bytes| {
+        let (disk, taken) = (disk.clone(), span::take_for_one_turn(spans, granted_bytes));
+        async move {
+            let read = read_spans(&disk, &taken, mode).await;
+            (taken, read)
+        }
+    };
+    disk.transfer(class, Access::Read, wanted_bytes, begin).await
+}
+
+async fn read_spans(disk: &Disk, spans: &[Span], mode: Mode) -> PartialRead {
+    let mut file = None;
+    if let Some(span) = spans.iter().find(|span| matches!(span.place, Place::File { .. })) {
+        match open_replica(disk, span.handle, mode).await {
+            Ok(opened) => file = Some(opened),
+            Err(error) => return PartialRead::failed(error),
+        }
+    }
+    let (pieces, error) = span::read_spans(spans, file.as_deref(), mode).await;
+    let Some(error) = error else { return PartialRead { pieces, error: None, unreadable_bytes: 0 } };
+    let (span, piece) = spans.iter().zip(&pieces).next_back().expect("the read of some span failed");
+    if let Place::Log { segment, .. } = &span.place {
+        disk.state().log.note_read_error(segment);
+    }
+    let unreadable_bytes = if is_resource_exhaustion(&error) { 0 } else { span.rest_of_sector(piece.len()) };
+    PartialRead { error: Some(disk.read_failed(span.handle, &error)), pieces, unreadable_bytes }
+}
+
+/// A read takes no lock, so the file's name may change under it. It then tries the name that the file is being given.
+async fn open_replica(disk: &Disk, handle: Handle, mode: Mode) -> Result<Arc<dyn File>, StoreError> {
+    let mut tried = Vec::new();
+    loop {
+        let names = {
+            let state = disk.state();
+            let replica = state.replicas.get(handle).filter(|it| tried.is_empty() || !it.is_being_removed);
+            replica.map(|replica| [Some(replica.name), replica.next_name])
+        };
+        let untried =
+            names.ok_or(StoreError::NoReplica)?.into_iter().flatten().find(|it| !tried.contains(it));
+        let Some(name) = untried else {
+            return Err(disk.read_failed(handle, &io::ErrorKind::NotFound.into()));
+        };
+        match span::open_for_reading(&name.path(&disk.dir), mode).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                runtime::cover("a read raced with a rename");
+                tried.push(name);
+            }
+            opened => return opened.map_err(|error| disk.read_failed(handle, &error)),
+        }
     }
 }

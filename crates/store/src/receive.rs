@@ -1,210 +1,192 @@
-//! Taking in a copy of a chunk (S21).
+//! Writing a whole replica under a temporary name, and putting it in place: a copy from other disks (S21), or of our own.
 
-use std::mem;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::{ChunkDigest, Handle, Version};
-use runtime::Instant;
 use runtime::disk::{self, File, Mode};
 
 use crate::StoreError;
-use crate::layout::{CHUNKS, INCOMING};
-use crate::replica_table::Damage;
-use crate::store::{Shared, run_to_completion};
-use crate::verify::Verifier;
+use crate::disk::{Disk, ReplicaGuard, remove_leftover, run_to_completion};
+use crate::layout::{CHUNKS, INCOMING, ReplicaName};
+use crate::read::{Source, read};
+use crate::state::{Access, Class, Damage};
+use crate::verifier::Verifier;
 
-/// How long a piece of a copy waits for slow appends. They may be slow for reasons of their own, and the copy must
-/// still make progress.
-const YIELD_TIMEOUT: Duration = Duration::from_millis(100);
-/// An append may wait for three of a copy's flushes, so each is only what the disk writes in this time, within reason.
-const FLUSH_DURATION: Duration = Duration::from_millis(5);
-const FLUSH_BYTES_MIN: usize = 128 << 10;
+/// A file that nobody sees until it is given its real name. Dropping it discards it.
+pub(crate) struct Draft {
+    disk: Arc<Disk>,
+    class: Class,
+    /// `None` once it has its real name.
+    path: Option<PathBuf>,
+    file: Arc<dyn File>,
+    written_bytes: u64,
+}
+
+impl Draft {
+    pub async fn create(disk: &Arc<Disk>, handle: Handle, class: Class) -> Result<Self, StoreError> {
+        let path = disk.dir.join(CHUNKS).join(format!("{INCOMING}{handle}-{:016x}", runtime::random()));
+        let file = disk::open(&path, Mode::Create).await.map_err(|error| disk.write_failed(&error))?;
+        Ok(Self { disk: disk.clone(), class, path: Some(path), file, written_bytes: 0 })
+    }
+
+    /// Each turn's bytes are synced within that turn, so that none pile up for an append to wait behind.
+    async fn write(&mut self, mut bytes: Bytes) -> Result<(), StoreError> {
+        while !bytes.is_empty() {
+            let wanted_bytes = bytes.len();
+            let begin = |granted_bytes: usize| {
+                let (file, position) = (self.file.clone(), self.written_bytes);
+                let piece = bytes.split_to(granted_bytes.min(wanted_bytes));
+                self.written_bytes += piece.len() as u64;
+                async move {
+                    file.write_at(position, vec![piece]).await?;
+                    file.sync().await
+                }
+            };
+            let written = self.disk.transfer(self.class, Access::Write, wanted_bytes, begin).await;
+            written.map_err(|error| self.disk.write_failed(&error))?;
+        }
+        Ok(())
+    }
+
+    /// Adds a part of one of the disk's own replicas, with zeros for what can't be read. Returns why not, if there was any.
+    pub async fn copy_from(
+        &mut self,
+        handle: Handle,
+        positions: Range<u32>,
+    ) -> Result<Option<StoreError>, StoreError> {
+        let (mut position, mut read_error) = (positions.start, None);
+        while position < positions.end {
+            let end = positions.end.min(position.saturating_add(self.disk.config.piece_bytes()));
+            let read = read(&self.disk, handle, position..end, self.class, Source::Drive).await;
+            let mut bytes = read.pieces.concat();
+            match read.error {
+                // A whole replica's file has ended early.
+                None => bytes.resize((end - position) as usize, 0),
+                Some(error) if bytes.is_empty() && read.unreadable_bytes == 0 => return Err(error),
+                Some(error) => {
+                    self.disk.check_drive_reads().await?;
+                    bytes.resize(bytes.len() + read.unreadable_bytes, 0);
+                    read_error = read_error.or(Some(error).filter(|_| read.unreadable_bytes > 0));
+                }
+            }
+            position += bytes.len() as u32;
+            self.write(bytes.into()).await?;
+        }
+        Ok(read_error)
+    }
+
+    /// The new name isn't durable yet.
+    pub async fn rename(&mut self, to: &Path) -> Result<(), StoreError> {
+        let path = self.path.as_deref().expect("it is renamed once");
+        disk::rename(path, to).await.map_err(|error| self.disk.write_failed(&error))?;
+        self.path = None;
+        Ok(())
+    }
+
+    /// Makes the file this disk's whole replica of a closed chunk, in place of any other.
+    pub async fn install(
+        mut self,
+        guard: &ReplicaGuard<'_>,
+        version: Version,
+        length: u32,
+    ) -> Result<(), StoreError> {
+        assert_eq!(self.written_bytes, u64::from(length), "a replica is installed only when it is all there");
+        let (disk, handle) = (self.disk.clone(), guard.handle);
+        let name = ReplicaName { handle, version, is_whole: true };
+        let old_name = disk.state().replicas.get(handle).map(|old| old.name);
+        self.rename(&name.path(&disk.dir)).await?;
+        let synced = disk.sync_chunks_directory().await;
+        if synced.is_err() && old_name != Some(name) {
+            remove_leftover(&name.path(&disk.dir)).await;
+            return synced;
+        }
+        disk.change(|state| {
+            state.replicas.insert(name, length, &mut state.log);
+            state.is_active = true;
+            if synced.is_err() {
+                // The old file is gone for now, but a power cut could bring it back.
+                state.replicas.note_damage(handle, Damage::Mismatched);
+            }
+        });
+        if let Some(old_name) = old_name.filter(|old_name| *old_name != name) {
+            // A crash before this is durable leaves both, and the next start keeps the newer.
+            remove_leftover(&old_name.path(&disk.dir)).await;
+        }
+        synced
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        self.disk.state().abandoned.extend(self.path.take());
+    }
+}
 
 /// A copy on its way in. Nobody sees it until it is [finished](Self::finish), and dropping it discards it.
 pub struct Incoming {
-    shared: Arc<Shared>,
+    /// Taken by each write, and put back only by one that succeeds (S6).
+    draft: Option<Draft>,
     handle: Handle,
     version: Version,
     expected: ChunkDigest,
     verifier: Verifier,
-    /// Taken by each write, and put back only by one that succeeds (S6).
-    file: Option<Arc<dyn File>>,
-    /// `None` once the file has its real name.
-    draft_path: Option<PathBuf>,
     written_bytes: usize,
-    synced_bytes: usize,
 }
 
 impl Incoming {
     pub(crate) async fn begin(
-        shared: Arc<Shared>,
+        disk: Arc<Disk>,
         handle: Handle,
         version: Version,
         expected: ChunkDigest,
     ) -> Result<Self, StoreError> {
-        shared.check_writable()?;
-        shared.check_not_superseded(handle, version)?;
-        let path = shared.draft_path(handle);
-        let file = disk::open(&path, Mode::Create).await.map_err(|error| shared.write_failed(&error))?;
-        Ok(Self {
-            shared,
-            handle,
-            version,
-            expected,
-            verifier: Verifier::new(handle, ChunkDigest::default()),
-            file: Some(file),
-            draft_path: Some(path),
-            written_bytes: 0,
-            synced_bytes: 0,
-        })
+        disk.state().check_writable()?;
+        check_not_superseded(&disk, handle, version)?;
+        let draft = Some(Draft::create(&disk, handle, Class::Repair).await?);
+        let verifier = Verifier::new(handle, ChunkDigest::default());
+        Ok(Self { draft, handle, version, expected, verifier, written_bytes: 0 })
     }
 
     /// Adds the chunk's next bytes, cut anywhere. After an error, the copy can only be dropped.
     pub async fn write(&mut self, piece: Bytes) -> Result<(), StoreError> {
-        let file = self.file.take().ok_or(StoreError::BadCopy(self.handle))?;
-        self.shared.check_writable()?;
-        let position = self.written_bytes as u64;
+        let mut draft = self.draft.take().ok_or(StoreError::BadCopy(self.handle))?;
+        draft.disk.state().check_writable()?;
         self.written_bytes += piece.len();
         if self.written_bytes > self.expected.length as usize
             || self.verifier.feed(&piece, |_, _, _| ()).is_err()
         {
             return Err(StoreError::BadCopy(self.handle));
         }
-        file.write_at(position, vec![piece]).await.map_err(|error| self.shared.write_failed(&error))?;
-        self.file = Some(file);
-        if self.written_bytes - self.synced_bytes >= self.shared.config.copy_sync_bytes {
-            self.sync().await?;
-        }
+        draft.write(piece).await?;
+        self.draft = Some(draft);
         Ok(())
-    }
-
-    /// Like [`write`](Self::write), but until `deadline` it yields to the disk's appends, if there are any: one piece
-    /// of one copy is written at a time, and it waits a little while appends are slow.
-    pub async fn write_between_appends(
-        &mut self,
-        mut piece: Bytes,
-        deadline: Instant,
-    ) -> Result<(), StoreError> {
-        let shared = self.shared.clone();
-        if runtime::now() >= deadline || !self.competes_with_appends() {
-            return self.write(piece).await;
-        }
-        let _guard = runtime::timeout_at(deadline, shared.copy_lock.lock()).await;
-        let deadline = deadline.min(runtime::now() + YIELD_TIMEOUT);
-        while let Some(slow_until) = { shared.meter.lock().slow_until() }
-            .filter(|slow_until| runtime::now() < deadline.min(*slow_until))
-        {
-            runtime::cover("a copy waits for slow appends");
-            runtime::sleep_until(slow_until.min(deadline)).await;
-        }
-        let capacity = shared.capacity.lock().estimate(runtime::now()).unwrap_or(u64::MAX);
-        let flush_bytes = ((capacity as f64 * FLUSH_DURATION.as_secs_f64()) as usize).max(FLUSH_BYTES_MIN);
-        while !piece.is_empty() {
-            self.write(piece.split_to(flush_bytes.min(piece.len()))).await?;
-            self.sync().await?;
-        }
-        Ok(())
-    }
-
-    /// Whether the disk is taking appends, which would wait behind this copy's flushes.
-    pub fn competes_with_appends(&self) -> bool {
-        self.shared.meter.lock().is_taking_appends(runtime::now())
     }
 
     pub fn written_bytes(&self) -> usize {
         self.written_bytes
     }
 
-    /// Flushes what has been written, so that it doesn't pile up for an append to wait behind.
-    pub async fn sync(&mut self) -> Result<(), StoreError> {
-        let file = self.file.take().ok_or(StoreError::BadCopy(self.handle))?;
-        self.shared.watchdog.write(file.sync()).await.map_err(|error| self.shared.write_failed(&error))?;
-        (self.synced_bytes, self.file) = (self.written_bytes, Some(file));
-        Ok(())
-    }
-
     /// Makes the copy this disk's replica, in place of any at the same version or an older one.
-    pub async fn finish(mut self) -> Result<(), StoreError> {
-        if self.verifier.digest != self.expected {
-            return Err(StoreError::BadCopy(self.handle));
-        }
-        self.sync().await?;
-        self.file = None;
-        run_to_completion(self.install()).await
-    }
-
-    async fn install(mut self) -> Result<(), StoreError> {
-        let (shared, handle, version) = (self.shared.clone(), self.handle, self.version);
-        let _guard = shared.chunk_locks.lock(handle).await;
-        shared.check_not_superseded(handle, version)?;
-        shared.drain(handle).await;
-        if version == handle.lease.version {
-            shared.checkpoint_if_journaled(handle).await?;
-        }
-        let old = shared.table.lock().get(handle).map(|old| old.name_version);
-        let path = shared.path_of(handle, version);
-        let draft_path = self.draft_path.as_deref().expect("it is installed once");
-        disk::rename(draft_path, &path).await.map_err(|error| shared.write_failed(&error))?;
-        self.draft_path = None;
-        if let Err(error) = shared.sync_directory().await {
-            if old == Some(version) {
-                // The old file is gone for now, but a power cut could bring it back.
-                let mut table = shared.table.lock();
-                table.insert(handle, version, self.expected.length);
-                table.note_damage(handle, Damage::Mismatched);
-            } else {
-                remove_leftover(&path).await;
-            }
-            return Err(error);
-        }
-        // Closing a file that has lost its name frees its blocks, which is too slow to do under the lock.
-        let old_file = (shared.journal.forget(handle), shared.table.lock().close_file(handle));
-        shared.table.lock().insert(handle, version, self.expected.length);
-        drop(old_file);
-        if let Some(old) = old.filter(|old| *old != version) {
-            // A crash before this is durable leaves both, and the next start keeps the newer.
-            remove_leftover(&shared.path_of(handle, old)).await;
-        }
-        shared.note_activity();
-        Ok(())
+    pub async fn finish(self) -> Result<(), StoreError> {
+        let Self { draft, handle, version, expected, verifier, .. } = self;
+        let draft = draft.filter(|_| verifier.digest == expected).ok_or(StoreError::BadCopy(handle))?;
+        run_to_completion(async move {
+            let disk = draft.disk.clone();
+            let guard = disk.lock(handle).await;
+            check_not_superseded(&disk, handle, version)?;
+            disk.close(handle).await;
+            draft.install(&guard, version, expected.length).await
+        })
+        .await
     }
 }
 
-impl Drop for Incoming {
-    fn drop(&mut self) {
-        self.shared.abandoned.lock().extend(self.draft_path.take());
-    }
-}
-
-impl Shared {
-    /// A fresh name for a copy that isn't whole yet.
-    pub fn draft_path(&self, handle: Handle) -> PathBuf {
-        self.dir.join(CHUNKS).join(format!("{INCOMING}{handle}-{:016x}", runtime::random()))
-    }
-
-    fn check_not_superseded(&self, handle: Handle, version: Version) -> Result<(), StoreError> {
-        match self.table.lock().get(handle) {
-            Some(ours) if ours.name_version > version => {
-                Err(StoreError::Superseded { handle, version: ours.name_version })
-            }
-            _ => Ok(()),
-        }
-    }
-
-    pub async fn discard_abandoned_copies(&self) {
-        let abandoned = mem::take(&mut *self.abandoned.lock());
-        for path in abandoned {
-            remove_leftover(&path).await;
-        }
-    }
-}
-
-/// Removes a file that nothing refers to. If that fails, the next start finds it.
-pub(crate) async fn remove_leftover(path: &Path) {
-    if let Err(error) = disk::remove(path).await {
-        tracing::debug!(path = %path.display(), %error, "can't remove a leftover file");
+fn check_not_superseded(disk: &Disk, handle: Handle, version: Version) -> Result<(), StoreError> {
+    match disk.state().replicas.get(handle).map(|ours| ours.name.version) {
+        Some(ours) if ours > version => Err(StoreError::Superseded { handle, version: ours }),
+        _ => Ok(()),
     }
 }

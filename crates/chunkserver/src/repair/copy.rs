@@ -9,8 +9,6 @@ use protocol::messages::chunkserver_control::{Adopt, MakeCopy, Pace};
 use protocol::messages::data::{MAX_READ_BYTES, ReportDamage};
 use protocol::messages::replication::Fetch;
 use protocol::{ChunkDigest, Holder, Refusal};
-use runtime::Instant;
-use store::{Incoming, StoreError};
 
 use super::{RepairState, adopt_locked};
 use crate::server::Server;
@@ -18,9 +16,6 @@ use crate::server::Server;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// A copy that hasn't begun by now is dropped, since the leader has stopped waiting for it and asked for another.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
-/// On a disk that is taking appends, a throttled copy is synced about this often.
-const SYNC_INTERVAL: Duration = Duration::from_millis(10);
-const SLICE_BYTES_MIN: usize = 256 << 10;
 
 pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<((), Bytes), Refusal> {
     let Fetch { disk, handle, position, length } = request;
@@ -56,43 +51,14 @@ async fn copy(server: &Server, request: &MakeCopy) -> Result<(), Refusal> {
     let mut fetcher = FrameFetcher::new(server, request);
     while incoming.written_bytes() < chunk.digest.length as usize {
         let frames = fetcher.next_frames().await?;
-        // Both kinds of pace are needed. A long repair is throttled by the coordinator's budget, which is set from
-        // latencies that are a second old. The copies after a failover are over sooner than that, so only this disk can
-        // time them.
-        match request.pace {
-            Pace::SpreadOver(time) => write_paced(&mut incoming, frames, chunk.digest, began, time).await?,
-            Pace::YieldFor(time) => incoming.write_between_appends(frames, began + time).await?,
+        // The disk's queue keeps a copy from slowing appends. This pace is the limit on repair as a whole.
+        if let Pace::SpreadOver(time) = request.pace {
+            let share_done = incoming.written_bytes() as f64 / f64::from(chunk.digest.length);
+            runtime::sleep_until(began + time.mul_f64(share_done)).await;
         }
+        incoming.write(frames).await?;
     }
     Ok(incoming.finish().await?)
-}
-
-/// Writes each byte no sooner than it is due, if the whole chunk is to take `spread_over`.
-async fn write_paced(
-    incoming: &mut Incoming,
-    mut frames: Bytes,
-    whole: ChunkDigest,
-    began: Instant,
-    spread_over: Duration,
-) -> Result<(), StoreError> {
-    let length = whole.length as usize;
-    let is_sliced = !spread_over.is_zero() && incoming.competes_with_appends();
-    let slice_bytes = if is_sliced { slice_bytes(length, spread_over) } else { length };
-    while !frames.is_empty() {
-        let share_done = incoming.written_bytes() as f64 / length as f64;
-        runtime::sleep_until(began + spread_over.mul_f64(share_done)).await;
-        incoming.write(frames.split_to(slice_bytes.min(frames.len()))).await?;
-        if is_sliced {
-            incoming.sync().await?;
-        }
-    }
-    Ok(())
-}
-
-/// An append waits for whatever flush is under way, however low the copy's average rate. So a tighter budget has
-/// to mean smaller flushes, and not just fewer.
-fn slice_bytes(length: usize, spread_over: Duration) -> usize {
-    ((length as f64 * SYNC_INTERVAL.div_duration_f64(spread_over)) as usize).max(SLICE_BYTES_MIN)
 }
 
 /// Takes each frame from whichever source has it whole, so a chunk survives rot in every one of its replicas,

@@ -22,12 +22,6 @@ pub async fn scrub(server: Arc<Server>, request: Scrub) -> Result<Scrubbed, Refu
     };
     let mut scrubbed = Scrubbed::default();
     for nth in (first..first + replicas.len()).map(|nth| nth % replicas.len()) {
-        if store.is_sealing() {
-            // Writers and readers are waiting for the seal, and each of its syncs would queue behind a scrub's read.
-            runtime::cover("a scrub yields to a seal");
-            let busy = || Refusal::Unavailable("the disk is busy with a seal".to_owned());
-            return (scrubbed.bytes > 0).then_some(scrubbed).ok_or_else(busy);
-        }
         let replica = &replicas[nth];
         // Open replicas too, since a quiet file's stays open for minutes. Whatever goes wrong, the store notes it.
         let _ = store.verify(replica.handle).await;

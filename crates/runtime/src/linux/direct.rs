@@ -46,7 +46,9 @@ pub fn read(file: &fs::File, position: u64, length: usize) -> io::Result<Bytes> 
     let mut filled = 0;
     // A read that ends inside a block has met the end of the file.
     while filled < wanted && filled.is_multiple_of(BLOCK_BYTES) {
-        match file.read_at(&mut buffer[start + filled..start + wanted], position - skipped as u64 + filled as u64) {
+        match file
+            .read_at(&mut buffer[start + filled..start + wanted], position - skipped as u64 + filled as u64)
+        {
             Ok(0) => break,
             Ok(bytes) => filled += bytes,
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {}

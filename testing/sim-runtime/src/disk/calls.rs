@@ -76,7 +76,9 @@ impl DiskAccess {
     pub fn open(&self, path: &Path, mode: Mode) -> Io<Arc<dyn File>> {
         let (access, path) = (self.clone(), key(path));
         self.call(move |state| {
-            if matches!(mode, Mode::Create | Mode::WriteDirect) && !state.directories.cached.contains_key(&path) {
+            if matches!(mode, Mode::Create | Mode::WriteDirect)
+                && !state.directories.cached.contains_key(&path)
+            {
                 state.directories.change(None, Some((path.clone(), Node::File(Inode::default()))))?;
             }
             let handle = Arc::new(access.liveness.clone());

@@ -147,7 +147,8 @@ impl Contents {
 
     /// What the range would read as if the file were evicted first.
     pub fn uncached(&self, range: Range<usize>) -> Vec<u8> {
-        let mut read = self.durable.get(range.start..range.end.min(self.durable.len())).unwrap_or_default().to_vec();
+        let mut read =
+            self.durable.get(range.start..range.end.min(self.durable.len())).unwrap_or_default().to_vec();
         for (_, change) in &self.dirty {
             match change {
                 Change::SetLength(length) => read.truncate(length.saturating_sub(range.start)),

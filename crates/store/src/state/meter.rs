@@ -5,40 +5,27 @@ use std::time::Duration;
 use runtime::Instant;
 
 const WINDOW: Duration = Duration::from_secs(1);
-/// A sync whose oldest append waited longer than this counts as slow, and copies yield to it. An append waits for the
-/// slowest of three disks, and should take no more than twice this.
-const SLOW_LATENCY: Duration = Duration::from_millis(25);
 const MAX_SAMPLES: usize = 1024;
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Load {
+pub struct Load {
     pub bytes_per_second: u64,
     /// The 99th percentile, over syncs, of how long the oldest append in each had waited.
     pub latency: Duration,
 }
 
-pub(crate) struct LoadMeter {
+pub struct LoadMeter {
     window_began: Instant,
     bytes: u64,
     syncs: usize,
     /// The most recent latencies in this window.
     latencies: Vec<Duration>,
     last_window: Load,
-    last_sync: Option<Instant>,
-    last_slow_sync: Option<Instant>,
 }
 
 impl LoadMeter {
     pub fn new(now: Instant) -> Self {
-        Self {
-            window_began: now,
-            bytes: 0,
-            syncs: 0,
-            latencies: Vec::new(),
-            last_window: Load::default(),
-            last_sync: None,
-            last_slow_sync: None,
-        }
+        Self { window_began: now, bytes: 0, syncs: 0, latencies: Vec::new(), last_window: Load::default() }
     }
 
     pub fn record(&mut self, now: Instant, bytes: u64, latency: Duration) {
@@ -49,19 +36,6 @@ impl LoadMeter {
             None => self.latencies.push(latency),
         }
         self.syncs += 1;
-        self.last_sync = Some(now);
-        if latency > SLOW_LATENCY {
-            self.last_slow_sync = Some(now);
-        }
-    }
-
-    pub fn is_taking_appends(&self, now: Instant) -> bool {
-        self.last_sync.is_some_and(|last| now - last < WINDOW)
-    }
-
-    /// When appends will stop counting as slow, unless another is.
-    pub fn slow_until(&self) -> Option<Instant> {
-        self.last_slow_sync.map(|last| last + SLOW_LATENCY)
     }
 
     pub fn load(&mut self, now: Instant) -> Load {

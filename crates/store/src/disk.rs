@@ -1,0 +1,314 @@
+//! The owner of a disk's [`State`]. It gives each call to the disk its turn, watches that it returns, and wakes whoever
+//! waits for the state to change.
+
+use std::io;
+use std::mem;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use protocol::Handle;
+use runtime::Instant;
+use runtime::disk::{self, File};
+use tokio::sync::{Notify, oneshot, watch};
+
+use crate::directory_sync::DirectorySyncs;
+use crate::error::{is_out_of_space, is_resource_exhaustion};
+use crate::identity::Identity;
+use crate::layout::{CHUNKS, ReplicaName};
+use crate::state::{self, Access, Class, Damage, Grant, Liveness};
+use crate::{Config, StoreError};
+
+pub type State = state::State<oneshot::Sender<Turn>>;
+
+pub struct Disk {
+    pub dir: PathBuf,
+    pub config: Config,
+    state: Mutex<State>,
+    news: Notify,
+    pub appended: Notify,
+    /// Wakes the watchdog, which doesn't tick while no call is pending.
+    pub call_begun: Notify,
+    pub liveness: watch::Sender<Liveness>,
+    directory_syncs: DirectorySyncs,
+    pub saving_identity: tokio::sync::Mutex<()>,
+    /// When the incomplete segments were last read again.
+    pub last_reread: tokio::sync::Mutex<Option<Instant>>,
+    _lock: Arc<dyn File>,
+}
+
+/// A place in the queue's window, which is given back when this is dropped.
+pub struct Turn {
+    disk: Arc<Disk>,
+    grant: Grant,
+    used_for: Option<Access>,
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.disk.state().queue.finish_turn(self.grant, self.used_for, runtime::now());
+        self.disk.give_turns();
+    }
+}
+
+/// The sole right to change one replica.
+pub struct ReplicaGuard<'a> {
+    disk: &'a Disk,
+    pub handle: Handle,
+}
+
+impl Drop for ReplicaGuard<'_> {
+    fn drop(&mut self) {
+        self.disk.change(|state| state.locked.remove(&self.handle));
+    }
+}
+
+/// A call that the watchdog counts as pending, until this is dropped.
+struct Pending<'a> {
+    disk: &'a Disk,
+    access: Access,
+    number: u64,
+    has_returned: bool,
+}
+
+impl Drop for Pending<'_> {
+    fn drop(&mut self) {
+        self.disk.state().watchdog.end(self.access, self.number, self.has_returned);
+    }
+}
+
+impl Disk {
+    pub fn new(dir: &Path, config: Config, state: State, lock: Arc<dyn File>) -> Self {
+        Self {
+            dir: dir.to_owned(),
+            config,
+            state: Mutex::new(state),
+            news: Notify::new(),
+            appended: Notify::new(),
+            call_begun: Notify::new(),
+            liveness: watch::Sender::default(),
+            directory_syncs: DirectorySyncs::default(),
+            saving_identity: tokio::sync::Mutex::default(),
+            last_reread: tokio::sync::Mutex::default(),
+            _lock: lock,
+        }
+    }
+
+    /// For a look, or for a change that nobody waits for. It is never held across an `await`.
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
+    /// Changes the state, and wakes those whom the state says that the change concerns.
+    pub fn step<T>(&self, step: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state();
+        let outcome = step(&mut state);
+        let has_news = mem::take(&mut state.has_news);
+        let has_outcomes = !state.appended.is_empty();
+        drop(state);
+        if has_news {
+            self.news.notify_waiters();
+        }
+        if has_outcomes {
+            self.appended.notify_one();
+        }
+        outcome
+    }
+
+    /// Changes the state, and wakes all who wait for it.
+    pub fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        self.step(|state| {
+            state.has_news = true;
+            change(state)
+        })
+    }
+
+    pub async fn until<T>(&self, mut poll: impl FnMut(&mut State) -> Option<T>) -> T {
+        loop {
+            let news = self.news.notified();
+            if let Some(outcome) = poll(&mut self.state()) {
+                return outcome;
+            }
+            news.await;
+        }
+    }
+
+    pub async fn lock(&self, handle: Handle) -> ReplicaGuard<'_> {
+        self.until(|state| state.locked.insert(handle).then_some(())).await;
+        ReplicaGuard { disk: self, handle }
+    }
+
+    /// Closes a replica, and waits until nothing more will be appended to it.
+    pub async fn close(&self, handle: Handle) {
+        self.step(|state| state.close(handle));
+        self.until(|state| (!state.is_open(handle)).then_some(())).await;
+    }
+
+    /// Locks a replica and closes it. A handle with no replica isn't locked even for a moment, since that could turn away
+    /// its first append.
+    pub async fn lock_closed(&self, handle: Handle) -> Option<ReplicaGuard<'_>> {
+        self.state().replicas.get(handle)?;
+        let guard = self.lock(handle).await;
+        self.close(handle).await;
+        self.state().replicas.get(handle).map(|_| guard)
+    }
+
+    /// Waits for a turn in the queue, and then makes one transfer on a disk thread. `begin` is told how many bytes it may
+    /// transfer.
+    pub async fn transfer<F>(
+        self: &Arc<Self>,
+        class: Class,
+        access: Access,
+        wanted_bytes: usize,
+        begin: impl FnOnce(usize) -> F,
+    ) -> F::Output
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (waiter, turn) = oneshot::channel();
+        self.state().queue.push(class, wanted_bytes, waiter);
+        self.give_turns();
+        let mut turn = turn.await.expect("the queue outlives its waiters");
+        let work = begin(turn.grant.bytes);
+        // The turn goes with the thread, which a hung disk keeps long after the caller has given up.
+        runtime::on_disk_thread(async move {
+            let outcome = turn.disk.watch(access, work).await;
+            turn.used_for = Some(access);
+            drop(turn);
+            outcome
+        })
+        .await
+    }
+
+    fn give_turns(self: &Arc<Self>) {
+        loop {
+            let mut state = self.state();
+            let Some((waiter, grant)) = state.queue.poll_turn(runtime::now()) else { return };
+            if waiter.is_closed() {
+                state.queue.finish_turn(grant, None, runtime::now());
+                continue;
+            }
+            drop(state);
+            let _ = waiter.send(Turn { disk: self.clone(), grant, used_for: None });
+        }
+    }
+
+    /// Has the watchdog count a call as pending. A write should end in a sync, since the page cache takes it whatever the
+    /// drive does.
+    pub async fn watch<T>(&self, access: Access, call: impl Future<Output = T>) -> T {
+        let number = self.state().watchdog.begin(access);
+        self.call_begun.notify_one();
+        let mut pending = Pending { disk: self, access, number, has_returned: false };
+        let outcome = call.await;
+        pending.has_returned = true;
+        drop(pending);
+        outcome
+    }
+
+    /// Makes a call that changes the disk, and marks the disk as full or failed if it fails.
+    pub async fn write<T>(&self, call: impl Future<Output = io::Result<T>>) -> Result<T, StoreError> {
+        self.watch(Access::Write, call).await.map_err(|error| self.write_failed(&error))
+    }
+
+    /// Makes every create, rename and removal of a replica so far durable.
+    pub async fn sync_chunks_directory(&self) -> Result<(), StoreError> {
+        self.directory_syncs.share(self.write(disk::sync_dir(&self.dir.join(CHUNKS)))).await
+    }
+
+    /// Gives a locked replica's file a new name, which isn't durable yet.
+    pub async fn rename(&self, guard: &ReplicaGuard<'_>, to: ReplicaName) -> Result<(), StoreError> {
+        let from = {
+            let mut state = self.state();
+            let (replica, _) = state.locked_replica(guard.handle);
+            replica.next_name = Some(to);
+            replica.name
+        };
+        let renamed = disk::rename(&from.path(&self.dir), &to.path(&self.dir)).await;
+        if renamed.is_ok() {
+            self.state().locked_replica(guard.handle).0.name = to;
+        }
+        self.state().locked_replica(guard.handle).0.next_name = None;
+        renamed.map_err(|error| self.write_failed(&error))
+    }
+
+    /// Marks the disk as full or failed, after a failed write, sync, rename or removal.
+    pub fn write_failed(&self, error: &io::Error) -> StoreError {
+        let is_full = is_out_of_space(error) && *self.liveness.borrow() != Liveness::Hung;
+        let write_error = if is_full { StoreError::Full } else { self.describe(error) };
+        if !is_resource_exhaustion(error) {
+            let before = self.change(|state| {
+                state.abort_pending(&write_error, |_| true);
+                state.write_error.replace((write_error.clone(), error.to_string()))
+            });
+            if before.is_none_or(|(before, _)| (before == StoreError::Full) != is_full) {
+                tracing::error!(dir = %self.dir.display(), %error, "the disk takes no writes until a probe succeeds");
+            }
+        }
+        write_error
+    }
+
+    pub fn read_failed(&self, handle: Handle, error: &io::Error) -> StoreError {
+        if !is_resource_exhaustion(error) {
+            runtime::cover("a replica was unreadable");
+            let mut state = self.state();
+            state.has_read_error = true;
+            if state.replicas.note_damage(handle, Damage::Unreadable) {
+                tracing::warn!(dir = %self.dir.display(), %handle, %error, "can't read a replica");
+            }
+        }
+        self.describe(error)
+    }
+
+    /// Fails unless the identity file is still this disk's. Returns whether both of its copies are sound.
+    pub async fn check_identity(&self) -> io::Result<bool> {
+        let ours = self.state().identity.disk;
+        match Identity::load(&self.dir).await.map_err(io::Error::other)? {
+            Some((found, both_sound)) if found.disk == ours => Ok(both_sound),
+            _ => Err(io::Error::other("its identity file is gone, or is another disk's; restart the server")),
+        }
+    }
+
+    /// If the whole drive has stopped reading, a read that failed was no bad sector.
+    pub async fn check_drive_reads(&self) -> Result<(), StoreError> {
+        self.watch(Access::Read, self.check_identity()).await.map(drop).map_err(|error| self.describe(&error))
+    }
+
+    pub fn describe(&self, error: &io::Error) -> StoreError {
+        StoreError::Failed(format!("{}: {error}", self.dir.display()))
+    }
+
+    pub fn hang(&self) -> io::Error {
+        let limit = self.config.hang_timeout;
+        io::Error::other(format!("it is hung, with no answer to a read or a sync for over {limit:?}"))
+    }
+
+    /// Doesn't start `work` on a hung disk, and stops waiting for it if the disk hangs.
+    pub async fn unless_hung<T, E: From<StoreError>>(
+        &self,
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let mut liveness = self.liveness.subscribe();
+        let hung = async { drop(liveness.wait_for(|liveness| *liveness == Liveness::Hung).await) };
+        tokio::select! {
+            biased;
+            () = hung => Err(self.describe(&self.hang()).into()),
+            done = work => done,
+        }
+    }
+}
+
+/// Runs `work` to its end even if the caller stops waiting, so that the state and the disk never disagree.
+pub async fn run_to_completion<T: Send + 'static>(
+    work: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+) -> Result<T, StoreError> {
+    let (done, outcome) = oneshot::channel();
+    runtime::spawn(async move { drop(done.send(work.await)) });
+    outcome.await.unwrap_or_else(|_| Err(StoreError::Failed("the server is stopping".to_owned())))
+}
+
+/// Removes a file that nothing refers to. If that fails, the next start finds it.
+pub async fn remove_leftover(path: &Path) {
+    if let Err(error) = disk::remove(path).await {
+        tracing::debug!(path = %path.display(), %error, "can't remove a leftover file");
+    }
+}

@@ -1,0 +1,7 @@
+//! The format of the log's segments and indexes, and what a start makes of them.
+
+mod format;
+mod recovery;
+
+pub use format::{Extent, Table};
+pub use recovery::{GROUPS_IN_FLIGHT_MAX, extents_in_index, extents_in_segment, read_index, read_segment};

@@ -1,0 +1,179 @@
+//! Where a replica's bytes are, and reading them from there as far as the first bad sector.
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use protocol::Handle;
+use runtime::disk::{self, File, Mode};
+
+pub const SECTOR_BYTES: usize = 512;
+/// Reading across a gap of this size costs about what another read does.
+const GAP_BYTES_MAX: usize = 32 << 10;
+
+/// A segment's file, which is neither removed nor used again while anyone else holds this.
+pub type PinnedSegment = Arc<PathBuf>;
+
+/// Consecutive bytes of a replica that are all in one place.
+#[derive(Clone, Debug)]
+pub struct Span {
+    pub handle: Handle,
+    pub position: u32,
+    pub length: u32,
+    pub place: Place,
+}
+
+#[derive(Clone, Debug)]
+pub enum Place {
+    Memory(Bytes),
+    Log {
+        segment: PinnedSegment,
+        offset: u32,
+    },
+    /// The replica's own file. A partial replica's may end early, and the bytes that it lacks read as zeros.
+    File {
+        is_whole: bool,
+    },
+}
+
+impl Span {
+    fn split_to(&mut self, length: u32) -> Self {
+        let front = Self { length, ..self.clone() };
+        self.position += length;
+        self.length -= length;
+        match &mut self.place {
+            Place::Memory(_) => unreachable!("bytes in memory aren't read from the disk"),
+            Place::Log { offset, .. } => *offset += length,
+            Place::File { .. } => {}
+        }
+        front
+    }
+
+    /// Where it begins in the file that has it.
+    fn offset(&self) -> usize {
+        match self.place {
+            Place::Log { offset, .. } => offset as usize,
+            _ => self.position as usize,
+        }
+    }
+
+    /// How many of its bytes after the first `read_bytes` lie in one sector.
+    pub fn rest_of_sector(&self, read_bytes: usize) -> usize {
+        (SECTOR_BYTES - (self.offset() + read_bytes) % SECTOR_BYTES).min(self.length as usize - read_bytes)
+    }
+
+    fn segment(&self) -> Option<&PinnedSegment> {
+        match &self.place {
+            Place::Log { segment, .. } => Some(segment),
+            _ => None,
+        }
+    }
+
+    /// How many bytes lie between this span and the next, if one read can fetch them both.
+    fn gap_to(&self, next: &Self) -> Option<usize> {
+        let gap = next.offset().checked_sub(self.offset() + self.length as usize)?;
+        (Arc::ptr_eq(self.segment()?, next.segment()?) && gap <= GAP_BYTES_MAX).then_some(gap)
+    }
+}
+
+/// Takes from the front of `spans` those on the disk that cost about `budget_bytes` to read.
+pub fn take_for_one_turn(spans: &mut VecDeque<Span>, budget_bytes: usize) -> Vec<Span> {
+    let mut taken: Vec<Span> = Vec::new();
+    let mut cost_bytes = 0;
+    while let Some(next) = spans.front_mut().filter(|next| !matches!(next.place, Place::Memory(_))) {
+        cost_bytes += taken.last().map_or(0, |last| last.gap_to(next).unwrap_or(GAP_BYTES_MAX));
+        match budget_bytes.saturating_sub(cost_bytes) {
+            0 => break,
+            left if left < next.length as usize => taken.push(next.split_to(left as u32)),
+            _ => taken.extend(spans.pop_front()),
+        }
+        cost_bytes += taken.last().map_or(0, |last| last.length as usize);
+    }
+    taken
+}
+
+/// About what it costs to read all of `spans`, in the bytes that [`take_for_one_turn`] counts.
+pub fn cost_bytes(spans: &VecDeque<Span>) -> usize {
+    // No turn is long enough for more of them to matter.
+    let lengths = spans.iter().take(1024).map(|span| span.length as usize + GAP_BYTES_MAX);
+    lengths.sum::<usize>().saturating_sub(GAP_BYTES_MAX)
+}
+
+/// The bytes of each span, until a read fails or a whole replica's file ends. The last piece is then the start of the span at fault.
+pub async fn read_spans(
+    spans: &[Span],
+    replica: Option<&dyn File>,
+    mode: Mode,
+) -> (Vec<Bytes>, Option<io::Error>) {
+    let mut pieces = Vec::new();
+    let mut segment: Option<(&PinnedSegment, Arc<dyn File>)> = None;
+    for neighbours in spans.chunk_by(|span, next| span.gap_to(next).is_some()) {
+        let (first, last) = (&neighbours[0], &neighbours[neighbours.len() - 1]);
+        let file = match first.segment() {
+            None => replica.expect("a replica's file is open for its spans"),
+            Some(path) => {
+                if !segment.as_ref().is_some_and(|(open, _)| Arc::ptr_eq(open, path)) {
+                    match open_for_reading(path, mode).await {
+                        Ok(file) => segment = Some((path, file)),
+                        Err(error) => {
+                            pieces.push(Bytes::new());
+                            return (pieces, Some(error));
+                        }
+                    }
+                }
+                &*segment.as_ref().expect("it has just been opened").1
+            }
+        };
+        let length = last.offset() + last.length as usize - first.offset();
+        let together = match neighbours {
+            [_] => None,
+            _ => file.read_at(first.offset() as u64, length).await.ok().filter(|it| it.len() == length),
+        };
+        for span in neighbours {
+            let (start, length) = (span.offset() - first.offset(), span.length as usize);
+            let (mut bytes, error) = match &together {
+                Some(together) => (together.slice(start..start + length), None),
+                None => read_until_error(file, span.offset() as u64, length).await,
+            };
+            if bytes.len() < length
+                && error.is_none()
+                && !matches!(span.place, Place::File { is_whole: true })
+            {
+                bytes = [&bytes[..], &vec![0; length - bytes.len()]].concat().into();
+            }
+            let is_short = bytes.len() < length;
+            pieces.push(bytes);
+            if is_short || error.is_some() {
+                return (pieces, error);
+            }
+        }
+    }
+    (pieces, None)
+}
+
+/// The kernel's readahead would put reads on the drive that the queue knows nothing of.
+pub async fn open_for_reading(path: &std::path::Path, mode: Mode) -> io::Result<Arc<dyn File>> {
+    let file = disk::open(path, mode).await?;
+    file.disable_readahead().await?;
+    Ok(file)
+}
+
+/// One bad sector fails a whole read. So a read that fails is made again sector by sector, up to the first that fails.
+pub async fn read_until_error(file: &dyn File, position: u64, length: usize) -> (Bytes, Option<io::Error>) {
+    let error = match file.read_at(position, length).await {
+        Ok(bytes) => return (bytes, None),
+        Err(error) => error,
+    };
+    let mut bytes = BytesMut::new();
+    while bytes.len() < length {
+        let from = position + bytes.len() as u64;
+        let wanted = (SECTOR_BYTES - from as usize % SECTOR_BYTES).min(length - bytes.len());
+        match file.read_at(from, wanted).await {
+            Ok(sector) if !sector.is_empty() => bytes.extend_from_slice(&sector),
+            _ => break,
+        }
+    }
+    (bytes.freeze(), Some(error))
+}

@@ -1,0 +1,175 @@
+//! The appends that have yet to be confirmed, and the order in which they are written: fairly by file.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use protocol::{ChunkDigest, FileId, Handle};
+use runtime::Instant;
+
+pub struct Append {
+    pub position: u32,
+    pub frames: Vec<Bytes>,
+    /// The chunk up to the end of these frames.
+    pub digest: ChunkDigest,
+    pub queued: Instant,
+}
+
+impl Append {
+    fn bytes(&self) -> usize {
+        (self.digest.length - self.position) as usize
+    }
+}
+
+/// The frames that one replica has in one commit group.
+pub struct Run {
+    pub position: u32,
+    pub length: u32,
+    pub frames: Vec<Bytes>,
+}
+
+/// A replica that appends may still lengthen.
+#[derive(Default)]
+struct OpenReplica {
+    /// Where the next append must begin.
+    end: u32,
+    is_closing: bool,
+    /// Its file's name is durable. Until then its extents would count for nothing, so none is written.
+    has_file: bool,
+    unconfirmed: VecDeque<Append>,
+    /// How many of those are in commit groups.
+    started: usize,
+}
+
+#[derive(Default)]
+pub struct Appends {
+    open: BTreeMap<Handle, OpenReplica>,
+    waiting: FairOrder,
+}
+
+/// Fair queueing. An append's rank is what its file will have been given once it is written, counted from when that file
+/// began to wait. So a quiet file's append goes before a flood's, and a file's own stay in order.
+#[derive(Default)]
+struct FairOrder {
+    by_rank: BTreeMap<(u64, Handle), usize>,
+    last_ranks: BTreeMap<FileId, u64>,
+    /// The rank of the append that was last taken.
+    virtual_time: u64,
+    bytes: usize,
+}
+
+impl FairOrder {
+    fn push(&mut self, handle: Handle, bytes: usize) {
+        let rank = self.last_ranks.entry(handle.lease.file).or_default();
+        *rank = self.virtual_time.max(*rank) + bytes as u64;
+        self.by_rank.insert((*rank, handle), bytes);
+        self.bytes += bytes;
+    }
+
+    fn pop(&mut self) -> Option<Handle> {
+        let ((rank, handle), bytes) = self.by_rank.pop_first()?;
+        self.virtual_time = rank;
+        self.bytes -= bytes;
+        if self.last_ranks.get(&handle.lease.file) == Some(&rank) {
+            self.last_ranks.remove(&handle.lease.file);
+        }
+        Some(handle)
+    }
+
+    fn remove(&mut self, removed: Handle) {
+        self.by_rank.retain(|(_, handle), _| *handle != removed);
+        self.bytes = self.by_rank.values().sum();
+        self.last_ranks = self.by_rank.keys().map(|(rank, handle)| (handle.lease.file, *rank)).collect();
+    }
+}
+
+impl Appends {
+    pub fn open(&mut self, handle: Handle) {
+        assert!(self.open.insert(handle, OpenReplica::default()).is_none(), "a replica is opened once");
+    }
+
+    pub fn is_open(&self, handle: Handle) -> bool {
+        self.open.contains_key(&handle)
+    }
+
+    pub fn lacks_file(&self, handle: Handle) -> bool {
+        self.open.get(&handle).is_some_and(|replica| !replica.has_file)
+    }
+
+    /// The replicas that have appends unconfirmed.
+    pub fn pending_handles(&self) -> Vec<Handle> {
+        self.open.iter().filter(|(_, it)| !it.unconfirmed.is_empty()).map(|(handle, _)| *handle).collect()
+    }
+
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting.bytes
+    }
+
+    /// Takes an append only where the last one ended, and returns whether it did.
+    pub fn push(&mut self, handle: Handle, append: Append) -> bool {
+        let Some(replica) = self.open.get_mut(&handle) else { return false };
+        if replica.is_closing || append.position != replica.end {
+            return false;
+        }
+        replica.end = append.digest.length;
+        replica.is_closing = append.digest.padded;
+        if replica.has_file {
+            self.waiting.push(handle, append.bytes());
+        }
+        replica.unconfirmed.push_back(append);
+        true
+    }
+
+    pub fn note_file(&mut self, handle: Handle) {
+        let replica = self.open.get_mut(&handle).filter(|replica| !replica.has_file).expect("it lacks one");
+        replica.has_file = true;
+        replica.unconfirmed.iter().for_each(|append| self.waiting.push(handle, append.bytes()));
+    }
+
+    /// The next commit group: appends in fair order until there are `limit_bytes` of them, sorted by chunk.
+    pub fn take_group(&mut self, limit_bytes: usize) -> BTreeMap<Handle, Run> {
+        let (mut runs, mut bytes) = (BTreeMap::new(), 0);
+        while bytes < limit_bytes
+            && let Some(handle) = self.waiting.pop()
+        {
+            let replica = self.open.get_mut(&handle).expect("a replica with waiting appends is open");
+            let append = &replica.unconfirmed[replica.started];
+            replica.started += 1;
+            let run = runs.entry(handle).or_insert(Run {
+                position: append.position,
+                length: 0,
+                frames: Vec::new(),
+            });
+            run.length += append.bytes() as u32;
+            run.frames.extend_from_slice(&append.frames);
+            bytes += append.bytes();
+        }
+        runs
+    }
+
+    /// The replica's next append, if it lies within the `durable_bytes` that commit groups have now written.
+    pub fn pop_durable(&mut self, handle: Handle, durable_bytes: u32) -> Option<Append> {
+        let replica = self.open.get_mut(&handle)?;
+        let append = replica.unconfirmed.pop_front_if(|append| append.digest.length <= durable_bytes)?;
+        replica.started -= 1;
+        Some(append)
+    }
+
+    pub fn begin_closing(&mut self, handle: Handle) {
+        self.open.entry(handle).and_modify(|replica| replica.is_closing = true);
+    }
+
+    /// Forgets a replica if it is closing and has nothing unconfirmed, and returns whether it did.
+    pub fn finish_closing(&mut self, handle: Handle) -> bool {
+        let is_done = self.open.get(&handle).is_some_and(|it| it.is_closing && it.unconfirmed.is_empty());
+        is_done && self.open.remove(&handle).is_some()
+    }
+
+    /// Closes a replica at once, and returns the appends that will now never be confirmed.
+    pub fn abort(&mut self, handle: Handle) -> VecDeque<Append> {
+        let Some(replica) = self.open.remove(&handle) else { return VecDeque::new() };
+        if replica.started < replica.unconfirmed.len() {
+            self.waiting.remove(handle);
+        }
+        replica.unconfirmed
+    }
+}

@@ -1,0 +1,362 @@
+//! All that is known of one disk, and the decisions that follow from it. Nothing here does IO, or reads a clock.
+
+mod appends;
+mod meter;
+mod queue;
+mod replicas;
+mod segments;
+mod watchdog;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::path::PathBuf;
+
+use protocol::{ChunkDigest, Handle, Version};
+use runtime::Instant;
+use runtime::disk::Space;
+
+pub use self::appends::Append;
+use self::appends::Appends;
+use self::meter::LoadMeter;
+pub use self::queue::{Access, Class, Grant, Queue};
+pub use self::replicas::{Damage, Replica, Replicas, Verified};
+pub use self::segments::{DrainOrder, GroupWrite, Log, Segment, Stage};
+use self::watchdog::Watchdog;
+pub use self::watchdog::{Liveness, TICK_INTERVAL};
+use crate::identity::Identity;
+use crate::layout::ReplicaName;
+use crate::log::Extent;
+use crate::{Config, StoreError};
+
+/// A replica that grows past this has the file for its lease's next chunk created, so that no append waits for that.
+const BUSY_REPLICA_BYTES: u32 = 1 << 20;
+/// For how long a seal takes the digest of what was appended on trust, and doesn't read the replica.
+pub const VERIFIED_LIFETIME: std::time::Duration = std::time::Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaInfo {
+    pub handle: Handle,
+    pub version: Version,
+    /// What can be read. For a replica found at start, that may include frames that were never confirmed.
+    pub length: u32,
+    /// Appends may still lengthen it.
+    pub open: bool,
+}
+
+/// The outcome of one append.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Appended {
+    pub handle: Handle,
+    /// Where the append ends in its chunk.
+    pub end: u32,
+    /// `Ok` once these bytes and all before them are durable and readable.
+    pub result: Result<(), StoreError>,
+}
+
+/// Names a commit group while it is in flight.
+pub type GroupId = u64;
+
+struct Group {
+    id: GroupId,
+    segment: u32,
+    extents: Vec<(Handle, Extent)>,
+    grant: Grant,
+    is_exclusive: bool,
+    /// Set when its write returns. It is confirmed only after the group before it.
+    result: Option<Result<(), StoreError>>,
+}
+
+pub struct State<W> {
+    pub identity: Identity,
+    pub replicas: Replicas,
+    pub log: Log,
+    pub queue: Queue<W>,
+    pub watchdog: Watchdog,
+    pub meter: LoadMeter,
+    appends: Appends,
+    groups: VecDeque<Group>,
+    started_group_count: u64,
+    /// Outcomes that the store's user has yet to take.
+    pub appended: Vec<Appended>,
+
+    /// Replicas whose empty files are to be created, and those whose files are durable and have yet to be used.
+    pub files_to_create: BTreeSet<Handle>,
+    pub unused_files: BTreeSet<Handle>,
+    /// The replicas that are being adopted, drained, replaced or removed. Appends and reads take no lock.
+    pub locked: BTreeSet<Handle>,
+    /// The files of copies that were dropped unfinished.
+    pub abandoned: Vec<PathBuf>,
+
+    pub space: Space,
+    /// Why writes are refused: `Full` or `Failed`, with the error of the last write for an operator.
+    pub write_error: Option<(StoreError, String)>,
+    /// A read failed. That may be one bad sector, so a probe decides whether it is the whole disk.
+    pub has_read_error: bool,
+    /// Rot has been found, so the rest of the disk is to be scrubbed.
+    pub wants_scrub: bool,
+    /// Something was written or removed since the last health check.
+    pub is_active: bool,
+    pub quarantine_grew: bool,
+    /// A replica has closed, a segment has, or a file is to be created, and whoever waits for that has yet to be woken.
+    pub has_news: bool,
+}
+
+impl<W> State<W> {
+    pub fn new(
+        identity: Identity,
+        replicas: Replicas,
+        log: Log,
+        space: Space,
+        config: &Config,
+        now: Instant,
+    ) -> Self {
+        Self {
+            identity,
+            replicas,
+            log,
+            queue: Queue::new(config.transfer_bytes),
+            watchdog: Watchdog::new(config),
+            meter: LoadMeter::new(now),
+            appends: Appends::default(),
+            groups: VecDeque::new(),
+            started_group_count: 0,
+            appended: Vec::new(),
+            files_to_create: BTreeSet::new(),
+            unused_files: BTreeSet::new(),
+            locked: BTreeSet::new(),
+            abandoned: Vec::new(),
+            space,
+            write_error: None,
+            has_read_error: false,
+            wants_scrub: false,
+            is_active: false,
+            quarantine_grew: false,
+            has_news: false,
+        }
+    }
+
+    pub fn info(&self, replica: &Replica) -> ReplicaInfo {
+        let handle = replica.name.handle;
+        ReplicaInfo { handle, version: replica.version, length: replica.length, open: self.is_open(handle) }
+    }
+
+    pub fn is_open(&self, handle: Handle) -> bool {
+        self.appends.is_open(handle)
+    }
+
+    pub fn check_writable(&self) -> Result<(), StoreError> {
+        self.write_error.as_ref().map_or(Ok(()), |(error, _)| Err(error.clone()))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.check_writable() == Err(StoreError::Full)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.write_error.is_some() && !self.is_full()
+    }
+
+    /// A replica that the caller has locked, and so knows to be there.
+    pub fn locked_replica(&mut self, handle: Handle) -> (&mut Replica, &mut Log) {
+        assert!(self.locked.contains(&handle), "a replica is changed only under its lock");
+        (self.replicas.get_mut(handle).expect("a replica stays while it is locked"), &mut self.log)
+    }
+
+    pub fn handle_append(&mut self, handle: Handle, append: Append) {
+        let (position, end) = (append.position, append.digest.length);
+        let result = self.check_writable().and_then(|()| {
+            if position == 0 && self.replicas.get(handle).is_none() && !self.locked.contains(&handle) {
+                self.begin_replica(handle);
+            }
+            self.appends
+                .push(handle, append)
+                .then_some(())
+                .ok_or(StoreError::NotAppendable { handle, position })
+        });
+        match result {
+            Ok(()) if (position..end).contains(&BUSY_REPLICA_BYTES) && handle.index.0 < u32::MAX => {
+                self.files_to_create.insert(handle.lease.handle(handle.index + 1));
+                self.has_news = true;
+            }
+            Ok(()) => {}
+            Err(error) => {
+                if self.write_error.is_some() {
+                    self.abort(handle, &error);
+                }
+                self.appended.push(Appended { handle, end, result: Err(error) });
+            }
+        }
+    }
+
+    fn begin_replica(&mut self, handle: Handle) {
+        self.replicas.insert(ReplicaName::first(handle), 0, &mut self.log);
+        self.appends.open(handle);
+        if self.unused_files.remove(&handle) {
+            self.appends.note_file(handle);
+        } else {
+            self.files_to_create.insert(handle);
+            self.has_news = true;
+        }
+    }
+
+    /// The empty file of a replica is now durable, or couldn't be made so.
+    pub fn handle_created(&mut self, handle: Handle, result: &Result<(), StoreError>) {
+        self.files_to_create.remove(&handle);
+        match (result, self.appends.lacks_file(handle)) {
+            (Ok(()), true) => self.appends.note_file(handle),
+            (Ok(()), false) if self.replicas.get(handle).is_none() => _ = self.unused_files.insert(handle),
+            (Err(error), true) => self.abort(handle, error),
+            _ => {}
+        }
+    }
+
+    /// A file that was created for a lease's next chunk, though the lease has ended before it.
+    pub fn take_unwanted_file(&mut self) -> Option<Handle> {
+        let is_unwanted =
+            |handle: &&Handle| !self.replicas.of_lease(handle.lease).any(|it| self.is_open(it.name.handle));
+        let handle = *self.unused_files.iter().find(is_unwanted)?;
+        self.unused_files.take(&handle)
+    }
+
+    /// No more appends will come. Those that are queued still complete.
+    pub fn close(&mut self, handle: Handle) {
+        self.appends.begin_closing(handle);
+        self.has_news |= self.appends.finish_closing(handle);
+    }
+
+    /// Closes a replica at once, and fails its unconfirmed appends. A write that is in flight no longer counts for it (S6).
+    fn abort(&mut self, handle: Handle, error: &StoreError) {
+        if self.appends.lacks_file(handle) {
+            self.replicas.remove(handle, &mut self.log);
+        }
+        let failed = self.appends.abort(handle).into_iter();
+        self.appended.extend(failed.map(|it| Appended {
+            handle,
+            end: it.digest.length,
+            result: Err(error.clone()),
+        }));
+        self.has_news = true;
+    }
+
+    /// Aborts each of the chosen replicas that has an append unconfirmed.
+    pub fn abort_pending(&mut self, error: &StoreError, chooses: impl Fn(Handle) -> bool) {
+        for handle in self.appends.pending_handles().into_iter().filter(|handle| chooses(*handle)) {
+            self.abort(handle, error);
+        }
+    }
+
+    /// The next commit group, if one should be written now. This is the one place where appends are batched and ordered.
+    pub fn poll_write(&mut self, now: Instant) -> Option<(GroupId, u64, GroupWrite)> {
+        let limit_bytes = self.queue.group_limit(self.appends.waiting_bytes())?;
+        // After a failed write, the next group must go to a new segment, which it does once that failure is confirmed.
+        if self.groups.iter().any(|group| group.is_exclusive || group.result.is_some()) {
+            return None;
+        }
+        let has_head = self.log.prepare_head(now);
+        self.has_news |= !self.log.has_spare();
+        if !has_head {
+            return None;
+        }
+        let (write, extents) = self.log.append(self.appends.take_group(limit_bytes), now);
+        let bytes = extents.iter().map(|(_, extent)| extent.length as usize).sum();
+        let grant = self.queue.start_group(bytes, self.appends.waiting_bytes() > 0, now);
+        self.started_group_count += 1;
+        let (id, segment, is_exclusive) = (self.started_group_count, write.segment, write.is_exclusive);
+        self.groups.push_back(Group { id, segment, extents, grant, is_exclusive, result: None });
+        self.is_active = true;
+        Some((id, self.watchdog.begin(Access::Write), write))
+    }
+
+    /// A commit group's write has returned. Groups are confirmed in the order of the log.
+    pub fn handle_written(&mut self, id: GroupId, result: Result<(), StoreError>, now: Instant) {
+        let group = self.groups.iter_mut().find(|group| group.id == id).expect("a group is in flight");
+        assert!(group.result.replace(result).is_none(), "a write returns once");
+        while let Some(group) = self.groups.pop_front_if(|group| group.result.is_some()) {
+            let result = group.result.expect("it has returned");
+            self.queue.finish_group(group.grant, now);
+            match &result {
+                Ok(()) => self.confirm(&group.extents, now),
+                Err(error) => group.extents.iter().for_each(|(handle, _)| self.abort(*handle, error)),
+            }
+            self.log.finish_group(group.segment, result.is_err(), now);
+            self.has_news |= self.log.get(group.segment).is_some_and(|segment| segment.stage != Stage::Open);
+        }
+    }
+
+    fn confirm(&mut self, extents: &[(Handle, Extent)], now: Instant) {
+        let (mut bytes, mut oldest) = (0, now);
+        for &(handle, extent) in extents {
+            let mut digest: Option<ChunkDigest> = None;
+            while let Some(append) = self.appends.pop_durable(handle, extent.end()) {
+                self.appended.push(Appended { handle, end: append.digest.length, result: Ok(()) });
+                self.replicas.cache(handle, append.position, append.frames, now);
+                oldest = oldest.min(append.queued);
+                digest = Some(append.digest);
+            }
+            // There is none if the replica was aborted while the write was in flight.
+            let Some(digest) = digest else { continue };
+            assert_eq!(digest.length, extent.end(), "a commit group holds whole appends");
+            let is_damaged = self.replicas.is_damaged(handle);
+            let replica = self.replicas.get_mut(handle).expect("an open replica is listed");
+            replica.append(extent, &mut self.log);
+            replica.verified = (!is_damaged).then_some(Verified {
+                digest,
+                scanned_bytes: None,
+                expires: now + VERIFIED_LIFETIME,
+            });
+            bytes += u64::from(extent.length);
+            self.has_news |= self.appends.finish_closing(handle);
+        }
+        self.meter.record(now, bytes, now - oldest);
+    }
+
+    pub fn tidy_log(&mut self, config: &Config, now: Instant) {
+        self.log.close_old_segments(config, self.is_full(), now);
+        if self.log.has_incomplete_segment() && !self.replicas.all().any(|replica| replica.may_be_short) {
+            self.log.close_incomplete_segments();
+        }
+    }
+
+    /// An incomplete segment has been read again. Once none is left, no replica has to wait for the log (S10).
+    pub fn handle_reread(&mut self, segment: u32, extents: &[(Handle, Extent)], is_incomplete: bool) {
+        for (handle, extent) in extents {
+            if let Some(replica) = self.replicas.get_mut(*handle).filter(|replica| replica.may_be_short) {
+                replica.recover(*extent, &mut self.log);
+            }
+        }
+        if !is_incomplete {
+            runtime::cover("an unreadable part of the log reads again");
+            self.log.get_mut(segment).stage = Stage::Closed;
+            self.wants_scrub = true;
+        }
+        if !self.log.has_incomplete_segment() {
+            self.replicas.all_mut().for_each(|replica| replica.may_be_short = false);
+        }
+    }
+
+    /// All of a replica has been read from the drive, and its frames add up to `digest`.
+    pub fn handle_verified(&mut self, handle: Handle, digest: ChunkDigest) {
+        self.replicas.clear_damage(handle, Damage::Unverifiable);
+        if let Some(replica) = self.replicas.get_mut(handle) {
+            let is_sealed = replica.version > handle.lease.version;
+            replica.may_be_short &= !digest.padded && !is_sealed;
+        }
+    }
+
+    /// The live extents of one segment, in the order that they lie there.
+    pub fn extents_in(&self, segment: &Segment) -> Vec<(Handle, Extent)> {
+        let replicas = segment.handles.iter().filter_map(|handle| self.replicas.get(*handle));
+        let mut extents = Vec::new();
+        for replica in replicas {
+            let here = replica.extents().iter().filter(|extent| extent.segment == segment.id.number);
+            extents.extend(here.map(|extent| (replica.name.handle, *extent)));
+        }
+        extents.sort_unstable_by_key(|(_, extent)| extent.offset);
+        extents
+    }
+
+    /// Whether a partial replica's file has all of its bytes, and will never need more.
+    pub fn is_drained(&self, replica: &Replica) -> bool {
+        let is_in_file = !replica.name.is_whole && replica.extents().is_empty();
+        is_in_file && !replica.may_be_short && !replica.is_being_removed && !self.is_open(replica.name.handle)
+    }
+}

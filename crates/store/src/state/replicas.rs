@@ -1,0 +1,279 @@
+//! The table of the disk's replicas: where each one's bytes are, and what is known to be wrong with it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use protocol::{ChunkDigest, ChunkIndex, Handle, LeaseId, Version};
+use runtime::Instant;
+
+use super::segments::Log;
+use crate::layout::ReplicaName;
+use crate::log::Extent;
+use crate::span::{Place, Span};
+
+/// Recent bytes are dropped at this age, so that an idle server holds none.
+const CACHE_LIFETIME: Duration = Duration::from_secs(10);
+/// What it takes to keep one piece in memory, besides its bytes.
+const CACHE_OVERHEAD_BYTES: usize = 128;
+
+/// Why a replica is listed as damaged, from the weakest evidence to the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Damage {
+    /// A read failed, which may pass. It is tried once more when the disk has been probed.
+    Unreadable,
+    /// Its bytes didn't verify, or couldn't be read a second time.
+    Unverifiable,
+    /// It isn't what the coordinator has on record, however well its own frames verify.
+    Mismatched,
+}
+
+/// Frames that were lately appended or scanned. A seal's requests, and their retries, needn't read them again.
+#[derive(Clone, Copy)]
+pub struct Verified {
+    pub digest: ChunkDigest,
+    /// How far the disk was asked to read, if this is what a scan found.
+    pub scanned_bytes: Option<u32>,
+    pub expires: Instant,
+}
+
+pub struct Replica {
+    /// The name of its file, whose version is ahead of `version` until the directory has been synced.
+    pub name: ReplicaName,
+    /// The name that its file is being given.
+    pub next_name: Option<ReplicaName>,
+    /// Its file is being removed, so a read that doesn't find it has found no damage.
+    pub is_being_removed: bool,
+    /// The version that it is sure to have after a power cut.
+    pub version: Version,
+    /// Bytes that are unsynced, or whose write failed, count for nothing (S6).
+    pub length: u32,
+    /// Changes whenever it is cut or replaced, so that work which began before can tell.
+    pub generation: u64,
+    /// An incomplete segment of the log may have frames for it (S10).
+    pub may_be_short: bool,
+    pub verified: Option<Verified>,
+    /// In order of position. All the other bytes below `length` are in its file.
+    extents: Vec<Extent>,
+    /// Its last bytes, each piece with its position.
+    recent: VecDeque<(u32, Bytes)>,
+}
+
+impl Replica {
+    pub fn extents(&self) -> &[Extent] {
+        &self.extents
+    }
+
+    /// Adds an extent that a start has found, unless the replica has those bytes in the log already.
+    pub fn recover(&mut self, mut extent: Extent, log: &mut Log) {
+        let handle = self.name.handle;
+        if self.name == ReplicaName::first(handle) {
+            self.length = self.length.max(extent.end());
+        }
+        if self.name.is_whole || extent.position >= self.length {
+            return;
+        }
+        extent = extent.within(0..self.length);
+        let at = self.extents.partition_point(|earlier| earlier.end() <= extent.position);
+        if self.extents.get(at).is_none_or(|later| extent.end() <= later.position) {
+            self.extents.insert(at, extent);
+            log.add_live(handle, extent);
+        }
+    }
+
+    /// Whether some of its bytes are neither in the log nor within a file of this length.
+    pub fn has_gap(&self, file_bytes: u32) -> bool {
+        let mut covered = file_bytes;
+        self.extents.iter().any(|extent| {
+            let is_after_gap = extent.position > covered;
+            covered = covered.max(extent.end());
+            is_after_gap
+        })
+    }
+
+    pub fn append(&mut self, extent: Extent, log: &mut Log) {
+        assert_eq!(extent.position, self.length, "commit groups are confirmed in order");
+        self.length = extent.end();
+        self.extents.push(extent);
+        log.add_live(self.name.handle, extent);
+    }
+
+    /// Lets go of its extents in one segment, whose bytes are now durable in its file.
+    pub fn release_extents_in(&mut self, segment: u32, log: &mut Log) {
+        self.extents.extract_if(.., |extent| extent.segment == segment).for_each(|it| log.release(it));
+        self.extents.shrink_to(2 * self.extents.len());
+    }
+
+    pub fn cut(&mut self, length: u32, log: &mut Log) {
+        self.generation += u64::from(length < self.length);
+        self.length = length;
+        while let Some(last) = self.extents.pop_if(|last| last.end() > length) {
+            log.release(last);
+            if last.position < length {
+                self.extents.push(last.within(0..length));
+                log.add_live(self.name.handle, last.within(0..length));
+            }
+        }
+    }
+
+    /// Where the bytes at these positions are. With `from_memory`, recent ones come from there.
+    pub fn spans(&self, positions: Range<u32>, from_memory: bool, log: &Log) -> VecDeque<Span> {
+        let (handle, end) = (self.name.handle, positions.end.min(self.length));
+        let recent_start =
+            self.recent.front().filter(|_| from_memory).map_or(end, |(start, _)| end.min(*start));
+        let mut spans = VecDeque::new();
+        let mut position = positions.start;
+        while position < end {
+            let (span_end, place) = if position >= recent_start {
+                let (start, piece) = &self.recent[self.recent.partition_point(|(it, _)| *it <= position) - 1];
+                let span_end = end.min(start + piece.len() as u32);
+                (
+                    span_end,
+                    Place::Memory(piece.slice((position - start) as usize..(span_end - start) as usize)),
+                )
+            } else {
+                self.place_on_disk(position..recent_start, log)
+            };
+            spans.push_back(Span { handle, position, length: span_end - position, place });
+            position = span_end;
+        }
+        spans
+    }
+
+    /// Where the first of these positions is, and how far the others follow it there.
+    fn place_on_disk(&self, positions: Range<u32>, log: &Log) -> (u32, Place) {
+        match self.extents.get(self.extents.partition_point(|extent| extent.end() <= positions.start)) {
+            Some(extent) if extent.position <= positions.start => {
+                let part = extent.within(positions);
+                let segment = log.get(part.segment).expect("a live segment is listed").path.clone();
+                (part.end(), Place::Log { segment, offset: part.offset })
+            }
+            next => {
+                let end = next.map_or(positions.end, |next| next.position.min(positions.end));
+                (end, Place::File { is_whole: self.name.is_whole })
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Replicas {
+    table: BTreeMap<Handle, Replica>,
+    damaged: BTreeMap<Handle, Damage>,
+    /// The pieces in all replicas' `recent`, oldest first, each with its size.
+    cached: VecDeque<(Handle, usize, Instant)>,
+    cached_bytes: usize,
+    entered_count: u64,
+}
+
+impl Replicas {
+    pub fn get(&self, handle: Handle) -> Option<&Replica> {
+        self.table.get(&handle)
+    }
+
+    pub fn get_mut(&mut self, handle: Handle) -> Option<&mut Replica> {
+        self.table.get_mut(&handle)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Replica> {
+        self.table.values()
+    }
+
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.table.values_mut()
+    }
+
+    pub fn of_lease(&self, lease: LeaseId) -> impl Iterator<Item = &Replica> {
+        self.table.range(lease.handle(ChunkIndex(0))..=lease.handle(ChunkIndex(u32::MAX))).map(|(_, it)| it)
+    }
+
+    /// Enters a file, in place of any other replica of its chunk.
+    pub fn insert(&mut self, name: ReplicaName, length: u32, log: &mut Log) {
+        self.remove(name.handle, log);
+        self.entered_count += 1;
+        let replica = Replica {
+            name,
+            next_name: None,
+            is_being_removed: false,
+            version: name.version,
+            length,
+            generation: self.entered_count << 24,
+            may_be_short: false,
+            verified: None,
+            extents: Vec::new(),
+            recent: VecDeque::new(),
+        };
+        self.table.insert(name.handle, replica);
+    }
+
+    pub fn remove(&mut self, handle: Handle, log: &mut Log) {
+        self.damaged.remove(&handle);
+        if let Some(replica) = self.table.remove(&handle) {
+            replica.extents.into_iter().for_each(|extent| log.release(extent));
+        }
+    }
+
+    /// Keeps frames that have just been confirmed in memory.
+    pub fn cache(&mut self, handle: Handle, mut position: u32, frames: Vec<Bytes>, now: Instant) {
+        let replica = self.table.get_mut(&handle).expect("an open replica is listed");
+        for piece in frames.into_iter().filter(|piece| !piece.is_empty()) {
+            let length = piece.len();
+            replica.recent.push_back((position, piece));
+            position += length as u32;
+            self.cached.push_back((handle, length + CACHE_OVERHEAD_BYTES, now));
+            self.cached_bytes += length + CACHE_OVERHEAD_BYTES;
+        }
+    }
+
+    /// Drops the oldest of those frames, and returns them so that they can be freed at leisure.
+    pub fn trim_cache(&mut self, bytes_max: usize, now: Instant) -> Vec<Bytes> {
+        let mut dropped = Vec::new();
+        while let Some((handle, bytes, _)) = self
+            .cached
+            .pop_front_if(|(.., since)| self.cached_bytes > bytes_max || now - *since > CACHE_LIFETIME)
+        {
+            self.cached_bytes -= bytes;
+            let Some(replica) = self.table.get_mut(&handle) else { continue };
+            dropped.extend(replica.recent.pop_front().map(|(_, piece)| piece));
+            if replica.recent.is_empty() {
+                replica.recent.shrink_to_fit();
+            }
+        }
+        if self.cached.is_empty() {
+            self.cached.shrink_to_fit();
+        }
+        dropped
+    }
+
+    pub fn damaged(&self) -> impl Iterator<Item = Handle> {
+        self.damaged.keys().copied()
+    }
+
+    pub fn is_damaged(&self, handle: Handle) -> bool {
+        self.damaged.contains_key(&handle)
+    }
+
+    /// Returns whether this is the first damage found in the replica.
+    pub fn note_damage(&mut self, handle: Handle, damage: Damage) -> bool {
+        let Some(replica) = self.table.get_mut(&handle) else { return false };
+        replica.verified = None;
+        let known = self.damaged.get(&handle).copied();
+        self.damaged.insert(handle, known.map_or(damage, |known| known.max(damage)));
+        known.is_none()
+    }
+
+    /// Forgets damage for which the evidence was no stronger than `disproved`.
+    pub fn clear_damage(&mut self, handle: Handle, disproved: Damage) {
+        if self.damaged.get(&handle).is_some_and(|known| *known <= disproved) {
+            self.damaged.remove(&handle);
+        }
+    }
+
+    /// An unreadable replica that is due its second try.
+    pub fn take_unreadable(&mut self) -> Option<Handle> {
+        let (handle, damage) = self.damaged.iter_mut().find(|(_, damage)| **damage == Damage::Unreadable)?;
+        *damage = Damage::Unverifiable;
+        Some(*handle)
+    }
+}

@@ -1,0 +1,347 @@
+//! The log's segments: where the next commit group goes, how much of each is live, and which to index, drain or free.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use protocol::Handle;
+use runtime::Instant;
+use runtime::disk::{BLOCK_BYTES, File};
+
+use super::appends::Run;
+use crate::Config;
+use crate::layout::SegmentId;
+use crate::log::{Extent, Table};
+use crate::span::PinnedSegment;
+
+/// How many segments with no live bytes are kept to be used again, while appends go on.
+const DEAD_SEGMENTS_MAX: usize = 4;
+/// A commit group this short shows that the disk has time to spare.
+const SHORT_GROUP_BYTES: usize = 16 << 10;
+static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// It is the head or the spare, or it has a commit group in flight.
+    Open,
+    Closed,
+    Indexed,
+    /// It may have extents that a bad sector hides, so it is neither indexed nor drained (S10).
+    Incomplete,
+}
+
+pub struct Segment {
+    pub id: SegmentId,
+    pub path: PinnedSegment,
+    pub stage: Stage,
+    /// The length of its file, and how much of that has ever been written.
+    pub bytes: u64,
+    written_bytes: u64,
+    pub live_bytes: u64,
+    live_extents: usize,
+    /// Every replica that has had an extent in it.
+    pub handles: BTreeSet<Handle>,
+    pub closed: Instant,
+    pub has_read_error: bool,
+    /// A read or a write of it has failed, or an earlier process may have linked it into quarantine.
+    is_retired: bool,
+    /// After a drain that left something behind, the next waits until then.
+    pub retry_at: Instant,
+    groups_in_flight: usize,
+}
+
+impl Segment {
+    pub fn new(dir: &Path, id: SegmentId, stage: Stage, bytes: u64, now: Instant) -> Self {
+        Self {
+            id,
+            path: Arc::new(id.path(dir)),
+            stage,
+            bytes,
+            written_bytes: 0,
+            live_bytes: 0,
+            live_extents: 0,
+            handles: BTreeSet::new(),
+            closed: now,
+            has_read_error: false,
+            is_retired: false,
+            retry_at: now,
+            groups_in_flight: 0,
+        }
+    }
+
+    /// A segment that an earlier process wrote. It is never written again.
+    pub fn found(dir: &Path, id: SegmentId, stage: Stage, bytes: u64, now: Instant) -> Self {
+        Self { is_retired: true, ..Self::new(dir, id, stage, bytes, now) }
+    }
+
+    /// The same file under a new name.
+    pub fn reused(self, dir: &Path, id: SegmentId, now: Instant) -> Self {
+        Self { written_bytes: self.written_bytes, ..Self::new(dir, id, Stage::Open, self.bytes, now) }
+    }
+
+    pub fn is_being_written(&self) -> bool {
+        self.stage == Stage::Open
+    }
+
+    fn is_settled(&self) -> bool {
+        matches!(self.stage, Stage::Closed | Stage::Indexed)
+    }
+
+    fn is_dead(&self) -> bool {
+        self.is_settled() && self.live_extents == 0 && Arc::strong_count(&self.path) == 1
+    }
+}
+
+/// A segment that is open for writing.
+struct Writable {
+    number: u32,
+    file: Arc<dyn File>,
+    /// The table of its last commit group.
+    last: Table,
+}
+
+/// One durable write to the log.
+pub struct GroupWrite {
+    pub segment: u32,
+    pub file: Arc<dyn File>,
+    /// The file is to be lengthened to this first.
+    pub allocate_bytes: Option<u64>,
+    pub offset: u32,
+    pub pieces: Vec<Bytes>,
+    /// It also writes zeros where the next group will go, so that one has to wait for it.
+    pub is_exclusive: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DrainOrder {
+    pub segment: u32,
+    /// The log is over a limit, so appends may go no faster than the drain.
+    pub is_forced: bool,
+}
+
+pub struct Log {
+    segments: BTreeMap<u32, Segment>,
+    head: Option<Writable>,
+    /// Empty, and with a name that is durable, so that no append waits for a new segment.
+    spare: Option<Writable>,
+    pub segment_bytes: u64,
+    last_number: u32,
+    last_group: Instant,
+    head_opened: Instant,
+}
+
+impl Log {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            segments: BTreeMap::new(),
+            head: None,
+            spare: None,
+            segment_bytes: 0,
+            last_number: 0,
+            last_group: now,
+            head_opened: now,
+        }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.values()
+    }
+
+    pub fn get(&self, number: u32) -> Option<&Segment> {
+        self.segments.get(&number)
+    }
+
+    pub fn get_mut(&mut self, number: u32) -> &mut Segment {
+        self.segments.get_mut(&number).expect("a segment stays while it is live, pinned or being written")
+    }
+
+    pub fn insert(&mut self, segment: Segment) {
+        self.last_number = self.last_number.max(segment.id.number);
+        self.segments.insert(segment.id.number, segment);
+    }
+
+    /// Numbers rise, so that a start knows which segment came first.
+    pub fn take_number(&mut self) -> u32 {
+        self.last_number = self.last_number.wrapping_add(1);
+        self.last_number
+    }
+
+    pub fn has_spare(&self) -> bool {
+        self.spare.is_some()
+    }
+
+    pub fn set_spare(&mut self, segment: Segment, file: Arc<dyn File>) {
+        self.spare = Some(Writable { number: segment.id.number, file, last: Table::default() });
+        self.insert(segment);
+    }
+
+    pub fn note_read_error(&mut self, path: &PinnedSegment) {
+        for segment in self.segments.values_mut().filter(|segment| Arc::ptr_eq(&segment.path, path)) {
+            segment.has_read_error = true;
+            segment.is_retired = true;
+        }
+    }
+
+    /// No replica is waiting for the incomplete segments any more, so they become like any others.
+    pub fn close_incomplete_segments(&mut self) {
+        let incomplete = self.segments.values_mut().filter(|segment| segment.stage == Stage::Incomplete);
+        incomplete.for_each(|segment| segment.stage = Stage::Closed);
+    }
+
+    pub fn has_incomplete_segment(&self) -> bool {
+        self.all().any(|segment| segment.stage == Stage::Incomplete)
+    }
+
+    pub fn add_live(&mut self, handle: Handle, extent: Extent) {
+        let segment = self.get_mut(extent.segment);
+        segment.live_bytes += u64::from(extent.length);
+        segment.live_extents += 1;
+        segment.handles.insert(handle);
+    }
+
+    pub fn release(&mut self, extent: Extent) {
+        let segment = self.get_mut(extent.segment);
+        segment.live_bytes -= u64::from(extent.length);
+        segment.live_extents -= 1;
+    }
+
+    /// Moves on to the spare if the head is full, and returns whether there is a head to write to. A full head is written
+    /// on for a while if the spare is late.
+    pub fn prepare_head(&mut self, now: Instant) -> bool {
+        let limit_bytes = self.segment_bytes * if self.spare.is_some() { 1 } else { 2 };
+        if self.head.as_ref().is_some_and(|head| u64::from(head.last.end) >= limit_bytes) {
+            self.close_head(now);
+        }
+        if self.head.is_none() {
+            self.head = self.spare.take();
+            self.head_opened = now;
+        }
+        self.head.is_some()
+    }
+
+    pub fn close_head(&mut self, now: Instant) {
+        if let Some(head) = self.head.take() {
+            self.close_if_finished(head.number, now);
+        }
+    }
+
+    fn close_if_finished(&mut self, number: u32, now: Instant) {
+        let is_head = self.head.as_ref().is_some_and(|head| head.number == number);
+        let segment = self.get_mut(number);
+        if !is_head && segment.groups_in_flight == 0 {
+            segment.stage = Stage::Closed;
+            segment.closed = now;
+        }
+    }
+
+    /// Lays a commit group out at the end of the head, and returns its write and its extents.
+    pub fn append(
+        &mut self,
+        runs: BTreeMap<Handle, Run>,
+        now: Instant,
+    ) -> (GroupWrite, Vec<(Handle, Extent)>) {
+        let head = self.head.as_mut().expect("a head has been prepared");
+        let segment = self.segments.get_mut(&head.number).expect("the head is listed");
+        let Table { offset: previous_offset, end: offset, extents: previous_extents, .. } =
+            std::mem::take(&mut head.last);
+
+        let mut end = offset + Table::encoded_bytes(runs.len() + previous_extents.len()) as u32;
+        let (mut extents, mut pieces) = (Vec::with_capacity(runs.len()), vec![Bytes::new()]);
+        for (handle, Run { position, length, frames }) in runs {
+            extents.push((handle, Extent { position, length, segment: head.number, offset: end }));
+            pieces.extend(frames);
+            end += length;
+        }
+        let next_offset = end.next_multiple_of(BLOCK_BYTES as u32);
+        head.last = Table { offset, end: next_offset, extents, previous_offset, previous_extents };
+        pieces[0] = head.last.encode(segment.id).into();
+        pieces.push(Bytes::from_static(&ZEROS[..(next_offset - end) as usize]));
+
+        // A write over blocks that have been written before changes no metadata, which saves the drive a request.
+        let mut write_end = u64::from(next_offset);
+        let zero_bytes = (self.segment_bytes as usize / 256).min(ZEROS.len()) / BLOCK_BYTES * BLOCK_BYTES;
+        let is_short = (next_offset - offset) as usize <= SHORT_GROUP_BYTES;
+        let is_exclusive = is_short && zero_bytes > 0 && write_end > segment.written_bytes;
+        if is_exclusive {
+            pieces.push(Bytes::from_static(&ZEROS[..zero_bytes]));
+            write_end += zero_bytes as u64;
+        }
+        let allocate_bytes =
+            (write_end > segment.bytes).then(|| (2 * write_end).min(self.segment_bytes).max(write_end));
+        segment.bytes = allocate_bytes.unwrap_or(segment.bytes);
+        segment.written_bytes = segment.written_bytes.max(write_end);
+        segment.groups_in_flight += 1;
+        self.last_group = now;
+        let file = head.file.clone();
+        let write = GroupWrite { segment: head.number, file, allocate_bytes, offset, pieces, is_exclusive };
+        (write, head.last.extents.clone())
+    }
+
+    /// Nothing more is written to a segment after a write to it has failed, so only its last groups can be torn.
+    pub fn finish_group(&mut self, number: u32, has_failed: bool, now: Instant) {
+        let segment = self.get_mut(number);
+        segment.groups_in_flight -= 1;
+        segment.is_retired |= has_failed;
+        self.head.take_if(|head| has_failed && head.number == number);
+        self.close_if_finished(number, now);
+    }
+
+    pub fn is_idle(&self, config: &Config, now: Instant) -> bool {
+        now - self.last_group >= config.idle_timeout
+    }
+
+    /// Closes a head that has been open for long enough to be drained, and gives up an idle log's large spare.
+    pub fn close_old_segments(&mut self, config: &Config, is_disk_full: bool, now: Instant) {
+        let is_idle = self.is_idle(config, now) || is_disk_full;
+        if is_idle || now - self.head_opened >= config.drain_delay {
+            self.close_head(now);
+        }
+        if let Some(spare) = self.spare.take_if(|spare| is_idle && self.segments[&spare.number].bytes > 0) {
+            self.close_if_finished(spare.number, now);
+        }
+    }
+
+    pub fn next_to_index(&self) -> Option<&Segment> {
+        self.all().find(|segment| segment.stage == Stage::Closed)
+    }
+
+    pub fn take_for_reuse(&mut self) -> Option<Segment> {
+        let number = self.all().find(|segment| segment.is_dead() && !segment.is_retired)?.id.number;
+        self.segments.remove(&number)
+    }
+
+    /// A segment with no live bytes that isn't worth keeping to be used again.
+    pub fn take_for_removal(&mut self, is_reuse_likely: bool) -> Option<Segment> {
+        let dead = || self.all().filter(|segment| segment.is_dead());
+        let kept_max = if is_reuse_likely { DEAD_SEGMENTS_MAX } else { 0 };
+        let number = dead().find(|segment| segment.is_retired).or_else(|| dead().nth(kept_max))?.id.number;
+        self.segments.remove(&number)
+    }
+
+    /// The segment to drain next. `age_min` is how old one must be if the log is within its limits, or `None` if the disk
+    /// has no time to spare.
+    pub fn next_to_drain(
+        &self,
+        config: &Config,
+        free_bytes: u64,
+        age_min: Option<Duration>,
+        now: Instant,
+    ) -> Option<DrainOrder> {
+        let live = || self.all().filter(|segment| segment.is_settled() && segment.live_extents > 0);
+        let ready = || live().filter(|segment| segment.retry_at <= now && segment.live_bytes <= free_bytes);
+        let live_share = |segment: &&Segment| segment.live_bytes * 16 / segment.bytes.max(1);
+        let dead_bytes: u64 = live().map(|segment| segment.bytes.saturating_sub(segment.live_bytes)).sum();
+
+        let (segment, is_forced) = if live().map(|it| it.live_extents).sum::<usize>() > config.log_extents {
+            (ready().max_by_key(|segment| segment.live_extents)?, true)
+        } else if live().map(|it| it.bytes).sum::<u64>() > config.log_bytes || dead_bytes > free_bytes {
+            (ready().min_by_key(live_share)?, true)
+        } else {
+            let age_min = age_min?;
+            (ready().filter(|segment| now - segment.closed >= age_min).min_by_key(live_share)?, false)
+        };
+        Some(DrainOrder { segment: segment.id.number, is_forced })
+    }
+}

@@ -1,0 +1,85 @@
+//! Noticing a disk that has stopped answering.
+//!
+//! A slow or overloaded disk finishes some call now and then, so the sign of a hung one is that calls are pending and
+//! none finishes. Reads and writes are judged apart, since the page cache answers reads while the drive answers nothing.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use runtime::{FailureDetector, Instant};
+
+use super::queue::Access;
+use crate::Config;
+
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Liveness {
+    #[default]
+    Answering,
+    /// It may only be slow, so new leases and copies avoid it, and that is all.
+    Stalled,
+    /// It has been stalled for longer than its recent calls would explain, or has finished other syncs and never one,
+    /// so its leases are fenced.
+    Silent,
+    /// It stays so until every call that is pending has returned.
+    Hung,
+}
+
+struct Calls {
+    /// Calls are numbered as they begin.
+    pending: BTreeSet<u64>,
+    finished_count: u64,
+    detector: FailureDetector,
+}
+
+pub struct Watchdog {
+    /// One for each kind of [`Access`].
+    calls: [Calls; 2],
+    begun_count: u64,
+    oldest_write: FailureDetector,
+}
+
+impl Watchdog {
+    pub fn new(config: &Config) -> Self {
+        let detector = || FailureDetector::new(config.silence_timeout, TICK_INTERVAL);
+        let calls = || Calls { pending: BTreeSet::new(), finished_count: 0, detector: detector() };
+        Self { calls: [calls(), calls()], begun_count: 0, oldest_write: detector() }
+    }
+
+    pub fn begin(&mut self, access: Access) -> u64 {
+        self.begun_count += 1;
+        self.calls[access as usize].pending.insert(self.begun_count);
+        self.begun_count
+    }
+
+    /// A call whose caller has given up on it shows nothing about the disk.
+    pub fn end(&mut self, access: Access, number: u64, has_returned: bool) {
+        let calls = &mut self.calls[access as usize];
+        calls.pending.remove(&number);
+        calls.finished_count += u64::from(has_returned);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.calls.iter().all(|calls| calls.pending.is_empty())
+    }
+
+    pub fn tick(&mut self, before: Liveness, config: &Config, now: Instant) -> Liveness {
+        let (mut is_silent, mut silence) = (false, Duration::ZERO);
+        for Calls { pending, finished_count, detector } in &mut self.calls {
+            is_silent |= detector.tick(*finished_count, !pending.is_empty(), now).is_some();
+            silence = silence.max(detector.silence());
+        }
+        // One sync can be lost while the others go on. Only the end of the oldest counts as a reply here.
+        let oldest = self.calls[Access::Write as usize].pending.first().copied();
+        self.oldest_write.tick(oldest.unwrap_or(u64::MAX), oldest.is_some(), now);
+        is_silent |= self.oldest_write.silence() >= config.hang_timeout;
+        match before {
+            Liveness::Hung if !self.is_idle() => Liveness::Hung,
+            _ if silence >= config.hang_timeout => Liveness::Hung,
+            _ if is_silent => Liveness::Silent,
+            _ if silence >= config.stall_timeout => Liveness::Stalled,
+            _ => Liveness::Answering,
+        }
+    }
+}

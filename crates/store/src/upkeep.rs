@@ -1,0 +1,224 @@
+//! Noticing that the disk is hung, full or failed, and that it has recovered, and clearing away what has grown old.
+
+use std::io;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use runtime::disk::{self, Mode};
+
+use crate::disk::{Disk, remove_leftover};
+use crate::error::{is_out_of_space, is_resource_exhaustion};
+use crate::identity::{self, Identity};
+use crate::layout::{CHUNKS, RESERVE, identity_path};
+use crate::state::{Access, Class, Liveness, TICK_INTERVAL};
+use crate::{StoreError, quarantine, scan};
+
+const IDLE_CHECK_FACTOR: u32 = 5;
+const PING_INTERVAL: Duration = Duration::from_secs(3);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
+
+pub async fn watch_for_hangs(disk: Arc<Disk>) {
+    loop {
+        let before = *disk.liveness.borrow();
+        let (liveness, is_idle) = {
+            let watchdog = &mut disk.state().watchdog;
+            (watchdog.tick(before, &disk.config, runtime::now()), watchdog.is_idle())
+        };
+        if liveness != before {
+            disk.liveness.send_replace(liveness);
+            if liveness == Liveness::Hung {
+                runtime::cover("a disk hung");
+                disk.write_failed(&disk.hang());
+            }
+        }
+        runtime::sleep(TICK_INTERVAL).await;
+        if is_idle {
+            disk.call_begun.notified().await;
+        }
+    }
+}
+
+/// Has the drive itself answer now and then, so that an idle disk that hangs or fails is noticed too.
+pub async fn ping_periodically(disk: Arc<Disk>) {
+    loop {
+        runtime::sleep(PING_INTERVAL).await;
+        if ping(&disk).await.is_err_and(|error| !is_resource_exhaustion(&error)) {
+            disk.state().has_read_error = true;
+        }
+    }
+}
+
+/// Reads a sector, and has the drive flush its cache. It writes nothing.
+async fn ping(disk: &Disk) -> io::Result<()> {
+    let reading = async {
+        let file = disk::open(&identity_path(&disk.dir), Mode::ReadDirect).await?;
+        file.read_at(0, 1).await.map(|_| file)
+    };
+    let file = disk.watch(Access::Read, reading).await?;
+    if disk.state().queue.is_taking_appends(runtime::now()) {
+        return Ok(());
+    }
+    disk.watch(Access::Write, file.sync()).await
+}
+
+/// Checks the disk's health and free space, and clears away old segments, cached bytes, abandoned copies and quarantine.
+pub async fn monitor_health(disk: Arc<Disk>) {
+    let config = &disk.config;
+    let (mut last_check, mut last_sweep) = (runtime::now(), runtime::now());
+    loop {
+        runtime::sleep(config.check_interval).await;
+        let (_evicted, abandoned) = disk.change(|state| {
+            state.tidy_log(config, runtime::now());
+            (state.replicas.trim_cache(config.cache_bytes, runtime::now()), mem::take(&mut state.abandoned))
+        });
+        for path in abandoned {
+            remove_leftover(&path).await;
+        }
+        let is_sweep_due = last_sweep.elapsed() >= SWEEP_INTERVAL.min(config.quarantine_max_age);
+        if mem::take(&mut disk.state().quarantine_grew) || is_sweep_due {
+            last_sweep = runtime::now();
+            if let Err(error) = quarantine::sweep(&disk).await {
+                tracing::warn!(dir = %disk.dir.display(), %error, "can't tidy the quarantine");
+            }
+        }
+        let is_active = mem::take(&mut disk.state().is_active);
+        if is_active
+            || needs_probe(&disk)
+            || last_check.elapsed() >= config.check_interval * IDLE_CHECK_FACTOR
+        {
+            last_check = runtime::now();
+            if let Err(error) = check(&disk).await {
+                disk.write_failed(&error);
+            }
+        }
+    }
+}
+
+/// Verifies each unreadable replica once more, so that a passing fault, such as a loose cable, doesn't leave every replica
+/// that it touched listed as damaged.
+pub async fn retry_unreadable(disk: Arc<Disk>) {
+    loop {
+        let is_probed = |state: &crate::disk::State| !state.has_read_error && !state.has_failed();
+        let handle = disk.until(|state| is_probed(state).then(|| state.replicas.take_unreadable())?).await;
+        if let Err(StoreError::Failed(_)) = scan::verify(disk.clone(), handle, Class::Repair).await {
+            disk.change(|state| state.wants_scrub = true);
+        }
+    }
+}
+
+fn needs_probe(disk: &Disk) -> bool {
+    let state = disk.state();
+    state.write_error.is_some() || state.has_read_error
+}
+
+async fn check(disk: &Disk) -> io::Result<()> {
+    // Files that are open go on taking writes after their directory is gone. This is what notices.
+    let space = disk::space(&disk.dir.join(CHUNKS)).await?;
+    disk.change(|state| {
+        state.space = space;
+        state.log.segment_bytes = disk.config.segment_bytes_on(space);
+    });
+    if !needs_probe(disk) {
+        return resize_reserve(disk).await;
+    }
+    let resume_bytes = disk.config.resume_free_bytes.min(space.total_bytes / 50);
+    if space.free_bytes < resume_bytes.max(2 * reserve_bytes(disk)) && disk.state().is_full() {
+        release_reserve(disk).await;
+        return Ok(());
+    }
+    disk.watch(Access::Write, probe(disk)).await?;
+    if *disk.liveness.borrow() != Liveness::Hung {
+        let write_error = disk.change(|state| {
+            state.has_read_error = false;
+            state.write_error.take()
+        });
+        if write_error.is_some() {
+            runtime::cover("a disk recovered");
+            tracing::info!(dir = %disk.dir.display(), "the disk takes writes again");
+        }
+    }
+    Ok(())
+}
+
+/// Shows that this is still the same disk, and that it can be written.
+async fn probe(disk: &Disk) -> io::Result<()> {
+    disk.check_identity().await?;
+    // Writing over the old reserve would take no new blocks, and so would pass on a full disk.
+    release_reserve(disk).await;
+    fill_reserve(disk).await?;
+    if !disk.check_identity().await? {
+        let _saving = disk.saving_identity.lock().await;
+        let identity = disk.state().identity;
+        // The good copy will do if the file can't be rewritten now.
+        let _ = identity.save(&disk.dir).await;
+    }
+    Ok(())
+}
+
+pub async fn change_identity(
+    disk: Arc<Disk>,
+    change: impl FnOnce(Identity) -> Identity,
+) -> Result<(), StoreError> {
+    let _saving = disk.saving_identity.lock().await;
+    let old = disk.state().identity;
+    let new = change(old);
+    if new != old {
+        let saver = disk.clone();
+        let saving = runtime::on_disk_thread(async move {
+            match new.save(&saver.dir).await {
+                Err(error) if is_out_of_space(&error) => {
+                    saver.write_failed(&error);
+                    release_reserve(&saver).await;
+                    new.save(&saver.dir).await
+                }
+                saved => saved,
+            }
+        });
+        disk.write(saving).await?;
+        disk.state().identity = new;
+    }
+    Ok(())
+}
+
+/// The part of the reserve that a probe writes.
+fn written_reserve_bytes(disk: &Disk) -> u64 {
+    disk.config.reserve_bytes.min(disk.state().space.total_bytes / 100).max(identity::FILE_BYTES)
+}
+
+/// Freeing a segment takes as much room as it has live bytes.
+fn reserve_bytes(disk: &Disk) -> u64 {
+    let written_bytes = written_reserve_bytes(disk);
+    let log = &disk.state().log;
+    log.all().map(|segment| segment.live_bytes).sum::<u64>().min(log.segment_bytes).max(written_bytes)
+}
+
+pub async fn fill_reserve(disk: &Disk) -> io::Result<()> {
+    let file = disk::open(&disk.dir.join(RESERVE), Mode::Create).await?;
+    let filled = file.write_at(0, vec![vec![0xa5; written_reserve_bytes(disk) as usize].into()]).await;
+    if filled.is_err() {
+        release_reserve(disk).await;
+    }
+    filled?;
+    file.sync().await
+}
+
+async fn resize_reserve(disk: &Disk) -> io::Result<()> {
+    let (file, wanted_bytes) =
+        (disk::open(&disk.dir.join(RESERVE), Mode::Create).await?, reserve_bytes(disk));
+    let length = file.length().await?;
+    if length > wanted_bytes {
+        file.set_length(wanted_bytes).await?;
+    } else if length < wanted_bytes {
+        return file
+            .allocate(wanted_bytes)
+            .await
+            .or_else(|it| if is_out_of_space(&it) { Err(it) } else { Ok(()) });
+    }
+    Ok(())
+}
+
+/// Makes room for renames, the identity file or a drain. No new data is let into it while the disk is full.
+async fn release_reserve(disk: &Disk) {
+    remove_leftover(&disk.dir.join(RESERVE)).await;
+}

@@ -1,0 +1,154 @@
+//! Writing commit groups, and making the files that they need: segments of the log, their indexes, and replicas' names.
+
+use std::io;
+use std::sync::Arc;
+
+use runtime::disk::{self, Mode};
+
+use crate::StoreError;
+use crate::disk::{Disk, State, remove_leftover};
+use crate::layout::{LOG, ReplicaName, SegmentId};
+use crate::log::Table;
+use crate::state::{Access, GroupId, GroupWrite, Segment, Stage};
+
+/// Starts as many commit groups as should be in flight now, each on a disk thread.
+pub fn submit(disk: &Arc<Disk>) {
+    while let Some(first) = disk.step(|state| state.poll_write(runtime::now())) {
+        disk.call_begun.notify_one();
+        runtime::spawn_on_disk_thread(write_groups(disk.clone(), first));
+    }
+}
+
+/// Writes one commit group, and goes on to the next for as long as one is waiting, which spares a change of thread.
+async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
+    let mut next = Some(first);
+    while let Some((id, call, write)) = next {
+        let result = write_group(write).await.map_err(|error| disk.write_failed(&error));
+        let now = runtime::now();
+        let evicted;
+        (next, evicted) = disk.step(|state| {
+            state.watchdog.end(Access::Write, call, true);
+            state.handle_written(id, result, now);
+            (state.poll_write(now), state.replicas.trim_cache(disk.config.cache_bytes, now))
+        });
+        drop(evicted);
+        if next.is_some() {
+            submit(&disk);
+        }
+    }
+}
+
+async fn write_group(write: GroupWrite) -> io::Result<()> {
+    if let Some(bytes) = write.allocate_bytes {
+        // Not every file system can. If there is really no room, the write says so.
+        let _ = write.file.allocate(bytes).await;
+    }
+    write.file.write_at(write.offset.into(), write.pieces).await
+}
+
+/// Creates the empty files of new replicas, and removes those that were created ahead and never used.
+pub async fn create_replica_files(disk: Arc<Disk>) {
+    let path = |handle| ReplicaName::first(handle).path(&disk.dir);
+    loop {
+        let poll = |state: &mut State| {
+            let (wanted, unwanted) = (state.files_to_create.clone(), state.take_unwanted_file());
+            (!wanted.is_empty() || unwanted.is_some()).then_some((wanted, unwanted))
+        };
+        let (wanted, unwanted) = disk.until(poll).await;
+        if let Some(handle) = unwanted {
+            remove_leftover(&path(handle)).await;
+        }
+        if wanted.is_empty() {
+            continue;
+        }
+        let paths: Vec<_> = wanted.iter().copied().map(path).collect();
+        let creating = runtime::on_disk_thread(async move {
+            for path in paths {
+                disk::open(&path, Mode::Create).await?;
+            }
+            Ok(())
+        });
+        let result = match disk.write(creating).await {
+            Ok(()) => disk.sync_chunks_directory().await,
+            failed => failed,
+        };
+        disk.step(|state| wanted.into_iter().for_each(|handle| state.handle_created(handle, &result)));
+        submit(&disk);
+    }
+}
+
+/// Keeps a spare segment ready.
+pub async fn prepare_segments(disk: Arc<Disk>) {
+    loop {
+        let poll = |state: &mut State| {
+            let is_wanted = !state.log.has_spare() && state.write_error.is_none();
+            is_wanted.then(|| (state.log.take_number(), state.log.take_for_reuse()))
+        };
+        let (number, dead) = disk.until(poll).await;
+        match prepare_segment(&disk, SegmentId { number, salt: runtime::random() }, dead).await {
+            Ok(()) => submit(&disk),
+            Err(_) => runtime::sleep(disk.config.check_interval).await,
+        }
+    }
+}
+
+async fn prepare_segment(disk: &Disk, id: SegmentId, dead: Option<Segment>) -> Result<(), StoreError> {
+    let path = id.path(&disk.dir);
+    let preparing = async {
+        if let Some(dead) = &dead {
+            runtime::cover("a segment is used again");
+            remove_leftover(&dead.id.index_path(&disk.dir)).await;
+            disk::rename(&dead.path, &path).await?;
+        }
+        let file = disk::open(&path, Mode::WriteDirect).await?;
+        // Under its old name, or under none, what is written to it would be lost with the power.
+        disk::sync_dir(&disk.dir.join(LOG)).await.map(|()| file)
+    };
+    let file = match disk.write(preparing).await {
+        Ok(file) => file,
+        Err(error) => {
+            for path in [&path].into_iter().chain(dead.as_ref().map(|dead| &*dead.path)) {
+                remove_leftover(path).await;
+            }
+            return Err(error);
+        }
+    };
+    let segment = match dead {
+        Some(dead) => dead.reused(&disk.dir, id, runtime::now()),
+        None => Segment::new(&disk.dir, id, Stage::Open, 0, runtime::now()),
+    };
+    disk.state().log.set_spare(segment, file);
+    Ok(())
+}
+
+/// Writes each closed segment's index, and removes the segments that are no longer needed.
+pub async fn index_and_remove_segments(disk: Arc<Disk>) {
+    loop {
+        let poll = |state: &mut State| {
+            let is_reuse_likely = !state.log.is_idle(&disk.config, runtime::now()) && !state.is_full();
+            let dead = state.log.take_for_removal(is_reuse_likely);
+            let closed = state.log.next_to_index().map(|it| (it.id, it.path.clone(), state.extents_in(it)));
+            (dead.is_some() || closed.is_some()).then_some((dead, closed))
+        };
+        let (dead, closed) = disk.until(poll).await;
+        if let Some(dead) = dead {
+            remove_leftover(&dead.path).await;
+            remove_leftover(&dead.id.index_path(&disk.dir)).await;
+            disk.state().is_active = true;
+        }
+        if let Some((id, _pinned, extents)) = closed {
+            let writing = write_index(&disk, id, Table { extents, ..Table::default() });
+            if let Err(error) = disk.watch(Access::Write, writing).await {
+                // The next start reads the segment itself.
+                tracing::debug!(dir = %disk.dir.display(), segment = %id, %error, "can't write a segment's index");
+            }
+            disk.state().log.get_mut(id.number).stage = Stage::Indexed;
+        }
+    }
+}
+
+async fn write_index(disk: &Disk, id: SegmentId, table: Table) -> io::Result<()> {
+    let file = disk::open(&id.index_path(&disk.dir), Mode::Create).await?;
+    file.write_at(0, vec![table.encode(id).into()]).await?;
+    file.sync().await
+}
