@@ -48,6 +48,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Duplicates](duplicates.md): a reader looks back, and a cursor carries what a look-back can't find.
 - [Tails that fall behind](tails-that-fall-behind.md): one connection was the limit, so a follower reads from the least busy replica.
 - [Wire encoding](wire-encoding.md): plain Rust types in place of protobuf, and records framed once.
+- [The frame's header](frame-header.md): 48 bytes, with room for positions, packs and compression.
 - [The table of files](file-table.md): a rush of connections that stalled in the kernel.
 
 ## The coordinators

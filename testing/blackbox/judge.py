@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 
-FRAME_HEADER = 36
+FRAME_HEADER = 48
 
 
 def by_type(history):

@@ -7,11 +7,14 @@ use bytes::{Buf, BufMut};
 
 use crate::{ChunkDigest, Handle, Offset, Sequence, WriterId};
 
-pub const HEADER_BYTES: usize = 36;
+pub const HEADER_BYTES: usize = 48;
 pub const MAX_RECORD_BYTES: usize = 256 << 10;
 
 /// Far more than any writer sends, and low enough that counting on from it can't overflow.
 const MAX_SEQUENCE: u64 = u64::MAX / 2;
+
+/// A header's first word has a byte for the kind, codec and flags, two sizes of this many bits, and a count.
+const SIZE_BITS: u32 = 22;
 
 /// CRC-32C.
 pub fn crc(bytes: &[u8]) -> u32 {
@@ -29,6 +32,8 @@ pub enum Kind {
     Pad,
 }
 
+/// The stored header also has fields for a record's position, a count of records, a codec, flags and the records' size
+/// before compression. Each has only one lawful value so far, so they aren't kept here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
     pub kind: Kind,
@@ -99,9 +104,10 @@ impl Header {
         };
         let mut bytes = [0; HEADER_BYTES];
         let mut out = &mut bytes[..];
-        out.put_u32_le(self.payload_bytes << 8 | kind);
+        out.put_u64_le(first_word(kind, self.payload_bytes));
         out.put_u64_le(self.writer.0);
         out.put_u64_le(self.sequence.0);
+        out.put_u64_le(0); // The record's position.
         out.put_u64_le(look_back_to);
         out.put_u32_le(self.payload_checksum);
         out.put_u32_le(self.checksum);
@@ -111,9 +117,16 @@ impl Header {
     /// Reads the fields, and checks only that they make sense.
     pub fn decode(bytes: &[u8]) -> Result<Self, BadFrame> {
         let mut bytes = bytes.get(..HEADER_BYTES).ok_or(BadFrame::Incomplete)?;
-        let word = bytes.get_u32_le();
-        let (writer, sequence, look_back_to) = (bytes.get_u64_le(), bytes.get_u64_le(), bytes.get_u64_le());
-        let kind = match (word & 0xff, word as usize >> 8, sequence, look_back_to) {
+        let word = bytes.get_u64_le();
+        let writer = bytes.get_u64_le();
+        let sequence = bytes.get_u64_le();
+        let record_position = bytes.get_u64_le();
+        let look_back_to = bytes.get_u64_le();
+        let payload_bytes = (word >> 8) as u32 % (1 << SIZE_BITS);
+        if word != first_word(word as u8, payload_bytes) || record_position != 0 {
+            return Err(BadFrame::Header);
+        }
+        let kind = match (word as u8, payload_bytes as usize, sequence, look_back_to) {
             (1, 1..=MAX_RECORD_BYTES, ..=MAX_SEQUENCE, 0) => Kind::Record,
             (2, 1..=MAX_RECORD_BYTES, ..=MAX_SEQUENCE, _) => {
                 Kind::Resent { look_back_to: Offset(look_back_to) }
@@ -123,7 +136,7 @@ impl Header {
         };
         Ok(Self {
             kind,
-            payload_bytes: word >> 8,
+            payload_bytes,
             writer: WriterId(writer),
             sequence: Sequence(sequence),
             payload_checksum: bytes.get_u32_le(),
@@ -142,6 +155,12 @@ impl Header {
         let payload = frame.get(HEADER_BYTES..self.frame_bytes()).ok_or(BadFrame::Incomplete)?;
         if crc(payload) == self.payload_checksum { Ok(()) } else { Err(BadFrame::Payload) }
     }
+}
+
+/// The first word of a frame that holds one record as it was appended: no codec, no flags, and both sizes the same.
+fn first_word(kind: u8, payload_bytes: u32) -> u64 {
+    let size = u64::from(payload_bytes);
+    u64::from(kind) | size << 8 | size << (8 + SIZE_BITS)
 }
 
 /// Checks the whole frame at the start of `bytes`, which were read from `position` in the chunk `handle`.

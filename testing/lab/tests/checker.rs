@@ -9,7 +9,7 @@ use tallyfs_lab::history::{Event, Found, HistoryFile, ReadMode, Seen};
 
 const FILE: FileId = FileId(7);
 const WRITER: WriterId = WriterId(1);
-const BYTES: u32 = 964;
+const BYTES: u32 = 952;
 
 fn label(sequence: u32) -> Label {
     Label { producer: 0, sequence }

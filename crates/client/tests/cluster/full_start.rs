@@ -11,7 +11,7 @@ use tallyfs_client::*;
 use crate::cluster::{Cluster, FILE, SECOND, append, on_cluster};
 
 const OLD_FILES: usize = 12;
-const FRAME_BYTES: u64 = 1036;
+const FRAME_BYTES: u64 = 1048;
 
 fn old_path(nth: usize) -> String {
     format!("/old/{nth}")

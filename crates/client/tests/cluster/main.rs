@@ -44,7 +44,7 @@ fn every_way_of_starting_agrees_on_an_open_file_and_on_an_idle_one() {
         append(&appender, 39).await;
         for _ in ["open", "idle"] {
             let stored: u32 = client.locate(FILE).await.unwrap().iter().map(|chunk| chunk.length).sum();
-            assert!((100 * 1036..101 * 1036).contains(&stored));
+            assert!((100 * 1048..101 * 1048).contains(&stored));
             assert_eq!(cluster.read(Start::Last(20)).await, Vec::from_iter(80..100));
             assert_eq!(cluster.read(Start::Offset(offset + 1)).await, Vec::from_iter(61..100));
             assert_eq!(client.read_at(FILE, offset).await.unwrap().sequence, Sequence(60));

@@ -15,7 +15,7 @@ use protocol::ChunkIndex;
 use protocol::messages::layout::LayoutTail;
 use tallyfs_client::{Client, Config, Error, Offset, ReadOptions, RecordKind, Split, Start, Stop};
 
-const FRAME_BYTES: u64 = 136;
+const FRAME_BYTES: u64 = 148;
 const SECOND: Duration = Duration::from_secs(1);
 
 fn offset_of(chunk: u64, frame: u64) -> Offset {
@@ -32,7 +32,7 @@ fn add_failover(cluster: &FakeCluster) {
 fn a_chunk_is_whole_though_each_replica_is_damaged_somewhere() {
     on_fake_cluster(async |cluster| {
         cluster.add_chunk(0, (0..20).map(first));
-        cluster.corrupt(0, 0, |_, bytes| bytes[299] ^= 1);
+        cluster.corrupt(0, 0, |_, bytes| bytes[335] ^= 1);
         cluster.corrupt(1, 0, |_, bytes| bytes[5 * FRAME_BYTES as usize] ^= 1);
         cluster.corrupt(2, 0, |_, bytes| bytes.truncate(2000));
         assert_eq!(cluster.read(Start::Beginning).await, Vec::from_iter(0..20));

@@ -194,7 +194,7 @@ fn a_reader_goes_on_past_an_empty_lease_that_is_forgotten_while_it_reads() {
         cluster.file().end(exclusive, Stage::Provisional);
         let [a, b] = cluster.grant();
         cluster.file().append(b, "y0");
-        let cluster = cluster.with_config(Config { read_bytes: 136, reads_ahead: 1, ..Config::default() });
+        let cluster = cluster.with_config(Config { read_bytes: 148, reads_ahead: 1, ..Config::default() });
         let from = Start::Offset(cluster.file().leases[exclusive].offset_of(21));
         let mut reader = cluster.reader(from).await;
         assert_eq!(next(&mut reader).await, "x21");

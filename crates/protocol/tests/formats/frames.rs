@@ -13,10 +13,15 @@ use crate::{flips, hex};
 
 const WRITER: WriterId = WriterId(0x1122_3344_5566_7788);
 const HANDLE: Handle = handle(7, 2, 1);
+/// The length of each record's frame in `GOLDEN`.
+const FRAME_BYTES: usize = HEADER_BYTES + 5;
 const GOLDEN: &str = "
-    01050000 8877665544332211 0000000000000000 0000000000000000 4cbb719a 73cfb727 68656c6c6f
-    02050000 8877665544332211 0100000000000000 0000000400000000 f98eed74 dbe03443 616761696e
-    03000000 0000000000000000 0000000000000000 0000000000000000 00000000 ea3f88d0";
+    0105004001000000 8877665544332211 0000000000000000 0000000000000000 0000000000000000
+        4cbb719a c12812fc 68656c6c6f
+    0205004001000000 8877665544332211 0100000000000000 0000000000000000 0000000400000000
+        f98eed74 67b63648 616761696e
+    0300000000000000 0000000000000000 0000000000000000 0000000000000000 0000000000000000
+        00000000 1ec26f05";
 
 const fn handle(file: u64, version: u32, index: u32) -> Handle {
     Handle { lease: LeaseId { file: FileId(file), version: Version(version) }, index: ChunkIndex(index) }
@@ -54,7 +59,7 @@ fn a_chunk_is_laid_out_as_documented() {
     push(&mut chunk, Header::PAD, b"");
     assert_eq!(chunk, hex(GOLDEN));
 
-    let digest = ChunkDigest { length: 118, checksum: 0x7bf41462, records: 2, padded: true };
+    let digest = ChunkDigest { length: 154, checksum: 0x70cd5c4c, records: 2, padded: true };
     assert_eq!(check(&chunk), (digest, Ok(())));
     assert_eq!(digest.payload_bytes(), 10);
 }
@@ -63,8 +68,11 @@ fn a_chunk_is_laid_out_as_documented() {
 fn every_flipped_bit_is_caught_in_its_own_frame() {
     for (at, flipped) in flips(&hex(GOLDEN)) {
         let (digest, outcome) = check(&flipped);
-        assert_eq!(digest.length as usize, at / 41 * 41);
-        assert_eq!(outcome, Err(if at % 41 < HEADER_BYTES { BadFrame::Header } else { BadFrame::Payload }));
+        assert_eq!(digest.length as usize, at / FRAME_BYTES * FRAME_BYTES);
+        assert_eq!(
+            outcome,
+            Err(if at % FRAME_BYTES < HEADER_BYTES { BadFrame::Header } else { BadFrame::Payload })
+        );
     }
 }
 
@@ -73,15 +81,16 @@ fn a_chunk_cut_anywhere_keeps_its_whole_frames() {
     let chunk = hex(GOLDEN);
     for length in 0..chunk.len() {
         let (digest, outcome) = check(&chunk[..length]);
-        assert_eq!(digest.length as usize, length / 41 * 41);
-        assert_eq!(outcome, if length % 41 == 0 { Ok(()) } else { Err(BadFrame::Incomplete) });
+        assert_eq!(digest.length as usize, length / FRAME_BYTES * FRAME_BYTES);
+        assert_eq!(outcome, if length % FRAME_BYTES == 0 { Ok(()) } else { Err(BadFrame::Incomplete) });
     }
 }
 
 #[test]
 fn a_frame_verifies_only_in_its_own_place() {
     let chunk = hex(GOLDEN);
-    for (handle, position) in [(handle(8, 2, 1), 0), (handle(7, 3, 1), 0), (handle(7, 2, 2), 0), (HANDLE, 41)]
+    for (handle, position) in
+        [(handle(8, 2, 1), 0), (handle(7, 3, 1), 0), (handle(7, 2, 2), 0), (HANDLE, FRAME_BYTES as u32)]
     {
         assert_eq!(verify(&chunk, handle, position), Err(BadFrame::Header));
     }
@@ -111,12 +120,24 @@ fn senseless_fields_are_refused_even_under_a_good_checksum() {
     ] {
         assert_eq!(Header::decode_at(&header.stamp(HANDLE, 0).encode(), HANDLE, 0), Err(BadFrame::Header));
     }
-    for (at, byte) in [(0, 0), (0, 4), (20, 1)] {
+    for (at, byte) in [(0, 0), (0, 4), (32, 1)] {
         let mut bytes = record.encode();
         bytes[at] = byte;
         assert_eq!(Header::decode(&bytes), Err(BadFrame::Header));
     }
     assert_eq!(check(&[0; 512]).1, Err(BadFrame::Header));
+}
+
+#[test]
+fn the_fields_that_are_not_yet_used_have_one_lawful_value() {
+    let (codec_and_flags, size_and_count, position) = (2..8, 30..64, 192..256);
+    for bit in codec_and_flags.chain(size_and_count).chain(position) {
+        for header in [Header::record(WRITER, Sequence(0), b"x"), Header::PAD] {
+            let mut bytes = header.encode();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(Header::decode(&bytes), Err(BadFrame::Header), "bit {bit}");
+        }
+    }
 }
 
 #[test]
@@ -142,7 +163,9 @@ proptest! {
     #[test]
     fn garbage_is_never_a_frame(kind in 0..5_u8, length: u8, rest in vec(any::<u8>(), 0..400)) {
         // A plausible start, or nothing would get past the first check.
-        let bytes = [&[kind, length, 0, 0], &rest[..]].concat();
+        let word = u64::from(kind) | u64::from(length) << 8 | u64::from(length) << 30;
+        let mut bytes = [&word.to_le_bytes(), &rest[..]].concat();
+        bytes.iter_mut().take(32).skip(24).for_each(|position| *position = 0);
         prop_assert_eq!(check(&bytes).0, ChunkDigest::default());
         if let Ok(header) = Header::decode(&bytes) {
             prop_assert_eq!(&header.encode()[..], &bytes[..HEADER_BYTES]);

@@ -217,7 +217,7 @@ fn the_report_shows_the_load_and_an_idle_disk_is_only_pinged() {
         runtime::sleep(Duration::from_secs(1)).await;
         let busy = store.report();
         assert!(
-            (4000..=5180).contains(&busy.append_bytes_per_second) && busy.append_latency > Duration::ZERO
+            (4000..=5240).contains(&busy.append_bytes_per_second) && busy.append_latency > Duration::ZERO
         );
 
         let syncs = disk.syncs();

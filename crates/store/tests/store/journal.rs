@@ -67,7 +67,7 @@ fn small_appends_to_many_replicas_share_one_sync_and_outlast_a_power_cut() {
         },
         async |disk| {
             let Ok(Inspection::Disk(stopped)) = inspect(Path::new(DIR)).await else { panic!("it is a disk") };
-            assert_eq!(stopped.journaled_bytes, 100 * 4 * 1036);
+            assert_eq!(stopped.journaled_bytes, 100 * 4 * 1048);
             let _store = open().await;
             assert!((0..100).all(|index| file_is_durable(&disk, &Sample::small(index))));
             assert_eq!(durable_entries(&disk), 0);
@@ -219,7 +219,7 @@ fn a_replay_undoes_no_removal_seal_or_copy() {
         async |_| {
             let found =
                 open().await.replicas().into_iter().map(|it| (it.handle.index.0, it.version, it.length));
-            assert_eq!(Vec::from_iter(found), [(1, SEALED, 2072), (2, SEALED, 2072)]);
+            assert_eq!(Vec::from_iter(found), [(1, SEALED, 2096), (2, SEALED, 2096)]);
         },
     );
 }
@@ -231,11 +231,11 @@ fn a_replay_does_not_lengthen_what_was_cut_or_replaced_at_the_leases_own_version
             let (store, [cut, replaced]) = (open().await, [0, 1].map(Sample::small));
             append_each(&store, &cut).await;
             assert_eq!(store.adopt(cut.handle, LEASED, cut.prefixes[2]).await, Ok(true));
-            assert_eq!(store.replica(cut.handle).unwrap().length, 2072);
+            assert_eq!(store.replica(cut.handle).unwrap().length, 2096);
             append_each(&store, &replaced).await;
             replaced.copy(&store, LEASED, 2).await.unwrap();
         },
-        async |_| assert_eq!(Vec::from_iter(open().await.replicas().iter().map(|it| it.length)), [2072; 2]),
+        async |_| assert_eq!(Vec::from_iter(open().await.replicas().iter().map(|it| it.length)), [2096; 2]),
     );
     across_a_power_cut(
         async |_| {
@@ -243,7 +243,7 @@ fn a_replay_does_not_lengthen_what_was_cut_or_replaced_at_the_leases_own_version
             append_each(&store, &cut).await;
             assert_eq!(store.adopt(cut.handle, LEASED, cut.prefixes[2]).await, Ok(true));
         },
-        async |_| assert_eq!(open().await.replicas()[0].length, 2072),
+        async |_| assert_eq!(open().await.replicas()[0].length, 2096),
     );
 }
 
@@ -278,7 +278,7 @@ fn a_failed_append_does_not_come_back_after_a_seal() {
         assert_eq!(store.adopt(sample.handle, SEALED, sample.prefixes[2]).await, Ok(true));
         disk.fail_syncs(1);
         while store.checkpoint().await.is_err() {}
-        assert_eq!(disk.read(replica_path(Path::new(DIR), sample.handle, SEALED)).unwrap().len(), 2072);
+        assert_eq!(disk.read(replica_path(Path::new(DIR), sample.handle, SEALED)).unwrap().len(), 2096);
     };
     across_a_power_cut(fail_seal_and_fail, async |_| ());
 }

@@ -63,7 +63,7 @@ async fn examining_stops_at_the_last_whole_frame_within_the_limit() {
     let (store, sample) = (open(dir.path()).await, Sample::small(0));
     assert_eq!(store.examine(sample.handle, u32::MAX).await, Ok(ChunkDigest::default()));
     sample.write(&store, 5).await;
-    for (at_most, frames) in [(0, 0), (1035, 0), (1036, 1), (3000, 2), (u32::MAX, 5)] {
+    for (at_most, frames) in [(0, 0), (1047, 0), (1048, 1), (3000, 2), (u32::MAX, 5)] {
         assert_eq!(store.examine(sample.handle, at_most).await, Ok(sample.prefixes[frames]));
     }
 }
@@ -147,7 +147,7 @@ async fn rot_is_reported_until_a_copy_replaces_it() {
     let mut rotten = sample.bytes(5);
     rotten[2500] ^= 1;
     fs::write(replica_path(dir.path(), sample.handle, LEASED), &rotten).unwrap();
-    assert!(matches!(store.verify(sample.handle).await, Err(StoreError::Damaged { position: 2072, .. })));
+    assert!(matches!(store.verify(sample.handle).await, Err(StoreError::Damaged { position: 2096, .. })));
     assert_eq!(store.report().damaged, [sample.handle]);
     assert_eq!(sample.read(&store, LEASED).await.unwrap(), rotten);
 

@@ -34,7 +34,7 @@ impl Sample {
         sample
     }
 
-    /// Five frames of 1,036 bytes.
+    /// Five frames of 1,048 bytes.
     pub fn small(index: u32) -> Self {
         Self::new(index, [1000; 5])
     }

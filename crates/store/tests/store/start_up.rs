@@ -204,7 +204,7 @@ async fn inspect_shows_what_verifies_and_what_does_not() {
     assert!(matches!(inspect(&torn_path).await, Ok(Inspection::Replica(found)) if found.file_bytes == 2500));
     let mut frames = Vec::new();
     inspect_frames(&torn_path, |position, _, payload| frames.push((position, payload.len()))).await.unwrap();
-    assert_eq!(frames, [(0, 1000), (1036, 1000)]);
+    assert_eq!(frames, [(0, 1000), (1048, 1000)]);
     for bad in ["chunks", "identity", "missing"] {
         assert!(inspect(&dir.path().join(bad)).await.is_err());
     }

@@ -64,7 +64,7 @@ fn a_record_that_does_not_fit_leaves_a_pad_and_starts_the_next_chunk() {
     let chunks = cluster.tallyfs("locate /big --json").run().json()["chunks"].as_array().unwrap().clone();
     assert_eq!(column(&chunks, "index"), [0, 1]);
     assert_eq!(column(&chunks, "open"), [false, true]);
-    assert_eq!(column(&chunks, "length"), [3 * (LARGEST + 36) + 36, LARGEST + 36]);
+    assert_eq!(column(&chunks, "length"), [3 * (LARGEST + 48) + 48, LARGEST + 48]);
     let replicas = chunks[1]["replicas"].as_array().unwrap();
     assert!(
         replicas.len() == 3 && replicas.contains(&chunks[1]["primary"]) && chunks[0]["primary"].is_null()
@@ -264,7 +264,7 @@ fn inspect_dumps_a_stopped_server_and_finds_a_rotten_byte() {
     assert_eq!(frames[0]["data"], BASE64_STANDARD.encode("one"));
 
     let mut bytes = std::fs::read(path).unwrap();
-    bytes[37] ^= 1;
+    bytes[49] ^= 1;
     std::fs::write(path, bytes).unwrap();
     tallyfs(&format!("inspect {dir}")).run().fails(1, "damaged");
 }
