@@ -8,12 +8,14 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use protocol::messages::heartbeat::{DiskReport, FailedDisk};
+use protocol::{DiskId, Incarnation, Refusal};
 use rpc::Identity;
 use runtime::Task;
 use store::{OpenError, Store};
 
+use crate::driver::Driver;
 use crate::server::Server;
-use crate::{StartError, StartOptions};
+use crate::{Config, StartError, StartOptions};
 
 const REOPEN_INTERVAL: Duration = Duration::from_secs(5);
 /// Once a disk has opened, the server waits for the next as long again as it has waited so far, and at least this.
@@ -26,15 +28,19 @@ pub(crate) struct Disks(Vec<Disk>);
 
 struct Disk {
     dir: PathBuf,
-    store: OnceLock<Store>,
-    /// Why there is no store yet.
+    driver: OnceLock<Arc<Driver>>,
+    /// Why there is no driver yet.
     open_failure: Mutex<String>,
 }
 
 impl Disk {
     fn new(dir: PathBuf) -> Self {
         let open_failure = "it hasn't finished opening, and may be hung".to_owned().into();
-        Self { dir, store: OnceLock::new(), open_failure }
+        Self { dir, driver: OnceLock::new(), open_failure }
+    }
+
+    fn store(&self) -> Option<&Store> {
+        Some(&self.driver.get()?.store)
     }
 
     fn open(&self, config: &store::Config) -> OpenAttempt {
@@ -47,6 +53,7 @@ impl Disks {
     /// Opens all the disks at once. Also returns the attempts that are still under way, for [`supervise`] to wait for.
     pub async fn open(
         options: &StartOptions,
+        incarnation: Incarnation,
         identity: &Identity,
     ) -> Result<(Self, Vec<Option<OpenAttempt>>), StartError> {
         let disks = Self(options.disks.iter().cloned().map(Disk::new).collect());
@@ -65,7 +72,7 @@ impl Disks {
         while let Ok(Some((nth, outcome))) = runtime::timeout_at(deadline, outcomes.next()).await {
             match outcome {
                 Ok(store) => {
-                    disks.admit(nth, store, identity)?;
+                    disks.admit(nth, store, incarnation, identity, &options.config)?;
                     deadline = runtime::now() + began.elapsed().max(OPEN_TIMEOUT_MIN);
                 }
                 Err(error @ (OpenError::Io { .. } | OpenError::DamagedIdentity(_))) => {
@@ -90,23 +97,38 @@ impl Disks {
 
     /// The stores of the disks that have opened. None is ever removed.
     pub fn iter(&self) -> impl Iterator<Item = &Store> {
-        self.0.iter().filter_map(|disk| disk.store.get())
+        self.0.iter().filter_map(Disk::store)
+    }
+
+    pub fn drivers(&self) -> impl Iterator<Item = &Arc<Driver>> {
+        self.0.iter().filter_map(|disk| disk.driver.get())
+    }
+
+    pub fn driver(&self, disk: DiskId) -> Result<&Arc<Driver>, Refusal> {
+        self.drivers().find(|driver| driver.disk == disk).ok_or(Refusal::NoDisk)
     }
 
     pub fn reports(&self) -> Vec<(PathBuf, Option<DiskReport>)> {
-        self.0.iter().map(|disk| (disk.dir.clone(), disk.store.get().map(Store::report))).collect()
+        self.0.iter().map(|disk| (disk.dir.clone(), disk.store().map(Store::report))).collect()
     }
 
     pub fn failed(&self) -> Vec<FailedDisk> {
         let describe = |disk: &Disk| {
             let cause =
-                disk.store.get().map_or_else(|| Some(disk.open_failure.lock().clone()), Store::failure)?;
+                disk.store().map_or_else(|| Some(disk.open_failure.lock().clone()), Store::failure)?;
             Some(FailedDisk { dir: disk.dir.display().to_string(), cause })
         };
         self.0.iter().filter_map(describe).collect()
     }
 
-    fn admit(&self, nth: usize, store: Store, identity: &Identity) -> Result<&Store, StartError> {
+    fn admit(
+        &self,
+        nth: usize,
+        store: Store,
+        incarnation: Incarnation,
+        identity: &Identity,
+        config: &Config,
+    ) -> Result<&Store, StartError> {
         let disk = &self.0[nth];
         if self.iter().any(|other| other.disk() == store.disk()) {
             return Err(StartError::SameDisk(disk.dir.clone()));
@@ -117,15 +139,17 @@ impl Disks {
                 theirs: identity.cluster().expect("it has joined one"),
             });
         }
-        Ok(disk.store.get_or_init(|| store))
+        Ok(&disk.driver.get_or_init(|| Driver::new(store, incarnation, config)).store)
     }
 }
 
-/// Retries a disk until it opens, and from then on tells the leader at once whenever it stalls, hangs or answers again.
+/// Retries a disk until it opens, and from then on runs its driver. It tells the leader at once whenever the disk stalls,
+/// hangs or answers again.
 pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<OpenAttempt>) {
     let disk = &server.disks.0[nth];
-    if disk.store.get().is_none() {
-        match server.disks.admit(nth, retry_open(&server, disk, opening).await, &server.identity) {
+    if disk.store().is_none() {
+        let store = retry_open(&server, disk, opening).await;
+        match server.disks.admit(nth, store, server.incarnation, &server.identity, &server.config) {
             Ok(store) => {
                 runtime::cover("a disk that failed to open comes back");
                 tracing::info!(dir = %disk.dir.display(), "this disk works again");
@@ -137,7 +161,8 @@ pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<O
             }
         }
     }
-    while let Some(store) = disk.store.get() {
+    let _driving = disk.driver.get().map(|driver| Task::spawn(driver.clone().run(server.clone())));
+    while let Some(store) = disk.store() {
         server.heartbeat.send_now();
         store.stall_changed().await;
     }

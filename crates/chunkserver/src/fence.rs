@@ -26,14 +26,15 @@ pub(crate) async fn handle_fence(server: Arc<Server>, request: Fence) -> Result<
 }
 
 async fn report_live_replica(server: &Server, request: &Fence) -> Result<FenceReply, Refusal> {
-    let Some(active) = server.leases.fence(request.lease, request.log_position.index)? else {
+    let driver = server.disks.driver(request.replica.disk)?;
+    if !driver.with(|shard| shard.handle_fence(request.lease, request.log_position.index))? {
         runtime::cover("a lease is fenced before it was heard of");
         return Ok(FenceReply::Live { commit: Default::default(), chunks: Vec::new() });
-    };
-    let fence_reply = runtime::timeout(QUIESCE_TIMEOUT, active.replica.handle_fence(request.from)).await;
-    let fence_reply =
-        fence_reply.map_err(|_| Refusal::Unavailable("the disk is still syncing".to_owned()))?;
-    fence_reply.ok_or(Refusal::NoLease)
+    }
+    let replica = server.leases.get(request.lease)?;
+    let quiesced = runtime::timeout(QUIESCE_TIMEOUT, replica.quiesce()).await;
+    quiesced.map_err(|_| Refusal::Unavailable("the disk is still syncing".to_owned()))?;
+    replica.inspect(|it| it.report(request.from)).flatten().ok_or(Refusal::NoLease)
 }
 
 async fn report_restarted_replica(server: &Server, request: &Fence) -> Result<FenceReply, Refusal> {

@@ -9,13 +9,15 @@ use protocol::messages::chunkserver_control::NotifyLease;
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Heartbeat, HeartbeatReply, Register, RegisterPartial, Registered};
 use protocol::{ChunkSize, LeaderEpoch, Refusal};
+use replication::Renewal;
+use replication::lease_reports::Reported;
 use rpc::{CallError, Connection, Identity};
 use runtime::Instant;
 use store::Store;
 use tokio::sync::Notify;
 
 use crate::StartError;
-use crate::lease_reports::Reported;
+use crate::driver::now;
 use crate::server::{COORDINATOR_TIMEOUT, Server};
 
 /// The wait after a refusal, which asking again at once wouldn't change.
@@ -186,7 +188,8 @@ fn apply_reply(
     server.authorizer.set_rules(reply.file_tokens.take(), asked);
     *server.heartbeat.trusted.lock() = Some(reply.log_position.epoch);
     server.note_log_position_if_far_behind(reply.log_position);
-    server.leases.apply_heartbeat_reply(server, &reply, asked, renews_all, chunk_size);
+    let asked = replication::Instant(asked.since_boot);
+    server.leases.renew(server, &Renewal { reply: &reply, asked, renews_all, chunk_size });
     *server.heartbeat.last_reply.lock() = Some(runtime::now());
     server.heartbeat.reply_applied.notify_waiters();
 }
@@ -195,15 +198,19 @@ fn apply_reply(
 fn build_heartbeat(server: &Server, reported: Option<&mut Reported>) -> Heartbeat {
     let (mut progress, mut leases) = (Vec::new(), Vec::new());
     if let Some(reported) = reported {
-        progress = server.leases.progress();
-        leases = server.leases.reports();
+        for driver in server.disks.drivers() {
+            driver.with(|shard| shard.report(&mut progress, &mut leases, now()));
+        }
         reported.keep_news(&mut progress, &mut leases);
     }
+    // A disk that has just opened has yet to be told of any lease, and needs the whole list.
+    let as_of = server.disks.drivers().map(|driver| driver.with(|shard| shard.complete_as_of()));
+    let leases_as_of = as_of.reduce(|all, next| all.filter(|_| all == next)).flatten();
     let appends = server.meter.lock().take_recent(runtime::now());
     Heartbeat {
         incarnation: server.incarnation,
         log_position: server.newest_log_position(),
-        leases_as_of: server.leases.complete_as_of(),
+        leases_as_of,
         disks: server.disks.iter().map(Store::report).collect(),
         progress,
         leases,

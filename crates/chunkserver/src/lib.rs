@@ -1,25 +1,27 @@
 //! The server that holds replicas, as primary and as secondary.
 //!
-//! A record arrives at a [`primary`], which gives it an offset and sends it in a batch to three [`replica`]s: its own,
-//! and those of two [`secondary`] servers. [`leases`] are granted and ended by [`heartbeat`] replies. When a server
-//! fails, its [`peers`] report the failure, and each replica answers a [`fence`] with how far its data goes. From then
-//! on a replica is only adopted, copied, scrubbed or discarded, by the requests in [`repair`].
+//! What a lease's replicas do is decided in the `replication` crate, by a shard for each disk. This crate is its [`driver`].
+//! Frames come in through [`appends`], within their [`credits`], and go on to the store and over a primary's [`links`].
+//! [`leases`] are granted and ended by [`heartbeat`] replies. When a server fails, its [`peers`] report the failure, and each
+//! replica answers a [`fence`] with how far its data goes. From then on a replica is only adopted, copied, scrubbed or
+//! discarded, by the requests in [`repair`].
 
+mod appends;
 mod authorizer;
 mod config;
+mod credits;
 mod disks;
+mod driver;
 mod fence;
 mod heartbeat;
-mod lease_reports;
 mod leases;
+mod links;
 mod meter;
 mod peers;
-mod prefix;
-mod primary;
 mod repair;
 mod replica;
-mod secondary;
 mod server;
+mod tail;
 
 use std::io;
 use std::path::PathBuf;
@@ -30,7 +32,7 @@ use futures::future::BoxFuture;
 use protocol::messages::data::{Append, Ping};
 use protocol::messages::replication::Replicate;
 use protocol::stats::{ChunkserverStats, StatsSource};
-use protocol::{Addr, ClusterId};
+use protocol::{Addr, ClusterId, Incarnation};
 use rpc::{Credentials, Identity, Router};
 use runtime::Task;
 use store::OpenError;
@@ -105,12 +107,13 @@ impl Chunkserver {
             return Err(StartError::Incomplete);
         }
         let identity = Identity::default().with(options.credentials.clone());
-        let (disks, openings) = Disks::open(&options, &identity).await?;
+        let incarnation = Incarnation(runtime::random());
+        let (disks, openings) = Disks::open(&options, incarnation, &identity).await?;
         let listening = runtime::net::listen(&options.listen).await;
         let listener =
             listening.map_err(|error| StartError::Listen { addr: options.listen.clone(), error })?;
         let addr = options.advertise.clone().unwrap_or_else(|| listener.addr().into());
-        let server = Arc::new(Server::new(options, addr, identity.clone(), disks));
+        let server = Arc::new(Server::new(options, addr, incarnation, identity.clone(), disks));
 
         let (mut router, for_stats) = (routes(&server), server.clone());
         watch(&mut router, Arc::new(move || for_stats.stats()));
@@ -151,7 +154,7 @@ impl Chunkserver {
 
 impl Drop for Chunkserver {
     fn drop(&mut self) {
-        self.server.leases.clear();
+        self.server.leases.close();
     }
 }
 
@@ -161,12 +164,12 @@ fn routes(server: &Arc<Server>) -> Router {
         .authorizer(server.authorizer.clone())
         .limits(server.config.connections)
         .in_order::<Append>(server)
-        .transfer_as(server, |server, request, _, call| primary::tail(server, request, call))
+        .transfer_as(server, |server, request, _, call| tail::tail(server, request, call))
         .transfer(server, |server, request, _| server.read(request))
         .call(server, |server, Ping| async move { Ok(server.incarnation) })
         .in_order::<Replicate>(server)
-        .call(server, secondary::confirm)
-        .call(server, secondary::probe)
+        .call(server, appends::confirm)
+        .call(server, appends::probe)
         .call(server, heartbeat::notify_lease)
         .call(server, fence::handle_fence);
     repair::add_routes(&mut router, server);

@@ -55,9 +55,8 @@ impl Server {
             appends: self.meter.lock().total.clone(),
             primary_replicas,
             secondary_replicas,
-            primary_queue_bytes: self.config.primary_queue_bytes - self.primary_room.available_permits(),
-            secondary_queue_bytes: self.config.secondary_queue_bytes
-                - self.secondary_room.available_permits(),
+            primary_queue_bytes: self.append_credits.held_bytes(),
+            secondary_queue_bytes: self.batch_credits.held_bytes(),
             disks,
         }
     }

@@ -12,9 +12,10 @@ use protocol::messages::heartbeat::{Cause, ReportFailure};
 use protocol::{Addr, DiskId, Handle, Incarnation, LeaseId, LogIndex, LogPosition, Refusal};
 use rpc::{CallError, Identity, MemoryBudget};
 use store::Store;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
 use crate::authorizer::FileTokenAuthorizer;
+use crate::credits::Credits;
 use crate::disks::Disks;
 use crate::heartbeat::HeartbeatState;
 use crate::leases::Leases;
@@ -48,20 +49,26 @@ pub(crate) struct Server {
     pub heartbeat: HeartbeatState,
     pub repair: RepairState,
     pub meter: Mutex<AppendMeter>,
-    pub primary_room: Arc<Semaphore>,
+    pub append_credits: Arc<Credits<LeaseId>>,
+    pub batch_credits: Arc<Credits<DiskId>>,
     /// The entries that its primaries' tables of writers can borrow.
     pub writer_table_pool: Arc<MemoryBudget>,
-    pub secondary_room: Arc<Semaphore>,
     newest_log_position: Mutex<Option<LogPosition>>,
     log_position_unsaved: Notify,
 }
 
 impl Server {
-    pub fn new(options: StartOptions, addr: Addr, identity: Identity, disks: Disks) -> Self {
+    pub fn new(
+        options: StartOptions,
+        addr: Addr,
+        incarnation: Incarnation,
+        identity: Identity,
+        disks: Disks,
+    ) -> Self {
         Self {
             addr,
             rack: options.rack,
-            incarnation: Incarnation(runtime::random()),
+            incarnation,
             coordinators: CoordinatorClient::new(options.coordinators, identity.clone()),
             authorizer: Arc::default(),
             leases: Leases::default(),
@@ -69,9 +76,9 @@ impl Server {
             heartbeat: HeartbeatState::default(),
             repair: RepairState::new(identity.clone(), &options.config),
             meter: Mutex::new(AppendMeter::new(runtime::now())),
-            primary_room: Arc::new(Semaphore::new(options.config.primary_queue_bytes)),
+            append_credits: Credits::new(options.config.primary_queue_bytes),
+            batch_credits: Credits::new(options.config.secondary_queue_bytes),
             writer_table_pool: MemoryBudget::new(options.config.server_writer_table_entries),
-            secondary_room: Arc::new(Semaphore::new(options.config.secondary_queue_bytes)),
             newest_log_position: Mutex::new(disks.iter().filter_map(Store::log_position).max()),
             log_position_unsaved: Notify::new(),
             config: options.config,
@@ -81,7 +88,7 @@ impl Server {
     }
 
     pub fn disk(&self, disk: DiskId) -> Result<&Store, Refusal> {
-        self.disks.iter().find(|store| store.disk() == disk).ok_or(Refusal::NoDisk)
+        Ok(&self.disks.driver(disk)?.store)
     }
 
     pub async fn read(self: Arc<Self>, request: Read) -> Result<((), Bytes), Refusal> {
@@ -94,24 +101,29 @@ impl Server {
 
     /// Whether this process has a replica in the lease, and hasn't learned of its seal.
     pub fn holds(&self, lease: LeaseId) -> bool {
-        self.leases.get(lease).is_some()
+        self.leases.get(lease).is_ok()
+    }
+
+    /// Fences a lease whose end the coordinator logged at `ended_at`, on whichever disk it is, or may yet be activated.
+    pub fn fence(&self, lease: LeaseId, ended_at: LogIndex) {
+        self.disks
+            .drivers()
+            .for_each(|driver| drop(driver.with(|shard| shard.handle_fence(lease, ended_at))));
     }
 
     /// Fences the lease if it is still writing this chunk, and waits for its syncs, so that nothing more is written.
     /// Only for a chunk that the coordinator has recorded.
     pub async fn quiesce_chunk(&self, handle: Handle) {
-        if let Some(active) = self.leases.get(handle.lease)
-            && !active.replica.has_synced_all_of(handle.index)
+        if let Ok(replica) = self.leases.get(handle.lease)
+            && replica.inspect(|it| !it.has_synced_all_of(handle.index)) == Some(true)
         {
-            active.fence();
-            active.replica.until_quiesced().await;
+            replica.quiesce().await;
         }
     }
 
     pub async fn quiesce_lease(&self, lease: LeaseId) {
-        if let Some(active) = self.leases.get(lease) {
-            active.fence();
-            active.replica.until_quiesced().await;
+        if let Ok(replica) = self.leases.get(lease) {
+            replica.quiesce().await;
         }
     }
 

@@ -171,6 +171,8 @@ fn start_coordinator(dir: PathBuf) -> (Addr, PathBuf) {
 }
 
 async fn start_server(dir: &Path, nth: usize, coordinator: &Addr) -> Chunkserver {
+    let mut config = chunkserver::Config { silence_timeout: NEVER, ..Default::default() };
+    config.replication.idle_timeout = NEVER;
     let options = chunkserver::StartOptions {
         credentials: None,
         listen: "127.0.0.1:0".into(),
@@ -178,7 +180,7 @@ async fn start_server(dir: &Path, nth: usize, coordinator: &Addr) -> Chunkserver
         rack: format!("rack{}", nth % 3),
         disks: vec![dir.join(format!("server{nth}"))],
         coordinators: vec![coordinator.clone()],
-        config: chunkserver::Config { idle_timeout: NEVER, silence_timeout: NEVER, ..Default::default() },
+        config,
     };
     Chunkserver::start(options).await.unwrap()
 }

@@ -9,7 +9,7 @@ use crate::frame::{HEADER_BYTES, Header, Kind, MAX_RECORD_BYTES};
 use crate::{Addr, ChunkIndex, DiskId, FileId, LeaseId, Offset, Version};
 
 /// The most bytes that a chunk holds. Fixed for the life of a cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "u32")]
 pub struct ChunkSize(u32);
 

@@ -55,7 +55,7 @@ async fn append(store: &Store, file: u64, replicas: u32, piece_bytes: u32, piece
     let (began, piece) = (runtime::now(), Bytes::from(vec![7; piece_bytes as usize]));
     let writers = (0..replicas).map(async |index| {
         for position in (0..pieces).map(|count| count * piece_bytes) {
-            store.append(handle(file, index), position, vec![piece.clone()]).await.unwrap();
+            store.append_and_wait(handle(file, index), position, vec![piece.clone()]).await.unwrap();
         }
         store.close(handle(file, index));
     });

@@ -43,4 +43,4 @@ pub use layout::{
 };
 pub use receive::Incoming;
 pub use replica_table::ReplicaInfo;
-pub use store::Store;
+pub use store::{Appended, Store};

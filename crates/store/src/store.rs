@@ -29,11 +29,18 @@ use crate::{Config, Incoming, OpenError, ReplicaInfo, StoreError, Syncing, repli
 /// The most damaged replicas in one report. The rest wait for a later report, by when these have been repaired.
 const MAX_REPORTED_DAMAGED: usize = 1024;
 
+pub struct Appended {
+    pub handle: Handle,
+    pub end: u32,
+    pub result: Result<(), StoreError>,
+}
+
 /// One disk. Its directory stays locked until the last clone is dropped, and the work under way has ended.
 #[derive(Clone)]
 pub struct Store {
     shared: Arc<Shared>,
     _tasks: Arc<[Task; 4]>,
+    appended: Arc<(Mutex<Vec<Appended>>, tokio::sync::Notify)>,
 }
 
 pub(crate) struct Shared {
@@ -77,7 +84,7 @@ impl Store {
             Task::spawn(shared.clone().watch_for_hangs()),
             Task::spawn(shared.clone().ping_periodically()),
         ];
-        Ok(Self { _tasks: Arc::new(tasks), shared })
+        Ok(Self { _tasks: Arc::new(tasks), shared, appended: Arc::default() })
     }
 
     pub fn dir(&self) -> &Path {
@@ -130,7 +137,7 @@ impl Store {
     ///
     /// It resolves once these bytes and all before them are durable and readable. After one fails, so do all later
     /// ones on that replica (S6). It is for the caller to bound how much it has queued.
-    pub fn append(&self, handle: Handle, position: u32, frames: Vec<Bytes>) -> Syncing {
+    pub fn append_and_wait(&self, handle: Handle, position: u32, frames: Vec<Bytes>) -> Syncing {
         let (waiter, outcome) = tokio::sync::oneshot::channel();
         self.append_then(handle, position, frames, |outcome| drop(waiter.send(outcome)));
         Syncing(outcome)
@@ -146,6 +153,25 @@ impl Store {
         then: impl FnOnce(Result<(), StoreError>) + Send + 'static,
     ) {
         self.shared.append(handle, position, frames, Box::new(then));
+    }
+
+    /// Queues frames, whose outcome comes from [`appended`](Self::appended).
+    pub fn append(&self, handle: Handle, position: u32, frames: Vec<Bytes>, digest: ChunkDigest) {
+        let appended = self.appended.clone();
+        self.append_then(handle, position, frames, move |result| {
+            appended.0.lock().push(Appended { handle, end: digest.length, result });
+            appended.1.notify_one();
+        });
+        if digest.padded {
+            self.close(handle);
+        }
+    }
+
+    pub fn submit(&self) {}
+
+    pub async fn appended(&self) -> Vec<Appended> {
+        self.appended.1.notified().await;
+        std::mem::take(&mut self.appended.0.lock())
     }
 
     /// No more appends will come. Those queued still complete. Closing twice, or what was never open, does nothing.

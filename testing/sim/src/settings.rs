@@ -190,16 +190,20 @@ impl ConfigRandomizer<'_> {
     }
 
     fn vary_chunkserver(&self, config: &mut chunkserver::Config, chunk_bytes: usize) {
-        config.idle_timeout = self.time_ms(300, 5000);
-        self.vary_ms(&mut config.successor_idle_timeout, 10, config.idle_timeout.as_millis() as u64);
-        self.vary(&mut config.batch_bytes, 1, chunk_bytes);
-        self.vary(&mut config.batches_in_flight, 1, 8);
-        self.vary(&mut config.eager_bytes, 1, chunk_bytes / 8);
-        self.vary(&mut config.lease_queue_bytes, 100, 4 * chunk_bytes);
+        let replication = &mut config.replication;
+        replication.idle_timeout = self.time_ms(300, 5000);
+        self.vary_ms(
+            &mut replication.successor_idle_timeout,
+            10,
+            replication.idle_timeout.as_millis() as u64,
+        );
+        self.vary(&mut replication.batch_bytes, 1, chunk_bytes);
+        self.vary(&mut replication.batches_in_flight, 1, 8);
+        self.vary(&mut replication.eager_bytes, 1, chunk_bytes / 8);
+        self.vary(&mut replication.backlog_bytes, 12, chunk_bytes / 2);
+        self.vary(&mut replication.writer_table_entries, 8, 200);
         self.vary(&mut config.primary_queue_bytes, 100, 4 * chunk_bytes);
-        self.vary(&mut config.own_queue_bytes, 1, chunk_bytes);
         self.vary(&mut config.secondary_queue_bytes, 100, 4 * chunk_bytes);
-        self.vary(&mut config.writer_table_entries, 8, 200);
         self.vary_ms(&mut config.keepalive_interval, 100, 500);
         self.vary_ms(&mut config.silence_timeout, 100, 2000);
         self.vary_ms(&mut config.connection_timeout, 1000, 10_000);

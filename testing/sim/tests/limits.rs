@@ -33,7 +33,7 @@ fn a_hand_over_does_not_start_the_idle_time_afresh() {
         sim_runtime::run(seed, move |world| async move {
             // As shipped, a rotation interval is as likely to end just before the idle time as just after it.
             let settings = Settings::plain(1000);
-            let idle_timeout = settings.chunkserver.idle_timeout;
+            let idle_timeout = settings.chunkserver.replication.idle_timeout;
             let cluster = Cluster::start(&world, settings).await;
             let operator = cluster.operator.clone();
             let telling = async move {
@@ -98,7 +98,7 @@ fn one_token_cannot_take_the_entries_that_another_needs_in_its_table_of_writers(
     sim_runtime::run(0, |world| async move {
         let mut settings =
             Settings { secured: true, disks_by_server: vec![1; 3], ..Settings::plain(1 << 20) };
-        settings.chunkserver.own_writer_table_entries = 4;
+        settings.chunkserver.replication.own_writer_table_entries = 4;
         settings.chunkserver.server_writer_table_entries = 64;
         let cluster = Cluster::start(&world, settings).await;
         let operator = cluster.operator.clone();

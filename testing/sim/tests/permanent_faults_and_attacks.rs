@@ -35,7 +35,7 @@ fn under_load_at_width(
         settings.chunkserver.connections.unauthenticated = 64;
         settings.coordinator.connections.unauthenticated = 64;
         settings.cluster.repair_delay = Duration::from_secs(10);
-        settings.chunkserver.idle_timeout = Duration::from_secs(20);
+        settings.chunkserver.replication.idle_timeout = Duration::from_secs(20);
         settings.coordinator.consensus.snapshot_after_bytes = 20_000;
         sim_runtime::run(seed, move |world| async move {
             let cluster = Cluster::start(&world, settings).await;

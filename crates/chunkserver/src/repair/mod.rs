@@ -99,7 +99,7 @@ async fn examine(server: Arc<Server>, request: Examine) -> Result<ChunkDigest, R
     server.note_log_position(request.log_position);
     // The first seal may have been made without us. A batch that we took after this answer could then be
     // acknowledged, beyond the new end (S13).
-    let _ = server.leases.fence(request.handle.lease, request.log_position.index);
+    server.fence(request.handle.lease, request.log_position.index);
     Ok(store.examine_for_seal(request.handle, request.at_most).await?)
 }
 

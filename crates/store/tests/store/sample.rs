@@ -48,11 +48,11 @@ impl Sample {
     }
 
     pub fn append(&self, store: &Store, frame: usize) -> tallyfs_store::Syncing {
-        store.append(self.handle, self.prefixes[frame].length, vec![self.frames[frame].clone()])
+        store.append_and_wait(self.handle, self.prefixes[frame].length, vec![self.frames[frame].clone()])
     }
 
     pub async fn write(&self, store: &Store, frames: usize) {
-        store.append(self.handle, 0, self.frames[..frames].to_vec()).await.unwrap();
+        store.append_and_wait(self.handle, 0, self.frames[..frames].to_vec()).await.unwrap();
         store.close(self.handle);
     }
 

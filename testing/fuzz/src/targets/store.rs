@@ -34,7 +34,7 @@ static WRITTEN: LazyLock<(DiskId, Files)> = LazyLock::new(|| {
                 let bytes = Bytes::from(contents(handle));
                 for frame in bytes.chunks(bytes.len() / RECORDS) {
                     let position = store.replica(handle).map_or(0, |replica| replica.length);
-                    store.append(handle, position, vec![bytes.slice_ref(frame)]).await.unwrap();
+                    store.append_and_wait(handle, position, vec![bytes.slice_ref(frame)]).await.unwrap();
                 }
                 match handle.index.0 {
                     0 => assert!(store.adopt(handle, Version(3), digest_of(&bytes, handle)).await.unwrap()),

@@ -51,7 +51,7 @@ fn a_chunk_is_sealed_again_though_its_only_holder_had_confirmed_it_before_it_rot
 fn disks_that_each_have_more_than_a_page_of_excess_replicas_do_not_wait_for_each_other() {
     let mut settings = Settings { disks_by_server: vec![1; 4], racks: 4, files: 4, ..Settings::plain(1000) };
     settings.chunkserver.listing_items = 1;
-    settings.chunkserver.idle_timeout = SECOND;
+    settings.chunkserver.replication.idle_timeout = SECOND;
     set_trap_on(settings, async |cluster| {
         let client = cluster.client();
         for file in cluster.files() {
@@ -107,7 +107,7 @@ fn take_back_while_starved(chunks: usize, adjust: fn(&mut Settings)) {
     let mut settings = Settings { disks_by_server: vec![1, 2, 1, 1], ..Settings::plain(1000) };
     adjust(&mut settings);
     settings.cluster.repair_delay = SECOND;
-    settings.chunkserver.idle_timeout = SECOND;
+    settings.chunkserver.replication.idle_timeout = SECOND;
     set_trap_on(settings, async move |cluster| {
         let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
         for _ in 0..chunks {
@@ -144,7 +144,7 @@ fn discard_while_starved(chunks: usize, adjust: fn(&mut Settings)) {
     let mut settings = Settings { disks_by_server: vec![2, 1, 1, 1], racks: 4, ..Settings::plain(1000) };
     adjust(&mut settings);
     settings.cluster.repair_delay = SECOND;
-    settings.chunkserver.idle_timeout = SECOND;
+    settings.chunkserver.replication.idle_timeout = SECOND;
     set_trap_on(settings, async move |cluster| {
         let held = |server: &Node| {
             let files = server.disks.iter().flat_map(|(_, disk)| disk.files());

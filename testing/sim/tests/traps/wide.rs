@@ -21,7 +21,7 @@ struct Written {
 /// There are servers enough for two leases, and a successor, to share none.
 fn settings() -> Settings {
     let mut settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(1 << 20) };
-    settings.chunkserver.idle_timeout = IDLE_TIMEOUT;
+    settings.chunkserver.replication.idle_timeout = IDLE_TIMEOUT;
     settings
 }
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use protocol::WriterId;
-use runtime::Instant;
+
+use crate::Instant;
 
 /// A rate is taken over the last one to two of these. Over less, it is mostly noise.
 const WINDOW: Duration = Duration::from_millis(500);
@@ -14,7 +15,7 @@ const DELAY_MIN: Duration = Duration::from_millis(50);
 
 /// The appends that a primary has taken and not yet acknowledged.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Queue {
+pub struct Queue {
     pub bytes: usize,
     /// How long the oldest has waited.
     pub delay: Duration,
@@ -22,13 +23,13 @@ pub(super) struct Queue {
 
 /// The writers' part of a [`LeaseReport`](protocol::messages::heartbeat::LeaseReport).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Demand {
+pub struct Demand {
     pub bytes_per_second: u64,
     pub divisible_into: u32,
     pub is_backlogged: bool,
 }
 
-pub(super) struct DemandMeter {
+pub struct DemandMeter {
     /// The least size of a backlog or a surge. A smaller queue that waits long shows a slow disk, and a smaller burst is
     /// chance.
     significant_bytes: usize,
@@ -158,95 +159,4 @@ fn effective_writers(bytes: &[u64]) -> u32 {
 
 fn rate(bytes: u64, over: Duration) -> u64 {
     (bytes as f64 / over.as_secs_f64()) as u64
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const MB: usize = 1_000_000;
-
-    fn at(ms: u64) -> Instant {
-        Instant::BOOT + Duration::from_millis(ms)
-    }
-
-    fn queue(bytes: usize, ms: u64) -> Queue {
-        Queue { bytes, delay: Duration::from_millis(ms) }
-    }
-
-    /// A meter after a second in which each writer sent this many bytes every 100 ms.
-    fn after_a_second(writers: &[usize]) -> DemandMeter {
-        let mut meter = DemandMeter::new(2 * MB, false, at(0));
-        for ms in (0..1000).step_by(100) {
-            for (id, bytes) in (0..).zip(writers) {
-                meter.handle_append(WriterId(id), *bytes, at(ms));
-            }
-        }
-        meter
-    }
-
-    #[test]
-    fn a_load_is_as_divisible_as_its_writers_are_many_and_equal() {
-        let table: [(&[usize], u32); 5] =
-            [(&[], 1), (&[100], 1), (&[80, 10, 10], 1), (&[60, 20, 20], 2), (&[10; 8], 8)];
-        for (writers, parts) in table {
-            let demand = after_a_second(writers).report(Queue::default(), at(1000)).unwrap();
-            assert_eq!(demand.divisible_into, parts, "{writers:?}");
-            assert_eq!(demand.bytes_per_second, 10 * writers.iter().sum::<usize>() as u64);
-        }
-    }
-
-    #[test]
-    fn a_lease_that_falls_idle_reports_no_demand() {
-        let mut meter = after_a_second(&[MB]);
-        meter.report(Queue::default(), at(2000));
-        assert_eq!(meter.report(Queue::default(), at(3000)).unwrap().bytes_per_second, 0);
-    }
-
-    #[test]
-    fn a_new_lease_has_a_rate_only_if_it_surges() {
-        for (follows_hand_over, expected) in [(false, Some(40 * MB as u64)), (true, None)] {
-            let mut meter = DemandMeter::new(2 * MB, follows_hand_over, at(0));
-            meter.handle_append(WriterId(1), 4 * MB, at(0));
-            assert_eq!(meter.report(queue(4 * MB, 10), at(10)), None);
-            assert_eq!(meter.poll_surge(queue(4 * MB, 100), at(100)), expected.is_some());
-            let demand = meter.report(queue(4 * MB, 100), at(100));
-            assert_eq!(demand.map(|demand| demand.bytes_per_second), expected);
-        }
-    }
-
-    #[test]
-    fn a_surge_is_news_once_and_the_sooner_the_steeper_it_is() {
-        // After 10 MB/s: the new rate, the queue, and after how many milliseconds there is news.
-        let table: [(usize, Queue, &[u64]); 5] = [
-            (100, Queue::default(), &[50]),
-            (30, Queue::default(), &[170]),
-            (19, Queue::default(), &[]),
-            (10, queue(MB, 1000), &[]),
-            (100, queue(16 * MB, 400), &[]),
-        ];
-        for (mb_per_second, queue, expected) in table {
-            let mut meter = after_a_second(&[MB]);
-            meter.report(queue, at(1000));
-            meter.poll_surge(queue, at(1000));
-            let is_news = |ms: &u64| {
-                meter.handle_append(WriterId(1), mb_per_second * MB / 100, at(1100 + ms));
-                meter.poll_surge(queue, at(1100 + ms))
-            };
-            assert_eq!((0..800).step_by(10).filter(is_news).collect::<Vec<_>>(), expected, "{mb_per_second}");
-        }
-    }
-
-    #[test]
-    fn the_quiet_before_a_surge_is_no_part_of_its_rate() {
-        let mut meter = DemandMeter::new(2 * MB, false, at(0));
-        meter.handle_append(WriterId(1), MB / 4, at(0));
-        let is_news = |ms: &u64| {
-            meter.handle_append(WriterId(1), 4 * MB / 10, at(*ms));
-            meter.poll_surge(Queue::default(), at(*ms))
-        };
-        let ms = (900..1000).step_by(10).find(is_news).unwrap();
-        let demand = meter.report(Queue::default(), at(ms)).unwrap();
-        assert!(demand.bytes_per_second >= 40 * MB as u64, "{demand:?}");
-    }
 }

@@ -2,25 +2,27 @@
 //! recognise repeats (S8).
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use protocol::frame::Header;
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 use protocol::{Offset, Refusal, Sequence, WriterId};
-use rpc::{Account, MemoryBudget, Reservation};
 
 use crate::Config;
 
-pub(super) struct DedupTable {
+/// The entries that all of a server's tables borrow from, so that many leases can't each have a full one. It is asked for
+/// a number of entries in the name of an append's sender, and gives a value that returns them when it is dropped.
+pub trait EntryPool: FnMut(usize) -> Option<Box<dyn Send>> {}
+
+impl<F: FnMut(usize) -> Option<Box<dyn Send>>> EntryPool for F {}
+
+pub(crate) struct DedupTable {
     /// Not a hash map, since clients choose the ids and could make them collide.
     writers: BTreeMap<WriterId, Writer>,
     records: usize,
     entries_max: usize,
     own_entries: usize,
-    /// Shared by all of a server's tables, so that many leases can't each have a full one. It counts entries, not bytes.
-    pool: Arc<MemoryBudget>,
     /// Each is for another `own_entries`.
-    borrowed: Vec<Reservation>,
+    borrowed: Vec<Box<dyn Send>>,
 }
 
 #[derive(Debug, Default)]
@@ -28,26 +30,26 @@ struct Writer {
     /// The writer will never ask about anything before this again.
     oldest: Sequence,
     /// The records taken from `oldest` on.
-    taken: VecDeque<Taken>,
+    taken: VecDeque<Record>,
 }
 
 #[derive(Debug)]
-struct Taken {
+struct Record {
     offset: Offset,
     payload_checksum: u32,
 }
 
 impl DedupTable {
-    pub fn new(config: &Config, pool: Arc<MemoryBudget>) -> Self {
+    pub fn new(config: &Config) -> Self {
         let (entries_max, own_entries) = (config.writer_table_entries, config.own_writer_table_entries);
-        Self { writers: BTreeMap::new(), records: 0, entries_max, own_entries, pool, borrowed: Vec::new() }
+        Self { writers: BTreeMap::new(), records: 0, entries_max, own_entries, borrowed: Vec::new() }
     }
 
     /// Whether the table can take another request, once it has borrowed what it needs from the sender's share.
-    pub fn make_room(&mut self, sender: Account) -> bool {
+    pub fn make_room(&mut self, mut pool: impl EntryPool) -> bool {
         let entries = self.writers.len() + self.records;
         while entries >= self.own_entries * (1 + self.borrowed.len()) {
-            let Some(more) = self.pool.try_reserve(sender, self.own_entries) else {
+            let Some(more) = pool(self.own_entries) else {
                 return false;
             };
             self.borrowed.push(more);
@@ -89,24 +91,27 @@ impl DedupTable {
                     record.sequence
                 )));
             }
-            runtime::cover("a primary recognises a repeat");
             offsets.push(taken.offset);
         }
         Ok(offsets)
     }
 
-    pub fn remember(&mut self, record: &Header, offset: Offset) {
-        let writer = self.writers.get_mut(&record.writer).expect("its repeats were looked up first");
-        assert_eq!(record.sequence, writer.oldest + writer.taken.len() as u64, "records are taken in order");
-        writer.taken.push_back(Taken { offset, payload_checksum: record.payload_checksum });
-        self.records += 1;
+    /// Remembers where one writer's consecutive `records` were put.
+    pub fn remember(&mut self, records: &[Header], offsets: &[Offset]) {
+        let Some(first) = records.first() else { return };
+        let writer = self.writers.get_mut(&first.writer).expect("its repeats were looked up first");
+        assert_eq!(first.sequence, writer.oldest + writer.taken.len() as u64, "records are taken in order");
+        for (record, &offset) in records.iter().zip(offsets) {
+            writer.taken.push_back(Record { offset, payload_checksum: record.payload_checksum });
+        }
+        self.records += records.len();
     }
 }
 
 /// A search tree has no hash for a client's ids to collide in, and only a search tree lists them in order.
 #[test]
 fn the_table_of_writers_is_a_search_tree() {
-    let mut table = DedupTable::new(&Config::default(), MemoryBudget::new(0));
+    let mut table = DedupTable::new(&Config::default());
     table.writers.extend((0..100).rev().map(|id| (WriterId(id), Writer::default())));
     assert!(table.writers.keys().is_sorted());
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 
 /// A prefix of a lease's data. Chunks that the coordinator has recorded can be forgotten.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct LeasePrefix {
     chunk_size: ChunkSize,
     first: ChunkIndex,

@@ -1,0 +1,116 @@
+//! Bounding the memory of frames that have been taken from a connection, and are not yet synced.
+//!
+//! The rule is a network switch's "dynamic threshold": a holder gets more credit while it has less than is still free. So one
+//! holder gets half, and busy or stuck ones always leave some for a quiet one. Which frames reach the disk first is
+//! the store's decision.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+/// A holder never waits while it has less than this fraction of the whole, however many others are stuck.
+const GUARANTEED_PARTS: usize = 128;
+
+/// Credits in bytes, which are shared between holders of type `K`.
+pub(crate) struct Credits<K: Ord + Copy>(Mutex<Ledger<K>>);
+
+struct Ledger<K: Ord + Copy> {
+    capacity: usize,
+    held: usize,
+    accounts: BTreeMap<K, Account<K>>,
+    /// The holders that are waiting, by how much they hold. The first is the next to be given more.
+    line: BTreeSet<(usize, K)>,
+}
+
+struct Account<K: Ord + Copy> {
+    held: usize,
+    waiting: VecDeque<(usize, oneshot::Sender<Credit<K>>)>,
+}
+
+/// It is given back when it is dropped.
+pub(crate) struct Credit<K: Ord + Copy> {
+    credits: Arc<Credits<K>>,
+    holder: K,
+    bytes: usize,
+}
+
+impl<K: Ord + Copy> Credits<K> {
+    pub fn new(capacity: usize) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Ledger {
+            capacity,
+            held: 0,
+            accounts: BTreeMap::new(),
+            line: BTreeSet::new(),
+        })))
+    }
+
+    /// The credit, or else a place in line for it.
+    pub fn acquire(
+        self: &Arc<Self>,
+        holder: K,
+        bytes: usize,
+    ) -> Result<Credit<K>, oneshot::Receiver<Credit<K>>> {
+        let mut ledger = self.0.lock();
+        let may_take = |account: &Account<K>| account.waiting.is_empty() && account.held < ledger.threshold();
+        if ledger.accounts.get(&holder).is_none_or(may_take) {
+            ledger.change(holder, |account| account.held += bytes);
+            return Ok(Credit { credits: self.clone(), holder, bytes });
+        }
+        let (granted, grant) = oneshot::channel();
+        ledger.change(holder, |account| account.waiting.push_back((bytes, granted)));
+        Err(grant)
+    }
+
+    /// Ends the wait of all that are in line for this holder, and gives them nothing.
+    pub fn refuse_waiting(&self, holder: K) {
+        self.0.lock().change(holder, |account| account.waiting.clear());
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.0.lock().held
+    }
+}
+
+impl<K: Ord + Copy> Ledger<K> {
+    fn threshold(&self) -> usize {
+        self.capacity.saturating_sub(self.held).max(self.capacity.div_ceil(GUARANTEED_PARTS))
+    }
+
+    /// Changes an account, and keeps the total and the line true to it.
+    fn change<T>(&mut self, holder: K, change: impl FnOnce(&mut Account<K>) -> T) -> T {
+        let account =
+            self.accounts.entry(holder).or_insert_with(|| Account { held: 0, waiting: VecDeque::new() });
+        self.line.remove(&(account.held, holder));
+        self.held -= account.held;
+        let changed = change(account);
+        self.held += account.held;
+        if !account.waiting.is_empty() {
+            self.line.insert((account.held, holder));
+        } else if account.held == 0 {
+            self.accounts.remove(&holder);
+        }
+        changed
+    }
+}
+
+impl<K: Ord + Copy> Drop for Credit<K> {
+    fn drop(&mut self) {
+        let mut grants = Vec::new();
+        let mut ledger = self.credits.0.lock();
+        ledger.change(self.holder, |account| account.held -= self.bytes);
+        while let Some(&(_, holder)) = ledger.line.first().filter(|(held, _)| *held < ledger.threshold()) {
+            ledger.change(holder, |account| {
+                if let Some((bytes, granted)) = account.waiting.pop_front().filter(|(_, it)| !it.is_closed())
+                {
+                    account.held += bytes;
+                    grants.push((granted, Self { credits: self.credits.clone(), holder, bytes }));
+                }
+            });
+        }
+        // A credit whose waiter has just gone is dropped in turn, which takes the lock.
+        drop(ledger);
+        grants.into_iter().for_each(|(granted, credit)| drop(granted.send(credit)));
+    }
+}

@@ -1,0 +1,180 @@
+//! The primary's one decision: where each record goes.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, BytesMut};
+use protocol::frame::{HEADER_BYTES, Header, Kind};
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal};
+
+use crate::Config;
+use crate::frames::{Batch, Records};
+use crate::writers::{DedupTable, EntryPool};
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Rejection {
+    Refused(Refusal),
+    /// Only a new lease can take more.
+    WriterTableFull,
+    /// Only a new lease can take more.
+    LimitReached,
+}
+
+/// Where an append's records are.
+#[derive(Debug)]
+pub struct Placed {
+    pub offsets: Vec<Offset>,
+    /// How many of them, from the first, had been taken before.
+    pub repeats: usize,
+    /// The size of the others' frames.
+    pub new_bytes: usize,
+}
+
+pub struct Sequencer {
+    lease: LeaseId,
+    chunk_size: ChunkSize,
+    first: ChunkIndex,
+    limit: ChunkIndex,
+    config: Config,
+    writers: DedupTable,
+    /// The open chunk.
+    index: ChunkIndex,
+    chunk: ChunkDigest,
+    unsent: VecDeque<Batch>,
+}
+
+impl Sequencer {
+    pub fn new(lease: &Lease, chunk_size: ChunkSize, config: Config) -> Self {
+        Self {
+            lease: lease.id,
+            chunk_size,
+            first: lease.first,
+            limit: lease.limit,
+            config,
+            writers: DedupTable::new(&config),
+            index: lease.first,
+            chunk: ChunkDigest::default(),
+            unsent: VecDeque::new(),
+        }
+    }
+
+    pub fn raise_limit(&mut self, limit: ChunkIndex) {
+        self.limit = self.limit.max(limit);
+    }
+
+    /// Where the next frame would go.
+    pub fn end(&self) -> Offset {
+        self.chunk_size.end_of(self.index, &self.chunk)
+    }
+
+    /// The chunk that the next frame would go in.
+    pub fn open_index(&self) -> ChunkIndex {
+        self.index
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.end() == self.chunk_size.start_of(self.first)
+    }
+
+    /// Gives every record its offset, or takes none of them. A repeat gets the offset that it got before (S8).
+    pub fn place(&mut self, records: Records, pool: impl EntryPool) -> Result<Placed, Rejection> {
+        let Records { oldest_outstanding, headers, mut frames } = records;
+        if !self.writers.make_room(pool) {
+            return Err(Rejection::WriterTableFull);
+        }
+        let mut offsets = self.writers.repeats(oldest_outstanding, &headers).map_err(Rejection::Refused)?;
+        let (repeated, fresh) = headers.split_at(offsets.len());
+        if self.last_chunk_needed_by(fresh) >= self.limit {
+            return Err(Rejection::LimitReached);
+        }
+        frames.advance(repeated.iter().map(Header::frame_bytes).sum());
+        let new_bytes = frames.len();
+        for record in fresh {
+            if !self.fits(self.chunk.length, record) {
+                self.pad();
+            }
+            offsets.push(self.end());
+            self.push(self.without_needless_look_back(*record), frames.split_to(record.frame_bytes()));
+        }
+        self.writers.remember(fresh, &offsets[repeated.len()..]);
+        Ok(Placed { offsets, repeats: repeated.len(), new_bytes })
+    }
+
+    /// S9: a lease stores no record twice, so a resend that claims no copy below this lease is a first copy. It is stored
+    /// as one, which spares every reader a look-back.
+    fn without_needless_look_back(&self, record: Header) -> Header {
+        match record.kind {
+            Kind::Resent { look_back_to } if look_back_to >= self.chunk_size.start_of(self.first) => {
+                Header { kind: Kind::Record, ..record }
+            }
+            _ => record,
+        }
+    }
+
+    /// S7: closes the open chunk, unless it is still empty, and moves on to the next.
+    pub fn pad(&mut self) {
+        if self.chunk.length > 0 {
+            self.push(Header::PAD, BytesMut::zeroed(HEADER_BYTES));
+            self.index = self.index + 1;
+            self.chunk = ChunkDigest::default();
+        }
+    }
+
+    /// Nagle's rule for replication: while a batch is in flight, small records wait to share the next one.
+    pub fn should_send(&self, inflight_count: usize) -> bool {
+        let Some(batch) = self.unsent.front() else { return false };
+        let is_full =
+            self.unsent.len() > 1 || batch.digest.padded || batch.bytes() >= self.config.batch_bytes;
+        if inflight_count == 0 || is_full {
+            return true;
+        }
+        let is_filling = batch.has_small_records() && batch.bytes() < self.config.eager_bytes;
+        !is_filling && inflight_count < self.config.batches_in_flight
+    }
+
+    /// The oldest batch that hasn't been sent, if it should be sent now.
+    pub fn poll_batch(&mut self, inflight_count: usize) -> Option<Batch> {
+        let mut batch = self.should_send(inflight_count).then(|| self.unsent.pop_front())??;
+        batch.compact();
+        Some(batch)
+    }
+
+    /// Drops the batches that will never be sent.
+    pub fn clear(&mut self) {
+        self.unsent.clear();
+    }
+
+    /// There must always be room left for the pad.
+    fn fits(&self, length: u32, record: &Header) -> bool {
+        length as usize + record.frame_bytes() + HEADER_BYTES <= self.chunk_size.bytes() as usize
+    }
+
+    fn last_chunk_needed_by(&self, records: &[Header]) -> ChunkIndex {
+        let (mut index, mut length) = (self.index, self.chunk.length);
+        for record in records {
+            if !self.fits(length, record) {
+                (index, length) = (index + 1, 0);
+            }
+            length += record.frame_bytes() as u32;
+        }
+        index
+    }
+
+    /// Stamps a frame where it lies, so that its payload is never copied.
+    fn push(&mut self, header: Header, mut frame: BytesMut) {
+        let (index, position) = (self.index, self.chunk.length);
+        let header = header.stamp(self.lease.handle(index), position);
+        frame[..HEADER_BYTES].copy_from_slice(&header.encode());
+        self.chunk.add(&header);
+        assert!(index < self.limit, "a primary writes only the chunks that its lease covers");
+        assert!(self.chunk.length <= self.chunk_size.bytes(), "a frame fits in its chunk");
+
+        let (frame, digest) = (frame.freeze(), self.chunk);
+        match self.unsent.back_mut() {
+            Some(batch) if batch.index == index && batch.bytes() + frame.len() <= self.config.batch_bytes => {
+                batch.frames.push(frame);
+                batch.digest = digest;
+            }
+            _ => self.unsent.push_back(Batch { index, position, frames: vec![frame], digest }),
+        }
+    }
+}

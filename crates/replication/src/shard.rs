@@ -1,0 +1,374 @@
+//! Every lease that has a replica on one disk.
+//!
+//! A lease is activated when a heartbeat reply first lists it, and forgotten only when a later reply shows it sealed. It is
+//! never forgotten merely because it has expired: a live replica that had forgotten it would report too little (S10).
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::task::Poll;
+use std::time::Duration;
+
+use protocol::messages::heartbeat::{Assignment, Cause, HeartbeatReply, LeaseReport, Phase, Progress};
+use protocol::messages::replication::{Confirm, Replicate};
+use protocol::{
+    ChunkSize, DiskId, Handle, Incarnation, Lease, LeaseId, LogIndex, LogPosition, Offset, Refusal,
+};
+
+use crate::frames::ReceivedBatch;
+use crate::output::Outputs;
+use crate::primary::{IncomingAppend, Primary, Read};
+use crate::read_barrier::Round;
+use crate::replica::Replica;
+use crate::writers::EntryPool;
+use crate::{Action, Config, Instant, Write};
+
+/// Ticks are this many times as far apart while no batch is in flight.
+const IDLE_SLOWDOWN: u32 = 10;
+
+/// `A` and `B` are the driver's handles on an append and on a batch that it has yet to answer. Each is given back once.
+pub struct Shard<A, B> {
+    incarnation: Incarnation,
+    disk: DiskId,
+    config: Config,
+    tick_interval: Duration,
+    next_tick: Option<Instant>,
+
+    leases: BTreeMap<LeaseId, ActiveLease<A>>,
+    /// The log index of the newest heartbeat reply.
+    as_of: LogIndex,
+    /// That reply's log position, from which the next reply may list only the changes.
+    complete_as_of: Option<LogPosition>,
+    /// Leases that were fenced at a log index beyond `as_of`. An older heartbeat reply, still on its way, mustn't
+    /// activate them unfenced.
+    fenced_early: BTreeMap<LeaseId, LogIndex>,
+
+    /// The batches that were taken as a secondary and are being synced, by where they end.
+    syncing: BTreeMap<(Handle, u32), B>,
+    /// The primaries that have something to send.
+    ready: BTreeSet<LeaseId>,
+    out: Outputs<A>,
+    acks: VecDeque<(B, Result<(), Refusal>)>,
+}
+
+struct ActiveLease<A> {
+    replica: Replica,
+    /// Boxed, since most leases have none.
+    primary: Option<Box<Primary<A>>>,
+}
+
+/// A heartbeat reply, and what is known of the heartbeat that it answers.
+pub struct Renewal<'a> {
+    pub reply: &'a HeartbeatReply,
+    /// When the heartbeat was sent, which is when the leases' time counts from (S3).
+    pub asked: Instant,
+    /// Whether to renew the leases that haven't changed too.
+    pub renews_all: bool,
+    pub chunk_size: ChunkSize,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Changes {
+    pub activated: Vec<Lease>,
+    pub forgotten: Vec<LeaseId>,
+}
+
+impl<A, B> Shard<A, B> {
+    /// A replica that owes an answer is probed once in each `tick_interval`.
+    pub fn new(incarnation: Incarnation, disk: DiskId, config: Config, tick_interval: Duration) -> Self {
+        Self {
+            incarnation,
+            disk,
+            config,
+            tick_interval,
+            next_tick: None,
+            leases: BTreeMap::new(),
+            as_of: LogIndex::default(),
+            complete_as_of: None,
+            fenced_early: BTreeMap::new(),
+            syncing: BTreeMap::new(),
+            ready: BTreeSet::new(),
+            out: Outputs { writes: VecDeque::new(), actions: VecDeque::new() },
+            acks: VecDeque::new(),
+        }
+    }
+
+    /// Activates, renews and forgets this disk's leases as a heartbeat reply says, unless the reply is out of date.
+    pub fn handle_renewal(&mut self, renewal: &Renewal, now: Instant) -> Changes {
+        let &Renewal { reply, asked, renews_all, chunk_size } = renewal;
+        let mut changes = Changes::default();
+        let follows_on = reply.since.is_none() || reply.since == self.complete_as_of;
+        if reply.log_position.index < self.as_of || !follows_on {
+            return changes;
+        }
+        self.as_of = reply.log_position.index;
+        self.complete_as_of = Some(reply.log_position);
+        let live_until = asked + reply.lease_duration;
+        for assignment in &reply.assignments {
+            if self.activate(assignment, chunk_size, now) {
+                changes.activated.push(assignment.lease.clone());
+            }
+            self.update(assignment, live_until, now);
+        }
+        self.fenced_early.retain(|_, ended_at| *ended_at > reply.log_position.index);
+        changes.forgotten = self.sealed_by(reply);
+        for &lease in &changes.forgotten {
+            self.fence(lease);
+            if self.leases.remove(&lease).is_some_and(|active| active.primary.is_some()) {
+                self.out.push(Action::Disconnect(lease));
+            }
+        }
+        if renews_all {
+            // The primary of a lease that is ending has been stopped for good, by this reply or an earlier one.
+            self.primaries().for_each(|primary| primary.extend_life(live_until));
+        }
+        changes
+    }
+
+    /// S1: a process takes part only in a lease that names its incarnation. Returns whether the lease is new to it.
+    fn activate(&mut self, assignment: &Assignment, chunk_size: ChunkSize, now: Instant) -> bool {
+        let lease = &assignment.lease;
+        let slot = lease.replicas.iter().find(|slot| slot.incarnation == self.incarnation);
+        if slot.is_none_or(|slot| slot.disk != self.disk) || self.leases.contains_key(&lease.id) {
+            return false;
+        }
+        let primary = (slot == Some(lease.primary())).then(|| {
+            self.out.push(Action::Connect(lease.clone()));
+            self.tick_by(now + IDLE_SLOWDOWN * self.tick_interval);
+            Box::new(Primary::new(assignment, chunk_size, self.config, now))
+        });
+        let replica = Replica::new(lease.id, chunk_size, lease.first);
+        self.leases.insert(lease.id, ActiveLease { replica, primary });
+        true
+    }
+
+    fn update(&mut self, Assignment { lease, phase, .. }: &Assignment, live_until: Instant, now: Instant) {
+        let Some(active) = self.leases.get_mut(&lease.id) else { return };
+        active.replica.forget_before(lease.unrecorded);
+        if *phase == Phase::Ending || self.fenced_early.contains_key(&lease.id) {
+            return self.fence(lease.id);
+        }
+        self.with_primary(lease.id, |primary, _, out| {
+            primary.update(lease);
+            primary.extend_life(live_until);
+            if *phase == Phase::HandOver {
+                primary.handle_hand_over_request(now, out);
+            }
+        });
+    }
+
+    fn sealed_by(&self, reply: &HeartbeatReply) -> Vec<LeaseId> {
+        if reply.since.is_some() {
+            return reply.sealed.iter().copied().filter(|id| self.leases.contains_key(id)).collect();
+        }
+        let listed: BTreeSet<_> = reply.assignments.iter().map(|assignment| assignment.lease.id).collect();
+        self.leases.keys().copied().filter(|id| !listed.contains(id)).collect()
+    }
+
+    /// S10: fences a lease whose end the coordinator logged at `ended_at`, even one that was never heard of. Returns
+    /// whether there is a [replica](Self::replica) to report on. If not, nothing was or will be taken under the lease.
+    pub fn handle_fence(&mut self, lease: LeaseId, ended_at: LogIndex) -> Result<bool, Refusal> {
+        if self.leases.contains_key(&lease) {
+            self.fence(lease);
+            return Ok(true);
+        }
+        if self.as_of >= ended_at {
+            // It has been sealed and forgotten since, so "nothing" might be untrue.
+            return Err(Refusal::NoLease);
+        }
+        self.fenced_early.insert(lease, ended_at);
+        Ok(false)
+    }
+
+    /// Fences a lease if it is active.
+    pub fn fence(&mut self, lease: LeaseId) {
+        self.with_primary(lease, |primary, replica, out| primary.stop(replica, out));
+        self.out.writes.extend(self.leases.get_mut(&lease).map(|active| active.replica.fence()));
+    }
+
+    /// The disk has hung while a fenced replica was waiting for its syncs.
+    pub fn handle_hang(&mut self, lease: LeaseId) {
+        self.leases.get_mut(&lease).into_iter().for_each(|active| active.replica.give_up_syncs());
+    }
+
+    pub fn handle_append(
+        &mut self,
+        lease: LeaseId,
+        append: IncomingAppend<A>,
+        pool: impl EntryPool,
+        now: Instant,
+    ) {
+        if self.primary(lease).is_none() {
+            return self.out.push(Action::Answer(append.call, Err(Refusal::NoLease)));
+        }
+        self.with_primary(lease, |primary, _, out| primary.handle_append(append, pool, now, out));
+    }
+
+    /// S4: a secondary answers a batch that it takes only when [its sync has returned](Self::handle_synced).
+    pub fn handle_replicate(&mut self, call: B, request: &Replicate, batch: ReceivedBatch) {
+        let taken = self.secondary(request.lease).and_then(|replica| {
+            let batch = batch.after(replica.open_chunk().1);
+            let end = (request.lease.handle(batch.index), batch.digest.length);
+            Ok((end, replica.take(batch, request.commit)?))
+        });
+        match taken {
+            Ok((end, write)) => {
+                self.out.writes.push_back(write);
+                self.syncing.insert(end, call);
+            }
+            Err(refusal) => self.acks.push_back((call, Err(refusal))),
+        }
+    }
+
+    /// A secondary's answer in a read's round (S15).
+    pub fn handle_confirm_request(&mut self, request: &Confirm) -> Result<(), Refusal> {
+        self.secondary(request.lease)?.confirm(request.commit)
+    }
+
+    /// Takes the outcome of the [write](Write::Append) that ends at `end`, or why it failed.
+    pub fn handle_synced(&mut self, handle: Handle, end: u32, result: Result<(), String>, now: Instant) {
+        let replica = self.leases.get_mut(&handle.lease).map(|active| &mut active.replica);
+        let counts = replica.is_some_and(|replica| replica.handle_synced(handle.index, end, result.is_ok()));
+        if let Some(call) = self.syncing.remove(&(handle, end)) {
+            let answer =
+                if counts { Ok(()) } else { Err(result.err().map_or(Refusal::NoLease, Refusal::DiskFailed)) };
+            return self.acks.push_back((call, answer));
+        }
+        let outcome = if counts { Ok(()) } else { Err(Cause::DiskFailed) };
+        self.with_primary(handle.lease, |primary, replica, out| {
+            primary.handle_own_sync((handle.index, end), outcome, replica, now, out);
+        });
+    }
+
+    /// Takes the answer of the secondary in `slot` to an [`Action::Replicate`].
+    pub fn handle_ack(
+        &mut self,
+        lease: LeaseId,
+        round: Round,
+        slot: usize,
+        outcome: Result<(), Cause>,
+        now: Instant,
+    ) {
+        self.with_primary(lease, |primary, replica, out| {
+            primary.handle_ack(round, slot, outcome, replica, now, out)
+        });
+    }
+
+    /// Takes the answer of the secondary in `slot` to an [`Action::Confirm`].
+    pub fn handle_confirm(&mut self, lease: LeaseId, slot: usize, is_confirmed: bool) {
+        self.with_primary(lease, |primary, _, out| primary.handle_confirm(slot, is_confirmed, out));
+    }
+
+    /// A request for the commit mark has arrived. The shard keeps nothing for it, so it can be abandoned at any time.
+    pub fn begin_read(&self, lease: LeaseId) -> Result<Read, Refusal> {
+        self.primary(lease).map(Primary::begin_read).ok_or(Refusal::NoLease)
+    }
+
+    /// The commit mark for a read (S15), once that is past `wait_past`. Poll again after each [`Action::WakeReads`].
+    pub fn poll_read(
+        &mut self,
+        read: Read,
+        wait_past: Option<Offset>,
+        now: Instant,
+    ) -> Poll<Result<Offset, Refusal>> {
+        let polled = self.with_primary(read.lease, |primary, _, _| primary.poll_read(read, wait_past, now));
+        polled.unwrap_or(Poll::Ready(Err(Refusal::NoLease)))
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.next_tick.take_if(|tick| *tick <= now).is_none() {
+            return;
+        }
+        let interval = self.tick_interval;
+        for lease in Vec::from_iter(self.leases.keys().copied()) {
+            if let Some(is_busy) =
+                self.with_primary(lease, |primary, _, out| primary.tick(interval, now, out))
+            {
+                self.tick_by(now + if is_busy { interval } else { IDLE_SLOWDOWN * interval });
+            }
+        }
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) should next be called.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.next_tick
+    }
+
+    /// Batches are cut here, so the more appends are handled between polls, the fewer batches they take. That makes
+    /// writes, so poll for those afterwards.
+    pub fn poll_action(&mut self, now: Instant) -> Option<Action<A>> {
+        while let Some(lease) = self.ready.pop_first() {
+            self.with_primary(lease, |primary, replica, out| primary.advance(replica, now, out));
+            self.tick_by(now + self.tick_interval);
+        }
+        self.out.actions.pop_front()
+    }
+
+    pub fn poll_write(&mut self) -> Option<Write> {
+        self.out.writes.pop_front()
+    }
+
+    /// A secondary's next answer to a batch.
+    pub fn poll_ack(&mut self) -> Option<(B, Result<(), Refusal>)> {
+        self.acks.pop_front()
+    }
+
+    /// Whether there may be an action, a write or an answer to poll.
+    pub fn has_output(&self) -> bool {
+        !(self.ready.is_empty()
+            && self.out.actions.is_empty()
+            && self.out.writes.is_empty()
+            && self.acks.is_empty())
+    }
+
+    pub fn replica(&self, lease: LeaseId) -> Option<&Replica> {
+        Some(&self.leases.get(&lease)?.replica)
+    }
+
+    pub fn takes_appends(&self, lease: LeaseId, now: Instant) -> bool {
+        self.primary(lease).is_some_and(|primary| primary.takes_appends(now))
+    }
+
+    pub fn complete_as_of(&self) -> Option<LogPosition> {
+        self.complete_as_of
+    }
+
+    /// Adds each primary's progress, and its demand and delays since the last call, to a heartbeat's lists.
+    pub fn report(&mut self, progress: &mut Vec<Progress>, reports: &mut Vec<LeaseReport>, now: Instant) {
+        for primary in self.primaries() {
+            progress.push(primary.progress());
+            reports.extend(primary.report(now));
+        }
+    }
+
+    fn primary(&self, lease: LeaseId) -> Option<&Primary<A>> {
+        self.leases.get(&lease)?.primary.as_deref()
+    }
+
+    fn primaries(&mut self) -> impl Iterator<Item = &mut Primary<A>> {
+        self.leases.values_mut().filter_map(|active| active.primary.as_deref_mut())
+    }
+
+    fn secondary(&mut self, lease: LeaseId) -> Result<&mut Replica, Refusal> {
+        let active = self.leases.get_mut(&lease).filter(|active| active.primary.is_none());
+        active.map(|active| &mut active.replica).ok_or(Refusal::NoLease)
+    }
+
+    /// Steps the lease's primary, if it has one here, and notes whether that leaves it something to send.
+    fn with_primary<T>(
+        &mut self,
+        lease: LeaseId,
+        step: impl FnOnce(&mut Primary<A>, &mut Replica, &mut Outputs<A>) -> T,
+    ) -> Option<T> {
+        let ActiveLease { replica, primary: Some(primary) } = self.leases.get_mut(&lease)? else {
+            return None;
+        };
+        let result = step(primary, replica, &mut self.out);
+        if primary.can_advance() {
+            self.ready.insert(lease);
+        }
+        Some(result)
+    }
+
+    fn tick_by(&mut self, deadline: Instant) {
+        self.next_tick = Some(self.next_tick.map_or(deadline, |tick| tick.min(deadline)));
+    }
+}
