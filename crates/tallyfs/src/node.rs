@@ -107,8 +107,8 @@ pub fn connection_limits(usual: rpc::Limits, max_connections: Option<NonZero<usi
     limits
 }
 
-/// The size of tokio's blocking pool. Each disk bounds its own threads, and this must never be what stops them: a thread that has synced a new replica
-/// waits for another to sync its name, and a pool full of those would wait for ever.
+/// The size of tokio's blocking pool. Each disk bounds its own threads, and this must never be what stops them, or a few
+/// hung disks would leave none for the others.
 const DISK_THREADS_MAX: usize = 1 << 16;
 
 /// Runs `work` to its end, without waiting for any task or thread that it leaves behind.
@@ -140,8 +140,8 @@ mod tests {
     use tokio::sync::Barrier;
 
     #[test]
-    fn every_sync_of_a_dozen_disks_can_wait_for_another_thread() {
-        let syncs = 12 * store::Config::default().concurrent_syncs;
+    fn every_call_of_a_dozen_disks_can_wait_for_another_thread() {
+        let syncs = 12 * 130;
         let all_there = Arc::new(Barrier::new(syncs + 1));
         let work = async {
             for all_there in vec![all_there.clone(); syncs] {

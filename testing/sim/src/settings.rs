@@ -190,16 +190,20 @@ impl ConfigRandomizer<'_> {
     }
 
     fn vary_chunkserver(&self, config: &mut chunkserver::Config, chunk_bytes: usize) {
-        config.idle_timeout = self.time_ms(300, 5000);
-        self.vary_ms(&mut config.successor_idle_timeout, 10, config.idle_timeout.as_millis() as u64);
-        self.vary(&mut config.batch_bytes, 1, chunk_bytes);
-        self.vary(&mut config.batches_in_flight, 1, 8);
-        self.vary(&mut config.eager_bytes, 1, chunk_bytes / 8);
-        self.vary(&mut config.lease_queue_bytes, 100, 4 * chunk_bytes);
+        let replication = &mut config.replication;
+        replication.idle_timeout = self.time_ms(300, 5000);
+        self.vary_ms(
+            &mut replication.successor_idle_timeout,
+            10,
+            replication.idle_timeout.as_millis() as u64,
+        );
+        self.vary(&mut replication.batch_bytes, 1, chunk_bytes);
+        self.vary(&mut replication.batches_in_flight, 1, 8);
+        self.vary(&mut replication.eager_bytes, 1, chunk_bytes / 8);
+        self.vary(&mut replication.backlog_bytes, 12, chunk_bytes / 2);
+        self.vary(&mut replication.writer_table_entries, 8, 200);
         self.vary(&mut config.primary_queue_bytes, 100, 4 * chunk_bytes);
-        self.vary(&mut config.own_queue_bytes, 1, chunk_bytes);
         self.vary(&mut config.secondary_queue_bytes, 100, 4 * chunk_bytes);
-        self.vary(&mut config.writer_table_entries, 8, 200);
         self.vary_ms(&mut config.keepalive_interval, 100, 500);
         self.vary_ms(&mut config.silence_timeout, 100, 2000);
         self.vary_ms(&mut config.connection_timeout, 1000, 10_000);
@@ -211,20 +215,13 @@ impl ConfigRandomizer<'_> {
 
     fn vary_store(&self, config: &mut store::Config, chunk_bytes: usize) {
         config.reserve_bytes = self.0.spread(1..=2048) as u64;
-        self.vary(&mut config.concurrent_syncs, 1, 4);
-        self.vary(&mut config.least_window_syncs, 1, 2);
-        self.vary_ms(&mut config.window_duration, 1, 200);
-        self.vary(&mut config.least_window_bytes, 100, 4 * chunk_bytes);
-        self.vary(&mut config.journal_below_bytes, 1, chunk_bytes);
-        config.journal_segment_bytes = self.0.spread(4096..=65_536) as u64;
-        self.vary_ms(&mut config.journal_segment_max_age, 50, 5000);
-        self.vary_ms(&mut config.journal_idle_timeout, 10, 2000);
-        self.vary(&mut config.concurrent_reads, 1, 4);
-        self.vary(&mut config.concurrent_scans, 1, 4);
-        self.vary(&mut config.open_files, 1, 8);
-        self.vary_ms(&mut config.idle_file_timeout, 100, 5000);
-        self.vary(&mut config.scan_piece_bytes, chunk_bytes / 8, chunk_bytes);
-        self.vary(&mut config.copy_sync_bytes, chunk_bytes / 8, chunk_bytes);
+        config.segment_bytes = self.0.spread(4096..=262_144) as u64;
+        self.vary(&mut config.log_bytes, 4096, 1 << 20);
+        self.vary(&mut config.log_extents, 1, 100);
+        self.vary_ms(&mut config.drain_delay, 50, 5000);
+        self.vary_ms(&mut config.idle_timeout, 100, 2000);
+        self.vary(&mut config.cache_bytes, 1, 4 * chunk_bytes);
+        self.vary(&mut config.transfer_bytes, chunk_bytes / 64, chunk_bytes);
         self.vary(&mut config.quarantine_bytes, 1, 4 * chunk_bytes);
         self.vary_ms(&mut config.quarantine_max_age, 100, 10_000);
         self.vary_ms(&mut config.check_interval, 200, 2000);
