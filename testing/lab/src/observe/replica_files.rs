@@ -27,7 +27,8 @@ pub fn list_quarantined(disk: &Path) -> Vec<ReplicaFile> {
 
 fn list_dir(dir: &Path) -> Vec<ReplicaFile> {
     let files = |entry: std::fs::DirEntry| {
-        let (handle, version) = store::parse_replica_name(entry.file_name().to_str()?.rsplit('_').next()?)?;
+        let store::ReplicaName { handle, version, .. } =
+            store::ReplicaName::parse(entry.file_name().to_str()?.rsplit('_').next()?)?;
         Some(ReplicaFile { handle, version, path: entry.path() })
     };
     let mut all: Vec<_> = std::fs::read_dir(dir).into_iter().flatten().flatten().filter_map(files).collect();
