@@ -23,6 +23,9 @@ pub struct Chunkserver {
     rack: String,
     #[arg(long, value_name = "HOST:PORT", value_parser = units::addr, default_value = "127.0.0.1:7410")]
     listen: Addr,
+    /// How much each disk's log may hold before appends wait for it to be drained [default: 64GiB]
+    #[arg(long, value_name = "SIZE", value_parser = units::bytes_with_unit)]
+    log_size: Option<u64>,
     /// How long a peer may take to answer before it is late, at the least. Raise it on machines that often freeze
     /// [default: 150ms]
     #[arg(long, value_name = "TIME", value_parser = units::timeout)]
@@ -47,6 +50,7 @@ impl Chunkserver {
         let mut config = chunkserver::Config { connections: self.callers.limits(), ..Default::default() };
         config.silence_timeout = self.silence_timeout.unwrap_or(config.silence_timeout);
         config.connection_timeout = self.connection_timeout.unwrap_or(config.connection_timeout);
+        config.store.log_bytes = self.log_size.unwrap_or(config.store.log_bytes);
         config.store.silence_timeout = self.disk_silence_timeout.unwrap_or(config.store.silence_timeout);
         config.store.hang_timeout = self.disk_hang_timeout.unwrap_or(config.store.hang_timeout);
         let options = chunkserver::StartOptions {
