@@ -105,8 +105,8 @@ struct RunArgs {
     /// Make the servers' syncs do nothing, to show that `power_loss` notices
     #[arg(long)]
     skip_syncs: bool,
-    /// The same, for the syncs of one directory on each server's disk, such as `chunks`
-    #[arg(long, value_name = "DIR", conflicts_with = "skip_syncs")]
+    /// The same, for the syncs of one directory on each server's disk (`chunks`), or of some files (`'chunks/*'`)
+    #[arg(long, value_name = "PATTERN", conflicts_with = "skip_syncs")]
     skip_syncs_of: Option<PathBuf>,
     #[arg(long, hide = true, num_args = 2)]
     dirs: Vec<PathBuf>,
@@ -302,11 +302,11 @@ impl RunArgs {
         let scenario = Scenario::read(&self.scenario)?;
         let scale = scenario.one_machine_scale.filter(|_| scenario.place == Place::Vms);
         let scenario = scaled(scaled(scenario, scale)?, self.scale)?;
-        let of_directory = self.skip_syncs_of.clone().map(SkippedSyncs::OfDirectory);
+        let of_paths = self.skip_syncs_of.clone().map(SkippedSyncs::Of);
         let options = run::Options {
             binary: self.machine.binary()?,
             dirs: workspace::Dirs { data: self.dirs[0].clone(), scratch: self.dirs[1].clone() },
-            skip_syncs: of_directory.or(self.skip_syncs.then_some(SkippedSyncs::All)),
+            skip_syncs: of_paths.or(self.skip_syncs.then_some(SkippedSyncs::All)),
             logs_to: self.output.report.clone(),
         };
         run::run(&scenario, &options)

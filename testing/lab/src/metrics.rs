@@ -60,6 +60,8 @@ pub struct Samples {
     pub lease_ends: Vec<(Time, LeaseEnds)>,
     /// The resident bytes of the largest node.
     pub memory: Vec<(Time, u64)>,
+    /// The space that all the servers' files took at the end of `settle_s`, if a metric needs it.
+    pub stored_bytes: Option<u64>,
     /// By set. Empty unless a metric needs them.
     pub widths: Vec<Widths>,
     /// When each fault began, and the offsets of the leases that it spared in the files that it aimed at.
@@ -125,11 +127,12 @@ impl Measures<'_> {
                     reads.lags.iter().filter(|lag| readers(lag.group) && window_s.contains(&lag.due.into()));
                 quantile(&mut lags.map(|lag| lag.lag_ms.into()).collect::<Vec<_>>(), 0.99)
             }
-            Metric::ReadMbS => {
-                let counts =
-                    |(group, ms): (u16, i64)| readers(group) && window_s.contains(&(ms as f64 / 1e3));
-                per_second(reads.bytes.iter().filter(|read| counts(*read.0)).map(|read| read.1).sum())
+            Metric::ReadMbS => per_second(self.read_in(readers, &window_s).0),
+            Metric::ScanMbS => {
+                let (bytes, last_s) = self.read_in(readers, &window_s);
+                bytes as f64 / MB / (last_s - window_s.start)
             }
+            Metric::StoredPct => self.stored_pct(),
             Metric::DupPct => self.percent_of_payload(&reads.duplicates, producers, &window_s),
             Metric::PadPct => self.percent_of_payload(&reads.pads, producers, &window_s),
             Metric::RepairMb if self.repairs.copies.is_empty() => f64::NAN,
@@ -151,6 +154,27 @@ impl Measures<'_> {
                 samples.map(|sample| sample.1 as f64 / MIB).fold(f64::NAN, f64::max)
             }
         }
+    }
+
+    /// The payload that some readers got in a window, and the end of the millisecond in which the last of it came.
+    fn read_in(&self, groups: impl Fn(u16) -> bool, window_s: &Range<f64>) -> (u64, Time) {
+        let (mut total, mut last_s) = (0, f64::NAN);
+        for (&(group, ms), bytes) in &self.findings.reads.bytes {
+            if groups(group) && window_s.contains(&(ms as f64 / 1e3)) {
+                total += bytes;
+                last_s = last_s.max((ms + 1) as f64 / 1e3);
+            }
+        }
+        (total, last_s)
+    }
+
+    fn stored_pct(&self) -> f64 {
+        let appends = &self.findings.appends;
+        let live = appends.files().filter(|file| !appends.retired.contains(&file.id()));
+        let records =
+            live.flat_map(|file| file.checker.acks().iter().map(|ack| appends.record_of(file, ack.id)));
+        let live_bytes: u64 = records.map(|record| u64::from(record.bytes)).sum();
+        self.samples.stored_bytes.map_or(f64::NAN, |stored| 100.0 * stored as f64 / (3 * live_bytes) as f64)
     }
 
     /// The sets that an expectation names, by their own names or by their producers'.

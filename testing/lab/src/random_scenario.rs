@@ -68,8 +68,12 @@ impl ScenarioGenerator {
             (self.pick(&[6, 6, 9]), self.pick(&[3, 5, 5]), self.pick(&[1, 4, 4]));
         let (repair_delay_s, duration_s) = (self.pick(&[1, 3, 60]), self.duration_s);
         let quiet_s = duration_s - 2.0;
-        let files =
-            self.pick(&["", "", ", reshuffle_at_s = [5]", ", rotate_every_s = 4, keep_generations = 2"]);
+        let files = self.pick(&[
+            "",
+            "",
+            ", reshuffle_at_s = [5]",
+            ", rotate_every_s = 4, keep_generations = 2, keep_trash = true",
+        ]);
         let (in_flight, pick) = (self.pick(&[1, 4, 32]), self.pick(&["fixed", "per_record"]));
         let arrival = self.pick(&[
             "\"poisson\"",

@@ -33,13 +33,27 @@ impl RetentionTask<'_> {
         let (Some(every_s), Some(keep)) = (names.set.rotate_every_s, names.set.keep_generations) else {
             return;
         };
+        let verifies = names.set.verify_removed.unwrap_or(true);
         for (old, newest) in (keep as usize..names.generations()).enumerate() {
             self.clock.sleep_until(newest as f64 * every_s + REMOVAL_DELAY_S).await;
             let files = futures::stream::iter((0..names.set.count).filter(|&file| self.share.has(file)));
             files
-                .for_each_concurrent(8, |file| async move { self.retire(&names.path(file, old)).await })
+                .for_each_concurrent(
+                    8,
+                    |file| async move { self.retire(&names.path(file, old), verifies).await },
+                )
                 .await;
+            while !names.set.keep_trash
+                && let Err(error) = self.empty_trash(&names.dir).await
+            {
+                self.recorder.record_failure(error);
+                runtime::sleep(RETRY_DELAY).await;
+            }
         }
+    }
+
+    async fn empty_trash(&self, dir: &str) -> Result<(), Error> {
+        self.client.empty_trash(dir, &self.client.list_trash(dir).await?).await
     }
 
     /// Lists the file's leases again first, since late appends may have had new ones.
@@ -48,9 +62,14 @@ impl RetentionTask<'_> {
         self.client.remove_exactly(path, Some(file), false).await
     }
 
-    async fn retire(&self, path: &str) {
+    async fn retire(&self, path: &str, verifies: bool) {
         let file = loop {
-            match clients::read_back(self.client, path, self.recorder, self.payloads).await {
+            let found = if verifies {
+                clients::read_back(self.client, path, self.recorder, self.payloads).await
+            } else {
+                self.client.open(path, false).await.map(|opened| opened.file)
+            };
+            match found {
                 Ok(file) => break file,
                 Err(Error::NotFound(_)) => return,
                 Err(error) => self.recorder.record_failure(error),
@@ -58,6 +77,9 @@ impl RetentionTask<'_> {
             runtime::sleep(RETRY_DELAY).await;
         };
         self.recorder.record(&Event::Retired { file });
+        if !verifies {
+            self.recorder.record(&Event::Unverified { file });
+        }
         while let Err(error) = self.remove(path, file).await {
             // An earlier try may have worked, and a late producer have made the name again.
             if self

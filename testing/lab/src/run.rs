@@ -12,7 +12,7 @@ use tokio::runtime::Runtime;
 
 use crate::check::{self, Breach, ReplicaScan, Violations};
 use crate::clients::{self, Clock, ClusterAccess, FileNames, Share, WorkerPool};
-use crate::faults::{FaultInjector, FaultScheduler, FaultSpan};
+use crate::faults::{FaultInjector, FaultScheduler, FaultSpan, disks};
 use crate::history::{HistoryFile, Recorder, Time};
 use crate::metrics::{LeaseEnds, Repairs, Samples};
 use crate::observe::{Inspector, RepairTraffic, ReplicationCheck, ResourceMonitor, evidence, widths};
@@ -21,7 +21,7 @@ use crate::retention::RetentionTask;
 use crate::rig::shim::Knob;
 use crate::rig::workspace::{Dirs, free_bytes};
 use crate::rig::{self, Requirements, Rig, SkippedSyncs};
-use crate::scenario::{FaultKind, Metric, Scenario};
+use crate::scenario::{FaultKind, MB, Metric, Scenario};
 use crate::synthetic::SyntheticChunks;
 use crate::width_limits;
 
@@ -193,6 +193,10 @@ impl Run<'_> {
                 scope.spawn(|| self.tokio.block_on(sampling))
             });
             let sampled = self.sample_nodes(clock);
+            let servers = &replication.rig.nodes[replication.rig.servers.clone()];
+            let stored_bytes = self
+                .expects(Metric::StoredPct)
+                .then(|| servers.iter().map(|server| disks::allocated_bytes(&server.dir)).sum());
             let lacking_in_time = self.tokio.block_on(replication.lacking_at_end()).unwrap_or_default();
             let (faults, mut skipped) = faults.join().expect("no panic");
             skipped.extend(width_steps.join().expect("no panic"));
@@ -207,6 +211,7 @@ impl Run<'_> {
             let samples = Samples {
                 lease_ends: lease_ends.join().expect("no panic"),
                 memory,
+                stored_bytes,
                 widths: widths.map(|thread| thread.join().expect("no panic")).unwrap_or_default(),
                 spared: faults
                     .iter()
@@ -291,6 +296,8 @@ impl Run<'_> {
             (self.scenario, &self.replication);
         let (mut history_files, mut failures) = rig.worker_pool.finish(clock, scenario.end_s())?;
         let began = runtime::now();
+        // The final check is no part of the load, and could take minutes on disks that seek.
+        rig.nodes.iter().flat_map(|node| &node.knobs).for_each(|knobs| knobs.set(Knob::FreeReads, 1));
         let read_back =
             evidence::read_back(inspector, sets, &self.payloads, &self.space.scratch, clock.origin);
         history_files.extend(self.tokio.block_on(read_back)?.into_iter().chain([own_history]));
@@ -343,7 +350,22 @@ fn disk_effects(rig: &Rig) -> Vec<String> {
             kinds.iter().map(|&(knob, what)| (node.count(knob), what)).filter(|(count, _)| *count > 0);
         effects.extend(counts.map(|(count, what)| format!("{} had {count} {what}.", node.name)));
     }
+    effects.extend(slow_disk_totals(rig));
     effects
+}
+
+/// What the servers' modelled disks did, from the start of the cluster.
+fn slow_disk_totals(rig: &Rig) -> Option<String> {
+    let total = |knob| rig.nodes[rig.servers.clone()].iter().map(|node| node.count(knob)).sum::<i64>() as f64;
+    let busy_s = total(Knob::BusyNs) / 1e9;
+    let [written_mb, read_mb] = [Knob::BytesWritten, Knob::BytesFetched].map(|knob| total(knob) / MB);
+    let seeks = total(Knob::Seeks);
+    (busy_s > 0.0).then(|| {
+        format!(
+            "The servers' disks were busy for {busy_s:.1} s in all. They wrote {written_mb:.0} MB and read \
+             {read_mb:.0} MB, with {seeks} seeks."
+        )
+    })
 }
 
 /// The panics in the nodes' logs. A process that panicked may have been killed by a fault before anyone saw it end.

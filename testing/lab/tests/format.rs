@@ -51,14 +51,16 @@ fn refuses_whatever_it_cannot_honour() {
         ("faults = [{ at_s = 1, do = 'starve', target = 'leader' }]", "needs `cpu_pct`"),
         ("faults = [{ at_s = 1, do = 'starve', target = 'leader', cpu_pct = 101 }]", "from 0 to 100"),
         ("faults = [{ at_s = 1, do = 'hang_disk', target = 'clients' }]", "clients have no disk"),
-        ("cluster = { seek_ms = 8 }", "unknown field `seek_ms`"),
+        ("cluster = { seek_s = 8 }", "unknown field `seek_s`"),
+        ("cluster = { seek_ms = -1 }", "`seek_ms` must be 0 or more"),
         ("readers = [{ name = 'r', kind = 'resume', files = 'q' }]", "needs `every_s`"),
         ("readers = [{ name = 'r', kind = 'tail', files = 'q', every_s = 1 }]", "`every_s` only goes with"),
         ("readers = [{ name = 'r', kind = 'windows', files = 'q' }]", "unknown variant `windows`"),
         ("cluster = { disk_speeds = [1, 2] }", "`disk_speeds` only goes with"),
         ("cluster = { disk_mib_s = 9, disk_speeds = [1, 2, 3] }", "more speeds than a rack"),
         ("expect = [{ metric = 'bystander_stall_ms' }]", "needs a fault whose target names a file"),
-        ("expect = [{ metric = 'stored_pct' }]", "unknown variant `stored_pct`"),
+        ("expect = [{ metric = 'stored_mb' }]", "unknown variant `stored_mb`"),
+        ("expect = [{ metric = 'stored_pct', window = [1, 2] }]", "`window` only goes with"),
         ("expect = [{ metric = 'failovers', of = ['p'] }]", "`of` only goes with"),
         ("expect = [{ metric = 'p99_ms', of = ['nobody'] }]", "isn't a group"),
     ] {
@@ -68,7 +70,7 @@ fn refuses_whatever_it_cannot_honour() {
 }
 
 fn shipped() -> Vec<Scenario> {
-    let dirs = ["", "/large", "/placement", "/speed", "/wide"]
+    let dirs = ["", "/disk", "/large", "/placement", "/speed", "/wide"]
         .map(|dir| format!("{}/scenarios{dir}", env!("CARGO_MANIFEST_DIR")));
     let paths = dirs.iter().flat_map(|dir| std::fs::read_dir(dir).unwrap()).map(|file| file.unwrap().path());
     paths.filter(|path| path.is_file()).map(|path| Scenario::read(&path).unwrap()).collect()
@@ -261,6 +263,12 @@ fn bystanders_are_the_writers_of_the_leases_that_a_fault_spared() {
     };
     assert_eq!([stall(0..2), stall(0..3)], [20.0, 30.0]);
     assert!(stall(0..0).is_nan());
+}
+
+#[test]
+fn stored_bytes_are_a_share_of_three_times_the_payload() {
+    let samples = Samples { stored_bytes: Some(1125), ..Samples::default() };
+    assert_eq!(measure_wide("metric = 'stored_pct'", &samples), 125.0);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Benchmarks. Each starts a cluster of real processes, checks every byte, and cleans up.
 
+mod pairs;
 mod repair;
 mod table;
 
@@ -30,6 +31,8 @@ pub enum Benchmark {
     Ceiling(Ceiling),
     /// One round of the figures in the performance report, a short line for each run
     Table(table::Options),
+    /// The main figures of two builds on one disk, from alternating runs that are too short to be throttled
+    Pairs(pairs::Options),
     /// What the HTTP gateway and the Python package cost, against the Rust client
     #[command(disable_help_flag = true)]
     Edges {
@@ -58,6 +61,7 @@ impl Benchmark {
             }
             Self::Ceiling(ceiling) => println!("{}", ceiling.measure(workspace)?),
             Self::Table(options) => table::run(workspace, &options)?,
+            Self::Pairs(options) => pairs::run(workspace, &options)?,
             Self::Repair(options) => repair::run(workspace, &options)?,
             Self::Peer { options } => cmd!(sh, "testing/peers/run {options...}").quiet().run()?,
             Self::Edges { options } => {
@@ -88,10 +92,13 @@ pub struct DiskModel {
     /// Each disk's bandwidth
     #[arg(long, default_value_t = Self::DEFAULT.disk_mb_s)]
     disk_mb_s: f64,
+    /// How long a read or write takes to begin, unless it follows on from the last
+    #[arg(long, default_value_t = Self::DEFAULT.seek_ms)]
+    seek_ms: f64,
 }
 
 impl DiskModel {
-    const DEFAULT: Self = Self { sync_ms: 5.0, disk_mb_s: 120.0 };
+    const DEFAULT: Self = Self { sync_ms: 5.0, disk_mb_s: 120.0, seek_ms: 0.0 };
 
     /// Has `command`, and all that it starts, run under the lab's model of a disk.
     fn slow<'a>(&self, workspace: &Workspace, command: Cmd<'a>) -> Result<Cmd<'a>> {
@@ -99,11 +106,9 @@ impl DiskModel {
         cmd!(workspace.sh, "cc -O2 -shared -fPIC -o {dir}/shim.so testing/lab/shim.c -ldl -lpthread")
             .quiet()
             .run()?;
-        // The layout is `struct knobs` in shim.c, with zeros for the rest of it.
-        let knobs = [0, 0, (self.sync_ms * 1e6) as i64, (self.disk_mb_s * 1e6) as i64];
-        let mut contents = knobs.map(i64::to_ne_bytes).concat();
-        contents.resize(2 << 20, 0);
-        std::fs::write(dir.join("knobs"), contents)?;
+        // The layout is `struct knobs` in shim.c, which adds zeros for the rest of it.
+        let knobs = [0.0, 0.0, self.sync_ms * 1e6, self.disk_mb_s * 1e6, self.seek_ms * 1e6];
+        std::fs::write(dir.join("knobs"), knobs.map(|knob| (knob as i64).to_ne_bytes()).concat())?;
         Ok(command.env("TALLYFS_LAB_KNOBS", dir.join("knobs")).env("LD_PRELOAD", dir.join("shim.so")))
     }
 }

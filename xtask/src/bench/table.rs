@@ -36,9 +36,6 @@ The lines hold:
   a ceiling       MB/s
   a scenario      whether it passed, then its expectations' values in order; (late) if the generator was")]
 pub struct Options {
-    /// Only the five main workloads
-    #[arg(long)]
-    basic: bool,
     /// Runs to leave out, by the first word of their lines
     #[arg(long, num_args = 1.., value_name = "NAME")]
     skip: Vec<String>,
@@ -46,9 +43,6 @@ pub struct Options {
 
 pub fn run(workspace: &Workspace, options: &Options) -> Result<()> {
     let round = Round { workspace, skipped: &options.skip };
-    if options.basic {
-        return WORKLOADS.iter().try_for_each(|(name, _)| round.load(name, "", "").map(drop));
-    }
     let best_mb_s = round.load("ladder", "", "")?["best_rate_within_slo"].as_f64();
     round.load("ladder", "-4MiB", SMALL_CHUNKS)?;
     let flat_out_mb_s = round.load("orchard", "", "")?["acked_mb_s"].as_f64();
@@ -183,7 +177,7 @@ fn describe_scenario(figures: &Value, report: &str) -> Vec<String> {
 }
 
 /// A figure to about three digits. JSON has no infinity, so that comes as null.
-fn short(figure: &Value) -> String {
+pub(super) fn short(figure: &Value) -> String {
     match figure.as_f64() {
         None => "inf".to_owned(),
         Some(figure @ 100.0..) => format!("{figure:.0}"),

@@ -19,6 +19,8 @@ pub struct AppendTable {
     /// Records that were due and never sent: their group, and when they were due.
     pub shed: Vec<(u16, Time)>,
     pub retired: BTreeSet<FileId>,
+    /// The retired files that weren't read back first.
+    pub unverified: BTreeSet<FileId>,
     /// Every file that was appended to or read.
     files: BTreeMap<FileId, FileAppends>,
     /// For each producer, its records by sequence number.
@@ -156,6 +158,7 @@ impl AppendTable {
             }
             Event::Opened { file, .. } => _ = FileBuilder::of(files, file),
             Event::Retired { file } => _ = self.retired.insert(file),
+            Event::Unverified { file } => _ = self.unverified.insert(file),
             _ => {}
         }
     }

@@ -65,7 +65,8 @@ pub fn check(history_files: &[HistoryFile], appends: &AppendTable, violations: &
         stats.merge(replay.stats);
         violations.merge(replay.violations);
     }
-    for file in appends.files().map(FileAppends::id).filter(|file| !stats.read_back.contains(file)) {
+    let owed = appends.files().map(FileAppends::id).filter(|file| !appends.unverified.contains(file));
+    for file in owed.filter(|file| !stats.read_back.contains(file)) {
         violations.add(Breach::Lost, format_args!("file {file} couldn't be read back to its end"));
     }
     stats

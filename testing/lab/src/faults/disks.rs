@@ -1,7 +1,7 @@
 //! What faults do to a node's directory.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -41,6 +41,7 @@ pub fn make_durable(node: &Node) -> Result<()> {
 pub fn restore_power(node: &Node) -> Result<()> {
     let (Some(volume), Some(log)) = (&node.volume, &node.directory_log) else { return Ok(()) };
     volume.restore_power()?;
+    node.knobs().drop_cache(true);
     if let lost @ 1.. = super::directories::lose_unsynced(log, &node.dir)? {
         eprintln!("           {} lost {lost} unsynced directory entries", node.name);
     }
@@ -52,6 +53,11 @@ pub fn files_under(path: &Path) -> Vec<PathBuf> {
         Ok(entries) => entries.flatten().flat_map(|entry| files_under(&entry.path())).collect(),
         Err(_) => vec![path.to_owned()],
     }
+}
+
+/// The space that files take, which counts what was preallocated and leaves out holes.
+pub fn allocated_bytes(path: &Path) -> u64 {
+    files_under(path).iter().flat_map(fs::metadata).map(|file| file.blocks() * 512).sum()
 }
 
 /// Evicts this node's files, and nobody else's.

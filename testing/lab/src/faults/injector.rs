@@ -273,6 +273,7 @@ impl<'a> FaultInjector<'a> {
                     .and_then(|()| disks::make_durable(node))?;
             }
             (FaultKind::DropCache, volume) => {
+                node.knobs.iter().for_each(|knobs| knobs.drop_cache(false));
                 disks::drop_cache(&node.dir);
                 volume.iter().for_each(|volume| disks::drop_cache(&volume.image));
             }

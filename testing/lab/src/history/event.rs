@@ -82,8 +82,12 @@ pub enum Event {
         offset: Offset,
         found: Found,
     },
-    /// The lab read this file back, and is about to remove it.
+    /// The lab is about to remove this file. It has read it back, unless `Unverified` follows.
     Retired {
+        file: FileId,
+    },
+    /// The lab retired the file without reading it back, as its scenario asked.
+    Unverified {
         file: FileId,
     },
 

@@ -4,7 +4,7 @@ pub mod network;
 pub mod shim;
 pub mod sys;
 pub mod tool;
-mod volume;
+pub mod volume;
 pub mod workspace;
 
 use std::net::Ipv4Addr;
@@ -39,7 +39,7 @@ pub struct Node {
     pub volume: Option<Volume>,
     /// Where the shim logs new names and syncs of directories, if the node may lose power.
     pub directory_log: Option<PathBuf>,
-    knobs: Option<Knobs>,
+    pub knobs: Option<Knobs>,
 }
 
 impl Node {
@@ -67,8 +67,8 @@ impl Node {
 #[derive(Clone)]
 pub enum SkippedSyncs {
     All,
-    /// Those of one directory, named from the data directory.
-    OfDirectory(PathBuf),
+    /// Those of the files or directories that match a shell pattern, named from the data directory.
+    Of(PathBuf),
 }
 
 /// The machinery that a scenario's faults call for. It gets no more, so that the rest costs it nothing.
@@ -99,7 +99,7 @@ impl Requirements {
         let own_addresses = namespaces || !scenario.attackers.is_empty();
         let cluster = &scenario.cluster;
         let disk_calls = scenario.faults.iter().any(|fault| fault.kind.is_in_disk_calls())
-            || cluster.sync_ms.or(cluster.disk_mib_s).is_some();
+            || cluster.sync_ms.or(cluster.disk_mib_s).or(cluster.seek_ms).is_some();
         Self {
             namespaces,
             server_volumes: volumes_for(Target::is_servers),
@@ -172,6 +172,7 @@ impl Rig {
             let node = set_up_node(bare(id, planned.name.clone())?, planned, &requirements, space)?;
             if let Some(server) = id.checked_sub(given.coordinators).filter(|_| requirements.shim) {
                 set_disk_speed(&node, given.sync_ms, given.disk_mib_s_of(server));
+                node.knobs().set(Knob::SeekNs, given.seek_ms.map_or(0, |ms| (ms * 1e6) as i64));
             }
             Ok(node)
         };
@@ -318,8 +319,8 @@ fn set_up_node(
     if let Some(knobs) = &mut node.knobs {
         knobs.set_disk(&planned.dir);
         node.directory_log.iter().for_each(|log| knobs.set_directory_log(log));
-        if let Some(SkippedSyncs::OfDirectory(dir)) = &requirements.skip_syncs {
-            knobs.set_skipped_directory(&planned.dir.join(dir).components().collect::<PathBuf>());
+        if let Some(SkippedSyncs::Of(pattern)) = &requirements.skip_syncs {
+            knobs.set_skipped_paths(&planned.dir.join(pattern).components().collect::<PathBuf>());
         }
     }
     planned.env.extend(node.env());

@@ -16,6 +16,9 @@ pub const SECTOR_BYTES: u64 = 512;
 const MAX_BAD_SECTORS: usize = 65536;
 /// The table of bad sectors follows the knobs. Each slot has an inode, or 0 once it is cleared, and a position.
 const KNOB_COUNT: usize = Knob::DirectoryChanges as usize + 1;
+/// The model of the page cache comes last. Each slot has a key, a mask of clean pages, and one of dirty pages.
+const CACHE_START: usize = KNOB_COUNT + 2 * MAX_BAD_SECTORS;
+const CACHE_SLOTS: usize = 1 << 17;
 
 #[derive(Clone, Copy)]
 pub enum Knob {
@@ -23,12 +26,19 @@ pub enum Knob {
     ClockStepNs,
     SyncNs,
     BytesPerSecond,
+    SeekNs,
+    /// Reads cost the slow disk nothing.
+    FreeReads,
     SkipSyncs,
     Hung,
     BadSectorCount,
     /// The shim sets this and the rest, which shows that the product didn't go round it.
     Loaded,
     BytesWritten,
+    /// What the slow disk has read, how often it has sought, and for how long it has been busy.
+    BytesFetched,
+    Seeks,
+    BusyNs,
     CallsHung,
     ReadsFailed,
     DirectoryChanges,
@@ -48,7 +58,7 @@ pub fn install(dir: &Path) -> Result<PathBuf> {
 
 impl Knobs {
     pub fn create(library: &Path, path: &Path) -> Result<Self> {
-        let words = SharedWords::open(path, KNOB_COUNT + 2 * MAX_BAD_SECTORS)?;
+        let words = SharedWords::open(path, CACHE_START + 3 * CACHE_SLOTS)?;
         let mut knobs = Self { words, env: Vec::new() };
         knobs.export("LD_PRELOAD", library);
         knobs.export("TALLYFS_LAB_KNOBS", path);
@@ -65,9 +75,9 @@ impl Knobs {
         self.export("TALLYFS_LAB_DIRECTORY_LOG", path);
     }
 
-    /// Narrows [`Knob::SkipSyncs`] to the syncs of one directory.
-    pub fn set_skipped_directory(&mut self, dir: &Path) {
-        self.export("TALLYFS_LAB_SKIPPED_DIRECTORY", dir);
+    /// Narrows [`Knob::SkipSyncs`] to the files and directories that match a shell pattern.
+    pub fn set_skipped_paths(&mut self, pattern: &Path) {
+        self.export("TALLYFS_LAB_SKIPPED_PATHS", pattern);
     }
 
     fn export(&mut self, name: &str, path: &Path) {
@@ -82,8 +92,18 @@ impl Knobs {
         self.words[knob as usize].load(Ordering::SeqCst) as i64
     }
 
+    /// Empties the model of the page cache. Dirty pages stay, unless the node has lost power.
+    pub fn drop_cache(&self, has_lost_power: bool) {
+        for [_, clean, dirty] in self.words[CACHE_START..].as_chunks().0 {
+            clean.store(0, Ordering::Relaxed);
+            if has_lost_power {
+                dirty.store(0, Ordering::Relaxed);
+            }
+        }
+    }
+
     fn slots(&self) -> &[[AtomicU64; 2]] {
-        self.words[KNOB_COUNT..].as_chunks().0
+        self.words[KNOB_COUNT..CACHE_START].as_chunks().0
     }
 
     /// Makes the sector that holds this byte of a file unreadable, and gives its slot.

@@ -35,6 +35,7 @@ pub enum Metric {
     BestStepMbS,
     TailLagP99Ms,
     ReadMbS,
+    ScanMbS,
     DupPct,
     PadPct,
     RepairMb,
@@ -42,6 +43,7 @@ pub enum Metric {
     Failovers,
     LeaseMoves,
     PeakMemoryMib,
+    StoredPct,
     MaxWidth,
     WidthChanges,
     BystanderStallMs,
@@ -64,6 +66,7 @@ impl Metric {
                 Self::RepairMb
                     | Self::RepairS
                     | Self::PeakMemoryMib
+                    | Self::StoredPct
                     | Self::MaxWidth
                     | Self::WidthChanges
                     | Self::BystanderStallMs
@@ -101,6 +104,8 @@ impl Expect {
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
         let window_s = self.window_s(scenario);
         ensure!(window_s.start >= 0.0 && !window_s.is_empty(), "`window` must be [from_s, to_s], from 0 on");
+        let window = [("window", self.window.is_some())];
+        only_with("a metric that is taken over time", self.metric != Metric::StoredPct, &window)?;
         let has_groups = !self.metric.is_of_cluster()
             || self.metric.is_of_widths()
             || self.metric == Metric::BystanderStallMs;
@@ -113,7 +118,7 @@ impl Expect {
         let producers = scenario.producers.iter().map(|group| &group.name);
         let readers = scenario.readers.iter();
         let groups: Vec<_> = match self.metric {
-            Metric::ReadMbS => readers.map(|group| &group.name).collect(),
+            Metric::ReadMbS | Metric::ScanMbS => readers.map(|group| &group.name).collect(),
             Metric::TailLagP99Ms => {
                 readers.filter(|group| group.kind.follows()).map(|group| &group.name).collect()
             }

@@ -23,6 +23,11 @@ pub struct FileSet {
     pub reshuffle_at_s: Vec<f64>,
     pub rotate_every_s: Option<f64>,
     pub keep_generations: Option<u32>,
+    /// Whether a generation is read back before it is removed, as it is by default.
+    pub verify_removed: Option<bool>,
+    /// Whether removed generations stay in the trash, and so on the disks.
+    #[serde(default)]
+    pub keep_trash: bool,
     min_width: Option<u32>,
     max_width: Option<u32>,
     /// Times at which the limits change, each with the new minimum and maximum.
@@ -43,6 +48,9 @@ impl FileSet {
         ensure!(self.count > 0, "`count` must be at least 1");
         ensure!(self.reshuffle_at_s.is_sorted(), "`reshuffle_at_s` must be in order");
         ensure!(self.keep_generations != Some(0), "`keep_generations` counts the one being written");
+        let removal_keys =
+            [("verify_removed", self.verify_removed.is_some()), ("keep_trash", self.keep_trash)];
+        only_with("`keep_generations`", self.keep_generations.is_some(), &removal_keys)?;
         validate_width(self.width_limits().unwrap_or_default())?;
         ensure!(self.width_steps.is_sorted_by(|a, b| a.0 < b.0), "`width_steps` must be in order of time");
         for &(at_s, min, max) in &self.width_steps {

@@ -92,6 +92,7 @@ pub struct Cluster {
     pub ballast_servers: Option<usize>,
     pub disk_mib_s: Option<f64>,
     pub sync_ms: Option<f64>,
+    pub seek_ms: Option<f64>,
     /// Multipliers of `disk_mib_s`, dealt round the servers of each rack.
     disk_speeds: Vec<f64>,
     pub servers_per_vm: Option<u32>,
@@ -112,6 +113,7 @@ impl Default for Cluster {
             ballast_servers: None,
             disk_mib_s: None,
             sync_ms: None,
+            seek_ms: None,
             disk_speeds: Vec::new(),
             servers_per_vm: None,
             cores_per_vm: None,
@@ -157,6 +159,7 @@ impl Cluster {
         );
         self.disk_speeds.iter().try_for_each(|speed| positive("disk_speeds", Some(*speed)))?;
         not_negative("sync_ms", self.sync_ms)?;
+        not_negative("seek_ms", self.seek_ms)?;
         not_negative("repair_delay_s", self.repair_delay_s)
     }
 }
