@@ -610,3 +610,12 @@ The reader wrote none of these changes. It read them against the code, and ran n
 | A token's default quota of names was halved, f4b18cb | **The system changed, and no test did.** The attacker in `tenants` can now make half as many names, so a pass of the limit on memory holds for the new default only |
 
 The other commits from 108bb70 to 5cde33f only add tests.
+
+## The lab's slow disk, and its trash
+
+No limit, timing or seed changed. Three things in the lab did, for the scenarios in `testing/lab/scenarios/disk/`.
+
+- The slow disk charged a read for what the host's disk fetched, which is nothing on tmpfs. It now has a model of the page cache, so a scrub or a cold read costs the same everywhere.
+  The reads of the final check are free, as they were when they hit the cache.
+- The lab now empties the trash after it removes a generation. `rotation`, `late-producers`, `speed/long-overload` and the random mixes say `keep_trash = true`, and so run as before.
+- `refuses_whatever_it_cannot_honour` had `seek_ms` and `stored_pct` as its unknown key and metric. It has two others now.
