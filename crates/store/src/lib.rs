@@ -46,7 +46,7 @@ pub use inspect::{
 pub use layout::{
     CHUNKS, INCOMING, LOG, QUARANTINE, ReplicaName, SegmentId, identity_path, replica_at, replica_path,
 };
-pub use log::{Extent, extents_in_index, extents_in_segment};
+pub use log::{Extent, Table, extents_in_index, extents_in_segment};
 pub use receive::Incoming;
 pub use state::{Appended, ReplicaInfo};
 pub use store::Store;

@@ -25,7 +25,7 @@ mod scheduler;
 mod timeline;
 mod world;
 
-pub use disk::{DiskLatency, Hang, Image, Volume};
+pub use disk::{DiskLatency, Hang, Image, SECTOR_BYTES, Volume};
 pub use machine::{CpuQuota, Job, Machine};
 pub use network::{Conditions, Network, TappedBytes};
 pub use random::Random;

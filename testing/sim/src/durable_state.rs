@@ -1,4 +1,4 @@
-//! What a server's disks would hold after a power cut, once their journals had been replayed.
+//! What a server's disks would hold after a power cut: each replica's file, with the log's extents laid over it.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -6,20 +6,26 @@ use std::path::{Path, PathBuf};
 
 use protocol::{DiskId, Handle, Version};
 use sim_runtime::Volume;
+use store::{Extent, ReplicaName, SegmentId};
 
 use crate::Node;
 
 impl Node {
-    /// Shows `visit` each replica that would outlast a power cut, and those of its bytes that would.
-    pub(crate) fn durable_replicas(&self, mut reader: impl FnMut(Handle, Version, &[u8])) {
+    /// Shows `reader` each of the wanted replicas that would outlast a power cut, and those of its bytes that would.
+    pub(crate) fn durable_replicas(
+        &self,
+        is_wanted: impl Fn(Handle) -> bool,
+        mut reader: impl FnMut(Handle, Version, &[u8]),
+    ) {
         for (dir, volume) in &self.disks {
-            let journal = durable_journal(dir, volume, |_| true);
-            volume.any_durable(|path, bytes| {
-                if let Some((handle, version)) = store::replica_at(path.as_ref()) {
-                    reader(handle, version, &replayed(&journal, handle, version, bytes));
-                }
-                false
-            });
+            let names = volume.durable_names(dir.join(store::CHUNKS), ReplicaName::parse);
+            let log = DurableLog::read(dir, volume, &is_wanted);
+            for name in names.into_iter().filter(|name| is_wanted(name.handle)) {
+                let pieces = log.pieces(name);
+                volume.with_durable(name.path(dir), |file| {
+                    reader(name.handle, name.version, &overlay(name, file, pieces));
+                });
+            }
         }
     }
 
@@ -59,51 +65,64 @@ fn with_replica_on<T>(
     version: Version,
     look: impl Fn(&[u8]) -> T,
 ) -> Option<T> {
-    let journal = durable_journal(dir, volume, |other| other == handle);
-    let path = store::replica_path(dir, handle, version);
-    volume.with_durable(path, |bytes| look(&replayed(&journal, handle, version, bytes)))
+    volume.with_durable(store::replica_path(dir, handle, version), &look).or_else(|| {
+        let name = ReplicaName { handle, version, is_whole: false };
+        let pieces = DurableLog::read(dir, volume, |other| other == handle).pieces(name);
+        volume.with_durable(name.path(dir), |file| look(&overlay(name, file, pieces)))
+    })
 }
 
-/// For each replica, the bytes that a start would write to it, and where.
-type Journal = BTreeMap<Handle, Vec<(usize, Vec<u8>)>>;
+/// The extents that a start would find in a disk's log.
+pub(crate) struct DurableLog<'a> {
+    dir: &'a Path,
+    volume: &'a Volume,
+    extents: BTreeMap<Handle, Vec<(SegmentId, Extent)>>,
+}
 
-fn durable_journal(dir: &Path, volume: &Volume, is_wanted: impl Fn(Handle) -> bool) -> Journal {
-    let mut journal = Journal::new();
-    // A segment that couldn't be read at a start is kept. Its readable start is replayed from a salvaged copy, and the
-    // rest only into the replicas that are listed as incomplete.
-    let kept = volume.files().into_iter().map(|(path, _)| path).filter(|path| store::is_kept_segment(path));
-    let segments = store::segment_paths(dir).into_iter();
-    for path in segments.flat_map(|path| [path.with_added_extension("salvaged"), path]).chain(kept) {
-        let is_kept = store::is_kept_segment(&path);
-        let listed = if is_kept { listed_incomplete(dir, volume) } else { None };
-        let is_replayed = |handle| listed.as_ref().is_none_or(|listed| listed.contains(&handle));
-        volume.with_durable(path, |segment| {
-            let entries = store::journal_entries(segment);
-            for entry in entries.filter(|entry| is_wanted(entry.handle) && is_replayed(entry.handle)) {
-                journal
-                    .entry(entry.handle)
-                    .or_default()
-                    .push((entry.position as usize, entry.bytes.to_vec()));
+impl<'a> DurableLog<'a> {
+    pub fn read(dir: &'a Path, volume: &'a Volume, is_wanted: impl Fn(Handle) -> bool) -> Self {
+        let mut extents = BTreeMap::<_, Vec<_>>::new();
+        for id in volume.durable_names(dir.join(store::LOG), SegmentId::parse) {
+            let listed = volume
+                .with_durable(id.index_path(dir), |index| store::extents_in_index(id, index))
+                .flatten()
+                .or_else(|| volume.with_durable(id.path(dir), |bytes| store::extents_in_segment(id, bytes)));
+            for (handle, extent) in listed.into_iter().flatten().filter(|(handle, _)| is_wanted(*handle)) {
+                extents.entry(handle).or_default().push((id, extent));
             }
-        });
+        }
+        Self { dir, volume, extents }
     }
-    journal
+
+    /// The extents that lie over a replica's file, oldest first.
+    pub fn extents(&self, name: ReplicaName) -> &[(SegmentId, Extent)] {
+        self.extents.get(&name.handle).filter(|_| !name.is_whole).map_or(&[], Vec::as_slice)
+    }
+
+    /// The bytes of those extents. What a segment's file lacks reads as zeros.
+    fn pieces(&self, name: ReplicaName) -> Vec<(Extent, Vec<u8>)> {
+        let piece = |&(id, extent): &(SegmentId, Extent)| {
+            let copy = |segment: &[u8]| {
+                let rest = segment.get(extent.offset as usize..).unwrap_or_default();
+                let mut bytes = rest[..rest.len().min(extent.length as usize)].to_vec();
+                bytes.resize(extent.length as usize, 0);
+                (extent, bytes)
+            };
+            self.volume.with_durable(id.path(self.dir), copy).expect("the segment was listed")
+        };
+        self.extents(name).iter().map(piece).collect()
+    }
 }
 
-/// `None` if the list is damaged, which a store takes for a list of every replica.
-fn listed_incomplete(dir: &Path, volume: &Volume) -> Option<Vec<Handle>> {
-    let list = volume.with_durable(store::incomplete_path(dir), <[u8]>::to_vec).unwrap_or_default();
-    String::from_utf8_lossy(&list).lines().map(|name| Some(store::parse_replica_name(name)?.0)).collect()
-}
-
-fn replayed<'a>(journal: &Journal, handle: Handle, version: Version, file: &'a [u8]) -> Cow<'a, [u8]> {
-    let mut file = Cow::from(file);
-    for (position, bytes) in
-        journal.get(&handle).filter(|_| version == handle.lease.version).into_iter().flatten()
-    {
-        let (end, file) = (position + bytes.len(), file.to_mut());
-        file.resize(file.len().max(end), 0);
-        file[*position..end].copy_from_slice(bytes);
+fn overlay(name: ReplicaName, file: &[u8], pieces: Vec<(Extent, Vec<u8>)>) -> Cow<'_, [u8]> {
+    let (file_bytes, mut replica) = (file.len(), Cow::from(file));
+    for (extent, bytes) in pieces.into_iter().rev() {
+        let (end, replica) = (extent.end() as usize, replica.to_mut());
+        replica.resize(replica.len().max(end), 0);
+        replica[extent.position as usize..end].copy_from_slice(&bytes);
     }
-    file
+    if name != ReplicaName::first(name.handle) && replica.len() > file_bytes {
+        replica.to_mut().truncate(file_bytes);
+    }
+    replica
 }

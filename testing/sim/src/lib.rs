@@ -8,6 +8,7 @@
 
 mod catalogs;
 mod cluster;
+mod damage;
 mod durable_state;
 mod history;
 mod hostile;
@@ -27,6 +28,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use crate::cluster::{Cluster, QueueFile};
+pub use crate::damage::{Place, StoredReplica};
 pub use crate::hostile::Attack;
 pub use crate::nemesis::{Fault, Victim};
 pub use crate::node::{Node, Stop};

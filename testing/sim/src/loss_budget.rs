@@ -1,12 +1,12 @@
 //! The data that the nemesis has destroyed, and how much more the promises allow it to.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::rc::Rc;
 
 use protocol::{Addr, Handle};
-use sim_runtime::{Image, Volume};
+use sim_runtime::Image;
 
+use crate::damage::Loss;
 use crate::settings::{NEVER, Settings};
 use crate::{Cluster, Node, Stop};
 
@@ -47,11 +47,13 @@ impl LossBudget {
         tolerated
     }
 
-    pub fn try_lose_replica(&mut self, addr: &Addr, handle: Handle) -> bool {
-        let rotten = self.rotten.entry(handle).or_default();
-        let tolerated = rotten.union(&self.servers).filter(|lost| *lost != addr).count() < REPLICA_LOSSES_MAX;
-        if tolerated {
-            rotten.insert(addr.clone());
+    /// Counts what damage to one place of a server's disk may cost, unless that would be more than is tolerated.
+    pub fn try_lose(&mut self, addr: &Addr, loss: Loss) -> bool {
+        let Loss::Replicas(handles) = loss else { return self.try_lose_server(addr) };
+        let tolerated =
+            handles.iter().all(|&handle| self.has_lost(addr, handle) || self.of(handle) < REPLICA_LOSSES_MAX);
+        for handle in handles.into_iter().filter(|_| tolerated) {
+            self.rotten.entry(handle).or_default().insert(addr.clone());
         }
         tolerated
     }
@@ -94,15 +96,12 @@ impl Cluster {
 
     /// Corrupts one byte of a replica, which `position` picks from the replica's length.
     pub fn rot(&self, server: &Node, handle: Handle, position: impl Fn(usize) -> usize) {
-        assert!(
-            self.loss_budget.borrow_mut().try_lose_replica(&server.addr, handle),
-            "no promise survives this loss"
-        );
-        let is_it = |path: &Path| store::replica_at(path).is_some_and(|(held, _)| held == handle);
-        let rots = |disk: &Volume| {
-            disk.files().iter().any(|(path, length)| is_it(path) && disk.rot(path, position(*length)))
-        };
-        assert!(server.volumes().any(rots), "there is no such replica");
+        let loss = Loss::Replicas([handle].into());
+        assert!(self.loss_budget.borrow_mut().try_lose(&server.addr, loss), "no promise survives this loss");
+        let replica = server.stored_replica(handle).expect("there is such a replica");
+        let places = replica.places(position(replica.length));
+        let rotted = places.iter().filter(|(path, position)| replica.disk.rot(path, *position)).count();
+        assert!(rotted > 0, "the replica has no such byte");
         server.volumes().for_each(|disk| disk.evict());
     }
 }

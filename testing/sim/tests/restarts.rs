@@ -74,7 +74,8 @@ fn make_frame_unreadable(server: &Node, lease: &Lease, frame: usize) {
 
 /// The journal's bundles are a page each, and the first holds the second record.
 fn make_journal_unreadable(server: &Node, frame: usize) {
-    let segment = store::segment_paths(&server.disks[0].0).remove(0);
+    let (segment, _) =
+        disk(server).files().into_iter().find(|it| store::SegmentId::at(&it.0).is_some()).unwrap();
     assert!(disk(server).make_bad_sector(segment, (frame - 1) * 4096));
 }
 
@@ -110,7 +111,7 @@ fn a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption() {
     let settings = || {
         let mut settings = Settings { disks_by_server: vec![1; 3], files: FILES, ..Settings::plain(1 << 20) };
         // Pieces take as long here as whole ones do on a real disk. The scrubber's reads aren't the subject.
-        settings.chunkserver.store.scan_piece_bytes = 4096;
+        settings.chunkserver.store.transfer_bytes = 4096 / 16;
         settings.coordinator.repair.scrub_bytes_per_second = 1;
         settings
     };
@@ -137,7 +138,7 @@ const PIECE_BYTES: u64 = 10_000;
 /// Three servers, whose disks will read five pieces a second after [`restart_slowly`].
 fn small_pieces() -> Settings {
     let mut settings = Settings { disks_by_server: vec![1; 3], files: 30, ..Settings::plain(1 << 20) };
-    settings.chunkserver.store.scan_piece_bytes = PIECE_BYTES as usize;
+    settings.chunkserver.store.transfer_bytes = PIECE_BYTES as usize / 16;
     settings
 }
 

@@ -12,7 +12,7 @@ use rustc_hash::FxBuildHasher;
 use tokio::sync::oneshot;
 
 use super::contents::{Change, Covered, Inode};
-use super::directories::{Node, key};
+use super::directories::{Node, children, key};
 use super::{Hang, State, UNLIMITED_BYTES, Volume, inode};
 use crate::process::LivenessFlag;
 
@@ -118,7 +118,7 @@ impl DiskAccess {
         let dir = key(dir);
         self.call(move |state| {
             state.directories.expect_directory(&dir)?;
-            let entries = state.directories.children(&dir).map(|(name, node)| {
+            let entries = children(&state.directories.cached, &dir).map(|(name, node)| {
                 let length = inode(node).map(|inode| inode.lock().cached.len() as u64);
                 Entry { name: name.to_owned(), length: length.unwrap_or(0), is_dir: length.is_none() }
             });

@@ -10,7 +10,7 @@ use crate::Random;
 use crate::process::LivenessFlag;
 
 /// The most that a disk writes atomically.
-pub(super) const SECTOR_BYTES: usize = 512;
+pub const SECTOR_BYTES: usize = 512;
 
 pub(super) type Inode = Arc<Mutex<Contents>>;
 

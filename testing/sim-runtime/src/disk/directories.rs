@@ -60,6 +60,14 @@ pub(super) fn parent(key: &str) -> &str {
     key.rsplit_once('/').map_or("", |(parent, _)| parent)
 }
 
+pub(super) fn children<'a>(tree: &'a Tree, dir: &str) -> impl Iterator<Item = (&'a str, &'a Node)> {
+    let prefix = format!("{dir}/");
+    let below = tree.range::<str, _>((Bound::Included(&*prefix), Bound::Unbounded));
+    below
+        .map_while(move |(path, node)| Some((path.strip_prefix(&prefix)?, node)))
+        .filter(|(name, _)| !name.contains('/'))
+}
+
 impl Directories {
     pub fn holding(tree: Tree) -> Self {
         Self { cached: tree.clone(), durable: tree, dirty: Vec::new(), changes: 0 }
@@ -77,14 +85,6 @@ impl Directories {
             Node::File(_) => Err(ErrorKind::NotADirectory.into()),
             Node::Directory => Ok(()),
         }
-    }
-
-    pub fn children(&self, dir: &str) -> impl Iterator<Item = (&str, &Node)> {
-        let prefix = format!("{dir}/");
-        let below = self.cached.range::<str, _>((Bound::Included(&*prefix), Bound::Unbounded));
-        below
-            .map_while(move |(path, node)| Some((path.strip_prefix(&prefix)?, node)))
-            .filter(|(name, _)| !name.contains('/'))
     }
 
     pub fn change(&mut self, unlink: Option<String>, link: Option<(String, Node)>) -> io::Result<()> {

@@ -5,7 +5,7 @@ mod contents;
 mod directories;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,8 +14,9 @@ use std::{iter, mem};
 use parking_lot::Mutex;
 
 pub(crate) use self::calls::DiskAccess;
-use self::contents::{Contents, Inode, SECTOR_BYTES};
-use self::directories::{Directories, Node, Tree, key, parent};
+pub use self::contents::SECTOR_BYTES;
+use self::contents::{Contents, Inode};
+use self::directories::{Directories, Node, Tree, children, key, parent};
 use crate::timeline::Timeline;
 
 const UNLIMITED_BYTES: u64 = 1 << 40;
@@ -172,6 +173,11 @@ impl Volume {
         inode.is_ok_and(|inode| !inode.lock().bad_sectors.is_empty())
     }
 
+    pub fn has_bad_sector_in(&self, path: impl AsRef<Path>, positions: Range<usize>) -> bool {
+        let inode = self.0.lock().directories.file(&key(path.as_ref()));
+        inode.is_ok_and(|inode| inode.lock().has_bad_sector_in(positions))
+    }
+
     /// How many reads and writes a bad sector has failed.
     pub fn bad_sector_errors(&self) -> u64 {
         self.0.lock().bad_sector_errors
@@ -229,6 +235,12 @@ impl Volume {
     pub fn with_durable<T>(&self, path: impl AsRef<Path>, look: impl FnOnce(&[u8]) -> T) -> Option<T> {
         let state = self.0.lock();
         Some(look(&inode(state.directories.durable.get(&key(path.as_ref()))?)?.lock().durable))
+    }
+
+    /// What `parse` makes of each name in a directory that is sure to outlast a power cut.
+    pub fn durable_names<T>(&self, dir: impl AsRef<Path>, parse: impl Fn(&str) -> Option<T>) -> Vec<T> {
+        let state = self.0.lock();
+        children(&state.directories.durable, &key(dir.as_ref())).filter_map(|(name, _)| parse(name)).collect()
     }
 
     /// Whether `test` holds for the path and durable bytes of any file whose name is durable.

@@ -5,8 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sim_runtime::{CpuQuota, DiskLatency, Hang, Volume};
+use store::SegmentId;
 
 use super::Nemesis;
+use crate::damage::{self, Damage, Loss, Place, StoredReplica};
 use crate::node::{Node, Role, Stop};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -251,16 +253,11 @@ impl Nemesis {
         }
     }
 
-    /// Flips a bit in each of a few files.
+    /// Flips a bit in each of a few places.
     fn rot(&self, node: &Node) {
         let random = self.random();
-        let (dir, disk) = random.pick(&node.disks);
-        let is_prone = |path: &Path| node.role == Role::Coordinator || store::replica_at(path).is_some();
-        for (path, position) in self.places_to_damage(node, disk, is_prone) {
-            if disk.rot(&path, position) {
-                tracing::info!("{} rots at {position} of {}", node.name(), path.display());
-            }
-        }
+        let mounted @ (dir, disk) = random.pick(&node.disks);
+        self.damage_a_few_places(Damage::Rot, node, mounted);
         // A disk's identity is written twice over, so that it survives this.
         if node.role == Role::Chunkserver && random.one_in(4) {
             disk.rot(store::identity_path(dir), random.below(store::IDENTITY_RECORD_BYTES));
@@ -270,24 +267,14 @@ impl Nemesis {
         }
     }
 
-    /// Makes a bad sector in each of a few files: replicas, the journal, the identity or a coordinator's. Half the
-    /// time they stay so.
+    /// Makes a bad sector in each of a few places, and sometimes in the identity file. Half the time they stay so.
     async fn make_bad_sectors(&self, fault: Fault, node: &Rc<Node>, time: Duration) {
         let random = self.random();
-        let ((dir, disk), journal_too) = (random.pick(&node.disks), random.one_in(4));
-        let is_prone = |path: &Path| {
-            node.role == Role::Coordinator
-                || store::replica_at(path).is_some()
-                || journal_too && store::segment_paths(dir).iter().any(|segment| segment == path)
-        };
+        let mounted @ (dir, disk) = random.pick(&node.disks);
         let damage = || {
-            let mut places = self.places_to_damage(node, disk, is_prone);
+            self.damage_a_few_places(Damage::BadSector, node, mounted);
             if node.role == Role::Chunkserver && random.one_in(8) {
-                places.push((store::identity_path(dir), 0));
-            }
-            for (path, position) in places.into_iter().filter(|(path, at)| disk.make_bad_sector(path, *at)) {
-                runtime::cover("a sector goes bad");
-                tracing::info!("{} can't read {position} of {}", node.name(), path.display());
+                inflict(Damage::BadSector, node, disk, &(store::identity_path(dir), 0));
             }
         };
         if fault == Fault::BadSectorWhileDown {
@@ -301,29 +288,59 @@ impl Nemesis {
         }
     }
 
-    /// A byte in each of a few files, the newest chunks being the likeliest. What is there is counted as lost, and
-    /// left out if that would be more than is tolerated.
-    fn places_to_damage(
-        &self,
-        node: &Node,
-        disk: &Volume,
-        is_prone: impl Fn(&Path) -> bool,
-    ) -> Vec<(PathBuf, usize)> {
-        let (random, mut files, mut places) = (self.random(), disk.files(), Vec::new());
-        files.retain(|(path, length)| *length > 0 && is_prone(path));
-        files.sort_by_key(|(path, _)| store::replica_at(path).map_or(u32::MAX, |(handle, _)| handle.index.0));
-        for _ in 0..random.spread(1..=4).min(files.len()) {
-            let (path, length) = &files[files.len() - random.spread(1..=files.len())];
-            let tolerated = match store::replica_at(path) {
-                Some((handle, _)) => {
-                    self.cluster.loss_budget.borrow_mut().try_lose_replica(&node.addr, handle)
-                }
-                None => self.try_lose(Fault::Rot, node),
+    /// What is there is counted as lost, and spared if that would be more than is tolerated.
+    fn damage_a_few_places(&self, damage: Damage, node: &Node, mounted @ (_, disk): &(PathBuf, Volume)) {
+        let random = self.random();
+        for _ in 0..random.spread(1..=4) {
+            let place = match node.role {
+                Role::Coordinator => self.place_in_a_file(disk, |_| true),
+                _ if random.one_in(4) => self.place_in_the_log(mounted),
+                _ => self.place_in_a_replica(mounted),
             };
-            let position = random.below(*length);
-            places.extend(tolerated.then(|| (path.clone(), position)));
+            let is_tolerated = |place: &Place| match node.role {
+                Role::Coordinator => self.try_lose(Fault::Rot, node),
+                _ => {
+                    self.cluster.loss_budget.borrow_mut().try_lose(&node.addr, Loss::of(damage, disk, place))
+                }
+            };
+            if let Some(place) = place.filter(is_tolerated) {
+                inflict(damage, node, disk, &place);
+            }
         }
-        places
+    }
+
+    /// The last files by name are the likeliest.
+    fn place_in_a_file(&self, disk: &Volume, is_prone: impl Fn(&Path) -> bool) -> Option<Place> {
+        let mut files = disk.files();
+        files.retain(|(path, length)| *length > 0 && is_prone(path));
+        let (path, length) = self.one_of_the_last(&files)?;
+        Some((path.clone(), self.random().below(*length)))
+    }
+
+    /// The newest chunks are the likeliest.
+    fn place_in_a_replica(&self, mounted: &(PathBuf, Volume)) -> Option<Place> {
+        let mut replicas = StoredReplica::all_on(mounted);
+        replicas.retain(|replica| replica.length > 0);
+        replicas.sort_by_key(|replica| replica.name.handle.index);
+        let replica = self.one_of_the_last(&replicas)?;
+        self.one_of_the_last(&replica.places(self.random().below(replica.length))).cloned()
+    }
+
+    /// In an index, or else in a segment: most often in one of its last tables, or where the next table would be.
+    pub(super) fn place_in_the_log(&self, (dir, disk): &(PathBuf, Volume)) -> Option<Place> {
+        let (path, anywhere) = self.place_in_a_file(disk, |path| path.starts_with(dir.join(store::LOG)))?;
+        let tables =
+            SegmentId::at(&path).and_then(|id| disk.with_durable(&path, |it| damage::tables(id, it)));
+        let position = match (self.one_of_the_last(&tables.unwrap_or_default()), self.random().below(4)) {
+            (None, _) | (_, 0) => anywhere,
+            (Some(table), 1) => table.end as usize,
+            (Some(table), _) => table.offset as usize + self.random().below(damage::offsets_of(table).len()),
+        };
+        Some((path, position))
+    }
+
+    fn one_of_the_last<'a, T>(&self, items: &'a [T]) -> Option<&'a T> {
+        (!items.is_empty()).then(|| &items[items.len() - self.random().spread(1..=items.len())])
     }
 
     fn destroy(&self, node: &Node) {
@@ -335,6 +352,24 @@ impl Nemesis {
             self.cluster.loss_budget.borrow_mut().destroyed.insert(node.addr.clone());
         }
     }
+}
+
+/// Returns whether the file has such a byte.
+pub(super) fn inflict(damage: Damage, node: &Node, disk: &Volume, (path, position): &Place) -> bool {
+    let is_done = match damage {
+        Damage::Rot => disk.rot(path, *position),
+        Damage::BadSector => disk.make_bad_sector(path, *position),
+    };
+    if is_done {
+        tracing::info!("{} has {damage:?} at {position} of {}", node.name(), path.display());
+        runtime::cover(match (damage, SegmentId::at(path)) {
+            (Damage::Rot, None) => "a byte rots",
+            (Damage::Rot, Some(_)) => "a byte of the log rots",
+            (Damage::BadSector, None) => "a sector goes bad",
+            (Damage::BadSector, Some(_)) => "a sector of the log goes bad",
+        });
+    }
+    is_done
 }
 
 fn names(nodes: &[Rc<Node>]) -> Vec<&str> {

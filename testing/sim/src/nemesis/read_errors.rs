@@ -3,7 +3,6 @@
 //! They destroy nothing, so the loss budget doesn't count them, and all three replicas of a frame may have one. No
 //! acknowledged record may be cut however long they last (S10).
 
-use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,7 +10,9 @@ use futures::future::join_all;
 use protocol::Handle;
 use sim_runtime::Volume;
 
+use super::faults::inflict;
 use super::{Fault, Nemesis};
+use crate::damage::{Damage, Loss};
 use crate::node::{Node, Stop};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -36,24 +37,24 @@ impl Nemesis {
         let stopped: Vec<_> = replicas.iter().filter(|_| !random.one_in(6)).collect();
         stopped.iter().for_each(|node| node.stop(*random.pick(&[Stop::Crash, Stop::PowerCut])));
         for node in &replicas {
-            let Some((dir, disk, path)) = find_replica(node, handle) else { continue };
-            if random.one_in(3) && self.cluster.loss_budget.borrow_mut().try_lose_replica(&node.addr, handle)
-            {
-                tracing::info!("{} rots at {position} of {}", node.name(), path.display());
-                disk.rot(&path, position);
+            let Some(replica) = node.stored_replica(handle) else { continue };
+            let (disk, mut places) = (replica.disk, replica.places(position));
+            let loss = Loss::Replicas([handle].into());
+            if random.one_in(3) && self.cluster.loss_budget.borrow_mut().try_lose(&node.addr, loss) {
+                places.iter().for_each(|place| _ = inflict(Damage::Rot, node, disk, place));
                 disk.evict();
                 continue;
             }
-            let mut places = vec![(path, position)];
-            if random.one_in(2) {
-                let segments =
-                    disk.files().into_iter().filter(|(path, _)| store::segment_paths(dir).contains(path));
-                places.extend(segments.map(|(path, length)| (path, random.spread(1..=length.max(1)) - 1)));
+            // With its table or its segment's index, a start doesn't even know that the frame is there.
+            for mounted in node.disks.iter().filter(|_| random.one_in(2)) {
+                let in_log: Vec<_> =
+                    (0..random.between(1..=4)).filter_map(|_| self.place_in_the_log(mounted)).collect();
+                if in_log.iter().filter(|it| inflict(Damage::BadSector, node, &mounted.1, it)).count() > 0 {
+                    disks.push(mounted.1.clone());
+                }
             }
-            for (path, position) in places.into_iter().filter(|(path, at)| disk.make_bad_sector(path, *at)) {
-                tracing::info!("{} can't read {position} of {} for hours", node.name(), path.display());
-                disks.push(disk.clone());
-            }
+            places.retain(|place| inflict(Damage::BadSector, node, disk, place));
+            disks.extend(places.first().map(|_| disk.clone()));
         }
         let restarts = stopped.into_iter().map(|node| async {
             self.inject(Fault::Crash, node, self.any_duration().min(self.any_duration())).await;
@@ -99,12 +100,4 @@ impl Nemesis {
         disks.iter().for_each(Volume::clear_bad_sectors);
         cluster.clients.iter().for_each(|client| client.machine.resume());
     }
-}
-
-/// The directory, the disk and the path of a server's replica.
-fn find_replica(node: &Node, handle: Handle) -> Option<(&PathBuf, &Volume, PathBuf)> {
-    node.disks.iter().find_map(|(dir, disk)| {
-        let mut paths = disk.files().into_iter().map(|(path, _)| path);
-        Some((dir, disk, paths.find(|path| store::replica_at(path).is_some_and(|(held, _)| held == handle))?))
-    })
 }

@@ -43,7 +43,7 @@ pub(crate) fn on_read(cluster: &Cluster, exchange: &Exchange, &Read { disk, hand
         return;
     }
     let mut newest = None;
-    server.durable_replicas(|held, version, _| newest = newest.max((held == handle).then_some(version)));
+    server.durable_replicas(|held| held == handle, |_, version, _| newest = newest.max(Some(version)));
     require!(
         newest.is_none_or(|newest| newest >= version),
         "{} served version {version} of chunk {handle} from a replica at {newest:?}",

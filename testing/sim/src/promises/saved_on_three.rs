@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::frame::{self, Kind};
 use protocol::{Chunk, ChunkDigest, FileId, Handle, Holder, LeaseId, Offset};
+use store::ReplicaName;
 
 use super::{Contents, frames};
 use crate::Cluster;
@@ -25,19 +26,18 @@ pub(crate) fn on_acknowledgement(cluster: &Cluster, lease: LeaseId, offsets: &[O
 /// Only the nemesis takes a chunk below three good copies. So its last one is never deleted, nor its last but one.
 pub(crate) fn copies_are_kept(cluster: &Cluster, handles: impl Iterator<Item = Handle>) {
     let wire_state = cluster.wire_state.borrow();
-    let owed = handles.filter(|&handle| wire_state.is_owed(handle));
-    let mut holders: BTreeMap<_, _> = owed.map(|handle| (handle, BTreeSet::new())).collect();
-    if holders.is_empty() {
+    let owed: BTreeSet<_> = handles.filter(|&handle| wire_state.is_owed(handle)).collect();
+    if owed.is_empty() {
         return;
     }
+    let mut holders: BTreeMap<_, _> = owed.iter().map(|&handle| (handle, BTreeSet::new())).collect();
     for server in &cluster.servers {
-        server.durable_replicas(|handle, _, bytes| {
-            if let Some(holders) = holders.get_mut(&handle)
-                && bytes.starts_with(wire_state.chunks[&handle].acknowledged())
-            {
-                holders.insert(server.name());
+        let count_if_good = |handle, _, bytes: &[u8]| {
+            if bytes.starts_with(wire_state.chunks[&handle].acknowledged()) {
+                holders.entry(handle).or_default().insert(server.name());
             }
-        });
+        };
+        server.durable_replicas(|handle| owed.contains(&handle), count_if_good);
     }
     for (handle, holders) in holders {
         let lost = cluster.loss_budget.borrow().of(handle);
@@ -84,8 +84,13 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
         if cluster.is_out_for_good(server, disk) {
             return Err(format!("the replica on {addr} is counted on, though it is out of use for good"));
         }
-        let bytes =
-            disk.with_durable(path, <[u8]>::to_vec).ok_or_else(|| format!("{addr} lacks a replica"))?;
+        if disk.read(&path).is_none() {
+            return Err(format!("{addr} lacks a replica, or hasn't drained it"));
+        }
+        // The rename that ends a drain isn't synced, since either name is true.
+        let partial = ReplicaName { handle: chunk.handle, version: chunk.version, is_whole: false }.path(dir);
+        let bytes = [path, partial].iter().find_map(|path| disk.with_durable(path, <[u8]>::to_vec));
+        let bytes = bytes.ok_or_else(|| format!("{addr} lacks a replica"))?;
         let mut digest = ChunkDigest::default();
         if frame::verify_all(&bytes, chunk.handle, &mut digest).is_err() || digest != chunk.digest {
             return Err(format!("the replica on {addr} doesn't match the table"));

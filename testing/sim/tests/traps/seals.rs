@@ -154,7 +154,7 @@ fn a_frame_that_is_unreadable_for_a_long_time_is_not_lost() {
 #[test]
 fn a_finished_chunk_whose_end_is_in_three_unreadable_journals_is_not_lost() {
     let mut settings = Settings::plain(4096);
-    settings.chunkserver.store.journal_idle_timeout = 20 * SECOND;
+    settings.chunkserver.store.idle_timeout = 20 * SECOND;
     // A scrub would sync the replicas' own files.
     settings.coordinator.repair.scrub_bytes_per_second = 1;
     set_trap_on(settings, async |cluster| {
@@ -169,8 +169,10 @@ fn a_finished_chunk_whose_end_is_in_three_unreadable_journals_is_not_lost() {
 
         for replica in &replicas {
             replica.stop(Stop::PowerCut);
-            let (dir, disk) = &replica.disks[0];
-            assert!(disk.make_bad_sector(&store::segment_paths(dir)[0], 0));
+            let disk = &replica.disks[0].1;
+            let (segment, _) =
+                disk.files().into_iter().find(|it| store::SegmentId::at(&it.0).is_some()).unwrap();
+            assert!(disk.make_bad_sector(segment, 0));
             replica.restart();
         }
         // A replica that was torn and kept its length passes an audit, so this stands in for the scrubber.

@@ -1,0 +1,124 @@
+//! Where a replica's bytes lie on a disk, and whose bytes are lost if a place on the disk is damaged.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use protocol::Handle;
+use runtime::disk::BLOCK_BYTES;
+use sim_runtime::{SECTOR_BYTES, Volume};
+use store::{Extent, ReplicaName, SegmentId, Table};
+
+use crate::Node;
+use crate::durable_state::DurableLog;
+
+/// One byte of one file.
+pub type Place = (PathBuf, usize);
+
+/// A replica that a running server would find, and the extents that a start would lay over its file.
+pub struct StoredReplica<'a> {
+    pub disk: &'a Volume,
+    pub name: ReplicaName,
+    pub length: usize,
+    dir: &'a Path,
+    file_bytes: usize,
+    extents: Vec<(SegmentId, Extent)>,
+}
+
+impl<'a> StoredReplica<'a> {
+    pub(crate) fn all_on((dir, disk): &'a (PathBuf, Volume)) -> Vec<Self> {
+        let (log, files) = (DurableLog::read(dir, disk, |_| true), disk.files());
+        let segments: Vec<_> = files.iter().filter_map(|(path, _)| SegmentId::at(path)).collect();
+        let replica = |(path, file_bytes): &(PathBuf, usize)| {
+            store::replica_at(path)?;
+            let name = ReplicaName::parse(path.file_name()?.to_str()?)?;
+            let mut extents = log.extents(name).to_vec();
+            extents.retain(|(id, _)| segments.contains(id));
+            let ends = extents.iter().map(|(_, extent)| extent.end() as usize);
+            let length =
+                ends.filter(|_| name == ReplicaName::first(name.handle)).fold(*file_bytes, usize::max);
+            Some(Self { disk, name, length, dir, file_bytes: *file_bytes, extents })
+        };
+        files.iter().filter_map(replica).collect()
+    }
+
+    /// Where one of its bytes is: in the log, in its file, or around a drain in both.
+    pub fn places(&self, position: usize) -> Vec<Place> {
+        let in_log = self.extents.iter().filter_map(|(id, extent)| {
+            let within = position.checked_sub(extent.position as usize)?;
+            (within < extent.length as usize).then(|| (id.path(self.dir), extent.offset as usize + within))
+        });
+        in_log.chain((position < self.file_bytes).then(|| (self.name.path(self.dir), position))).collect()
+    }
+}
+
+impl Node {
+    pub fn stored_replica(&self, handle: Handle) -> Option<StoredReplica<'_>> {
+        self.disks.iter().flat_map(StoredReplica::all_on).find(|replica| replica.name.handle == handle)
+    }
+}
+
+/// The sound tables in a segment's bytes.
+pub(crate) fn tables(id: SegmentId, bytes: &[u8]) -> Vec<Table> {
+    (0..bytes.len()).step_by(BLOCK_BYTES).filter_map(|offset| Table::decode(&bytes[offset..], id)).collect()
+}
+
+/// Where a table itself lies in its segment.
+pub(crate) fn offsets_of(table: &Table) -> Range<usize> {
+    let bytes = Table::encoded_bytes(table.extents.len() + table.previous_extents.len());
+    table.offset as usize..table.offset as usize + bytes
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Damage {
+    Rot,
+    BadSector,
+}
+
+/// What the format allows damage to one place of a chunkserver's disk to cost.
+pub(crate) enum Loss {
+    Replicas(BTreeSet<Handle>),
+    /// A table may be unreadable with no other to repeat it, so no partial replica can say where it ends.
+    Server,
+}
+
+impl Loss {
+    /// An index costs nothing, and neither does a table that the next one repeats.
+    pub fn of(damage: Damage, disk: &Volume, (path, position): &Place) -> Self {
+        let Some(id) = SegmentId::at(path) else {
+            return Self::Replicas(store::replica_at(path).map(|(handle, _)| handle).into_iter().collect());
+        };
+        let bytes = if damage == Damage::Rot { 1 } else { SECTOR_BYTES };
+        let start = position / bytes * bytes;
+        let is_hit = |offsets: Range<usize>| offsets.start < start + bytes && start < offsets.end;
+
+        let durable = disk.with_durable(path, |bytes| tables(id, bytes)).unwrap_or_default();
+        let is_sound = |offset: u32| {
+            let table = durable.iter().find(|table| table.offset == offset);
+            table.is_some_and(|table| !disk.has_bad_sector_in(path, offsets_of(table)))
+        };
+        // A commit group that is in flight is only in the second of these.
+        let written = tables(id, &disk.read(path).unwrap_or_default());
+        let mut lost = BTreeSet::new();
+        let mut is_repeated = false;
+        for table in durable.iter().chain(&written) {
+            let extents = table.extents.iter().chain(&table.previous_extents);
+            lost.extend(extents.filter(|(_, extent)| is_hit(extent.offsets())).map(|(handle, _)| *handle));
+            if !is_hit(offsets_of(table)) {
+                continue;
+            }
+            is_repeated = is_sound(table.end) && (table.offset == 0 || is_sound(table.previous_offset));
+            if !is_repeated && (damage == Damage::BadSector || disk.has_bad_sector(path)) {
+                return Self::Server;
+            } else if !is_repeated {
+                lost.extend(table.extents.iter().chain(&table.previous_extents).map(|(handle, _)| *handle));
+            }
+        }
+        let is_where_a_table_may_be = start.is_multiple_of(BLOCK_BYTES) && !is_repeated && lost.is_empty();
+        if damage == Damage::BadSector && is_where_a_table_may_be {
+            Self::Server
+        } else {
+            Self::Replicas(lost)
+        }
+    }
+}
