@@ -41,12 +41,12 @@ pub struct Disk {
 pub struct Turn {
     disk: Arc<Disk>,
     grant: Grant,
-    used_for: Option<Access>,
+    was_used: bool,
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.disk.state().queue.finish_turn(self.grant, self.used_for, runtime::now());
+        self.disk.state().queue.finish_turn(self.grant, self.was_used, runtime::now());
         self.disk.give_turns();
     }
 }
@@ -173,7 +173,7 @@ impl Disk {
         // The turn goes with the thread, which a hung disk keeps long after the caller has given up.
         runtime::on_disk_thread(async move {
             let outcome = turn.disk.watch(access, work).await;
-            turn.used_for = Some(access);
+            turn.was_used = true;
             drop(turn);
             outcome
         })
@@ -185,11 +185,11 @@ impl Disk {
             let mut state = self.state();
             let Some((waiter, grant)) = state.queue.poll_turn(runtime::now()) else { return };
             if waiter.is_closed() {
-                state.queue.finish_turn(grant, None, runtime::now());
+                state.queue.finish_turn(grant, false, runtime::now());
                 continue;
             }
             drop(state);
-            let _ = waiter.send(Turn { disk: self.clone(), grant, used_for: None });
+            let _ = waiter.send(Turn { disk: self.clone(), grant, was_used: false });
         }
     }
 

@@ -17,11 +17,11 @@ use runtime::disk::Space;
 pub use self::appends::Append;
 use self::appends::Appends;
 use self::meter::LoadMeter;
-pub use self::queue::{Access, Class, Grant, Queue};
+pub use self::queue::{Class, Grant, Queue};
 pub use self::replicas::{Damage, Replica, Replicas, Verified};
 pub use self::segments::{DrainOrder, GroupWrite, Log, Segment, Stage};
 use self::watchdog::Watchdog;
-pub use self::watchdog::{Liveness, TICK_INTERVAL};
+pub use self::watchdog::{Access, Liveness, TICK_INTERVAL};
 use crate::identity::Identity;
 use crate::layout::ReplicaName;
 use crate::log::Extent;
@@ -246,7 +246,7 @@ impl<W> State<W> {
 
     /// The next commit group, if one should be written now. This is the one place where appends are batched and ordered.
     pub fn poll_write(&mut self, now: Instant) -> Option<(GroupId, u64, GroupWrite)> {
-        let limit_bytes = self.queue.group_limit(self.appends.waiting_bytes())?;
+        let limit_bytes = self.queue.group_limit(self.appends.waiting_bytes(), now)?;
         // After a failed write, the next group must go to a new segment, which it does once that failure is confirmed.
         if self.groups.iter().any(|group| group.is_exclusive || group.result.is_some()) {
             return None;
@@ -258,7 +258,7 @@ impl<W> State<W> {
         }
         let (write, extents) = self.log.append(self.appends.take_group(limit_bytes), now);
         let bytes = extents.iter().map(|(_, extent)| extent.length as usize).sum();
-        let grant = self.queue.start_group(bytes, self.appends.waiting_bytes() > 0, now);
+        let grant = self.queue.start_group(bytes, limit_bytes, now);
         self.started_group_count += 1;
         let (id, segment, is_exclusive) = (self.started_group_count, write.segment, write.is_exclusive);
         self.groups.push_back(Group { id, segment, extents, grant, is_exclusive, result: None });

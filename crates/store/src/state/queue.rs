@@ -1,9 +1,9 @@
 //! The disk's queue: how much of what goes to the drive next.
 //!
 //! A drive serves its requests about in order, so an append waits for whatever is already in flight. The queue keeps
-//! that short. Commit groups are sized so that those in flight take the drive [`DELAY_TARGET`], and everything else
-//! shares a window that is sized in the same way. A flood of appends fills that time by itself, and so squeezes the
-//! window down to its floor. Within the window, each [`Class`] has a share.
+//! that short, by learning how many bytes the drive gets through in a target time, much as TCP Vegas does for a link.
+//! One such limit is on commit groups, and another on a window that everything else shares. A flood of appends makes
+//! the window's requests late, and so squeezes it down to its floor. Within the window, each [`Class`] has a share.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,6 +12,18 @@ use runtime::Instant;
 
 use crate::log::GROUPS_IN_FLIGHT_MAX;
 
+/// A full commit group's bytes take the drive at least this long, and up to [`SYNCS_PER_GROUP`] times what its sync does,
+/// so that a flood gets most of the drive's bandwidth.
+const GROUP_TIME_MIN: Duration = Duration::from_millis(10);
+const SYNCS_PER_GROUP: u32 = 7;
+/// A quiet file's append waits for one group and then for its own, so a group's bytes take at most this much longer than
+/// its sync.
+const GROUP_TIME_MAX: Duration = Duration::from_millis(30);
+/// A flood has no short groups, which alone show the time of a sync. So one is made short this often.
+const SYNC_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// That group takes only one append.
+const PROBE_LIMIT_BYTES: usize = 1;
+/// How long a request in the window should take, with the commit group that it waits for.
 const DELAY_TARGET: Duration = Duration::from_millis(20);
 /// The window's target while there are no appends to delay. A spinning disk needs long reads.
 const IDLE_DELAY_TARGET: Duration = Duration::from_millis(100);
@@ -42,13 +54,6 @@ impl Class {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Access {
-    Read,
-    /// It ends in a sync.
-    Write,
-}
-
 /// Leave to put this many bytes on the drive.
 #[derive(Clone, Copy, Debug)]
 pub struct Grant {
@@ -57,6 +62,7 @@ pub struct Grant {
     depth_bytes: usize,
     /// It would have been more, but for the limit.
     is_limited: bool,
+ is_undisturbed: bool,
     at: Instant,
 }
 
@@ -68,13 +74,11 @@ impl Rate {
         (self.0 * time.as_secs_f64()) as usize
     }
 
-    /// A request shows that the drive is slower only if it was late, and faster only if the limit held it back.
+    /// Only a request that the limit held back says anything about the limit.
     fn record(&mut self, grant: Grant, time: Duration, target: Duration) {
-        let sample = grant.depth_bytes as f64 / time.as_secs_f64().max(1e-6);
-        if time > target {
-            self.0 = sample.clamp(self.0 / 2.0, self.0).max(1.0);
-        } else if grant.is_limited {
-            self.0 = self.0.max(sample.min(4.0 * grant.depth_bytes as f64 / target.as_secs_f64()));
+        if grant.is_limited {
+            let time = time.clamp(target / 4, target * 4);
+            self.0 = (self.0 * grant.depth_bytes as f64 / time.as_secs_f64()).sqrt();
         }
     }
 }
@@ -86,6 +90,9 @@ pub struct Queue<W> {
     group_bytes_in_flight: usize,
     /// What a durable write takes, however short.
     sync_time: Duration,
+    sync_measured: Instant,
+    /// The same, when the drive had nothing else to do.
+    sync_floor: Duration,
     last_group: Option<Instant>,
     last_limited_group: Option<Instant>,
     /// While a drain is forced, the bytes that may still be appended before more must be drained.
@@ -109,6 +116,8 @@ impl<W> Queue<W> {
             groups_in_flight: 0,
             group_bytes_in_flight: 0,
             sync_time: Duration::ZERO,
+            sync_measured: Instant::BOOT,
+            sync_floor: Duration::ZERO,
             last_group: None,
             last_limited_group: None,
             allowance: None,
@@ -120,45 +129,53 @@ impl<W> Queue<W> {
         }
     }
 
-    /// On a drive whose syncs are slow, a write must carry at least a sync's worth of bytes, or the drive would do little else.
-    fn write_target(&self) -> Duration {
-        DELAY_TARGET.max(self.sync_time)
+    fn group_target(&self) -> Duration {
+        (self.sync_time * knob("SYNCS", SYNCS_PER_GROUP)).clamp(GROUP_TIME_MIN, GROUP_TIME_MAX + self.sync_time)
+    }
+
+    fn is_probe_due(&self, now: Instant) -> bool {
+        now - self.sync_measured > SYNC_PROBE_INTERVAL.max(16 * self.sync_time)
     }
 
     /// The size at which a commit group is full, if one should be written now.
-    pub fn group_limit(&self, waiting_bytes: usize) -> Option<usize> {
-        // Nagle's rule: while a group is in flight, a few bytes wait to share the next one.
-        let is_worth_writing = waiting_bytes >= if self.groups_in_flight == 0 { 1 } else { self.floor_bytes };
-        let is_allowed = self.allowance.is_none_or(|bytes| bytes > 0);
-        let limit = self.group_rate.bytes_in(self.write_target()) / GROUPS_IN_FLIGHT_MAX;
-        (is_worth_writing && is_allowed && self.groups_in_flight < GROUPS_IN_FLIGHT_MAX)
-            .then(|| limit.clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes))
+    pub fn group_limit(&self, waiting_bytes: usize, now: Instant) -> Option<usize> {
+        let is_probe = self.is_probe_due(now);
+        // A second group hides the gap between two writes, which matters only if they are brief. Otherwise it is better
+        // for appends to share the next group, whose contents can then be chosen as late as possible.
+        let is_brief = match knob("DEPTH", 0) { 0 => self.group_target() == GROUP_TIME_MIN, it => it == 2 };
+        let may_overlap = is_brief && waiting_bytes >= self.floor_bytes && !is_probe;
+        let has_room = self.groups_in_flight < if may_overlap { GROUPS_IN_FLIGHT_MAX } else { 1 };
+        let limit = if is_probe { PROBE_LIMIT_BYTES } else { self.group_rate.bytes_in(self.group_target()).clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes) };
+        (waiting_bytes > 0 && has_room && self.allowance.is_none_or(|bytes| bytes > 0)).then_some(limit)
     }
 
-    pub fn start_group(&mut self, bytes: usize, is_limited: bool, now: Instant) -> Grant {
+    pub fn start_group(&mut self, bytes: usize, limit_bytes: usize, now: Instant) -> Grant {
         self.groups_in_flight += 1;
         self.group_bytes_in_flight += bytes;
         self.allowance = self.allowance.map(|allowance| allowance - bytes as i64);
         self.last_group = Some(now);
+        let is_limited = bytes >= limit_bytes && limit_bytes != PROBE_LIMIT_BYTES;
         if is_limited {
             self.last_limited_group = Some(now);
         }
-        Grant { bytes, depth_bytes: self.group_bytes_in_flight, is_limited, at: now }
+        Grant { bytes, depth_bytes: self.group_bytes_in_flight, is_limited, is_undisturbed: self.window_bytes_in_flight == 0, at: now }
     }
 
     pub fn finish_group(&mut self, grant: Grant, now: Instant) {
         self.groups_in_flight -= 1;
         self.group_bytes_in_flight -= grant.bytes;
         let time = now - grant.at;
-        let is_short = grant.depth_bytes <= GROUPS_IN_FLIGHT_MAX * self.floor_bytes;
-        // Only a short write shows the sync's time. In a flood there is none, so the estimate fades until the groups
-        // have shrunk enough to show it again.
-        self.sync_time = match (is_short, grant.is_limited) {
-            (true, _) => time,
-            (false, true) => time.min(self.sync_time * 31 / 32),
-            (false, false) => time.min(self.sync_time),
-        };
-        self.group_rate.record(grant, time - self.sync_time, self.write_target());
+        let is_alone = grant.depth_bytes == grant.bytes;
+        if is_alone && (grant.bytes <= self.floor_bytes || self.is_probe_due(grant.at) && !grant.is_limited) {
+            let transfer_time = Duration::from_secs_f64(grant.bytes as f64 / self.group_rate.0);
+            self.sync_time = time.saturating_sub(transfer_time).max(time / 4);
+            self.sync_measured = now;
+ if grant.is_undisturbed && self.window_bytes_in_flight == 0 { self.sync_floor = self.sync_time; }
+        }
+        self.sync_time = self.sync_time.min(time);
+ self.sync_floor = self.sync_floor.min(time);
+        self.group_rate.record(grant, time - self.sync_time, self.group_target());
+        if knob("TRACE", 0) == 1 { tracing::warn!("G {} {} {:?} sync {:?} rate {:.0}", grant.bytes >> 10, grant.depth_bytes >> 10, time, self.sync_time, self.group_rate.0 / 1e6); }
     }
 
     pub fn is_taking_appends(&self, now: Instant) -> bool {
@@ -188,7 +205,8 @@ impl<W> Queue<W> {
     }
 
     fn window_target(&self, now: Instant) -> Duration {
-        if self.is_taking_appends(now) { DELAY_TARGET } else { IDLE_DELAY_TARGET }
+        // Where syncs are slower than the target, appends lose little more by waiting for as long again.
+        (self.sync_floor * 3).max(if self.is_taking_appends(now) { Duration::from_millis(knob("DELAY", 20).into()) } else { IDLE_DELAY_TARGET })
     }
 
     /// The next waiter that has its turn, and how much it may transfer.
@@ -202,26 +220,29 @@ impl<W> Queue<W> {
 
         let wanted_bytes = self.waiting[class as usize].front()?.1;
         // Each request takes a thread, so even the shortest counts for something.
-        let bytes = wanted_bytes.clamp(self.floor_bytes / 4, window_bytes);
-        if self.window_bytes_in_flight + bytes > window_bytes {
+        let wanted_bytes = wanted_bytes.max(self.floor_bytes / 4);
+        let bytes = wanted_bytes.min(window_bytes.saturating_sub(self.window_bytes_in_flight));
+        if bytes < wanted_bytes.min(self.floor_bytes.max(window_bytes / 3)) {
             return None;
         }
         let (waiter, _) = self.waiting[class as usize].pop_front()?;
         self.window_bytes_in_flight += bytes;
         self.virtual_time = self.served[class as usize];
         self.served[class as usize] += class.cost(bytes);
-        let is_limited = bytes < wanted_bytes || self.waiting.iter().any(|waiters| !waiters.is_empty());
-        Some((waiter, Grant { bytes, depth_bytes: self.window_bytes_in_flight, is_limited, at: now }))
+        let is_limited = 2 * self.window_bytes_in_flight > window_bytes;
+        Some((waiter, Grant { bytes, depth_bytes: self.window_bytes_in_flight, is_limited, is_undisturbed: false, at: now }))
     }
 
-    /// `access` is `None` for a turn that wasn't used.
-    pub fn finish_turn(&mut self, grant: Grant, access: Option<Access>, now: Instant) {
+    pub fn finish_turn(&mut self, grant: Grant, was_used: bool, now: Instant) {
         self.window_bytes_in_flight -= grant.bytes;
-        let time = match access {
-            None => return,
-            Some(Access::Read) => now - grant.at,
-            Some(Access::Write) => (now - grant.at).saturating_sub(self.sync_time),
-        };
-        self.window_rate.record(grant, time, self.window_target(now));
+        if was_used {
+            self.window_rate.record(grant, now - grant.at, self.window_target(now));
+        }
+        if knob("TRACE", 0) == 1 { tracing::warn!("T {} {} {:?} rate {:.0}", grant.bytes >> 10, grant.depth_bytes >> 10, now - grant.at, self.window_rate.0 / 1e6); }
     }
+}
+
+pub fn knob(name: &str, default: u32) -> u32 {
+    static KNOBS: std::sync::LazyLock<Vec<(String, u32)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("X_")?.to_owned(), v.parse().ok()?))).collect());
+    KNOBS.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use runtime::{FailureDetector, Instant};
 
-use super::queue::Access;
 use crate::Config;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -24,6 +23,13 @@ pub enum Liveness {
     Silent,
     /// It stays so until every call that is pending has returned.
     Hung,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    /// It ends in a sync.
+    Write,
 }
 
 struct Calls {
