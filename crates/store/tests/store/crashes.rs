@@ -14,10 +14,10 @@ use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
 use protocol::{DiskId, LeaderEpoch, LogIndex, LogPosition, Version};
 use sim_runtime::{Random, Volume, World};
-use tallyfs_store::{Config, Store, StoreError, replica_path};
+use tallyfs_store::{Config, ReplicaName, Store, StoreError};
 
-use crate::faults::DIR;
-use crate::sample::{LEASED, SEALED, Sample};
+use crate::sample::{LEASED, SEALED, Sample, TestStore};
+use crate::simulated::{DIR, open};
 
 const FRAMES: usize = 8;
 const RESEALED: Version = Version(4);
@@ -30,7 +30,7 @@ struct TrackedChunk {
     confirmed: RefCell<Confirmed>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Confirmed {
     /// Frames that no seal has been asked to cut.
     frames: usize,
@@ -38,6 +38,9 @@ struct Confirmed {
     /// A seal may have cut it to this many frames.
     cut_to: Option<usize>,
     removal_asked: bool,
+    /// A removal has been confirmed, and nothing has been asked for that could bring the replica back.
+    is_removed: bool,
+    copy_asked: bool,
 }
 
 impl TrackedChunk {
@@ -56,7 +59,7 @@ impl TrackedChunk {
         *cut_to = Some(cut_to.unwrap_or(FRAMES).min(self.frames_at(version)));
     }
 
-    async fn append(&self, store: &Store, random: &Random) {
+    async fn append(&self, store: &TestStore, random: &Random) {
         let mut syncing = Vec::new();
         for frame in 0..FRAMES {
             let confirming =
@@ -75,7 +78,7 @@ impl TrackedChunk {
     async fn act(&self, store: &Store, random: &Random) {
         let (handle, version) = (self.sample.handle, [SEALED, RESEALED][random.below(2)]);
         let frames = self.frames_at(version);
-        match random.below(20) {
+        match random.below(21) {
             0..=3 => {
                 self.expect_cut(version);
                 if store.adopt(handle, version, self.sample.prefixes[frames]).await == Ok(true) {
@@ -84,6 +87,8 @@ impl TrackedChunk {
             }
             4..=5 => {
                 self.expect_cut(version);
+                self.confirmed.borrow_mut().copy_asked = true;
+                self.confirmed.borrow_mut().is_removed = false;
                 if self.sample.copy(store, version, frames).await.is_ok() {
                     self.confirm(version, frames);
                 }
@@ -96,13 +101,17 @@ impl TrackedChunk {
             }
             11 if random.one_in(3) => {
                 self.confirmed.borrow_mut().removal_asked = true;
-                let _ = if random.one_in(2) {
+                let had_frames = self.confirmed.borrow().frames > 0;
+                let removed = if random.one_in(2) {
                     store.delete(handle).await
                 } else {
                     store.quarantine(handle).await
                 };
+                let mut confirmed = self.confirmed.borrow_mut();
+                confirmed.is_removed |= removed.is_ok() && had_frames && !confirmed.copy_asked;
             }
             12 => drop(store.verify(handle).await),
+            13 => drop(store.drain().await),
             _ => match self.sample.read(store, version).await {
                 // A second seal may be cutting it.
                 Ok(bytes) => assert!(self.sample.bytes(frames).starts_with(&bytes)),
@@ -114,7 +123,9 @@ impl TrackedChunk {
     async fn check(&self, store: &Store, disk: &Volume) {
         let handle = self.sample.handle;
         let (examined, replica) = (store.examine(handle, u32::MAX).await.unwrap(), store.replica(handle));
-        let confirmed = self.confirmed.borrow();
+        let confirmed = *self.confirmed.borrow();
+        assert_eq!(examined, self.sample.prefixes[examined.records as usize]);
+        assert!(!confirmed.is_removed || replica.is_none(), "{handle} came back");
         if !confirmed.removal_asked {
             let owed_frames = confirmed.frames.min(confirmed.cut_to.unwrap_or(FRAMES));
             assert!(
@@ -125,13 +136,15 @@ impl TrackedChunk {
             assert!(version >= confirmed.version, "{handle} went back to version {version}");
         }
         if let Some(replica) = replica.filter(|replica| replica.version > LEASED) {
-            let bytes = disk.read(replica_path(Path::new(DIR), handle, replica.version)).unwrap();
+            let bytes = self.sample.read(store, replica.version).await.unwrap();
             let is_cut_for_reseal = confirmed.cut_to == Some(self.frames_at(RESEALED))
                 && bytes == self.sample.bytes(self.frames_at(RESEALED));
             assert!(
                 bytes == self.sample.bytes(self.frames_at(replica.version)) || is_cut_for_reseal,
                 "{replica:?} isn't as sealed"
             );
+            let whole = ReplicaName { handle, version: replica.version, is_whole: true };
+            assert!(disk.read(whole.path(Path::new(DIR))).is_none_or(|file| file == bytes));
         }
     }
 }
@@ -149,22 +162,22 @@ struct Record {
 
 fn config(random: &Random) -> Config {
     Config {
-        concurrent_syncs: random.between(1..=4),
-        open_files: random.between(0..=4),
-        scan_piece_bytes: random.between(20..=4000),
-        copy_sync_bytes: random.between(500..=9000),
+        segment_bytes: *random.pick(&[1, 8000, 20_000, 60_000, 1 << 20]),
+        log_bytes: random.spread(1..=1 << 22) as u64,
+        log_extents: random.spread(1..=200),
+        drain_delay: random.time(Duration::from_micros(100)..=Duration::from_secs(1)),
+        idle_timeout: Duration::from_millis(random.spread(1..=200) as u64),
+        cache_bytes: random.spread(1..=20_000),
+        transfer_bytes: random.spread(64..=8000),
         reserve_bytes: 100,
         check_interval: Duration::from_millis(random.between(1..=20) as u64),
-        journal_below_bytes: random.between(0..=4000),
-        journal_segment_bytes: random.between(1..=20_000) as u64,
-        journal_idle_timeout: Duration::from_millis(random.between(1..=40) as u64),
         ..Config::default()
     }
 }
 
 /// One process: it writes new chunks, and does everything else to those and to the old ones.
 async fn run_process(record: Rc<RefCell<Record>>, random: Random) {
-    let Ok(store) = Store::open(Path::new(DIR), config(&random)).await else { return };
+    let Ok(store) = TestStore::open(Path::new(DIR), config(&random)).await else { return };
     assert_eq!(*record.borrow_mut().disk.get_or_insert(store.disk()), store.disk());
     let mut chunks = record.borrow().chunks.clone();
     let first_new = chunks.len();
@@ -202,7 +215,7 @@ async fn run_process(record: Rc<RefCell<Record>>, random: Random) {
 }
 
 async fn check(record: Rc<RefCell<Record>>, disk: Volume) {
-    let store = crate::faults::open().await;
+    let store = open().await;
     assert!(record.borrow().disk.is_none_or(|known| known == store.disk()));
     assert!(
         store.log_position().map_or(0, |log_position| log_position.index.0) >= record.borrow().log_position
@@ -222,7 +235,7 @@ async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
         let living = machine.spawn(run_process(record.clone(), random.clone()));
         let injecting_faults = async {
             for _ in 0..random.between(1..=3) {
-                machine.steps(random.between(1..=250) as u64).await;
+                machine.steps(random.between(1..=600) as u64).await;
                 match random.below(4) {
                     0 => disk.fail_syncs(random.between(1..=2) as u64),
                     1 => disk.fail_writes(1),
@@ -252,15 +265,18 @@ fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
     // No read is made to fail here, so this would be a file that isn't where the table has it.
     assert!(!reached.contains("a replica was unreadable"));
     for mark in [
-        "an append failed at the disk",
+        "a commit group was torn",
         "a seal cut a replica short",
         "a replica didn't match its seal",
         "a read raced with a rename",
         "a crash left two versions of a replica",
         "a disk recovered",
-        "a start replays the journal",
-        "a replica is rewritten from the journal",
-        "the journal is full",
+        "a commit group failed",
+        "a table of the log is taken from the next",
+        "a start found a gap in a replica",
+        "a segment is used again",
+        "a drain failed",
+        "a drain holds up appends",
     ] {
         assert!(reached.contains(mark), "no seed reached {mark:?}");
     }

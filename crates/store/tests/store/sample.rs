@@ -1,14 +1,56 @@
 //! Chunks to put in a store, and ways to put them there.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Deref, Range};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use protocol::frame::Header;
 use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, LeaseId, Sequence, Version, WriterId};
-use tallyfs_store::{Store, StoreError};
+use runtime::Task;
+use tallyfs_store::{Config, OpenError, Store, StoreError};
+use tokio::sync::oneshot;
 
 pub const LEASED: Version = Version(2);
 pub const SEALED: Version = Version(3);
+
+type Outcome = Result<(), StoreError>;
+type Waiters = BTreeMap<(Handle, u32), VecDeque<oneshot::Sender<Outcome>>>;
+
+/// A store whose appends can be awaited one by one.
+pub struct TestStore {
+    store: Store,
+    waiters: Arc<Mutex<Waiters>>,
+    _answering: Task,
+}
+
+impl TestStore {
+    pub async fn open(dir: &Path, config: Config) -> Result<Self, OpenError> {
+        let (store, waiters) = (Store::open(dir, config).await?, Arc::<Mutex<Waiters>>::default());
+        let answering = Task::spawn(answer_appends(store.clone(), waiters.clone()));
+        Ok(Self { store, waiters, _answering: answering })
+    }
+}
+
+async fn answer_appends(store: Store, waiters: Arc<Mutex<Waiters>>) {
+    loop {
+        for appended in store.appended().await {
+            let waiter = waiters.lock().get_mut(&(appended.handle, appended.end)).and_then(VecDeque::pop_front);
+            let _ = waiter.expect("an append has one outcome").send(appended.result);
+        }
+    }
+}
+
+impl Deref for TestStore {
+    type Target = Store;
+
+    fn deref(&self) -> &Store {
+        &self.store
+    }
+}
 
 #[derive(Clone)]
 pub struct Sample {
@@ -21,9 +63,13 @@ pub struct Sample {
 impl Sample {
     pub fn new(index: u32, record_bytes: impl IntoIterator<Item = usize>) -> Self {
         let handle = LeaseId { file: FileId(7), version: LEASED }.handle(ChunkIndex(index));
+        let payload = |(sequence, bytes)| (0..bytes).map(|at: usize| (1 + (at + sequence) % 255) as u8).collect();
+        Self::of(handle, record_bytes.into_iter().enumerate().map(payload))
+    }
+
+    pub fn of(handle: Handle, payloads: impl IntoIterator<Item = Vec<u8>>) -> Self {
         let mut sample = Self { handle, frames: Vec::new(), prefixes: vec![ChunkDigest::default()] };
-        for (sequence, bytes) in record_bytes.into_iter().enumerate() {
-            let payload: Vec<_> = (0..bytes).map(|at| (1 + (at + sequence) % 255) as u8).collect();
+        for (sequence, payload) in payloads.into_iter().enumerate() {
             let mut digest = sample.whole();
             let header = Header::record(WriterId(1), Sequence(sequence as u64), &payload);
             let header = header.stamp(handle, digest.length);
@@ -47,12 +93,34 @@ impl Sample {
         self.frames[..frames].concat()
     }
 
-    pub fn append(&self, store: &Store, frame: usize) -> tallyfs_store::Syncing {
-        store.append_and_wait(self.handle, self.prefixes[frame].length, vec![self.frames[frame].clone()])
+    /// Queues frames as one append during the call. It is submitted when its outcome is first awaited.
+    pub fn queue(&self, store: &TestStore, frames: Range<usize>) -> impl Future<Output = Outcome> + use<> {
+        let (position, digest) = (self.prefixes[frames.start].length, self.prefixes[frames.end]);
+        let (waiter, outcome) = oneshot::channel();
+        store.waiters.lock().entry((self.handle, digest.length)).or_default().push_back(waiter);
+        store.append(self.handle, position, self.frames[frames].to_vec(), digest);
+        let store = store.store.clone();
+        async move {
+            store.submit();
+            outcome.await.expect("the store is open")
+        }
     }
 
-    pub async fn write(&self, store: &Store, frames: usize) {
-        store.append_and_wait(self.handle, 0, self.frames[..frames].to_vec()).await.unwrap();
+    pub fn append(&self, store: &TestStore, frame: usize) -> impl Future<Output = Outcome> + use<> {
+        let outcome = self.queue(store, frame..frame + 1);
+        store.submit();
+        outcome
+    }
+
+    /// Gives each frame a commit group of its own.
+    pub async fn append_each(&self, store: &TestStore) {
+        for frame in 0..self.frames.len() {
+            self.append(store, frame).await.unwrap();
+        }
+    }
+
+    pub async fn write(&self, store: &TestStore, frames: usize) {
+        self.queue(store, 0..frames).await.unwrap();
         store.close(self.handle);
     }
 

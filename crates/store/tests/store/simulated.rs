@@ -1,0 +1,102 @@
+//! Running a test on a simulated disk, and looking at what is on it.
+
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+
+use futures::future::{Either, select};
+use protocol::{Handle, Version};
+use protocol::messages::heartbeat::DiskHealth;
+use runtime::disk::{self, Mode};
+use sim_runtime::{Machine, Volume};
+use tallyfs_store::{Config, Extent, LOG, ReplicaName, SegmentId, Store, extents_in_segment, replica_path};
+
+use crate::sample::{Sample, TestStore, until};
+
+pub const DIR: &str = "/disk";
+const SEEDS: u64 = 20;
+
+pub async fn open() -> TestStore {
+    open_with(Config::default()).await
+}
+
+pub async fn open_with(config: Config) -> TestStore {
+    TestStore::open(Path::new(DIR), config).await.unwrap()
+}
+
+/// Runs `test` beside a machine, under several seeds.
+pub fn with_a_machine(test: impl AsyncFn(Machine) + Copy + 'static) {
+    for seed in 0..SEEDS {
+        sim_runtime::run(seed, async move |world| test(world.machine("a")).await);
+    }
+}
+
+/// Runs `work` in the machine's process.
+pub async fn on<T: 'static>(machine: &Machine, work: impl AsyncFnOnce(Volume) -> T + 'static) -> T {
+    let disk = machine.disk();
+    machine.run(async move { work(disk).await }).await
+}
+
+pub fn in_a_process(test: impl AsyncFn(Volume) + Copy + 'static) {
+    with_a_machine(async move |machine| on(&machine, test).await);
+}
+
+/// Runs `before` in one process, cuts the power, and runs `after` in another.
+pub fn across_a_power_cut(
+    before: impl AsyncFn(Volume) + Copy + 'static,
+    after: impl AsyncFn(Volume) + Copy + 'static,
+) {
+    with_a_machine(async move |machine| {
+        on(&machine, before).await;
+        machine.cut_power();
+        on(&machine, after).await;
+    });
+}
+
+/// Runs `work` until it has taken `steps` steps, and returns whether it ended first.
+pub async fn run_for(machine: &Machine, steps: u64, work: impl Future<Output = ()> + 'static) -> bool {
+    let job = machine.spawn(work);
+    matches!(select(job, pin!(machine.steps(steps))).await, Either::Left(_))
+}
+
+pub async fn until_health_is(store: &Store, health: DiskHealth) {
+    until(&format!("the disk is {health:?}"), || store.report().health == health).await;
+}
+
+pub fn partial_path(sample: &Sample) -> PathBuf {
+    ReplicaName::first(sample.handle).path(Path::new(DIR))
+}
+
+pub fn whole_path(sample: &Sample, version: Version) -> PathBuf {
+    replica_path(Path::new(DIR), sample.handle, version)
+}
+
+/// The files in one of the disk's directories, each with its length.
+pub fn files_in(disk: &Volume, directory: &str) -> Vec<(PathBuf, usize)> {
+    disk.files().into_iter().filter(|(path, _)| path.starts_with(Path::new(DIR).join(directory))).collect()
+}
+
+/// The segments that aren't empty, oldest first.
+pub fn segments(disk: &Volume) -> Vec<SegmentId> {
+    disk.files().iter().filter(|(_, bytes)| *bytes > 0).filter_map(|(path, _)| SegmentId::at(path)).collect()
+}
+
+pub fn log_bytes(disk: &Volume) -> usize {
+    files_in(disk, LOG).iter().map(|(_, bytes)| bytes).sum()
+}
+
+/// The extents in the segments that are sure to outlast a power cut, each with its bytes.
+pub fn durable_extents(disk: &Volume) -> Vec<(Handle, Extent, Vec<u8>)> {
+    let mut found = Vec::new();
+    disk.any_durable(|path, bytes| {
+        let extents = SegmentId::at(Path::new(path)).into_iter().flat_map(|id| extents_in_segment(id, bytes));
+        found.extend(extents.map(|(handle, extent)| (handle, extent, bytes[extent.offsets()].to_vec())));
+        false
+    });
+    found
+}
+
+pub async fn set_length(path: &Path, length: u32) {
+    let file = disk::open(path, Mode::Update).await.unwrap();
+    file.set_length(length.into()).await.unwrap();
+    file.sync().await.unwrap();
+}
