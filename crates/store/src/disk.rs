@@ -150,7 +150,9 @@ impl Disk {
         self.state().replicas.get(handle)?;
         let guard = self.lock(handle).await;
         self.close(handle).await;
-        self.state().replicas.get(handle).map(|_| guard)
+        // Dropping the guard locks the state, which must be free by then.
+        let exists = self.state().replicas.get(handle).is_some();
+        exists.then_some(guard)
     }
 
     /// Waits for a turn in the queue, and then makes one transfer on a disk thread. `begin` is told how many bytes it may

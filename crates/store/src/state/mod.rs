@@ -275,7 +275,10 @@ impl<W> State<W> {
             self.queue.finish_group(group.grant, now);
             match &result {
                 Ok(()) => self.confirm(&group.extents, now),
-                Err(error) => group.extents.iter().for_each(|(handle, _)| self.abort(*handle, error)),
+                Err(error) => {
+                    runtime::cover("a commit group failed");
+                    group.extents.iter().for_each(|(handle, _)| self.abort(*handle, error));
+                }
             }
             self.log.finish_group(group.segment, result.is_err(), now);
             self.has_news |= self.log.get(group.segment).is_some_and(|segment| segment.stage != Stage::Open);
