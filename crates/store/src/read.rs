@@ -86,7 +86,7 @@ pub async fn read_one_turn(
     source: Source,
 ) -> (Vec<Span>, PartialRead) {
     let mode = if source == Source::Cache { Mode::Read } else { Mode::ReadDirect };
-    let wanted_bytes = span::cost_bytes(spans);
+    let wanted_bytes = span::wanted_bytes(spans, disk.config.transfer_bytes);
     let begin = |granted_bytes| {
         let (disk, taken) = (disk.clone(), span::take_for_one_turn(spans, granted_bytes));
         async move {

@@ -94,11 +94,19 @@ pub fn take_for_one_turn(spans: &mut VecDeque<Span>, budget_bytes: usize) -> Vec
     taken
 }
 
-/// About what it costs to read all of `spans`, in the bytes that [`take_for_one_turn`] counts.
-pub fn cost_bytes(spans: &VecDeque<Span>) -> usize {
+/// How much of `spans` to ask a turn for. Scattered spans are read one after another, each behind whatever else is on the
+/// drive, so a turn takes only `scattered_bytes` of those.
+pub fn wanted_bytes(spans: &VecDeque<Span>, scattered_bytes: usize) -> usize {
+    let mut cost_bytes = spans.front().map_or(0, |first| first.length as usize);
     // No turn is long enough for more of them to matter.
-    let lengths = spans.iter().take(1024).map(|span| span.length as usize + GAP_BYTES_MAX);
-    lengths.sum::<usize>().saturating_sub(GAP_BYTES_MAX)
+    for (span, next) in spans.iter().zip(spans.iter().skip(1)).take(4096) {
+        match span.gap_to(next) {
+            Some(gap) => cost_bytes += gap + next.length as usize,
+            None if cost_bytes + GAP_BYTES_MAX + next.length as usize > scattered_bytes => break,
+            None => cost_bytes += GAP_BYTES_MAX + next.length as usize,
+        }
+    }
+    cost_bytes
 }
 
 /// The bytes of each span, until a read fails or a whole replica's file ends. The last piece is then the start of the span at fault.

@@ -23,6 +23,7 @@ pub fn submit(disk: &Arc<Disk>) {
 async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
     let mut next = Some(first);
     while let Some((id, call, write)) = next {
+        submit_later(&disk);
         let result = write_group(write).await.map_err(|error| disk.write_failed(&error));
         let now = runtime::now();
         let evicted;
@@ -35,6 +36,21 @@ async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
         if next.is_some() {
             submit(&disk);
         }
+    }
+}
+
+/// Has the next commit group start when the one that is starting now has nearly ended.
+fn submit_later(disk: &Arc<Disk>) {
+    let overlap_at = {
+        let state = disk.state();
+        Some(state.queue.overlap_at).filter(|at| state.queue.has_backlog(runtime::now()) && runtime::now() < *at)
+    };
+    if let Some(overlap_at) = overlap_at {
+        let disk = Arc::downgrade(disk);
+        runtime::spawn(async move {
+            runtime::sleep_until(overlap_at).await;
+            disk.upgrade().inspect(submit);
+        });
     }
 }
 

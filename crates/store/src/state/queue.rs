@@ -19,6 +19,9 @@ const SYNCS_PER_GROUP: u32 = 7;
 /// A quiet file's append waits for one group and then for its own, so a group's bytes take at most this much longer than
 /// its sync.
 const GROUP_TIME_MAX: Duration = Duration::from_millis(30);
+/// A second group is started this long before the first should end. That leaves the drive no gap, and yet its appends are
+/// chosen as late as possible.
+const OVERLAP: Duration = Duration::from_millis(5);
 /// A flood has no short groups, which alone show the time of a sync. So one is made short this often.
 const SYNC_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// That group takes only one append.
@@ -74,6 +77,10 @@ impl Rate {
         (self.0 * time.as_secs_f64()) as usize
     }
 
+    fn time_of(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.0)
+    }
+
     /// Only a request that the limit held back says anything about the limit.
     fn record(&mut self, grant: Grant, time: Duration, target: Duration) {
         if grant.is_limited {
@@ -91,6 +98,9 @@ pub struct Queue<W> {
     /// What a durable write takes, however short.
     sync_time: Duration,
     sync_measured: Instant,
+    /// When the last group ended, and when the next may start beside the one in flight.
+    group_ended: Instant,
+    pub overlap_at: Instant,
     /// The same, when the drive had nothing else to do.
     sync_floor: Duration,
     last_group: Option<Instant>,
@@ -117,6 +127,8 @@ impl<W> Queue<W> {
             group_bytes_in_flight: 0,
             sync_time: Duration::ZERO,
             sync_measured: Instant::BOOT,
+ group_ended: Instant::BOOT,
+ overlap_at: Instant::BOOT,
             sync_floor: Duration::ZERO,
             last_group: None,
             last_limited_group: None,
@@ -140,10 +152,7 @@ impl<W> Queue<W> {
     /// The size at which a commit group is full, if one should be written now.
     pub fn group_limit(&self, waiting_bytes: usize, now: Instant) -> Option<usize> {
         let is_probe = self.is_probe_due(now);
-        // A second group hides the gap between two writes, which matters only if they are brief. Otherwise it is better
-        // for appends to share the next group, whose contents can then be chosen as late as possible.
-        let is_brief = match knob("DEPTH", 0) { 0 => self.group_target() == GROUP_TIME_MIN, it => it == 2 };
-        let may_overlap = is_brief && waiting_bytes >= self.floor_bytes && !is_probe;
+        let may_overlap = now >= self.overlap_at && waiting_bytes >= self.floor_bytes && !is_probe && knob("DEPTH", 2) == 2;
         let has_room = self.groups_in_flight < if may_overlap { GROUPS_IN_FLIGHT_MAX } else { 1 };
         let limit = if is_probe { PROBE_LIMIT_BYTES } else { self.group_rate.bytes_in(self.group_target()).clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes) };
         (waiting_bytes > 0 && has_room && self.allowance.is_none_or(|bytes| bytes > 0)).then_some(limit)
@@ -152,6 +161,8 @@ impl<W> Queue<W> {
     pub fn start_group(&mut self, bytes: usize, limit_bytes: usize, now: Instant) -> Grant {
         self.groups_in_flight += 1;
         self.group_bytes_in_flight += bytes;
+        let drive_is_free = if self.groups_in_flight == 1 { now } else { now.max(self.overlap_at + OVERLAP) };
+        self.overlap_at = drive_is_free + (self.sync_time + self.group_rate.time_of(bytes)).saturating_sub(OVERLAP);
         self.allowance = self.allowance.map(|allowance| allowance - bytes as i64);
         self.last_group = Some(now);
         let is_limited = bytes >= limit_bytes && limit_bytes != PROBE_LIMIT_BYTES;
@@ -164,17 +175,16 @@ impl<W> Queue<W> {
     pub fn finish_group(&mut self, grant: Grant, now: Instant) {
         self.groups_in_flight -= 1;
         self.group_bytes_in_flight -= grant.bytes;
-        let time = now - grant.at;
+        let time = now - grant.at.max(std::mem::replace(&mut self.group_ended, now));
         let is_alone = grant.depth_bytes == grant.bytes;
         if is_alone && (grant.bytes <= self.floor_bytes || self.is_probe_due(grant.at) && !grant.is_limited) {
-            let transfer_time = Duration::from_secs_f64(grant.bytes as f64 / self.group_rate.0);
-            self.sync_time = time.saturating_sub(transfer_time).max(time / 4);
+            self.sync_time = time.saturating_sub(self.group_rate.time_of(grant.bytes)).max(time / 4);
             self.sync_measured = now;
  if grant.is_undisturbed && self.window_bytes_in_flight == 0 { self.sync_floor = self.sync_time; }
         }
-        self.sync_time = self.sync_time.min(time);
- self.sync_floor = self.sync_floor.min(time);
-        self.group_rate.record(grant, time - self.sync_time, self.group_target());
+        self.sync_time = self.sync_time.min(now - grant.at);
+ self.sync_floor = self.sync_floor.min(now - grant.at);
+        self.group_rate.record(Grant { depth_bytes: grant.bytes, ..grant }, time.saturating_sub(self.sync_time), self.group_target());
         if knob("TRACE", 0) == 1 { tracing::warn!("G {} {} {:?} sync {:?} rate {:.0}", grant.bytes >> 10, grant.depth_bytes >> 10, time, self.sync_time, self.group_rate.0 / 1e6); }
     }
 
