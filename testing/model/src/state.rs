@@ -1,6 +1,7 @@
 //! The model's state: the replicas, the coordinator's knowledge of them, and a reader.
 
 use crate::log::{CHUNKS_MAX, Lengths};
+use crate::machines::Memory;
 
 pub const PRIMARY: usize = 0;
 
@@ -31,10 +32,11 @@ pub struct State {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Replica {
     pub process: Process,
-    pub fenced: bool,
+    /// The state of the real replica, for as long as the process that the lease names lives.
+    pub memory: Memory,
     /// How many frames it has taken.
     pub taken: u8,
-    /// The frames whose syncs have returned, as the process remembers. Chunks sync independently.
+    /// The frames that it has acknowledged. Chunks sync independently.
     pub synced: Lengths,
     /// What would verify on the disk.
     pub disk: Lengths,

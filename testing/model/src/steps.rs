@@ -6,6 +6,7 @@ use protocol::{ChunkDigest, ChunkIndex, Offset};
 
 use crate::Shortcut::*;
 use crate::log::{CHUNKS_MAX, Lengths, Log};
+use crate::machines::{self, Input, Memory};
 use crate::promises::dropped_by_second_split;
 use crate::state::{PRIMARY, Process, Read, Replica, Report, Row, Stage, State};
 use crate::{Focus, Scope};
@@ -128,12 +129,21 @@ impl Scope {
 
     /// The frames that all three replicas have synced (S5).
     fn commit_mark(&self, state: &State) -> u8 {
-        let answered = |replica: Replica| {
-            if self.takes(AcknowledgeBeforeSync) { replica.taken } else { self.log.unbroken(replica.synced) }
-        };
-        let mut answers = state.replicas.map(answered);
-        answers.sort_unstable();
-        answers[usize::from(self.takes(AcknowledgeOnTwo))]
+        let mut answers = state.replicas.map(|replica| {
+            if self.takes(AcknowledgeBeforeSync) { self.log.prefix(replica.taken) } else { replica.synced }
+        });
+        if self.takes(AcknowledgeOnTwo) {
+            answers.sort_by_key(|answers| self.log.unbroken(*answers));
+            answers[0] = answers[1];
+        }
+        machines::commit_mark(self.log, answers)
+    }
+
+    /// Gives an input to the real replica, which only the process that the lease names has. `None` if it is refused.
+    fn drive(&self, replica: &mut Replica, input: Input) -> Option<()> {
+        only_if(replica.process == Process::Named)?;
+        replica.memory = replica.memory.after(self.log, input)?;
+        Some(())
     }
 
     /// A replica takes its next frame (S3 and S4). A batch that the primary sent can arrive at any later time.
@@ -144,16 +154,15 @@ impl Scope {
             state.replicas[PRIMARY].taken
         };
         let replica = &mut state.replicas[replica];
-        only_if(replica.process == Process::Named && !replica.fenced && replica.taken < sent)?;
+        only_if(replica.taken < sent)?;
+        self.drive(replica, Input::Take { frame: replica.taken })?;
         replica.taken += 1;
         Some(())
     }
 
     fn sync(&self, replica: &mut Replica, chunk: usize) -> Option<()> {
-        only_if(
-            replica.process == Process::Named
-                && replica.synced[chunk] < self.log.prefix(replica.taken)[chunk],
-        )?;
+        only_if(replica.synced[chunk] < self.log.prefix(replica.taken)[chunk])?;
+        self.drive(replica, Input::Synced { frame: chunk as u8 * self.log.whole() + replica.synced[chunk] })?;
         // What is written after a rotten frame can't be reached.
         replica.disk[chunk] += u8::from(replica.disk[chunk] == replica.synced[chunk]);
         replica.synced[chunk] += 1;
@@ -172,7 +181,7 @@ impl Scope {
         if !is_primary {
             replica.taken = self.log.unbroken(replica.synced);
         }
-        (replica.process, replica.fenced) = (Process::Restarted, false);
+        (replica.process, replica.memory) = (Process::Restarted, Memory::default());
         Some(())
     }
 
@@ -219,18 +228,15 @@ impl Scope {
         only_if(state.stage == Stage::Ending && state.reports[replica] == Report::Nothing)?;
         let commit = if replica == PRIMARY { state.committed } else { 0 };
         let (report, replica) = (&mut state.reports[replica], &mut state.replicas[replica]);
+        self.drive(replica, Input::Fence);
         *report = match replica.process {
             Process::Named if state.expired && self.takes(ForgetAnExpiredLease) => {
                 Report::Live { synced: 0, commit: 0 }
             }
-            Process::Named => {
-                only_if(replica.synced == self.log.prefix(replica.taken))?;
-                Report::Live { synced: replica.taken, commit }
-            }
+            Process::Named => Report::Live { synced: replica.memory.report(self.log)?, commit },
             Process::Restarted => Report::Restarted(replica.disk),
             Process::OnNewDisk => Report::NewDisk,
         };
-        replica.fenced = replica.process == Process::Named;
         Some(())
     }
 
@@ -329,20 +335,20 @@ impl Scope {
     /// A replica confirms to the primary that the lease still stands (S15).
     fn confirm(&self, state: &mut State, replica: usize) -> Option<()> {
         let Read::Waiting { confirmed } = &mut state.read else { return None };
-        let Replica { process, fenced, .. } = state.replicas[replica];
-        only_if(
-            !fenced && (process == Process::Named || replica != PRIMARY && self.takes(LetRestartedConfirm)),
-        )?;
+        let mut asked = state.replicas[replica];
+        if asked.process == Process::Named || replica == PRIMARY || !self.takes(LetRestartedConfirm) {
+            self.drive(&mut asked, Input::Confirm)?;
+        }
         confirmed[replica] = true;
         Some(())
     }
 
     fn answer_read(&self, state: &mut State) -> Option<()> {
-        only_if(state.read == Read::Waiting { confirmed: [true; 3] })?;
-        only_if(
-            state.replicas[PRIMARY].process == Process::Named
-                && (!state.expired || self.takes(ReadAfterExpiry)),
-        )?;
+        let Read::Waiting { confirmed: [true, secondaries @ ..] } = state.read else { return None };
+        let Replica { process, memory, .. } = state.replicas[PRIMARY];
+        let has_expired = state.expired && !self.takes(ReadAfterExpiry);
+        only_if(process == Process::Named)?;
+        only_if(machines::gives_mark(secondaries, memory.is_fenced(self.log), has_expired))?;
         state.read = Read::Answered;
         Some(())
     }
@@ -358,9 +364,8 @@ impl Scope {
                 && !row.finalized,
         )?;
         let (holds, replica) = (&mut row.holders[replica], &mut state.replicas[replica]);
-        if replica.process == Process::Named {
-            only_if(replica.synced == self.log.prefix(replica.taken))?;
-            replica.fenced = true;
+        if self.drive(replica, Input::Fence).is_some() {
+            replica.memory.report(self.log)?;
         }
         *holds = replica.disk[chunk] >= row.frames || (*holds && self.takes(AdoptWithoutChecking));
         replica.current[chunk] = *holds;
@@ -382,7 +387,8 @@ impl Scope {
         only_if(before > 0 && chunk >= state.finished.into() && holders == [false; 3] && !finalized)?;
         // A replica that missed the fence could otherwise sync more after it was examined, and so complete an
         // acknowledgement beyond the new end.
-        let is_still = |replica: &Replica| replica.process != Process::Named || replica.fenced;
+        let is_still =
+            |replica: &Replica| replica.process != Process::Named || replica.memory.is_fenced(self.log);
         only_if(state.replicas.iter().all(is_still) || self.takes(ResealWithoutFencing))?;
         let dropped = dropped_by_second_split(self, state);
         let verified = state.replicas.map(|replica| replica.disk[chunk].min(before));

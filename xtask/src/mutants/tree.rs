@@ -14,7 +14,7 @@ use crate::workspace::Workspace;
 /// What cargo needs in order to build any member of the workspace.
 const SOURCES: [&str; 6] = ["Cargo.toml", "Cargo.lock", ".cargo", "crates", "testing", "xtask"];
 
-const SWITCH_FILE: &str = "crates/runtime/src/lib.rs";
+const SWITCH_FILE: &str = "crates/protocol/src/lib.rs";
 const SWITCH: &str = r#"
 pub fn is_mutant(name: &str) -> bool {
     static MUTANT: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("MUTANT").unwrap_or_default());
@@ -34,7 +34,7 @@ pub fn mutate(root: &Path, mutants: &BTreeMap<String, Mutant>) -> Result<BTreeMa
             let (file, count) = (edit.file.display(), places.len());
             ensure!(count == 1, "{file} has `{}` {count} times, not once; update {name} in {LIST}", edit.at);
             for (place, code) in [(places[0], &edit.before), (places[0] + edit.at.len(), &edit.after)] {
-                let code = code.replace("MUTATED", &format!("runtime::is_mutant({name:?})"));
+                let code = code.replace("MUTATED", &format!("protocol::is_mutant({name:?})"));
                 insertions.entry(edit.file.clone()).or_default().push((place, format!(" {code} ")));
             }
         }

@@ -8,8 +8,7 @@ fn a_wait_is_news_each_time_that_it_triples_unless_it_is_usual() {
         let mut meter = DelayMeter::default();
         meter.record(0, Duration::from_millis(usual_ms));
         meter.take();
-        let is_news =
-            |ms: &u64| meter.poll_surge(Duration::from_millis(*ms) + Duration::from_micros(*ms));
+        let is_news = |ms: &u64| meter.poll_surge(Duration::from_millis(*ms) + Duration::from_micros(*ms));
         let news: Vec<_> = (0..1000).step_by(50).filter(is_news).collect();
         assert_eq!(news, expected);
     }

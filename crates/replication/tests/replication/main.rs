@@ -1,0 +1,6 @@
+mod cluster;
+mod delays;
+mod demand;
+mod lease_reports;
+mod lessons;
+mod sequencer;
