@@ -114,3 +114,22 @@ impl<K: Ord + Copy> Drop for Credit<K> {
         grants.into_iter().for_each(|(granted, credit)| drop(granted.send(credit)));
     }
 }
+
+#[test]
+fn stuck_holders_leave_credit_for_a_quiet_one_and_the_smallest_is_served_first() {
+    let credits = Credits::new(1280);
+    let fill = |holder| Vec::from_iter(std::iter::from_fn(|| credits.acquire(holder, 5).ok()));
+    let mut held = Vec::from_iter((0..10).map(fill));
+    assert_eq!(
+        Vec::from_iter(held.iter().map(|it| 5 * it.len())),
+        [640, 320, 160, 80, 40, 20, 10, 10, 10, 10]
+    );
+
+    let [mut large, mut small] = [0, 5].map(|holder| credits.acquire(holder, 5).err().unwrap());
+    held.remove(1);
+    assert!(small.try_recv().is_ok() && large.try_recv().is_err());
+    credits.refuse_waiting(0);
+    assert!(matches!(large.try_recv(), Err(oneshot::error::TryRecvError::Closed)));
+    drop(held);
+    assert_eq!(credits.held_bytes(), 0);
+}

@@ -34,6 +34,8 @@ const WORK_BYTES: usize = 40 << 10;
 const LONG_POLL_WORK_BYTES: usize = 4 << 10;
 /// An unauthenticated connection has no share of the budget, so its window allows few requests in flight.
 const UNAUTHENTICATED_WINDOW_BYTES: usize = 16 << 10;
+/// The first part of a long payload. Its buffer is then copied into a larger one, so smaller parts would cost more CPU.
+const FIRST_PART_BYTES: usize = 5 * ALLOWANCE_BYTES;
 /// A caller that takes longer over the start of a payload, or over the rest, is cut off.
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that stalls in mid-payload is cut off after this long, if others are waiting for the memory that it holds.
@@ -162,20 +164,39 @@ impl IncomingConnection {
         Ok((with_payload_timeout(self.inbox.take(bytes)).await?, reservation))
     }
 
-    /// Buffers `bytes`, which take nothing from the budget until the connection's allowance of them has arrived.
-    ///
-    /// They are then reserved all at once. Senders that each held a part while they waited for more could deadlock.
+    /// Buffers `bytes`, which take nothing from the budget until the connection's allowance of them has arrived. The first
+    /// part of a long payload is then reserved alone, if the budget allows parts, and the rest once that has arrived.
     async fn receive_large(&mut self, account: Account, bytes: usize) -> io::Result<Reservation> {
+        with_payload_timeout(self.inbox.fill(ALLOWANCE_BYTES)).await?;
+        let part =
+            (bytes > FIRST_PART_BYTES).then(|| self.payloads.try_reserve_part(account, FIRST_PART_BYTES));
+        let mut time_left = PAYLOAD_TIMEOUT;
+        let reservation = match part.flatten() {
+            Some(part) => {
+                let began = runtime::now();
+                self.fill_unless_stalled(account, FIRST_PART_BYTES, time_left).await?;
+                time_left = time_left.saturating_sub(began.elapsed());
+                part.merge(self.payloads.reserve(account, bytes - FIRST_PART_BYTES).await)
+            }
+            None => self.payloads.reserve(account, bytes).await,
+        };
+        self.fill_unless_stalled(account, bytes, time_left).await.map(|()| reservation)
+    }
+
+    async fn fill_unless_stalled(
+        &mut self,
+        account: Account,
+        bytes: usize,
+        timeout: Duration,
+    ) -> io::Result<()> {
         let Self { inbox, payloads, .. } = self;
-        with_payload_timeout(inbox.fill(ALLOWANCE_BYTES)).await?;
-        let reservation = payloads.reserve(account, bytes).await;
         let (began, mut stall_timer) = (runtime::now(), StallTimer::new(inbox.buffered_bytes()));
         loop {
             if let Ok(filled) = runtime::timeout(STALL_CHECK_INTERVAL, inbox.fill(bytes)).await {
-                return filled.map(|()| reservation);
+                return filled;
             }
             let is_stalled = stall_timer.stalled_for(inbox.buffered_bytes()) >= CONTENDED_PAYLOAD_TIMEOUT;
-            if is_stalled && payloads.should_evict(account.principal) || began.elapsed() >= PAYLOAD_TIMEOUT {
+            if is_stalled && payloads.should_evict(account.principal) || began.elapsed() >= timeout {
                 return Err(io::Error::other("the caller stalled in the middle of a payload"));
             }
         }

@@ -92,6 +92,16 @@ impl MemoryBudget {
         })
     }
 
+    /// Reserves a part of something whose rest will be [waited for](Self::reserve). Parts are given only within a quarter
+    /// of the budget, so that holders of parts can't keep each other waiting for ever.
+    pub(crate) fn try_reserve_part(self: &Arc<Self>, account: Account, bytes: usize) -> Option<Reservation> {
+        let mut usage = self.0.lock();
+        (usage.held + bytes <= usage.capacity / 4).then(|| {
+            usage.charge(account, bytes);
+            Reservation { budget: self.clone(), account, bytes, ticket: None }
+        })
+    }
+
     /// Counts memory that is already in use. Later reservations wait for it.
     pub fn overdraw(self: &Arc<Self>, account: Account, bytes: usize) -> Reservation {
         self.0.lock().charge(account, bytes);
@@ -175,6 +185,14 @@ fn subtract<K: Hash + Eq>(held: &mut FxHashMap<K, usize>, key: K, bytes: usize) 
     *left -= bytes;
     if *left == 0 {
         held.remove(&key);
+    }
+}
+
+impl Reservation {
+    pub(crate) fn merge(mut self, mut other: Self) -> Self {
+        assert!(self.account == other.account, "only one account's reservations are merged");
+        self.bytes += std::mem::take(&mut other.bytes);
+        self
     }
 }
 

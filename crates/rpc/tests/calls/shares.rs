@@ -151,6 +151,14 @@ fn senders_that_stall_early_in_a_payload_hold_up_nobody() {
 }
 
 #[test]
+fn a_payload_is_charged_for_what_has_arrived_and_not_for_what_was_announced() {
+    with_node(Limits::default(), async |_, _| {
+        let _stalled = open_connections(80, &part_of_a_payload(100 * KIB)).await;
+        assert_eq!(keep(MIB, 2 * A_WHILE).await, Ok(1));
+    });
+}
+
+#[test]
 fn senders_that_fill_their_share_and_then_trickle_hold_up_only_their_own_large_payloads_and_briefly() {
     with_node(Limits::default(), async |world, _| {
         let mut trickling = open_connections(500, &part_of_a_payload(100 * KIB)).await;
