@@ -43,8 +43,8 @@ impl Disk {
         Some(&self.driver.get()?.store)
     }
 
-    fn open(&self, config: &store::Config) -> OpenAttempt {
-        let (dir, config) = (self.dir.clone(), config.clone());
+    fn open(&self, config: store::Config) -> OpenAttempt {
+        let dir = self.dir.clone();
         Task::spawn(async move { Store::open(&dir, config).await })
     }
 }
@@ -57,8 +57,11 @@ impl Disks {
         identity: &Identity,
     ) -> Result<(Self, Vec<Option<OpenAttempt>>), StartError> {
         let disks = Self(options.disks.iter().cloned().map(Disk::new).collect());
-        let mut openings: Vec<_> =
-            disks.0.iter().map(|disk| Some(disk.open(&options.config.store))).collect();
+        let mut openings: Vec<_> = disks
+            .0
+            .iter()
+            .map(|disk| Some(disk.open(options.config.store.clone().shared_by(disks.0.len()))))
+            .collect();
         let began = runtime::now();
         let mut deadline = began + Duration::MAX;
         let mut broken = None;
@@ -181,6 +184,6 @@ async fn retry_open(server: &Server, disk: &Disk, mut opening: Option<OpenAttemp
             }
         }
         runtime::sleep(REOPEN_INTERVAL).await;
-        opening = Some(disk.open(&server.config.store));
+        opening = Some(disk.open(server.config.store.clone().shared_by(server.disks.0.len())));
     }
 }

@@ -144,11 +144,9 @@ impl Chunkserver {
     pub async fn leave(&self) {
         let (as_primary, _) = self.server.leases.count_replicas();
         heartbeat::leave(&self.server).await;
-        let lingered = runtime::now() + if as_primary > 0 { EXIT_DELAY } else { Duration::ZERO };
-        // If this fails, the next start replays the journal.
-        let answering = self.server.disks.iter().filter(|store| !store.is_stalled());
-        futures::future::join_all(answering.map(store::Store::checkpoint)).await;
-        runtime::sleep_until(lingered).await;
+        if as_primary > 0 {
+            runtime::sleep(EXIT_DELAY).await;
+        }
     }
 }
 

@@ -54,15 +54,10 @@ fn print_disk(disk: &DiskInspection) -> Result<()> {
         ("disk", disk.disk.to_string()),
         ("cluster", disk.cluster.map_or("none yet".to_owned(), |cluster| cluster.to_string())),
         ("replicas", show_count(disk.replicas.len() as u64)),
-        ("size", show_bytes(disk.replicas.iter().map(|replica| replica.file_bytes).sum())),
+        ("size", show_bytes(disk.replicas.iter().map(|replica| u64::from(replica.length)).sum())),
+        ("in the log", show_bytes(disk.logged_bytes)),
         ("quarantined", show_count(disk.quarantined.len() as u64)),
     ])?;
-    if disk.journaled_bytes > 0 {
-        show!(
-            "The journal holds {}. After a power cut these replicas may lack that, until a server has started here.",
-            show_bytes(disk.journaled_bytes)
-        )?;
-    }
     show!("")?;
     print_replicas(&disk.replicas)
 }
@@ -116,16 +111,16 @@ fn disk_to_json(disk: &DiskInspection) -> Value {
         "disk": disk.disk.to_string(),
         "cluster": disk.cluster.map(|cluster| cluster.to_string()),
         "chunks": Value::from_iter(disk.replicas.iter().map(replica_to_json)),
-    "journaled_bytes": disk.journaled_bytes,
+    "logged_bytes": disk.logged_bytes,
         "quarantined": Value::from_iter(disk.quarantined.iter().map(|path| path.to_string_lossy())),
     })
 }
 
 fn replica_to_json(replica: &ReplicaInspection) -> Value {
-    let ReplicaInspection { path, handle, version, file_bytes, digest, fault } = replica;
+    let ReplicaInspection { path, handle, version, length, digest, fault } = replica;
     json!({
         "path": path.to_string_lossy(), "handle": handle.to_string(), "file": handle.lease.file,
-        "index": handle.index, "version": version, "file_bytes": file_bytes, "length": digest.length,
+        "index": handle.index, "version": version, "stored_bytes": length, "length": digest.length,
         "records": digest.records, "checksum": digest.checksum, "padded": digest.padded,
         "fault": fault.as_ref().map(ToString::to_string),
     })
