@@ -1,7 +1,7 @@
 //! Three shards that share one lease, with a network and disks that move only when a test says so.
 //!
 //! Each step returns what the shards then ask for, a line for each thing. `P` is the primary, and `S1` and `S2` are the
-//! secondaries. A record's frame is 100 bytes unless a test says otherwise, a pad is 36, and a chunk is 1,000.
+//! secondaries. A record's frame is 100 bytes unless a test says otherwise, a pad is 48, and a chunk is 1,000.
 
 use std::collections::VecDeque;
 use std::task::Poll;

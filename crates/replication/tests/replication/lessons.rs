@@ -81,7 +81,7 @@ fn s7_a_record_that_does_not_fit_goes_after_a_pad() {
     let mut it = Cluster::new();
     it.append_sized("a", 0, 600);
     it.replicate();
-    assert_eq!(it.append_sized("b", 0, 600), ["P sends 36 bytes", "P writes 600..636 of chunk 0"]);
+    assert_eq!(it.append_sized("b", 0, 600), ["P sends 48 bytes", "P writes 600..648 of chunk 0"]);
     assert_eq!(it.replicate(), ["P sends 600 bytes", "P writes 0..600 of chunk 1"]);
     assert_eq!(it.replicate(), ["P acknowledges b at 1000"]);
 }
@@ -190,7 +190,7 @@ fn w9_a_hand_over_closes_the_lease_at_once_and_releases_it_when_it_has_drained()
     it.append("a", 0);
     assert_eq!(
         it.heartbeat_reply(P, 2, Some(Phase::HandOver)),
-        ["P closes the lease before chunk 1", "P sends 36 bytes", "P writes 100..136 of chunk 0"]
+        ["P closes the lease before chunk 1", "P sends 48 bytes", "P writes 100..148 of chunk 0"]
     );
     assert_eq!(it.append("b", 0), ["P answers b with NoLease"]);
     assert_eq!(it.replicate(), ["P acknowledges a at 0"]);
