@@ -149,6 +149,9 @@ impl Rig {
         let delays = scenario.faults.iter().any(|fault| fault.delay_ms.is_some());
         let network = requirements.namespaces.then(|| Network::new(delays)).transpose()?;
         let mut plan = Plan::new(binary, &space.data.join("cluster"), shape)?;
+        for server in &mut plan.nodes[given.coordinators..] {
+            server.flags.extend(given.log_mib.map(|mib| format!("--log-size={mib}MiB")));
+        }
         let library = shim::install(&space.data)?;
         let bare = |id: NodeId, name: String| -> Result<Node> {
             let ip = network::address_of(id);

@@ -93,6 +93,7 @@ pub struct Cluster {
     pub disk_mib_s: Option<f64>,
     pub sync_ms: Option<f64>,
     pub seek_ms: Option<f64>,
+    pub log_mib: Option<u64>,
     /// Multipliers of `disk_mib_s`, dealt round the servers of each rack.
     disk_speeds: Vec<f64>,
     pub servers_per_vm: Option<u32>,
@@ -114,6 +115,7 @@ impl Default for Cluster {
             disk_mib_s: None,
             sync_ms: None,
             seek_ms: None,
+            log_mib: None,
             disk_speeds: Vec::new(),
             servers_per_vm: None,
             cores_per_vm: None,
