@@ -66,9 +66,9 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             segment_bytes: 64 << 20,
-            log_bytes: 64 << 30,
+            log_bytes: 1 << 40,
             log_extents: 4 << 20,
-            drain_delay: Duration::from_secs(60),
+            drain_delay: Duration::from_secs(crate::state::knob("DRAIN_DELAY", 60).into()),
             idle_timeout: Duration::from_secs(3),
             cache_bytes: 64 << 20,
             transfer_bytes: 256 << 10,

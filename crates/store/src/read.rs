@@ -94,7 +94,13 @@ pub async fn read_one_turn(
             (taken, read)
         }
     };
-    disk.transfer(class, Access::Read, wanted_bytes, begin).await
+    let began = runtime::now();
+    let read = disk.transfer(class, Access::Read, wanted_bytes, begin).await;
+    let pause = disk.state().queue.pause_after(class, began.elapsed(), runtime::now());
+    if !pause.is_zero() {
+        runtime::sleep(pause).await;
+    }
+    read
 }
 
 async fn read_spans(disk: &Disk, spans: &[Span], mode: Mode) -> PartialRead {

@@ -167,7 +167,7 @@ pub async fn scrub_after_rot(disk: Arc<Disk>) {
         let handles: Vec<_> = disk.state().replicas.all().map(|replica| replica.name.handle).collect();
         for handle in handles {
             disk.until(|state| (!state.has_failed()).then_some(())).await;
-            let _ = verify(disk.clone(), handle, Class::Scrub).await;
+            let _ = verify(disk.clone(), handle, Class::Repair).await;
         }
         disk.state().wants_scrub = false;
     }

@@ -232,6 +232,11 @@ impl Store {
     ///
     /// A replica that lost whole frames from its end still verifies: compare the digest with the coordinator's.
     pub async fn verify(&self, handle: Handle) -> Result<ChunkDigest, StoreError> {
+        self.unless_hung(scan::verify(self.disk.clone(), handle, Class::Repair)).await
+    }
+
+    /// Like [`verify`](Self::verify), but it takes very little of a disk that has appends to write.
+    pub async fn scrub(&self, handle: Handle) -> Result<ChunkDigest, StoreError> {
         self.unless_hung(scan::verify(self.disk.clone(), handle, Class::Scrub)).await
     }
 

@@ -43,7 +43,8 @@ async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
 fn submit_later(disk: &Arc<Disk>) {
     let overlap_at = {
         let state = disk.state();
-        Some(state.queue.overlap_at).filter(|at| state.queue.has_backlog(runtime::now()) && runtime::now() < *at)
+        Some(state.queue.overlap_at)
+            .filter(|at| state.queue.has_backlog(runtime::now()) && runtime::now() < *at)
     };
     if let Some(overlap_at) = overlap_at {
         let disk = Arc::downgrade(disk);

@@ -24,7 +24,7 @@ pub async fn scrub(server: Arc<Server>, request: Scrub) -> Result<Scrubbed, Refu
     for nth in (first..first + replicas.len()).map(|nth| nth % replicas.len()) {
         let replica = &replicas[nth];
         // Open replicas too, since a quiet file's stays open for minutes. Whatever goes wrong, the store notes it.
-        let _ = store.verify(replica.handle).await;
+        let _ = store.scrub(replica.handle).await;
         scrubbed.bytes += u64::from(replica.length.max(Scrub::BYTES_PER_REPLICA_MIN));
         *last = Some(replica.handle);
         scrubbed.finished_pass |= nth + 1 == replicas.len();

@@ -33,6 +33,10 @@ const IDLE_DELAY_TARGET: Duration = Duration::from_millis(100);
 /// For how long after the last commit group appends count as arriving, or as queueing.
 const MEMORY: Duration = Duration::from_secs(1);
 
+/// Beside appends, a scrub pauses for this many times as long as it ran, within a limit.
+const SCRUB_PAUSE_FACTOR: u32 = 30;
+const SCRUB_PAUSE_MAX: Duration = Duration::from_secs(2);
+
 /// The limits on a commit group and on the window, as multiples of their floor. The window's is low, since reads that
 /// the page cache answers make a drive seem faster than it is.
 const GROUP_FACTOR_MAX: usize = 64;
@@ -65,7 +69,7 @@ pub struct Grant {
     depth_bytes: usize,
     /// It would have been more, but for the limit.
     is_limited: bool,
- is_undisturbed: bool,
+    is_undisturbed: bool,
     at: Instant,
 }
 
@@ -127,8 +131,8 @@ impl<W> Queue<W> {
             group_bytes_in_flight: 0,
             sync_time: Duration::ZERO,
             sync_measured: Instant::BOOT,
- group_ended: Instant::BOOT,
- overlap_at: Instant::BOOT,
+            group_ended: Instant::BOOT,
+            overlap_at: Instant::BOOT,
             sync_floor: Duration::ZERO,
             last_group: None,
             last_limited_group: None,
@@ -142,7 +146,8 @@ impl<W> Queue<W> {
     }
 
     fn group_target(&self) -> Duration {
-        (self.sync_time * knob("SYNCS", SYNCS_PER_GROUP)).clamp(GROUP_TIME_MIN, GROUP_TIME_MAX + self.sync_time)
+        (self.sync_time * knob("SYNCS", SYNCS_PER_GROUP))
+            .clamp(GROUP_TIME_MIN, GROUP_TIME_MAX + self.sync_time)
     }
 
     fn is_probe_due(&self, now: Instant) -> bool {
@@ -152,9 +157,16 @@ impl<W> Queue<W> {
     /// The size at which a commit group is full, if one should be written now.
     pub fn group_limit(&self, waiting_bytes: usize, now: Instant) -> Option<usize> {
         let is_probe = self.is_probe_due(now);
-        let may_overlap = now >= self.overlap_at && waiting_bytes >= self.floor_bytes && !is_probe && knob("DEPTH", 2) == 2;
+        let may_overlap =
+            now >= self.overlap_at && waiting_bytes >= self.floor_bytes && !is_probe && knob("DEPTH", 2) == 2;
         let has_room = self.groups_in_flight < if may_overlap { GROUPS_IN_FLIGHT_MAX } else { 1 };
-        let limit = if is_probe { PROBE_LIMIT_BYTES } else { self.group_rate.bytes_in(self.group_target()).clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes) };
+        let limit = if is_probe {
+            PROBE_LIMIT_BYTES
+        } else {
+            self.group_rate
+                .bytes_in(self.group_target())
+                .clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes)
+        };
         (waiting_bytes > 0 && has_room && self.allowance.is_none_or(|bytes| bytes > 0)).then_some(limit)
     }
 
@@ -162,14 +174,21 @@ impl<W> Queue<W> {
         self.groups_in_flight += 1;
         self.group_bytes_in_flight += bytes;
         let drive_is_free = if self.groups_in_flight == 1 { now } else { now.max(self.overlap_at + OVERLAP) };
-        self.overlap_at = drive_is_free + (self.sync_time + self.group_rate.time_of(bytes)).saturating_sub(OVERLAP);
+        self.overlap_at =
+            drive_is_free + (self.sync_time + self.group_rate.time_of(bytes)).saturating_sub(OVERLAP);
         self.allowance = self.allowance.map(|allowance| allowance - bytes as i64);
         self.last_group = Some(now);
         let is_limited = bytes >= limit_bytes && limit_bytes != PROBE_LIMIT_BYTES;
         if is_limited {
             self.last_limited_group = Some(now);
         }
-        Grant { bytes, depth_bytes: self.group_bytes_in_flight, is_limited, is_undisturbed: self.window_bytes_in_flight == 0, at: now }
+        Grant {
+            bytes,
+            depth_bytes: self.group_bytes_in_flight,
+            is_limited,
+            is_undisturbed: self.window_bytes_in_flight == 0,
+            at: now,
+        }
     }
 
     pub fn finish_group(&mut self, grant: Grant, now: Instant) {
@@ -180,12 +199,27 @@ impl<W> Queue<W> {
         if is_alone && (grant.bytes <= self.floor_bytes || self.is_probe_due(grant.at) && !grant.is_limited) {
             self.sync_time = time.saturating_sub(self.group_rate.time_of(grant.bytes)).max(time / 4);
             self.sync_measured = now;
- if grant.is_undisturbed && self.window_bytes_in_flight == 0 { self.sync_floor = self.sync_time; }
+            if grant.is_undisturbed && self.window_bytes_in_flight == 0 {
+                self.sync_floor = self.sync_time;
+            }
         }
         self.sync_time = self.sync_time.min(now - grant.at);
- self.sync_floor = self.sync_floor.min(now - grant.at);
-        self.group_rate.record(Grant { depth_bytes: grant.bytes, ..grant }, time.saturating_sub(self.sync_time), self.group_target());
-        if knob("TRACE", 0) == 1 { tracing::warn!("G {} {} {:?} sync {:?} rate {:.0}", grant.bytes >> 10, grant.depth_bytes >> 10, time, self.sync_time, self.group_rate.0 / 1e6); }
+        self.sync_floor = self.sync_floor.min(now - grant.at);
+        self.group_rate.record(
+            Grant { depth_bytes: grant.bytes, ..grant },
+            time.saturating_sub(self.sync_time),
+            self.group_target(),
+        );
+        if knob("TRACE", 0) == 1 {
+            tracing::warn!(
+                "G {} {} {:?} sync {:?} rate {:.0}",
+                grant.bytes >> 10,
+                grant.depth_bytes >> 10,
+                time,
+                self.sync_time,
+                self.group_rate.0 / 1e6
+            );
+        }
     }
 
     pub fn is_taking_appends(&self, now: Instant) -> bool {
@@ -206,6 +240,13 @@ impl<W> Queue<W> {
         self.allowance = self.allowance.map(|allowance| allowance + bytes as i64);
     }
 
+    /// How long a class should pause after a turn that took `turn_time`. A routine scrub can wait, and even the window's floor
+    /// would cost appends too much, above all on a spinning disk.
+    pub fn pause_after(&self, class: Class, turn_time: Duration, now: Instant) -> Duration {
+        let gives_way = class == Class::Scrub && self.is_taking_appends(now);
+        if gives_way { (SCRUB_PAUSE_FACTOR * turn_time).min(SCRUB_PAUSE_MAX) } else { Duration::ZERO }
+    }
+
     pub fn push(&mut self, class: Class, wanted_bytes: usize, waiter: W) {
         if self.waiting[class as usize].is_empty() {
             // A class earns nothing by having been idle.
@@ -216,7 +257,11 @@ impl<W> Queue<W> {
 
     fn window_target(&self, now: Instant) -> Duration {
         // Where syncs are slower than the target, appends lose little more by waiting for as long again.
-        (self.sync_floor * 3).max(if self.is_taking_appends(now) { Duration::from_millis(knob("DELAY", 20).into()) } else { IDLE_DELAY_TARGET })
+        (self.sync_floor * 3).max(if self.is_taking_appends(now) {
+            Duration::from_millis(knob("DELAY", 20).into())
+        } else {
+            IDLE_DELAY_TARGET
+        })
     }
 
     /// The next waiter that has its turn, and how much it may transfer.
@@ -240,7 +285,16 @@ impl<W> Queue<W> {
         self.virtual_time = self.served[class as usize];
         self.served[class as usize] += class.cost(bytes);
         let is_limited = 2 * self.window_bytes_in_flight > window_bytes;
-        Some((waiter, Grant { bytes, depth_bytes: self.window_bytes_in_flight, is_limited, is_undisturbed: false, at: now }))
+        Some((
+            waiter,
+            Grant {
+                bytes,
+                depth_bytes: self.window_bytes_in_flight,
+                is_limited,
+                is_undisturbed: false,
+                at: now,
+            },
+        ))
     }
 
     pub fn finish_turn(&mut self, grant: Grant, was_used: bool, now: Instant) {
@@ -248,11 +302,23 @@ impl<W> Queue<W> {
         if was_used {
             self.window_rate.record(grant, now - grant.at, self.window_target(now));
         }
-        if knob("TRACE", 0) == 1 { tracing::warn!("T {} {} {:?} rate {:.0}", grant.bytes >> 10, grant.depth_bytes >> 10, now - grant.at, self.window_rate.0 / 1e6); }
+        if knob("TRACE", 0) == 1 {
+            tracing::warn!(
+                "T {} {} {:?} rate {:.0}",
+                grant.bytes >> 10,
+                grant.depth_bytes >> 10,
+                now - grant.at,
+                self.window_rate.0 / 1e6
+            );
+        }
     }
 }
 
 pub fn knob(name: &str, default: u32) -> u32 {
-    static KNOBS: std::sync::LazyLock<Vec<(String, u32)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("X_")?.to_owned(), v.parse().ok()?))).collect());
+    static KNOBS: std::sync::LazyLock<Vec<(String, u32)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter_map(|(k, v)| Some((k.strip_prefix("X_")?.to_owned(), v.parse().ok()?)))
+            .collect()
+    });
     KNOBS.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
 }
