@@ -225,11 +225,10 @@ fn catches_one_chunk_acknowledged_under_two_leases() {
 }
 
 #[test]
-fn a_server_that_is_gone_has_no_replicas_and_one_without_power_is_taken_on_trust() {
+fn neither_a_server_that_is_gone_nor_a_damaged_replica_counts() {
     for (state, frames, breaches) in [
         (ServerState::Gone, &IN_ORDER[..], &[Breach::TooFewReplicas][..]),
         (ServerState::Here, &IN_ORDER[..1], &[Breach::TooFewReplicas]),
-        (ServerState::PoweredOff, &IN_ORDER[..1], &[]),
     ] {
         let mut story = Story::new(&IN_ORDER);
         story.replicas[0] = Replica { state, tampered: true, ..replica(0, 1, frames) };

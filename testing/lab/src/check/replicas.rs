@@ -40,9 +40,6 @@ pub struct Replica {
 pub enum ServerState {
     /// It is serving, or is rightly still being waited for. Its files are judged as they are.
     Here,
-    /// It is being waited for, without power. Its newest records are in a log that only a start would replay, so a
-    /// replica that lacks some still counts.
-    PoweredOff,
     /// Its replicas should have been replaced by now, and don't count.
     Gone,
 }
@@ -109,10 +106,7 @@ impl Chunk<'_> {
             match self.acks.iter().find(|ack| !self.holds(replica, ack)) {
                 None => whole.push(replica),
                 Some(ack)
-                    if replica.tampered && replica.label_at(self.size.position_of(ack.offset)).is_none() =>
-                {
-                    whole.extend((replica.state == ServerState::PoweredOff).then_some(replica));
-                }
+                    if replica.tampered && replica.label_at(self.size.position_of(ack.offset)).is_none() => {}
                 Some(&ack) => {
                     let ack = self.file.checker.describe(ack);
                     let what = format_args!("the replica of {} on {} lacks {ack}", self.name, replica.server);

@@ -2,23 +2,38 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use protocol::{Handle, LeaseId};
+use protocol::{Chunk, Handle, LeaseId};
 use rand::RngExt;
-use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::disks::{Flip, files_under};
+use super::disks::files_under;
 use crate::observe::replica_files::{self, ReplicaFile};
 use crate::rig::shim::SECTOR_BYTES;
 use crate::rig::{Node, NodeId};
 
 #[derive(Default)]
 pub struct Damage {
-    flips: BTreeMap<Handle, Vec<(NodeId, Flip)>>,
+    flips: Vec<Flip>,
     sectors: Vec<BadSector>,
+}
+
+/// A byte of a replica, and where it was when the lab damaged it. The drain may since have moved it to the replica's file.
+struct Place {
+    handle: Handle,
+    position: u64,
+    path: PathBuf,
+    offset: u64,
+}
+
+struct Flip {
+    node: NodeId,
+    place: Place,
+    /// What the byte was changed to.
+    byte: u8,
 }
 
 struct BadSector {
@@ -26,8 +41,8 @@ struct BadSector {
     node: NodeId,
     /// Its index in the shim's table.
     slot: usize,
-    /// The replica that it is in, or `None` on a coordinator.
-    handle: Option<Handle>,
+    /// `None` on a coordinator.
+    place: Option<Place>,
 }
 
 /// One node's part in a firing of `corrupt` or `bad_sector`.
@@ -40,17 +55,29 @@ pub struct DamageRequest<'a> {
 }
 
 impl Damage {
-    pub fn is_flipped(&self, server: NodeId, handle: Handle, path: &Path) -> bool {
-        self.flips.get(&handle).into_iter().flatten().any(|&(on, flip)| on == server && flip.is_in(path))
+    /// Whether a server's replica of a chunk, whose file is at `path`, has a flipped bit or a bad sector.
+    pub fn is_in(&self, id: NodeId, node: &Node, chunk: &Chunk, path: &Path, is_whole: bool) -> bool {
+        let is_ours = |it: &Place| it.handle == chunk.handle && it.position < chunk.digest.length.into();
+        let is_in_log = |it: &Place| !is_whole && it.path.starts_with(node.dir.join(store::LOG));
+        let is_flipped = |Flip { place, byte, .. }: &Flip| {
+            let in_log = is_in_log(place).then(|| byte_at(&place.path, place.offset)).flatten();
+            in_log.or_else(|| byte_at(path, place.position)) == Some(*byte)
+        };
+        let is_unreadable =
+            |it: &Place| node.bad_sectors_of(&it.path).iter().any(|bad| bad.contains(&it.offset));
+        let mut sectors = self.sectors.iter().filter(|it| it.node == id).filter_map(|it| it.place.as_ref());
+        self.flips.iter().any(|flip| flip.node == id && is_ours(&flip.place) && is_flipped(flip))
+            || sectors.any(|place| is_ours(place) && is_in_log(place) && is_unreadable(place))
+            || !node.bad_sectors_of(path).is_empty()
     }
 
     /// A server's replicas, with the chunks not yet hit first. None is hit a third time, since nothing is promised
     /// then.
     fn candidates(&self, request: &mut DamageRequest) -> Vec<ReplicaFile> {
-        let mut hits: BTreeMap<_, _> =
-            self.flips.iter().map(|(handle, flips)| (*handle, flips.len())).collect();
-        for handle in self.sectors.iter().filter_map(|sector| sector.handle) {
-            *hits.entry(handle).or_default() += 1;
+        let mut hits = BTreeMap::<_, usize>::new();
+        let sectors = self.sectors.iter().filter_map(|sector| sector.place.as_ref());
+        for place in self.flips.iter().map(|flip| &flip.place).chain(sectors) {
+            *hits.entry(place.handle).or_default() += 1;
         }
         let mut replicas = replica_files::list(&request.node.dir);
         replicas.shuffle(&mut request.rng);
@@ -62,14 +89,12 @@ impl Damage {
     /// Flips a bit in some replicas, and gives how many. A server with too few has them all hit.
     pub fn flip_bits(&mut self, mut request: DamageRequest) -> usize {
         let replicas = self.candidates(&mut request);
-        let made = replicas
-            .iter()
-            .filter_map(|replica| Some((replica.handle, Flip::make(replica, &mut request.rng)?)));
-        let made: Vec<_> = made.take(request.chunks).collect();
-        eprintln!("           flipped a bit in {} chunks on {}", made.len(), request.node.name);
-        made.iter()
-            .for_each(|&(handle, flip)| self.flips.entry(handle).or_default().push((request.id, flip)));
-        made.len()
+        let flips = replicas.iter().filter_map(|replica| flip_bit(request.id, replica, &mut request.rng));
+        let before = self.flips.len();
+        self.flips.extend(flips.take(request.chunks));
+        let made = self.flips.len() - before;
+        eprintln!("           flipped a bit in {made} chunks on {}", request.node.name);
+        made
     }
 
     /// Makes a sector unreadable in some files, and gives how many. Open replicas go first, and among them those of the
@@ -84,16 +109,16 @@ impl Damage {
             files.sort_by_cached_key(|(path, _)| Reverse(path.metadata().and_then(|it| it.modified()).ok()));
         }
         let places = files.into_iter().filter_map(|(path, replica)| {
-            let position = match replica {
-                Some(replica) => sector_in_record(replica, &mut request.rng)?,
-                None => written_byte(&path, &mut request.rng)?,
+            let Some(replica) = replica else {
+                return Some((path.metadata().ok()?.ino(), written_byte(&path, &mut request.rng)?, None));
             };
-            Some((path.metadata().ok()?.ino(), position, replica.map(|replica| replica.handle)))
+            let place = sector_in_record(replica, &mut request.rng)?;
+            Some((place.path.metadata().ok()?.ino(), place.offset, Some(place)))
         });
         let before = self.sectors.len();
-        for (inode, position, handle) in places.take(request.chunks) {
-            let slot = request.node.knobs().add_bad_sector(inode, position)?;
-            self.sectors.push(BadSector { firing: request.firing, node: request.id, slot, handle });
+        for (inode, offset, place) in places.take(request.chunks) {
+            let slot = request.node.knobs().add_bad_sector(inode, offset)?;
+            self.sectors.push(BadSector { firing: request.firing, node: request.id, slot, place });
         }
         let made = self.sectors.len() - before;
         eprintln!("           made a bad sector in {made} files on {}", request.node.name);
@@ -107,11 +132,36 @@ impl Damage {
     }
 }
 
-/// A byte whose sector lies within one payload if that is long enough, so that the next append doesn't rewrite it.
-fn sector_in_record(replica: &ReplicaFile, rng: &mut load::Rng) -> Option<u64> {
-    let payload = replica.payloads().choose(rng)?.clone();
-    let inner = payload.start.next_multiple_of(SECTOR_BYTES)..payload.end - payload.end % SECTOR_BYTES;
-    Some(rng.random_range(if inner.is_empty() { payload } else { inner }))
+impl Place {
+    fn of(replica: &ReplicaFile, position: u64) -> Option<Self> {
+        let (path, offset) = replica.locate(position)?;
+        Some(Self { handle: replica.handle, position, path: path.to_owned(), offset })
+    }
+}
+
+fn byte_at(path: &Path, offset: u64) -> Option<u8> {
+    let mut byte = [0];
+    replica_files::open(path)?.read_exact_at(&mut byte, offset).ok().map(|()| byte[0])
+}
+
+/// Flips one bit of a payload. `None` if the replica has no record yet, or has just gone.
+fn flip_bit(node: NodeId, replica: &ReplicaFile, rng: &mut load::Rng) -> Option<Flip> {
+    let payload = replica.random_payload(rng)?;
+    let place = Place::of(replica, rng.random_range(payload))?;
+    let byte = byte_at(&place.path, place.offset)? ^ (1 << rng.random_range(0..8));
+    let file = replica_files::open(&place.path)?;
+    file.write_all_at(&[byte], place.offset).and_then(|()| file.sync_data()).ok()?;
+    Some(Flip { node, place, byte })
+}
+
+/// A byte whose sector lies within one payload if that is long enough, so that it harms no other replica in the log.
+fn sector_in_record(replica: &ReplicaFile, rng: &mut load::Rng) -> Option<Place> {
+    let payload = replica.random_payload(rng)?;
+    let (_, start) = replica.locate(payload.start)?;
+    let end = start + payload.end - payload.start;
+    let inner = start.next_multiple_of(SECTOR_BYTES)..end - end % SECTOR_BYTES;
+    let offset = rng.random_range(if inner.is_empty() { start..end } else { inner });
+    Place::of(replica, payload.start + offset - start)
 }
 
 /// The position of a random byte that isn't zero, since zeros may be preallocated space that nobody will read.

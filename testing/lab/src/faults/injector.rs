@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
-use protocol::{Handle, LeaseId};
+use protocol::{Chunk, LeaseId};
 use rayon::prelude::*;
 
 use super::cpu_throttle::CpuThrottle;
@@ -91,6 +91,11 @@ impl<'a> FaultInjector<'a> {
         self.nodes[node].away.load(Ordering::SeqCst)
     }
 
+    /// A fault may have put an older image in place of its disk.
+    pub fn may_be_restored(&self, node: NodeId) -> bool {
+        self.scenario.has(FaultKind::Restore) && self.was_tampered_with(node)
+    }
+
     pub fn was_tampered_with(&self, node: NodeId) -> bool {
         self.nodes[node].tampered.load(Ordering::SeqCst)
     }
@@ -100,7 +105,7 @@ impl<'a> FaultInjector<'a> {
         match kind {
             FaultKind::Restore => self.has_snapshot(node),
             FaultKind::Corrupt | FaultKind::BadSector if self.rig.servers.contains(&node) => {
-                !replica_files::list(&self.rig.nodes[node].dir).is_empty()
+                !replica_files::is_empty(&self.rig.nodes[node].dir)
             }
             _ => true,
         }
@@ -110,10 +115,9 @@ impl<'a> FaultInjector<'a> {
         disks::snapshot_of(&self.rig.nodes[node]).exists()
     }
 
-    /// A replica's file has a flipped bit or a bad sector.
-    pub fn is_damaged(&self, server: NodeId, handle: Handle, path: &Path) -> bool {
-        self.damage.lock().is_flipped(server, handle, path)
-            || !self.rig.nodes[server].bad_sectors_of(path).is_empty()
+    /// A server's replica of a chunk, whose file is at `path`, has a flipped bit or a bad sector.
+    pub fn is_damaged(&self, server: NodeId, chunk: &Chunk, path: &Path, is_whole: bool) -> bool {
+        self.damage.lock().is_in(server, &self.rig.nodes[server], chunk, path, is_whole)
     }
 
     /// Locks the nodes' active faults. Targets are sorted, so two faults can't deadlock.
@@ -258,7 +262,7 @@ impl<'a> FaultInjector<'a> {
         let (node, kind) = (&self.rig.nodes[id], injection.fault.kind);
         let is_full = active.values().any(|fault| fault.kind == FaultKind::DiskFull);
         let tampers = matches!(kind, FaultKind::Restore | FaultKind::Corrupt)
-            || (injection.fault.forever && matches!(kind, FaultKind::BadSector | FaultKind::PowerLoss));
+            || (injection.fault.forever && kind == FaultKind::BadSector);
         self.nodes[id].tampered.fetch_or(tampers, Ordering::SeqCst);
         if matches!(kind, FaultKind::Wipe | FaultKind::Restore) {
             self.damage.lock().clear_bad_sectors(id, node, None);

@@ -4,6 +4,7 @@
 mod cpu_throttle;
 mod damage;
 pub mod directories;
+#[allow(dead_code)]
 pub(crate) mod disks;
 mod injector;
 mod permanent;

@@ -32,13 +32,7 @@ impl FaultInjector<'_> {
             Some(since_s) => since_s + delay_s < self.scenario.end_s(),
             None => has(FaultKind::HangDisk),
         };
-        if is_overdue && self.copy_targets().nth(2).is_some() {
-            ServerState::Gone
-        } else if has(FaultKind::PowerLoss) {
-            ServerState::PoweredOff
-        } else {
-            ServerState::Here
-        }
+        if is_overdue && self.copy_targets().nth(2).is_some() { ServerState::Gone } else { ServerState::Here }
     }
 
     /// Ends the client processes that are paused or cut off for good. Nothing can be acknowledged to them, so they

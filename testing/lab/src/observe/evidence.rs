@@ -74,7 +74,7 @@ pub async fn from_disks(
         servers.iter().map(|&server| (server, injector.final_state(server))).collect();
     let placements = inspector.placements(sets, TIMEOUT).await.unwrap_or_default();
     rig.kill(&Vec::from_iter(0..rig.servers.end));
-    let files = servers.iter().flat_map(|&server| {
+    let files = servers.par_iter().flat_map_iter(|&server| {
         let dir = &rig.nodes[server].dir;
         let in_place = replica_files::list(dir).into_iter().map(move |file| (server, file, true));
         in_place
@@ -85,14 +85,7 @@ pub async fn from_disks(
     let examine = |(server, file, in_place): (usize, replica_files::ReplicaFile, bool)| {
         let (node, placement) = (&rig.nodes[server], &placements[&file.handle.lease.file]);
         let addr = node.addr.as_ref().expect("a server listens");
-        let mut bytes = std::fs::read(&file.path).unwrap_or_default();
-        for sector in node.bad_sectors_of(&file.path) {
-            bytes
-                .iter_mut()
-                .take(sector.end as usize)
-                .skip(sector.start as usize)
-                .for_each(|byte| *byte = !*byte);
-        }
+        let bytes = file.read(|path| node.bad_sectors_of(path));
         Replica {
             server: node.name.clone(),
             rack: node.rack.clone().unwrap_or_default(),

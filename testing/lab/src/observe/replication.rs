@@ -1,12 +1,14 @@
 //! Finds the under-replicated chunks, going by the files that are really on the disks.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use protocol::{Chunk, ChunkIndex, FileId};
+use protocol::{Chunk, ChunkIndex, FileId, Handle};
+use store::ReplicaName;
 
-use super::Inspector;
+use super::{Inspector, replica_files};
 use crate::check::ServerState;
 use crate::clients::FileNames;
 use crate::faults::FaultInjector;
@@ -24,18 +26,26 @@ pub struct ReplicationCheck<'a> {
 
 impl ReplicationCheck<'_> {
     /// The chunks with fewer than three replicas. A replica counts if the table lists it, its server is within reach,
-    /// and its file has the chunk's version, the chunk's length and no damage that the lab did.
+    /// and it has the chunk's version, the chunk's length and no damage that the lab did.
+    ///
+    /// Reading a log would be a load of its own. So where only the log has a replica's length, that is checked only
+    /// on a disk that was restored.
     pub async fn lacking(&self) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
-        self.count(|server| if self.injector.is_away(server) { ServerState::Gone } else { ServerState::Here })
+        self.count(|server| !self.injector.is_away(server), |server| self.injector.may_be_restored(server))
             .await
     }
 
     /// The same at the end of `settle_s`, when a server that is rightly still being waited for counts too.
+    /// Every length is checked.
     pub async fn lacking_at_end(&self) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
-        self.count(|server| self.injector.final_state(server)).await
+        self.count(|server| self.injector.final_state(server) == ServerState::Here, |_| true).await
     }
 
-    async fn count(&self, state: impl Fn(NodeId) -> ServerState) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
+    async fn count(
+        &self,
+        counts: impl Fn(NodeId) -> bool,
+        reads_log: impl Fn(NodeId) -> bool,
+    ) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
         let deadline = runtime::now() + TIMEOUT;
         let placements = loop {
             match self.inspector.placements(self.sets, Duration::from_secs(1)).await {
@@ -43,14 +53,17 @@ impl ReplicationCheck<'_> {
                 outcome => break outcome?,
             }
         };
-        let by_addr = |server: NodeId| (self.rig.nodes[server].addr.as_ref(), (server, state(server)));
-        let by_addr: BTreeMap<_, _> = self.rig.servers.clone().map(by_addr).collect();
+        let by_addr = |server: NodeId| {
+            (self.rig.nodes[server].addr.as_ref(), (server, reads_log(server).then(OnceCell::new)))
+        };
+        let by_addr: BTreeMap<_, _> =
+            self.rig.servers.clone().filter(|it| counts(*it)).map(by_addr).collect();
         let mut lacking = BTreeSet::new();
         for (&file, placement) in &placements {
             for (&index, chunk) in &placement.chunks {
                 let servers = chunk.holders.iter().filter_map(|holder| by_addr.get(&Some(&holder.addr)));
                 if servers
-                    .filter(|&&(server, state)| self.holds(server, state, chunk))
+                    .filter(|(server, lengths)| self.holds(*server, lengths.as_ref(), chunk))
                     .map(|it| it.0)
                     .collect::<BTreeSet<_>>()
                     .len()
@@ -64,12 +77,26 @@ impl ReplicationCheck<'_> {
         Ok(lacking)
     }
 
-    fn holds(&self, server: NodeId, state: ServerState, chunk: &Chunk) -> bool {
-        if state != ServerState::Here {
-            return state == ServerState::PoweredOff;
-        }
-        let path = store::replica_path(&self.rig.nodes[server].dir, chunk.handle, chunk.version);
-        let long_enough = path.metadata().is_ok_and(|file| file.len() >= chunk.digest.length.into());
-        long_enough && !self.injector.is_damaged(server, chunk.handle, &path)
+    /// `lengths` are those of the server's replicas, once its log has been read.
+    fn holds(
+        &self,
+        server: NodeId,
+        lengths: Option<&OnceCell<BTreeMap<Handle, u64>>>,
+        chunk: &Chunk,
+    ) -> bool {
+        let (dir, &Chunk { handle, version, .. }) = (&self.rig.nodes[server].dir, chunk);
+        let read_log = || replica_files::list(dir).iter().map(|it| (it.handle, it.length)).collect();
+        // In this order, since the drain may rename the file at any moment.
+        [false, true].into_iter().any(|is_whole| {
+            let name = ReplicaName { handle, version, is_whole };
+            let path = name.path(dir);
+            let Ok(file) = path.metadata() else { return false };
+            let length = match lengths {
+                _ if name != ReplicaName::first(handle) => file.len(),
+                Some(lengths) => lengths.get_or_init(read_log).get(&handle).copied().unwrap_or(0),
+                None => u64::MAX,
+            };
+            length >= chunk.digest.length.into() && !self.injector.is_damaged(server, chunk, &path, is_whole)
+        })
     }
 }
