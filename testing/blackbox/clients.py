@@ -223,6 +223,7 @@ class Load:
 
     def read_back(self):
         """The last word on each file: its records, its frames, and its replicas' files."""
+        self.cluster.await_drained()
         for path in FILES:
             records, frames = (self.cluster.run("cat", path, "--format", "json", *more) for more in ([], ["--frames"]))
             chunks = (self.cluster.query("locate", path) or {"chunks": []})["chunks"]
@@ -244,7 +245,8 @@ class Load:
         found = []
         for server in self.cluster.servers:
             try:
-                data = (server.dir / "chunks" / f"{chunk['handle']}.v{chunk['version']}").read_bytes()
+                with server.open_replica(chunk, "rb") as file:
+                    data = file.read()
             except FileNotFoundError:
                 continue
             found.append(hashlib.sha1(data[:chunk["length"]]).hexdigest())

@@ -93,9 +93,24 @@ class Node:
         shutil.rmtree(self.dir)
         self.image.rename(self.dir)
 
+    def is_drained(self):
+        """Whether a chunkserver's log is empty, so that every replica's bytes are in its own file."""
+        try:
+            return not any(f.stat().st_size for f in self.dir.glob("log/*"))
+        except FileNotFoundError:
+            return False
+
+    def open_replica(self, chunk, mode):
+        """The file of a chunk's current replica, under either of its names."""
+        name = self.dir / "chunks" / f"{chunk['handle']}.v{chunk['version']}"
+        try:
+            return open(f"{name}.partial", mode)
+        except FileNotFoundError:
+            return open(name, mode)
+
     def data_files(self):
-        """The replicas or log segments that aren't empty, newest first."""
-        files = [f for pattern in ("chunks/*.v*", "log-*") for f in self.dir.glob(pattern) if f.stat().st_size]
+        """The replicas, log segments and indexes that aren't empty, newest first."""
+        files = [f for pattern in ("chunks/*.v*", "log/*", "log-*") for f in self.dir.glob(pattern) if f.stat().st_size]
         return sorted(files, key=lambda f: -f.stat().st_mtime)
 
 
@@ -160,6 +175,10 @@ class Cluster:
 
     def leader(self):
         return self.node_at((self.query("status") or {}).get("leader")) or self.coordinators[0]
+
+    def await_drained(self):
+        if not wait_until(lambda: all(server.is_drained() for server in self.servers), 60):
+            raise RuntimeError("the logs weren't drained within a minute of the last append")
 
     def holders(self, path):
         """The servers of a file's last chunk, primary first."""

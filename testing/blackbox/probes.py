@@ -190,10 +190,11 @@ def rot_everywhere(c, _rng):
     for path in ("/spread", "/same"):
         exits(c, 0, "append", path, stdin=LINES)
     time.sleep(3)
+    c.await_drained()
     for path, stride in (("/spread", 200_000), ("/same", 0)):
         chunk = c.query("locate", path)["chunks"][1]
         for i, addr in enumerate(chunk["replicas"]):
-            with open(c.node_at(addr).dir / "chunks" / f"{chunk['handle']}.v{chunk['version']}", "r+b") as file:
+            with c.node_at(addr).open_replica(chunk, "r+b") as file:
                 file.seek(100_000 + i * stride)
                 file.write(b"rot")
     expect("rot is read around", exits(c, 0, "cat", "/spread") == LINES, True)
@@ -234,10 +235,13 @@ def rot_in_open_chunk(c, _rng):
     expect("appends need no coordinator", all(map(append, records[1:])), True)
     crash(c.nodes)
     for i, node in enumerate(holders):
-        file = node.data_files()[0]
-        data = bytearray(file.read_bytes())
-        data[100_000 + i * 200_000] ^= 1
-        file.write_bytes(data)
+        record = records[10 + 20 * i]
+        files = [file for file in node.data_files() if record in file.read_bytes()]
+        expect("the record is on the disk", bool(files), True)
+        for file in files:
+            data = bytearray(file.read_bytes())
+            data[data.index(record) + len(record) // 2] ^= 1
+            file.write_bytes(data)
     c.start_all()
     done = c.run("cat", "/f")
     expect("an open chunk survives rot in all three", (done.returncode, done.stdout.count(b"\n")), (0, len(records)))

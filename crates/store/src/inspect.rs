@@ -44,6 +44,8 @@ pub struct ReplicaInspection {
     pub version: Version,
     /// In its file and in the log together.
     pub length: u32,
+    /// How much of that is in the log, and has yet to be drained into its file.
+    pub logged_bytes: u32,
     /// The good frames at its start.
     pub digest: ChunkDigest,
     /// What is wrong with the bytes after those, if there are any.
@@ -95,12 +97,12 @@ pub async fn inspect_frames(
     if !name.is_whole && replica_at(path).is_some() {
         let layouts = inspect_layout(path.ancestors().nth(2).expect("it is in a chunks directory")).await?;
         let layout = layouts.into_iter().find(|layout| layout.name == name);
-        return verify(layout.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))?, visit).await;
+        return inspect_replica(layout.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))?, visit).await;
     }
     let file = disk::open(path, Mode::Read).await.map_err(failed)?;
     let length = file.length().await.map_err(failed)?.try_into().unwrap_or(u32::MAX);
     let span = Span { handle: name.handle, position: 0, length, place: Place::File { is_whole: true } };
-    verify(
+    inspect_replica(
         ReplicaLayout { name, path: path.to_owned(), length, extents: Vec::new(), spans: vec![span] },
         visit,
     )
@@ -122,11 +124,13 @@ pub async fn inspect_layout(dir: &Path) -> Result<Vec<ReplicaLayout>, InspectErr
     Ok(layouts.collect())
 }
 
-async fn verify(
+/// Like [`inspect_frames`], for a replica whose layout is known.
+pub async fn inspect_replica(
     layout: ReplicaLayout,
     mut visit: impl FnMut(u32, &Header, &[u8]),
 ) -> Result<ReplicaInspection, InspectError> {
-    let ReplicaLayout { name: ReplicaName { handle, version, .. }, path, length, spans, .. } = layout;
+    let ReplicaLayout { name: ReplicaName { handle, version, .. }, path, length, extents, spans } = layout;
+    let logged_bytes = extents.iter().map(|(extent, _)| extent.length).sum();
     let failed = |error| InspectError::Io { path: path.clone(), error };
     let file = disk::open(&path, Mode::Read).await.map_err(failed)?;
     let (mut spans, mut verifier, mut fault) =
@@ -140,16 +144,16 @@ async fn verify(
     }
     let digest = verifier.digest;
     let fault = fault.or((digest.length < length).then_some(BadFrame::Incomplete));
-    Ok(ReplicaInspection { path, handle, version, length, digest, fault })
+    Ok(ReplicaInspection { path, handle, version, length, logged_bytes, digest, fault })
 }
 
 async fn inspect_disk(dir: &Path) -> Result<DiskInspection, InspectError> {
     let (identity, _) = Identity::load(dir).await?.ok_or_else(|| InspectError::NotADisk(dir.to_owned()))?;
-    let (mut replicas, mut logged_bytes) = (Vec::new(), 0);
+    let mut replicas = Vec::new();
     for layout in inspect_layout(dir).await? {
-        logged_bytes += layout.extents.iter().map(|(extent, _)| u64::from(extent.length)).sum::<u64>();
-        replicas.push(verify(layout, |_, _, _| ()).await?);
+        replicas.push(inspect_replica(layout, |_, _, _| ()).await?);
     }
+    let logged_bytes = replicas.iter().map(|replica| u64::from(replica.logged_bytes)).sum();
     let Identity { disk, cluster, log_position } = identity;
     let quarantined = paths_in(&dir.join(QUARANTINE)).await?;
     Ok(DiskInspection { disk, cluster, log_position, replicas, logged_bytes, quarantined })

@@ -41,7 +41,7 @@ pub use error::{OpenError, StoreError};
 pub use identity::{RECORD_BYTES as IDENTITY_RECORD_BYTES, disk_named_in};
 pub use inspect::{
     DiskInspection, InspectError, Inspection, ReplicaInspection, ReplicaLayout, inspect, inspect_frames,
-    inspect_layout,
+    inspect_layout, inspect_replica,
 };
 pub use layout::{
     CHUNKS, INCOMING, LOG, QUARANTINE, ReplicaName, SegmentId, identity_path, replica_at, replica_path,

@@ -285,10 +285,16 @@ fn an_operator_gives_up_on_a_frame_that_no_disk_can_read() {
         (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
     };
     assert!(tallyfs("echo first | $T append /log").0);
+    let entries = |name| std::fs::read_dir(disk.join(name)).unwrap().map(Result::unwrap);
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while entries(store::LOG).any(|segment| segment.metadata().is_ok_and(|it| it.len() > 0)) {
+        assert!(Instant::now() < deadline, "the log is never drained");
+        std::thread::sleep(Duration::from_millis(100));
+    }
 
     // One disk has more than was acknowledged, and can't read it.
     cluster.kill_together(&servers);
-    let replica = std::fs::read_dir(disk.join(store::CHUNKS)).unwrap().next().unwrap().unwrap().path();
+    let replica = entries(store::CHUNKS).next().unwrap().path();
     let mut bytes = std::fs::read(&replica).unwrap();
     bytes.resize(8192, b'x');
     std::fs::write(&replica, bytes).unwrap();
@@ -317,8 +323,8 @@ fn an_operator_gives_up_on_a_frame_that_no_disk_can_read() {
     let (went_ahead, said) = tallyfs(&format!("{command} --yes"));
     assert!(went_ahead, "{said}");
     eventually("$T status && $T cat /log", "first\nsecond\n");
-    let kept = std::fs::read_dir(disk.join(store::QUARANTINE)).unwrap().map(Result::unwrap);
-    let kept: Vec<_> =
-        kept.filter(|it| it.file_name().to_string_lossy().starts_with("unreadable_")).collect();
+    let kept: Vec<_> = entries(store::QUARANTINE)
+        .filter(|it| it.file_name().to_string_lossy().starts_with("unreadable_"))
+        .collect();
     assert_eq!(kept.iter().map(|it| it.metadata().unwrap().len()).collect::<Vec<_>>(), [8192]);
 }

@@ -1,20 +1,21 @@
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use protocol::frame::{Header, Kind};
 use serde_json::{Value, json};
-use store::{DiskInspection, Inspection, ReplicaInspection};
+use store::{DiskInspection, Inspection, ReplicaInspection, ReplicaLayout};
 
 use crate::Global;
-use crate::output::{self, show};
+use crate::output::{self, say, show};
 use crate::units::{show_bytes, show_count};
 
 const PREVIEW_BYTES: usize = 40;
 
 /// Dump a stopped chunkserver's directory, or one replica's file, with no cluster
 ///
-/// Checks every frame, changes nothing, and exits 1 if a replica has a torn or damaged one.
+/// Checks every frame, changes nothing, and exits 1 if a replica has a torn or damaged one. A `.partial` file is read
+/// through its disk's log.
 #[derive(clap::Args)]
 pub struct Inspect {
     #[arg(value_name = "DIR_OR_FILE")]
@@ -26,7 +27,12 @@ pub struct Inspect {
 
 impl Inspect {
     pub async fn run(self, global: &Global) -> Result<()> {
-        let inspection = store::inspect(&self.path).await?;
+        // A replica's log is found from its path, however that was written.
+        let path = self.path.canonicalize().with_context(|| format!("can't read {}", self.path.display()))?;
+        if path.extension().is_some_and(|it| it == "partial") && store::replica_at(&path).is_none() {
+            say!("{} is apart from its disk's log, which may have more of its frames.", path.display());
+        }
+        let inspection = store::inspect(&path).await?;
         let replicas = match &inspection {
             Inspection::Disk(disk) => &disk.replicas[..],
             Inspection::Replica(replica) => std::slice::from_ref(replica),
@@ -38,10 +44,16 @@ impl Inspect {
             Inspection::Disk(disk) => print_disk(disk)?,
             Inspection::Replica(_) => print_replicas(replicas)?,
         }
-        if self.frames || (matches!(inspection, Inspection::Replica(_)) && !global.json) {
-            for replica in replicas {
-                print_frames(&replica.path, global.json).await?;
+        match &inspection {
+            Inspection::Disk(_) if self.frames => {
+                for layout in store::inspect_layout(&path).await? {
+                    print_frames(&layout.path.clone(), Some(layout), global.json).await?;
+                }
             }
+            Inspection::Replica(_) if self.frames || !global.json => {
+                print_frames(&path, None, global.json).await?
+            }
+            _ => {}
         }
         let faulty = replicas.iter().filter(|replica| replica.fault.is_some()).count();
         ensure!(faulty == 0, "{faulty} of {} replicas have a torn or damaged frame", replicas.len());
@@ -63,19 +75,30 @@ fn print_disk(disk: &DiskInspection) -> Result<()> {
 }
 
 fn print_replicas(replicas: &[ReplicaInspection]) -> Result<()> {
-    let rows = replicas.iter().map(|ReplicaInspection { handle, version, digest, fault, .. }| {
-        let state = match fault {
-            Some(fault) => format!("at {}: {fault}", digest.length),
-            None if digest.padded => "ok, padded".to_owned(),
-            None => "ok".to_owned(),
-        };
-        let (length, records) = (digest.length.to_string(), digest.records.to_string());
-        [handle.to_string(), version.to_string(), length, records, format!("{:08x}", digest.checksum), state]
-    });
-    output::listing(["HANDLE", "VERSION", "LENGTH", "RECORDS", "CHECKSUM", "STATE"], rows)
+    let rows =
+        replicas.iter().map(|ReplicaInspection { handle, version, logged_bytes, digest, fault, .. }| {
+            let state = match fault {
+                Some(fault) => format!("at {}: {fault}", digest.length),
+                None if digest.padded => "ok, padded".to_owned(),
+                None => "ok".to_owned(),
+            };
+            let (length, records) = (digest.length.to_string(), digest.records.to_string());
+            let checksum = format!("{:08x}", digest.checksum);
+            [
+                handle.to_string(),
+                version.to_string(),
+                length,
+                logged_bytes.to_string(),
+                records,
+                checksum,
+                state,
+            ]
+        });
+    output::listing(["HANDLE", "VERSION", "LENGTH", "IN LOG", "RECORDS", "CHECKSUM", "STATE"], rows)
 }
 
-async fn print_frames(path: &Path, json: bool) -> Result<()> {
+/// `layout` spares it a reading of the log.
+async fn print_frames(path: &Path, layout: Option<ReplicaLayout>, json: bool) -> Result<()> {
     if !json {
         show!("\n{}\n  POSITION  KIND    WRITER              SEQUENCE   BYTES  DATA", path.display())?;
     }
@@ -85,7 +108,10 @@ async fn print_frames(path: &Path, json: bool) -> Result<()> {
             printed = print_frame(path, position, header, payload, json);
         }
     };
-    store::inspect_frames(path, visit).await?;
+    match layout {
+        Some(layout) => store::inspect_replica(layout, visit).await?,
+        None => store::inspect_frames(path, visit).await?,
+    };
     printed
 }
 
@@ -111,17 +137,17 @@ fn disk_to_json(disk: &DiskInspection) -> Value {
         "disk": disk.disk.to_string(),
         "cluster": disk.cluster.map(|cluster| cluster.to_string()),
         "chunks": Value::from_iter(disk.replicas.iter().map(replica_to_json)),
-    "logged_bytes": disk.logged_bytes,
+        "logged_bytes": disk.logged_bytes,
         "quarantined": Value::from_iter(disk.quarantined.iter().map(|path| path.to_string_lossy())),
     })
 }
 
 fn replica_to_json(replica: &ReplicaInspection) -> Value {
-    let ReplicaInspection { path, handle, version, length, digest, fault } = replica;
+    let ReplicaInspection { path, handle, version, length, logged_bytes, digest, fault } = replica;
     json!({
         "path": path.to_string_lossy(), "handle": handle.to_string(), "file": handle.lease.file,
         "index": handle.index, "version": version, "stored_bytes": length, "length": digest.length,
         "records": digest.records, "checksum": digest.checksum, "padded": digest.padded,
-        "fault": fault.as_ref().map(ToString::to_string),
+        "logged_bytes": logged_bytes, "fault": fault.as_ref().map(ToString::to_string),
     })
 }

@@ -5,6 +5,7 @@ use local::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, eventually, tallyfs};
+use crate::replicas;
 
 const LARGEST: usize = 256 << 10;
 
@@ -263,9 +264,7 @@ fn inspect_dumps_a_stopped_server_and_finds_a_rotten_byte() {
     let frames = tallyfs(&format!("inspect {dir} --frames --json")).run().json_lines();
     assert_eq!(frames[0]["data"], BASE64_STANDARD.encode("one"));
 
-    let mut bytes = std::fs::read(path).unwrap();
-    bytes[49] ^= 1;
-    std::fs::write(path, bytes).unwrap();
+    replicas::flip(&replicas::on(dir.as_ref())[0], 49);
     tallyfs(&format!("inspect {dir}")).run().fails(1, "damaged");
 }
 

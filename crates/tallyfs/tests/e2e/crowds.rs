@@ -11,6 +11,7 @@ use protocol::messages::admin::{ClusterStatus, Reason, Status};
 use protocol::messages::heartbeat::Cause;
 
 use crate::harness::{Cluster, TIMEOUT, tallyfs};
+use crate::replicas;
 use crate::trial::{MB, Trial, acknowledged};
 
 async fn everything_is_kept_through_a_stop_and_a_start(chunk_mib: u32, writers: usize, files: usize) {
@@ -110,18 +111,16 @@ fn assert_three_identical_replicas(
 ) {
     let mut replicas = BTreeMap::<String, Vec<_>>::new();
     for node in manifest.nodes.iter().filter(|node| node.role == Role::Chunkserver) {
-        let disk = tallyfs(&format!("inspect --json {}", node.dir.display())).run().json();
-        for replica in disk["chunks"].as_array().unwrap() {
-            let handle = replica["handle"].as_str().unwrap().to_owned();
-            replicas.entry(handle).or_default().push((node.rack.clone(), replica.clone()));
+        tallyfs(&format!("inspect --json {}", node.dir.display())).run().ok();
+        for replica in replicas::on(&node.dir) {
+            replicas.entry(replica.name.handle.to_string()).or_default().push((node.rack.clone(), replica));
         }
     }
     for (handle, &length) in chunks {
-        let newest = replicas[handle].iter().map(|(_, replica)| replica["version"].as_u64()).max().unwrap();
-        let current = replicas[handle].iter().filter(|(_, replica)| replica["version"].as_u64() == newest);
-        let (racks, contents): (BTreeSet<_>, Vec<_>) = current
-            .map(|(rack, replica)| (rack, std::fs::read(replica["path"].as_str().unwrap()).unwrap()))
-            .unzip();
+        let newest = replicas[handle].iter().map(|(_, replica)| replica.name.version).max().unwrap();
+        let current = replicas[handle].iter().filter(|(_, replica)| replica.name.version == newest);
+        let (racks, contents): (BTreeSet<_>, Vec<_>) =
+            current.map(|(rack, replica)| (rack, replicas::read(replica))).unzip();
         assert!(contents.len() >= 3, "chunk {handle} has {} replicas", contents.len());
         assert!(racks.len() >= least_racks, "chunk {handle} is in {racks:?}");
         assert!(

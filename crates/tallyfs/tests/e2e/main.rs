@@ -12,6 +12,7 @@ mod health;
 mod members;
 mod recovery;
 mod repair;
+mod replicas;
 mod rolling;
 mod security;
 mod slips;

@@ -166,7 +166,8 @@ fn a_cursor_from_the_lost_history_carries_on_and_what_was_trimmed_since_can_be_t
     let tail = format!("tail -n 1 --cursor {} /log", cluster.dir.path().join("cursor").display());
     assert_eq!(cluster.tallyfs(&tail).run().ok(), "lost\n");
     cluster.tallyfs("trim /log --before 1MiB --yes").run().ok();
-    let holds_it = |index| dir(&cluster, index).join("chunks/1-1-0.v1").exists();
+    let names = ["chunks/1-1-0.v1.partial", "chunks/1-1-0.v1"];
+    let holds_it = |index| names.iter().any(|name| dir(&cluster, index).join(name).exists());
     eventually("its replicas are deleted", || (!SERVERS.into_iter().any(holds_it)).then_some(()));
 
     lose_coordinators_and_restore(&mut cluster, &backup);

@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::{Deref, DerefMut};
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,6 +11,7 @@ use local::Shape;
 use serde_json::Value;
 
 use crate::harness::{Cluster, TIMEOUT, eventually};
+use crate::replicas::flip_in;
 
 const FILES: usize = 6;
 /// Four chunks and a half.
@@ -85,6 +85,19 @@ impl Stocked {
     fn replicas(&self, node: usize) -> BTreeMap<String, PathBuf> {
         let files = fs::read_dir(self.plan().nodes[node].dir.join("chunks")).into_iter().flatten().flatten();
         files.filter_map(|file| Some((store::replica_at(&file.path())?.0.to_string(), file.path()))).collect()
+    }
+
+    /// Waits until every replica's bytes are in its own file, and the finished ones have their lasting names.
+    fn await_drained(&self) {
+        let is_drained = |node: usize| {
+            let is_final = |(handle, path): (&String, &PathBuf)| {
+                handle.ends_with("-4") || path.extension().is_some_and(|it| it != "partial")
+            };
+            let mut segments = fs::read_dir(self.plan().nodes[node].dir.join("log")).unwrap().flatten();
+            segments.all(|it| it.metadata().is_ok_and(|it| it.len() == 0))
+                && self.replicas(node).iter().all(is_final)
+        };
+        eventually("the logs are drained", || self.servers().into_iter().all(is_drained).then_some(()));
     }
 
     /// The servers that have a file for each handle.
@@ -201,19 +214,13 @@ fn repair_carries_on_when_the_leader_and_then_another_server_fail() {
     cluster.assert_readable();
 }
 
-fn flip(path: &PathBuf, position: u64) {
-    let file = fs::File::options().read(true).write(true).open(path).unwrap();
-    let mut byte = [0];
-    file.read_exact_at(&mut byte, position).unwrap();
-    file.write_all_at(&[byte[0] ^ 1], position).unwrap();
-}
-
 #[test]
 fn the_scrubber_mends_a_chunk_that_has_rot_in_every_replica() {
     let cluster = Stocked::new(3, 1, NEVER);
+    cluster.await_drained();
     let paths = || cluster.servers().into_iter().map(|node| cluster.replicas(node).pop_first().unwrap().1);
     let good = fs::read(paths().next().unwrap()).unwrap();
-    paths().zip([50_000, 450_000, 850_000]).for_each(|(path, position)| flip(&path, position));
+    paths().zip([50_000, 450_000, 850_000]).for_each(|(path, position)| flip_in(&path, position));
     eventually("all three are whole", || paths().all(|path| fs::read(path).unwrap() == good).then_some(()));
     cluster.assert_heals();
 }
@@ -223,7 +230,8 @@ fn rot_reaches_no_reader_and_fsck_names_it() {
     let cluster = Stocked::new(3, 1, NEVER);
     cluster.run("repair limit 0");
     let node = cluster.servers()[0];
-    cluster.replicas(node).values().for_each(|path| flip(path, 250_000));
+    cluster.await_drained();
+    cluster.replicas(node).values().for_each(|path| flip_in(path, 250_000));
     let report = cluster.tallyfs("fsck").run().fails(3, "repair status").stdout;
     assert!(
         String::from_utf8(report)
@@ -240,6 +248,7 @@ fn rot_reaches_no_reader_and_fsck_names_it() {
 fn a_disk_that_lost_some_replicas_or_all_gets_no_grace() {
     let mut cluster = Stocked::new(3, 1, NEVER);
     let [thinned, wiped, _] = cluster.servers()[..] else { unreachable!() };
+    cluster.await_drained();
     cluster.kill_together(&[thinned, wiped]);
     for (nth, path) in cluster.replicas(thinned).values().enumerate() {
         match nth % 3 {
@@ -250,6 +259,20 @@ fn a_disk_that_lost_some_replicas_or_all_gets_no_grace() {
     }
     fs::remove_dir_all(&cluster.plan().nodes[wiped].dir).unwrap();
     cluster.bring_back(&[thinned, wiped]);
+    cluster.assert_heals();
+}
+
+#[test]
+fn a_disk_that_lost_its_log_or_the_end_of_it_gets_no_grace() {
+    let mut cluster = Stocked::new(3, 1, NEVER);
+    let [emptied, shortened, _] = cluster.servers()[..] else { unreachable!() };
+    cluster.kill_together(&[emptied, shortened]);
+    let segments = |node: usize| fs::read_dir(cluster.plan().nodes[node].dir.join("log")).unwrap().flatten();
+    segments(emptied).for_each(|segment| fs::remove_file(segment.path()).unwrap());
+    for segment in segments(shortened).map(|it| fs::File::options().write(true).open(it.path()).unwrap()) {
+        segment.set_len(segment.metadata().unwrap().len() / 3).unwrap();
+    }
+    cluster.bring_back(&[emptied, shortened]);
     cluster.assert_heals();
 }
 

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::harness::{Cluster, Ended, eventually, tallyfs};
+use crate::replicas;
 
 const FILE: &str = "/logs/web";
 const WIDTH: usize = 3;
@@ -245,15 +246,10 @@ fn fsck_reads_every_lease_and_finds_damage_above_an_open_chunk() {
 
     let victim = chunks.iter().rfind(|chunk| chunk["state"] == "finished").unwrap();
     let index = wide.cluster.index_of(victim["replicas"][1].as_str().unwrap()).unwrap();
-    let dir = wide.cluster.plan().nodes[index].dir.display().to_string();
-    // A clean stop leaves every replica in its own file.
+    let dir = wide.cluster.plan().nodes[index].dir.clone();
     wide.cluster.stop();
-    let replicas = tallyfs(&format!("inspect {dir} --json")).run().json()["chunks"].clone();
-    let replica = replicas.as_array().unwrap().iter().find(|it| it["handle"] == victim["handle"]).unwrap();
-    let path = replica["path"].as_str().unwrap();
-    let mut bytes = std::fs::read(path).unwrap();
-    bytes[500_000] ^= 1;
-    std::fs::write(path, bytes).unwrap();
+    let replica = replicas::on(&dir).into_iter().find(|it| victim["handle"] == it.name.handle.to_string());
+    replicas::flip(&replica.unwrap(), 500_000);
     wide.cluster.start(shape());
     let report: Value = serde_json::from_slice(&wide.run("fsck --json").fails(3, "").stdout).unwrap();
     assert!(
