@@ -5,11 +5,8 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use rand::RngExt;
-use rand::seq::IndexedRandom;
 use rustix::fs::Advice;
 
-use crate::observe::replica_files::ReplicaFile;
 use crate::rig::{Node, tool};
 
 pub fn empty(dir: &Path) -> Result<()> {
@@ -64,32 +61,5 @@ pub fn allocated_bytes(path: &Path) -> u64 {
 pub fn drop_cache(path: &Path) {
     for file in files_under(path).iter().flat_map(File::open) {
         _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
-    }
-}
-
-/// A payload byte that the lab has changed, and what to.
-#[derive(Clone, Copy)]
-pub struct Flip {
-    position: u64,
-    byte: u8,
-}
-
-impl Flip {
-    /// Flips one bit of a payload. `None` if the replica has no record yet, or has just gone.
-    pub fn make(replica: &ReplicaFile, rng: &mut load::Rng) -> Option<Self> {
-        let payload = replica.payloads().choose(rng)?.clone();
-        let (file, position) =
-            (File::options().read(true).write(true).open(&replica.path).ok()?, rng.random_range(payload));
-        let mut byte = [0];
-        file.read_exact_at(&mut byte, position).ok()?;
-        byte[0] ^= 1 << rng.random_range(0..8);
-        file.write_all_at(&byte, position).and_then(|()| file.sync_data()).ok()?;
-        Some(Self { position, byte: byte[0] })
-    }
-
-    pub fn is_in(self, path: &Path) -> bool {
-        let mut byte = [0];
-        File::open(path).and_then(|file| file.read_exact_at(&mut byte, self.position)).is_ok()
-            && byte[0] == self.byte
     }
 }

@@ -4,7 +4,6 @@
 mod cpu_throttle;
 mod damage;
 pub mod directories;
-#[allow(dead_code)]
 pub(crate) mod disks;
 mod injector;
 mod permanent;

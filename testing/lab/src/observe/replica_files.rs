@@ -157,8 +157,4 @@ impl ReplicaFile {
         }
         payloads.choose(rng).cloned()
     }
-
-    pub fn payloads(&self) -> Vec<Range<u64>> {
-        Vec::new()
-    }
 }
