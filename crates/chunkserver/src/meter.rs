@@ -58,6 +58,7 @@ impl Server {
             primary_queue_bytes: self.append_credits.held_bytes(),
             secondary_queue_bytes: self.batch_credits.held_bytes(),
             disks,
+            stores: self.disks.iter().map(|store| (store.dir().to_owned(), store.stats())).collect(),
         }
     }
 }

@@ -3,7 +3,7 @@
 use axum::Router;
 use axum::routing::get;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport};
-use protocol::stats::{ChunkserverStats, StatsSource};
+use protocol::stats::{ChunkserverStats, StatsSource, StoreStats};
 
 use crate::{Scrape, http};
 
@@ -41,5 +41,17 @@ fn scrape(stats: &ChunkserverStats) -> Scrape {
     scrape.gauges(("disk_damaged_replicas", "dir"), help, each(|it| it.damaged.len() as u64));
     let syncs = open().map(|(dir, report)| (dir, report.append_latency));
     scrape.gauges(("disk_sync_seconds", "dir"), "The 99th percentile of the last second's syncs", syncs);
+
+    let each = |figure: fn(&StoreStats) -> u64| {
+        stats.stores.iter().map(move |(dir, it)| (dir.display(), figure(it)))
+    };
+    scrape.gauges(("disk_log_bytes", "dir"), "The size of its log's segments", each(|it| it.log_bytes));
+    let help = "Bytes in its log that have yet to be drained into replicas' files";
+    scrape.gauges(("disk_log_live_bytes", "dir"), help, each(|it| it.log_live_bytes));
+    scrape.gauges(("disk_log_extents", "dir"), "The runs that those bytes are in", each(|it| it.log_extents));
+    let help = "Bytes drained from its log into replicas' files";
+    scrape.counters(("disk_drained_bytes", "dir"), help, each(|it| it.drained_bytes_total));
+    let help = "Bytes read for clients, and for other servers' copies";
+    scrape.counters(("disk_read_bytes", "dir"), help, each(|it| it.read_bytes_total));
     scrape
 }

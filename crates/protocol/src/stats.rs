@@ -22,6 +22,20 @@ pub struct ChunkserverStats {
     pub secondary_queue_bytes: usize,
     /// There is no report for a directory that can't be opened.
     pub disks: Vec<(PathBuf, Option<DiskReport>)>,
+    /// For each directory that is open.
+    pub stores: Vec<(PathBuf, StoreStats)>,
+}
+
+/// The totals count from when the process started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreStats {
+    /// The size of the log's segments, and how much of that has yet to be drained.
+    pub log_bytes: u64,
+    pub log_live_bytes: u64,
+    pub log_extents: u64,
+    pub drained_bytes_total: u64,
+    /// What has been read for clients, and for other servers' copies.
+    pub read_bytes_total: u64,
 }
 
 #[derive(Clone, Debug)]

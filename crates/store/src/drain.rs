@@ -150,7 +150,10 @@ async fn write_share(
             write_and_sync(name.path(&disk.dir), take_front(&mut share.pieces, granted_bytes))
         };
         match disk.transfer(Class::Drain, Access::Write, wanted_bytes, begin).await {
-            Ok(bytes) => note_progress(disk, bytes),
+            Ok(bytes) => {
+                disk.state().drained_bytes_total += bytes as u64;
+                note_progress(disk, bytes);
+            }
             Err(error) if is_out_of_space(&error) => return Err(disk.write_failed(&error)),
             // A write beside a bad sector fails as a read of it does. A probe decides whether it is the whole disk.
             Err(error) => return Err(disk.read_failed(handle, &error)),

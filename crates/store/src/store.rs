@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport};
+use protocol::stats::StoreStats;
 use protocol::{ChunkDigest, ClusterId, DiskId, Handle, LeaseId, LogPosition, Version};
 use runtime::Task;
 
@@ -158,7 +159,7 @@ impl Store {
         let positions = position..position.saturating_add(length);
         let reading = async { Ok(read(&self.disk, handle, positions, class, Source::Cache).await) };
         let read = self.unless_hung::<_, StoreError>(reading).await?;
-        read.error.clone().map_or_else(|| Ok(read.joined()), Err)
+        read.error.clone().map_or_else(|| Ok(self.count_read(read.joined())), Err)
     }
 
     /// Like [`read`](Self::read), at whatever version the replica has, but it stops short at a bad sector. It fails only
@@ -169,10 +170,15 @@ impl Store {
             let _ = scan::reread_log_for(&self.disk, handle).await;
             let positions = position..position.saturating_add(length);
             let read = read(&self.disk, handle, positions, Class::Repair, Source::Cache).await;
-            let bytes = read.joined();
+            let bytes = self.count_read(read.joined());
             read.error.filter(|_| bytes.is_empty()).map_or(Ok(bytes), Err)
         };
         self.unless_hung(reading).await
+    }
+
+    fn count_read(&self, bytes: Bytes) -> Bytes {
+        self.disk.state().read_bytes_total += bytes.len() as u64;
+        bytes
     }
 
     /// The longest run of good frames, within `at_most` bytes, that the disk itself holds, whatever the page cache
@@ -322,6 +328,17 @@ impl Store {
         work: impl Future<Output = Result<T, StoreError>> + Send + 'static,
     ) -> Result<T, StoreError> {
         self.unless_hung(run_to_completion(work)).await
+    }
+
+    pub fn stats(&self) -> StoreStats {
+        let state = self.disk.state();
+        StoreStats {
+            log_bytes: state.log.all().map(|segment| segment.bytes).sum(),
+            log_live_bytes: state.log.all().map(|segment| segment.live_bytes).sum(),
+            log_extents: state.log.all().map(|segment| segment.live_extents as u64).sum(),
+            drained_bytes_total: state.drained_bytes_total,
+            read_bytes_total: state.read_bytes_total,
+        }
     }
 
     /// The disk's health, space and load, for a heartbeat. It never waits for the disk.

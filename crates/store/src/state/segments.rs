@@ -40,7 +40,7 @@ pub struct Segment {
     pub bytes: u64,
     written_bytes: u64,
     pub live_bytes: u64,
-    live_extents: usize,
+    pub live_extents: usize,
     /// Every replica that has had an extent in it.
     pub handles: BTreeSet<Handle>,
     pub closed: Instant,

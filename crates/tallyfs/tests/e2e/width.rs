@@ -9,7 +9,7 @@ use local::Shape;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::harness::{Cluster, Ended, eventually, tallyfs};
+use crate::harness::{Cluster, Ended, eventually};
 use crate::replicas;
 
 const FILE: &str = "/logs/web";
