@@ -20,7 +20,7 @@ pub struct Config {
     /// A connection that carries batches is closed after this long without any reply, which ends its leases.
     pub connection_timeout: Duration,
 
-    /// How many throttled copies may run at once. As many unthrottled ones may run besides.
+    /// How many copies may run at once. As many urgent ones may run besides.
     pub copies_at_once: usize,
     pub copy_piece_bytes: u32,
     /// For how many replicas the log index of the latest `Adopt` is remembered (S20).

@@ -67,7 +67,7 @@ function showCharts({ status, traffic, now_s }) {
 
 function showRepair(repair) {
   if (!repair) return fill("repair", quiet("Stopped, along with everything else."));
-  const { replication, totals, copies_under_way, stuck, yielded_to } = repair;
+  const { replication, totals, copies_under_way, stuck } = repair;
   const left = replication.under_replicated + replication.to_drain + replication.to_spread;
   backlog = left && Math.max(backlog, left);
   const [tone, headline] =
@@ -85,7 +85,6 @@ function showRepair(repair) {
     fact("On draining servers", replication.to_drain),
     fact("Copies under way", copies_under_way),
     row("Copied by this leader", `${some(totals.copies, "chunk")}, ${bytes(totals.copied_bytes)}`),
-    left > 0 && yielded_to != null && row("Slowed for appends, to", `${bytes(yielded_to)}/s`),
     stuck.slice(0, 3).map(([reason, chunks]) => make("p.quiet.reason", name(reason), ` (${count(chunks)})`)),
   ).className = tone;
 }

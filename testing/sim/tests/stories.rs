@@ -8,7 +8,7 @@ use client::{Client, ErrorKind, ReadOptions, RecordKind};
 use futures::future::join_all;
 use protocol::frame::{Header, Kind};
 use protocol::messages::admin::Status;
-use protocol::messages::chunkserver_control::{Adopt, MakeCopy, Pace};
+use protocol::messages::chunkserver_control::{Adopt, MakeCopy};
 use protocol::messages::data::{Append, Tail};
 use protocol::messages::width::{SetWidth, WidthLimits};
 use protocol::{
@@ -220,24 +220,23 @@ fn an_urgent_copy_does_not_wait_for_those_that_are_taking_their_time() {
         let lease = lease(cluster);
         let [target, source, _] = &lease.replicas;
         let connection = Connection::open(target.addr.clone(), Identity::client());
-        let order = |index, sources, pace| {
+        let order = |index, sources, is_urgent| {
             let handle = LeaseId { file: FileId(999), ..lease.id }.handle(ChunkIndex(index));
             let digest = ChunkDigest { length: 1000, ..ChunkDigest::default() };
             let log_position = LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0) };
             let (disk, version) = (target.disk, lease.id.version);
             let adopt = Adopt { log_position, disk, handle, version, digest };
-            connection.send(&MakeCopy { adopt, sources, pace }, &[])
+            connection.send(&MakeCopy { adopt, sources, spread_over: Duration::ZERO, is_urgent }, &[])
         };
 
         // A frozen source keeps these busy for seconds, and they are more than a server does at once.
         let frozen = cluster.replicas(&lease)[1].machine.clone();
         frozen.pause();
-        let _patient: Vec<_> =
-            (1..50).map(|index| order(index, vec![source.holder()], Pace::YieldFor(20 * SECOND))).collect();
+        let _patient: Vec<_> = (1..50).map(|index| order(index, vec![source.holder()], false)).collect();
         sleep(SECOND / 10).await;
 
         // One with no source says so as soon as it has its turn.
-        let urgent = runtime::timeout(SECOND, order(0, vec![], Pace::UNTHROTTLED)).await;
+        let urgent = runtime::timeout(SECOND, order(0, vec![], true)).await;
         assert_eq!(urgent.unwrap(), Err(CallError::Refused(Refusal::NoReplica)));
         frozen.resume();
         cluster.run_liveness_phase().await;

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use protocol::frame::{self, BadFrame};
-use protocol::messages::chunkserver_control::{Adopt, MakeCopy, Pace};
+use protocol::messages::chunkserver_control::{Adopt, MakeCopy};
 use protocol::messages::data::{MAX_READ_BYTES, ReportDamage};
 use protocol::messages::replication::Fetch;
 use protocol::{ChunkDigest, Holder, Refusal};
 
-use super::{RepairState, adopt_locked};
+use super::adopt_locked;
 use crate::server::Server;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,7 +30,7 @@ pub async fn make_copy(server: Arc<Server>, request: MakeCopy) -> Result<(), Ref
 async fn copy(server: &Server, request: &MakeCopy) -> Result<(), Refusal> {
     let (began, chunk) = (runtime::now(), &request.adopt);
     let store = server.disk(chunk.disk)?;
-    let deadline = began + QUEUE_TIMEOUT + request.pace.delay();
+    let deadline = began + QUEUE_TIMEOUT + request.spread_over;
     let busy = |_| Refusal::Unavailable("the server is busy with earlier copies".to_owned());
     let guard = server.repair.chunk_locks.lock(chunk.disk, chunk.handle);
     let guard = runtime::timeout_at(deadline, guard).await.map_err(busy)?;
@@ -43,19 +43,16 @@ async fn copy(server: &Server, request: &MakeCopy) -> Result<(), Refusal> {
         Ok(false) | Err(Refusal::DiskFailed(_)) => {}
         Err(refusal) => return Err(refusal),
     }
-    let RepairState { paced_copy_permits, urgent_copy_permits, .. } = &server.repair;
-    let permits = if request.pace == Pace::UNTHROTTLED { urgent_copy_permits } else { paced_copy_permits };
+    let permits =
+        if request.is_urgent { &server.repair.urgent_copy_permits } else { &server.repair.copy_permits };
     let _permit =
         runtime::timeout_at(deadline, permits.acquire()).await.map_err(busy)?.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.digest).await?;
     let mut fetcher = FrameFetcher::new(server, request);
     while incoming.written_bytes() < chunk.digest.length as usize {
         let frames = fetcher.next_frames().await?;
-        // The disk's queue keeps a copy from slowing appends. This pace is the limit on repair as a whole.
-        if let Pace::SpreadOver(time) = request.pace {
-            let share_done = incoming.written_bytes() as f64 / f64::from(chunk.digest.length);
-            runtime::sleep_until(began + time.mul_f64(share_done)).await;
-        }
+        let share_done = incoming.written_bytes() as f64 / f64::from(chunk.digest.length);
+        runtime::sleep_until(began + request.spread_over.mul_f64(share_done)).await;
         incoming.write(frames).await?;
     }
     Ok(incoming.finish().await?)

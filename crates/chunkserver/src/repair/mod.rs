@@ -1,6 +1,7 @@
 //! The coordinator's requests for replicas that are no longer written: adopt, examine, copy, scrub, audit and discard.
 //!
-//! The coordinator decides what is done, and how fast. Nothing here acts unasked.
+//! The coordinator decides what is done, and how fast. Nothing here acts unasked, and it is each disk's queue that keeps
+//! this work from slowing appends.
 
 mod checks;
 mod chunk_locks;
@@ -33,8 +34,8 @@ pub(crate) struct RepairState {
     chunk_locks: ChunkLocks,
     /// Copies have connections of their own, so that no batch waits behind one.
     sources: Pool,
-    paced_copy_permits: Semaphore,
-    /// A chunk that is down to one copy doesn't wait for copies that are throttled.
+    copy_permits: Semaphore,
+    /// A chunk that is down to one copy doesn't wait for the others.
     urgent_copy_permits: Semaphore,
     /// The last replica scrubbed on each disk, locked for as long as a scrub of it is under way.
     scrubbed_to: Mutex<BTreeMap<DiskId, Arc<tokio::sync::Mutex<Option<Handle>>>>>,
@@ -46,7 +47,7 @@ impl RepairState {
         Self {
             chunk_locks: ChunkLocks::new(config.adopts_remembered),
             sources: Pool::new(identity),
-            paced_copy_permits: Semaphore::new(config.copies_at_once),
+            copy_permits: Semaphore::new(config.copies_at_once),
             urgent_copy_permits: Semaphore::new(config.copies_at_once),
             scrubbed_to: Mutex::default(),
             checks: CheckQueue::default(),

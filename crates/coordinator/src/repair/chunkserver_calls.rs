@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use protocol::messages::chunkserver_control::{Adopt, Discard, MakeCopy, Pace};
+use protocol::messages::chunkserver_control::{Adopt, Discard, MakeCopy};
 use protocol::{Addr, Handle, Refusal, Request, Version};
 use rpc::CallError;
 
@@ -105,7 +105,8 @@ pub async fn copy(
     version: Version,
     to: Move,
     sources: &[DiskNumber],
-    pace: Pace,
+    spread_over: Duration,
+    is_urgent: bool,
 ) -> Result<(), CopyError> {
     let mut outcome = Ok(());
     for attempt in 0..COMMIT_ATTEMPTS {
@@ -114,8 +115,8 @@ pub async fn copy(
             (AdoptRequest::new(catalog, handle, version, to.target), sources)
         });
         let request = request.ok_or(CopyError::Gone)?;
-        let make_copy = MakeCopy { adopt: request.adopt.clone(), sources, pace };
-        if let Err(error) = call(leader, &request.addr, to.target, &make_copy, pace.delay()).await {
+        let make_copy = MakeCopy { adopt: request.adopt.clone(), sources, spread_over, is_urgent };
+        if let Err(error) = call(leader, &request.addr, to.target, &make_copy, spread_over).await {
             runtime::cover("a copy failed");
             tracing::debug!(%handle, to = %request.addr, %error, "a copy failed");
             leader.repair.totals.lock().failed_copies += 1;

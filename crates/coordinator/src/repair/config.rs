@@ -24,10 +24,6 @@ pub struct Config {
     pub concurrent_copies_max: usize,
     /// A replication scan queues this many chunks at each priority. The next scan finds the rest.
     pub queued_chunks_max: usize,
-    /// Yielding to appends never takes a budget below this.
-    pub bytes_per_second_min: u64,
-    /// Appends that sync this quickly don't count as slowed, however much quicker they were.
-    pub throttle_latency_min: Duration,
 
     /// How often each disk gets a routine audit. The interval is longer if the chunk table is large.
     pub audit_interval: Duration,
@@ -53,8 +49,6 @@ impl Default for Config {
             copies_per_disk_max: 4,
             concurrent_copies_max: 4096,
             queued_chunks_max: 1 << 18,
-            bytes_per_second_min: 8_000_000,
-            throttle_latency_min: Duration::from_millis(20),
             audit_interval: Duration::from_secs(30),
             concurrent_audits_max: 256,
             chunks_per_entry: 512,

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::Handle;
-use protocol::messages::chunkserver_control::Pace;
 use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -54,7 +53,7 @@ struct CopyJob {
     row: Row,
     to: Move,
     sources: Vec<DiskNumber>,
-    pace: Pace,
+    spread_over: Duration,
     priority: Priority,
     /// How many of the chunk's copies have failed in a row.
     failures: u32,
@@ -189,9 +188,9 @@ impl CopyScheduler {
         }
         let bytes = row.digest().length.into();
         cycle.budget.spend(&transfer, bytes, now);
-        let pace = Pace::SpreadOver(cycle.budget.duration_of(&transfer, bytes).min(COPY_PACING_MAX));
+        let spread_over = cycle.budget.duration_of(&transfer, bytes).min(COPY_PACING_MAX);
         let failures = retry.map_or(0, |retry| retry.failures);
-        NextAction::Start(CopyJob { handle, row: *row, to, sources, pace, priority, failures })
+        NextAction::Start(CopyJob { handle, row: *row, to, sources, spread_over, priority, failures })
     }
 
     fn finish(&mut self, job: &CopyJob, outcome: Result<(), String>, retry_interval: Duration) {
@@ -220,7 +219,16 @@ impl CopyJob {
 
     async fn run(self, leader: Arc<Leader>) {
         let Self { handle, row, to, .. } = self;
-        let copy = chunkserver_calls::copy(&leader, handle, row.version, to, &self.sources, self.pace);
+        let is_urgent = self.priority == Priority::LastCopy;
+        let copy = chunkserver_calls::copy(
+            &leader,
+            handle,
+            row.version,
+            to,
+            &self.sources,
+            self.spread_over,
+            is_urgent,
+        );
         let outcome = if self.priority <= Priority::UnderReplicated {
             chunkserver_calls::unless_target_stalls(&leader, to.target, &self.sources, self.failures, copy)
                 .await

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use protocol::messages::chunkserver_control::{Examine, Pace};
+use protocol::messages::chunkserver_control::Examine;
 use protocol::{ChunkDigest, ChunkIndex, Handle, Incarnation, LeaseId, Version};
 
 use super::chunkserver_calls::{self, AdoptRequest, CopyError};
@@ -248,12 +248,16 @@ impl ChunkRecovery {
         let target = target.ok_or(chunkserver_calls::NO_TARGET)?;
         let to = Move { target, replaces: self.holder_replaced_by(leader, target, row) };
         self.failed_target = Some(target);
-        // A third copy yields to appends: a dead server leaves an open chunk in each of its leases, just when their
-        // writers have a backlog.
-        let can_wait = self.confirmed.len() == 2;
-        let pace =
-            if can_wait { Pace::YieldFor(leader.config.repair.request_timeout) } else { Pace::UNTHROTTLED };
-        let copy = chunkserver_calls::copy(leader, self.handle, self.version, to, &sources, pace);
+        let is_urgent = self.confirmed.len() < 2;
+        let copy = chunkserver_calls::copy(
+            leader,
+            self.handle,
+            self.version,
+            to,
+            &sources,
+            Duration::ZERO,
+            is_urgent,
+        );
         let copied = chunkserver_calls::unless_target_stalls(
             leader,
             target,

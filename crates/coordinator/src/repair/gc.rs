@@ -16,8 +16,8 @@ pub const DISCARD_BATCH_BYTES: u32 = 256 << 20;
 /// Deleting this many bytes takes as much of the budget as copying one.
 const DELETIONS_PER_COPY: u64 = 3;
 
-/// Charges deletions to the budget while it is throttled. Freeing blocks holds up a disk's syncs, and a server that
-/// returns after its chunks were re-replicated has all its replicas to delete.
+/// Charges deletions to the budget while the disk takes appends. Freeing blocks holds up its syncs in a way that its
+/// queue can't see, and a server that returns after its chunks were re-replicated has all its replicas to delete.
 pub async fn throttle_discards(leader: &Leader, disk: DiskNumber, unwanted: &[Handle]) {
     let (catalog, status_table) = leader.repair.cached_disk_status(leader);
     let excess_bytes = |handle: &Handle| match catalog.classify_replica(disk, *handle) {
@@ -28,8 +28,10 @@ pub async fn throttle_discards(leader: &Leader, disk: DiskNumber, unwanted: &[Ha
     };
     let bytes: u64 = unwanted.iter().map(excess_bytes).sum();
     drop(catalog);
-    // A full cluster has no appends and so no throttle, and this never keeps it full.
-    if bytes > 0 && leader.repair.budget.lock().yielded_to().is_some() {
+    // A full disk takes no appends, so this never keeps it full.
+    let has_appends =
+        leader.registry.read().disk_report(disk).is_some_and(|it| it.append_bytes_per_second > 0);
+    if bytes > 0 && has_appends {
         let transfer = Transfer { from: status_table.status(disk).location, to: None, urgent: false };
         leader.repair.wait_for_budget(leader, &transfer, bytes / DELETIONS_PER_COPY).await;
     }

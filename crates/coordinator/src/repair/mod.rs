@@ -4,7 +4,6 @@
 //! |---|---|
 //! | [`finalize_seals`] | Brings a chunk that was just sealed to three holders, at once |
 //! | [`scan`], [`copy_scheduler`] | Find the chunks that need a copy, and copy them by [`priority`] within the [`budget`] |
-//! | [`append_latency`] | Cuts that budget while appends are slowed |
 //! | [`audit`], [`reconcile`] | Compare each disk with the chunk table, and add or remove holders where they differ |
 //! | [`gc`] | Discards orphan and excess replicas |
 //! | [`scrub`] | Has every replica read now and then |
@@ -15,7 +14,6 @@
 //!
 //! Locks are taken in this order: the catalog, `scheduler`, `budget`, the registry, then any other.
 
-mod append_latency;
 mod audit;
 mod budget;
 mod call_timeouts;
@@ -90,7 +88,7 @@ impl Repair {
             pending_seals: Mutex::default(),
             scheduler: Mutex::default(),
             scheduler_changed: Notify::new(),
-            budget: Mutex::new(Budget::new(limits, config, runtime::now())),
+            budget: Mutex::new(Budget::new(limits)),
             audits: Mutex::default(),
             totals: Mutex::default(),
             purge_queue: FairQueue::new(1),
@@ -128,8 +126,10 @@ impl Repair {
         )
     }
 
-    fn try_spend(&self, transfer: &Transfer, bytes: u64) -> bool {
+    fn try_spend(&self, leader: &Leader, transfer: &Transfer, bytes: u64) -> bool {
+        let limits = leader.read(Catalog::limits);
         let (mut budget, now) = (self.budget.lock(), runtime::now());
+        budget.limits = limits;
         let is_allowed = budget.allows(transfer, now);
         if is_allowed {
             budget.spend(transfer, bytes, now);
@@ -141,7 +141,7 @@ impl Repair {
     async fn wait_for_budget(&self, leader: &Leader, transfer: &Transfer, bytes: u64) -> bool {
         let config = &leader.config.repair;
         let deadline = runtime::now() + config.request_timeout;
-        while !self.try_spend(transfer, bytes) {
+        while !self.try_spend(leader, transfer, bytes) {
             if runtime::now() >= deadline {
                 return false;
             }
@@ -156,7 +156,6 @@ pub(crate) fn start(leader: &Arc<Leader>) {
     leader.spawn(finalize_seals::finalize_loop(leader.clone()));
     leader.spawn(scan::scan_loop(leader.clone()));
     leader.spawn(copy_scheduler::scheduler_loop(leader.clone()));
-    leader.spawn(append_latency::throttle_loop(leader.clone()));
     leader.spawn(audit::audit_loop(leader.clone()));
     leader.spawn(scrub::scrub_loop(leader.clone()));
     leader.spawn(expiry::expiry_loop(leader.clone()));

@@ -108,7 +108,6 @@ pub async fn get_repair_info(
     }
     let copies_under_way = repair.scheduler.lock().copies_under_way() as u64;
     let disks_to_reconcile = repair.audits.lock().outstanding() as u64;
-    let yielded_to = repair.budget.lock().yielded_to();
     let unreadable_frames = repair.unreadable_frames.lock().list(&catalog);
     Ok(RepairInfo {
         replication,
@@ -118,7 +117,6 @@ pub async fn get_repair_info(
         rebalancing: catalog.disks().any(|(disk, _)| catalog.is_awaiting_rebalance(disk))
             || (!status_table.underfilled.is_empty() && copies_under_way > 0),
         limits,
-        yielded_to,
         totals: *repair.totals.lock(),
         stuck: stuck.into_iter().collect(),
         unreadable_frames,

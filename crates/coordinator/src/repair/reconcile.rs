@@ -155,7 +155,7 @@ async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle
         return Resolution::Discard;
     }
     if health.holder_liveness()[1].is_up() {
-        // The read takes the place of a copy, so it is charged as one, which lets a throttled budget grow.
+        // The read takes the place of a copy, so it is charged as one.
         let transfer = Transfer {
             from: status_table.status(disk).location,
             to: Some(status_table.status(disk).location),

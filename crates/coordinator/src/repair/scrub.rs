@@ -70,7 +70,7 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
         for (_, disk, rate) in due {
             let transfer = Transfer { from: status_table.status(disk).location, to: None, urgent: false };
             let bytes = (rate * config.tick_interval.as_secs_f64() * 2.0) as u64;
-            if leader.repair.try_spend(&transfer, bytes) {
+            if leader.repair.try_spend(&leader, &transfer, bytes) {
                 states.lock().insert(disk, ScrubState::Running);
                 let (task_leader, states) = (leader.clone(), states.clone());
                 leader.spawn(async move {

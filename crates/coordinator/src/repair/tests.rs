@@ -1,11 +1,9 @@
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::messages::housekeeping::Limits;
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
 use runtime::Instant;
 
-use super::Config;
 use super::budget::{Budget, Transfer};
 use super::disk_status::Liveness::{self, Destroyed, Draining, InGrace, Lost, Unknown, Up};
 use super::disk_status::{DiskStatus, DiskStatusTable, NetworkLocation};
@@ -121,11 +119,11 @@ struct BudgetHarness {
 
 impl BudgetHarness {
     fn new(limits: Limits) -> Self {
-        Self { budget: Budget::new(limits, &Config::default(), Instant::BOOT), now: Instant::BOOT }
+        Self { budget: Budget::new(limits), now: Instant::BOOT }
     }
 
-    /// Gives the MB copied in a second, during which servers 1 and 2 report `latency_ms`, if any.
-    fn second(&mut self, transfers: &[Transfer], latency_ms: Option<u64>) -> u64 {
+    /// Gives the MB copied in a second.
+    fn second(&mut self, transfers: &[Transfer]) -> u64 {
         let mut copied = 0;
         for _ in 0..50 {
             self.now = self.now + Duration::from_millis(20);
@@ -136,13 +134,11 @@ impl BudgetHarness {
                 }
             }
         }
-        let report = |server| Some((ServerNumber(server), Duration::from_millis(latency_ms?)));
-        self.budget.adjust(&[1, 2].into_iter().filter_map(report).collect::<BTreeMap<_, _>>(), self.now);
         copied
     }
 
-    fn run_for(&mut self, transfers: &[Transfer], latency_ms: Option<u64>, seconds: usize) -> u64 {
-        (0..seconds).map(|_| self.second(transfers, latency_ms)).last().unwrap()
+    fn run_for(&mut self, transfers: &[Transfer], seconds: usize) -> u64 {
+        (0..seconds).map(|_| self.second(transfers)).last().unwrap()
     }
 }
 
@@ -158,33 +154,13 @@ fn each_budget_binds_and_is_used_in_full() {
         (Limits { rack: Some(50 * MB), ..Limits::NONE }, 100),
         (Limits { cluster: Some(50 * MB), ..Limits::NONE }, 50),
     ] {
-        assert!(
-            BudgetHarness::new(limits).run_for(&transfers, None, 3).abs_diff(expected_mb) <= 3,
-            "{limits:?}"
-        );
+        assert!(BudgetHarness::new(limits).run_for(&transfers, 3).abs_diff(expected_mb) <= 3, "{limits:?}");
     }
 }
 
 #[test]
 fn a_limit_of_zero_stops_all_but_a_last_copy() {
     let mut harness = BudgetHarness::new(Limits { cluster: Some(0), ..Limits::default() });
-    assert_eq!(harness.run_for(&[transfer(1, 2)], None, 3), 0);
-    assert!(harness.run_for(&[Transfer { urgent: true, ..transfer(1, 2) }], None, 3) > 0);
-}
-
-#[test]
-fn repair_takes_the_slack_and_gives_it_back_when_appends_slow_down() {
-    let (mut harness, transfers) = (BudgetHarness::new(Limits::default()), [transfer(1, 2)]);
-    harness.run_for(&[], Some(12), 5);
-    assert!(harness.second(&transfers, Some(12)) < 50);
-    assert!(harness.run_for(&transfers, Some(12), 10) >= 99);
-    assert!((1..=10).contains(&harness.run_for(&transfers, Some(60), 6)));
-    assert!(harness.run_for(&transfers, None, 2) >= 99);
-}
-
-#[test]
-fn slowness_that_repair_did_not_cause_becomes_the_new_baseline() {
-    let (mut harness, transfers) = (BudgetHarness::new(Limits::default()), [transfer(1, 2)]);
-    harness.run_for(&[], Some(5), 5);
-    assert!(harness.run_for(&transfers, Some(100), 40) >= 99);
+    assert_eq!(harness.run_for(&[transfer(1, 2)], 3), 0);
+    assert!(harness.run_for(&[Transfer { urgent: true, ..transfer(1, 2) }], 3) > 0);
 }

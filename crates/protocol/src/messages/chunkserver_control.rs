@@ -75,26 +75,10 @@ pub struct MakeCopy {
     pub adopt: Adopt,
     /// The first is used until it fails or gives a bad frame, then the next, and so on in a cycle.
     pub sources: Vec<Holder>,
-    pub pace: Pace,
-}
-
-/// How a copy is throttled, so that it doesn't slow appends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Pace {
-    /// Take at least this long, so that the disks see a trickle and not a burst.
-    SpreadOver(Duration),
-    /// Go as fast as the target's disk can without slowing its appends. After this long, go unthrottled.
-    YieldFor(Duration),
-}
-
-impl Pace {
-    pub const UNTHROTTLED: Self = Self::SpreadOver(Duration::ZERO);
-
-    /// The most that it adds to a copy's time.
-    pub fn delay(self) -> Duration {
-        let (Self::SpreadOver(time) | Self::YieldFor(time)) = self;
-        time
-    }
+    /// The copy takes at least this long, so that it keeps to repair's budgets and isn't a burst on the network.
+    pub spread_over: Duration,
+    /// The chunk has at most one good replica, so the copy doesn't wait for others that the server is making.
+    pub is_urgent: bool,
 }
 
 /// Asks for the verified prefix of a sealed chunk's replica, in order to seal it again (S13).

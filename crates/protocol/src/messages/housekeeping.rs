@@ -124,8 +124,6 @@ pub struct RepairInfo {
     pub disks_to_reconcile: u64,
     pub rebalancing: bool,
     pub limits: Limits,
-    /// What the cluster's budget has been cut to for the sake of appends, in bytes a second.
-    pub yielded_to: Option<u64>,
     pub totals: RepairTotals,
     /// Why chunks that need work aren't getting it, and how many each reason holds up.
     pub stuck: Vec<(String, u64)>,
@@ -170,22 +168,15 @@ pub struct Limits {
     /// Into each rack, and again out of it.
     pub rack: Option<u64>,
     pub cluster: Option<u64>,
-    /// Use less than the budgets when appends slow down.
-    pub yield_to_appends: bool,
 }
 
 impl Limits {
-    pub const NONE: Self = Self { server: None, rack: None, cluster: None, yield_to_appends: false };
+    pub const NONE: Self = Self { server: None, rack: None, cluster: None };
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self {
-            server: Some(100_000_000),
-            rack: Some(1_000_000_000),
-            cluster: Some(20_000_000_000),
-            yield_to_appends: true,
-        }
+        Self { server: Some(100_000_000), rack: Some(1_000_000_000), cluster: Some(20_000_000_000) }
     }
 }
 

@@ -60,10 +60,7 @@ pub struct Limit {
     /// The limit into each rack, and again out of it
     #[arg(long, value_name = "RATE", value_parser = rate)]
     rack: Option<Rate>,
-    /// Whether to use less than the limits when appends slow down
-    #[arg(long = "yield", value_name = "on|off", value_parser = clap::builder::BoolishValueParser::new())]
-    yield_to_appends: Option<bool>,
-    /// Start from no limits and no yielding: as fast as the disks go
+    /// Start from no limits: as fast as the disks go
     #[arg(long, conflicts_with = "reset")]
     off: bool,
     /// Start from the defaults
@@ -140,7 +137,6 @@ impl Limit {
             server: self.server.map_or(base.server, |rate| rate.0),
             rack: self.rack.map_or(base.rack, |rate| rate.0),
             cluster: self.total.map_or(base.cluster, |rate| rate.0),
-            yield_to_appends: self.yield_to_appends.unwrap_or(base.yield_to_appends),
         };
         if limits != before {
             client.change(&SetLimits(limits)).await?;
@@ -182,8 +178,7 @@ fn show_rate(bytes: u64) -> String {
 fn show_limits(limits: &Limits) -> String {
     let [server, rack, cluster] = [limits.server, limits.rack, limits.cluster]
         .map(|limit| limit.map_or("no limit".to_owned(), show_rate));
-    let yielding = if limits.yield_to_appends { "yielding" } else { "not yielding" };
-    format!("{server} a server, {rack} a rack, {cluster} in all; {yielding} to appends")
+    format!("{server} a server, {rack} a rack, {cluster} in all")
 }
 
 fn print(info: &RepairInfo) -> Result<()> {
@@ -191,7 +186,6 @@ fn print(info: &RepairInfo) -> Result<()> {
     let [under, unavailable, one_copy, in_grace] =
         [replication.under_replicated, replication.unavailable, replication.one_copy, replication.in_grace]
             .map(show_count);
-    let yielded = info.yielded_to.map(|rate| format!(", for now to {}", show_rate(rate)));
     let rebalancing = if info.rebalancing { "; rebalancing" } else { "" };
     let lines = [
         ("state", if is_done(info) { "nothing to do" } else { "work to do" }.to_owned()),
@@ -216,7 +210,7 @@ fn print(info: &RepairInfo) -> Result<()> {
                 info.copies_under_way, info.provisional_seals, info.disks_to_reconcile
             ),
         ),
-        ("limits", show_limits(&info.limits) + &yielded.unwrap_or_default()),
+        ("limits", show_limits(&info.limits)),
         (
             "since the election",
             format!(

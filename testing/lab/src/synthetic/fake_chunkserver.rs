@@ -13,7 +13,7 @@ use coordinator_client::CoordinatorClient;
 use parking_lot::Mutex;
 use protocol::inventory::{Bucket, Item, Listing};
 use protocol::messages::chunkserver_control::{
-    Adopt, Audit, Discard, Fence, FenceReply, MakeCopy, NotifyLease, Pace, Scrub, Scrubbed,
+    Adopt, Audit, Discard, Fence, FenceReply, MakeCopy, NotifyLease, Scrub, Scrubbed,
 };
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, HeartbeatReply, Register};
 use protocol::{Addr, ChunkIndex, ChunkSize, DiskId, Handle, Incarnation, LogPosition, Offset, Refusal};
@@ -196,9 +196,7 @@ impl FakeChunkserver {
 
     async fn copy(self: Arc<Self>, order: MakeCopy) -> Result<(), Refusal> {
         let Adopt { handle, version, digest, .. } = order.adopt;
-        if let Pace::SpreadOver(time) = order.pace {
-            runtime::sleep(time).await;
-        }
+        runtime::sleep(order.spread_over).await;
         self.changes.lock().insert(handle, Some(Item { handle, version, length: digest.length }));
         Ok(())
     }

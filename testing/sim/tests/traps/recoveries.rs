@@ -1,6 +1,6 @@
 //! States that the cluster was once stuck in. The liveness phase fails if it doesn't get out of them by itself.
 
-use protocol::messages::chunkserver_control::{Adopt, MakeCopy, Pace};
+use protocol::messages::chunkserver_control::{Adopt, MakeCopy};
 use protocol::messages::housekeeping::ListServers;
 use protocol::{LeaderEpoch, LogIndex, LogPosition};
 use sim_runtime::{CpuQuota, Hang};
@@ -74,7 +74,12 @@ fn disks_that_each_have_more_than_a_page_of_excess_replicas_do_not_wait_for_each
                 let log_position = LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0) };
                 let (handle, version, digest) = (chunk.handle, chunk.version, chunk.digest);
                 let adopt = Adopt { log_position, disk: fourth.disks[0].disk, handle, version, digest };
-                let order = MakeCopy { adopt, sources: chunk.holders, pace: Pace::UNTHROTTLED };
+                let order = MakeCopy {
+                    adopt,
+                    sources: chunk.holders,
+                    spread_over: Default::default(),
+                    is_urgent: true,
+                };
                 client.call_server(&fourth.addr, &order, 5 * SECOND).await.unwrap();
             }
         }
