@@ -6,7 +6,7 @@ use std::path::Path;
 
 use protocol::Handle;
 use protocol::frame::{self, BadFrame, Header};
-use runtime::disk::{self, BLOCK_BYTES, Mode};
+use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 
 use super::format::{Extent, Table};
 use crate::identity::Identity;
@@ -16,6 +16,8 @@ use crate::span::{SECTOR_BYTES, read_until_error};
 /// How many commit groups may be in flight, and so how many at a segment's end a crash can have torn.
 pub const GROUPS_IN_FLIGHT_MAX: usize = 2;
 const PIECE_BYTES: usize = 4 << 20;
+/// After a group this long, the next table is read by itself. Shorter groups are quicker to read through than to skip.
+const LONG_GROUP_BYTES: usize = 128 << 10;
 
 pub struct Recovered {
     pub extents: Vec<(Handle, Extent)>,
@@ -40,13 +42,13 @@ pub async fn read_index(dir: &Path, segment: SegmentId) -> Option<Vec<(Handle, E
     extents_in_index(segment, &disk::read(&segment.index_path(dir)).await.ok()??)
 }
 
-/// Reads a whole segment as it would be after a power cut. Fails if it is the disk that can't be read, and not a sector.
+/// Reads a segment as it would be after a power cut. Fails if it is the disk that can't be read, and not a sector.
 pub async fn read_segment(dir: &Path, segment: SegmentId) -> io::Result<Recovered> {
     let file = disk::open(&segment.path(dir), Mode::ReadDirect).await?;
     // The last process may have died in a write. What is found here may be reported, so it has to stay.
     file.sync().await?;
     let length = file.length().await?.min(u32::MAX.into()) as usize;
-    let (mut bytes, mut bad_sectors) = (Vec::new(), Vec::new());
+    let (mut bytes, mut bad_sectors) = (read_tables(&*file, segment, length).await, Vec::new());
     while bytes.len() < length {
         let end = length.min(bytes.len() + PIECE_BYTES);
         let (piece, error) = read_until_error(&*file, bytes.len() as u64, end - bytes.len()).await;
@@ -63,6 +65,34 @@ pub async fn read_segment(dir: &Path, segment: SegmentId) -> io::Result<Recovere
         }
     }
     Ok(recover(segment, &bytes, &bad_sectors))
+}
+
+/// Follows a segment's tables for as long as they are sound, and returns the segment up to the groups that may be torn.
+/// It may have zeros in place of their frames, which a start has no need of.
+async fn read_tables(file: &dyn File, segment: SegmentId, length: usize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let (mut last, mut wanted_bytes) = (Table::default(), BLOCK_BYTES);
+    while let offset = last.end as usize
+        && offset < length
+    {
+        let rest = bytes.get(offset..).unwrap_or_default();
+        let table_bytes = Table::claimed_bytes(rest, segment).unwrap_or(BLOCK_BYTES);
+        if rest.len() < table_bytes {
+            bytes.resize(bytes.len().max(offset), 0);
+            let piece_bytes = wanted_bytes.max(table_bytes).min(length - bytes.len());
+            match file.read_at(bytes.len() as u64, piece_bytes).await {
+                Ok(piece) if !piece.is_empty() => bytes.extend_from_slice(&piece),
+                _ => break,
+            }
+            continue;
+        }
+        let Some(table) = table_at(segment, &bytes, offset) else { break };
+        let is_long = table.end as usize - offset >= LONG_GROUP_BYTES;
+        wanted_bytes = if is_long { BLOCK_BYTES } else { LONG_GROUP_BYTES };
+        last = table;
+    }
+    bytes.truncate(last.previous_offset as usize);
+    bytes
 }
 
 /// `bytes` has zeros for the sectors that begin at `bad_sectors`.
@@ -103,10 +133,12 @@ fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[usize]) -> Recovered
 }
 
 fn next_table(segment: SegmentId, bytes: &[u8], from: usize) -> Option<Table> {
-    (from..bytes.len()).step_by(BLOCK_BYTES).find_map(|offset| {
-        let table = Table::decode(&bytes[offset..], segment)?;
-        (table.offset as usize == offset && table.end > table.offset).then_some(table)
-    })
+    (from..bytes.len()).step_by(BLOCK_BYTES).find_map(|offset| table_at(segment, bytes, offset))
+}
+
+fn table_at(segment: SegmentId, bytes: &[u8], offset: usize) -> Option<Table> {
+    let table = Table::decode(&bytes[offset..], segment)?;
+    (table.offset as usize == offset && table.end > table.offset).then_some(table)
 }
 
 /// The parts of an extent that are whole frames. Where a write was torn, the rest is left from the segment's earlier use,
