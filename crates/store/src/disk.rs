@@ -138,6 +138,15 @@ impl Disk {
         ReplicaGuard { disk: self, handle }
     }
 
+    /// Like [`lock`](Self::lock), but doesn't wait while another holds the lock of an open replica.
+    pub async fn lock_unless_closing(&self, handle: Handle) -> Option<ReplicaGuard<'_>> {
+        let poll = |state: &mut State| {
+            let is_ours = state.locked.insert(handle);
+            (is_ours || state.is_open(handle)).then_some(is_ours)
+        };
+        self.until(poll).await.then(|| ReplicaGuard { disk: self, handle })
+    }
+
     /// Closes a replica, and waits until nothing more will be appended to it.
     pub async fn close(&self, handle: Handle) {
         self.step(|state| state.close(handle));

@@ -136,7 +136,11 @@ async fn write_share(
     mut share: Share,
 ) -> Result<(), StoreError> {
     loop {
-        let _guard = disk.lock(handle).await;
+        // Whoever locks an open replica waits for its appends, which a forced drain holds up.
+        let Some(_guard) = disk.lock_unless_closing(handle).await else {
+            runtime::cover("a drain passes over a replica that is being closed");
+            return Ok(());
+        };
         let name = disk
             .state()
             .replicas

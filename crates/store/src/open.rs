@@ -33,6 +33,7 @@ pub struct Contents {
     pub has_rot: bool,
     /// Files that hold nothing of any replica.
     leftovers: Vec<PathBuf>,
+    damaged_indexes: Vec<PathBuf>,
     /// The older of two files for one chunk, which a crash can leave.
     superseded: Vec<ReplicaName>,
 }
@@ -60,8 +61,13 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     }
 
     let space = disk::space(dir).await.map_err(failed)?;
-    let Contents { replicas, mut log, has_rot, leftovers, superseded } =
+    let Contents { replicas, mut log, has_rot, leftovers, damaged_indexes, superseded } =
         read_contents(dir).await.map_err(failed)?;
+    // An index lacks the appends that were never confirmed. Now that they may be sealed, it must never read again.
+    for path in damaged_indexes {
+        disk::remove(&path).await.map_err(failed)?;
+        disk::sync_dir(&dir.join(LOG)).await.map_err(failed)?;
+    }
     log.segment_bytes = config.segment_bytes_on(space);
     let mut state = State::new(identity, replicas, log, space, &config, runtime::now());
     state.wants_scrub = has_rot;
@@ -89,6 +95,7 @@ pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
         log,
         has_rot: false,
         leftovers: Vec::new(),
+        damaged_indexes: Vec::new(),
         superseded: Vec::new(),
     };
     let file_lengths = contents.find_files(dir).await?;
@@ -154,6 +161,9 @@ impl Contents {
             let (stage, extents) = match index {
                 Some(extents) => (Stage::Indexed, extents),
                 None => {
+                    if entries.iter().any(|entry| id.index_path(dir).ends_with(&entry.name)) {
+                        self.damaged_indexes.push(id.index_path(dir));
+                    }
                     let recovered = log::read_segment(dir, id).await?;
                     self.has_rot |= recovered.has_rot || recovered.is_incomplete;
                     (

@@ -51,7 +51,6 @@ pub async fn adopt(
     disk.change(|state| {
         let (replica, _) = state.locked_replica(handle);
         replica.version = version;
-        replica.may_be_short = false;
         // This is kept for retries of the request only. Asking again and again doesn't keep an old scan alive.
         let (now, renewed) = (runtime::now(), runtime::now() + VERIFIED_LIFETIME);
         let expires = replica
@@ -102,6 +101,8 @@ async fn cut_and_rename(
     let name = disk.change(|state| {
         let (replica, log) = state.locked_replica(guard.handle);
         replica.cut(length, log);
+        // A part of the log that reads again must not lengthen it from here on.
+        replica.may_be_short = false;
         replica.name
     });
     let path = name.path(&disk.dir);

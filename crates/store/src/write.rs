@@ -72,8 +72,12 @@ pub async fn create_replica_files(disk: Arc<Disk>) {
             Ok(()) => disk.sync_chunks_directory().await,
             failed => failed,
         };
-        disk.step(|state| wanted.into_iter().for_each(|handle| state.handle_created(handle, &result)));
+        let unwanted: Vec<_> =
+            disk.step(|state| wanted.into_iter().filter(|it| !state.handle_created(*it, &result)).collect());
         submit(&disk);
+        for handle in unwanted {
+            remove_leftover(&path(handle)).await;
+        }
     }
 }
 
@@ -82,7 +86,10 @@ pub async fn prepare_segments(disk: Arc<Disk>) {
     loop {
         let poll = |state: &mut State| {
             let is_wanted = !state.log.has_spare() && state.write_error.is_none();
-            is_wanted.then(|| (state.log.take_number(), state.log.take_for_reuse()))
+            is_wanted.then(|| {
+                let is_idle = state.log.is_idle(&disk.config, runtime::now());
+                (state.log.take_number(), if is_idle { None } else { state.log.take_for_reuse() })
+            })
         };
         let (number, dead) = disk.until(poll).await;
         match prepare_segment(&disk, SegmentId { number, salt: runtime::random() }, dead).await {

@@ -104,6 +104,10 @@ fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[usize]) -> Recovered
         let claimed = bytes.get(offset..).and_then(|bytes| Table::claimed_bytes(bytes, segment));
         is_unreadable(offset..offset + claimed.unwrap_or(1))
     };
+    // Past a table that is torn or rotten, nothing says where the next one is.
+    let may_hide_a_table = |offsets: Range<usize>| {
+        !bad_sectors.is_empty() && offsets.step_by(BLOCK_BYTES).any(is_table_unreadable)
+    };
     let mut groups = Vec::new();
     let (mut expected, mut is_incomplete) = (0, false);
     // How many groups came before the first table that is missing.
@@ -112,13 +116,14 @@ fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[usize]) -> Recovered
         if table.offset as usize > expected {
             runtime::cover("a table of the log is taken from the next");
             first_gap = first_gap.or(Some(groups.len()));
-            is_incomplete |= table.previous_offset as usize != expected && is_table_unreadable(expected);
+            is_incomplete |= table.previous_offset as usize != expected
+                && may_hide_a_table(expected..table.offset as usize);
             groups.push(table.previous_extents);
         }
         expected = table.end as usize;
         groups.push(table.extents);
     }
-    is_incomplete |= is_table_unreadable(expected);
+    is_incomplete |= may_hide_a_table(expected..bytes.len());
 
     let last_groups = groups.split_off(groups.len().saturating_sub(GROUPS_IN_FLIGHT_MAX));
     let mut extents = groups.concat();

@@ -27,8 +27,6 @@ use crate::layout::ReplicaName;
 use crate::log::Extent;
 use crate::{Config, StoreError};
 
-/// A replica that grows past this has the file for its lease's next chunk created, so that no append waits for that.
-const BUSY_REPLICA_BYTES: u32 = 1 << 20;
 /// For how long a seal takes the digest of what was appended on trust, and doesn't read the replica.
 pub const VERIFIED_LIFETIME: std::time::Duration = std::time::Duration::from_secs(30);
 
@@ -80,6 +78,8 @@ pub struct State<W> {
     /// Outcomes that the store's user has yet to take.
     pub appended: Vec<Appended>,
 
+    /// A replica that grows past this has the file for its lease's next chunk created, so that no append waits for that.
+    busy_replica_bytes: u32,
     /// Replicas whose empty files are to be created, and those whose files are durable and have yet to be used.
     pub files_to_create: BTreeSet<Handle>,
     pub unused_files: BTreeSet<Handle>,
@@ -124,6 +124,7 @@ impl<W> State<W> {
             groups: VecDeque::new(),
             started_group_count: 0,
             appended: Vec::new(),
+            busy_replica_bytes: 4 * config.transfer_bytes as u32,
             files_to_create: BTreeSet::new(),
             unused_files: BTreeSet::new(),
             locked: BTreeSet::new(),
@@ -177,7 +178,8 @@ impl<W> State<W> {
                 .ok_or(StoreError::NotAppendable { handle, position })
         });
         match result {
-            Ok(()) if (position..end).contains(&BUSY_REPLICA_BYTES) && handle.index.0 < u32::MAX => {
+            Ok(()) if (position..end).contains(&self.busy_replica_bytes) && handle.index.0 < u32::MAX => {
+                runtime::cover("a replica's file is created ahead");
                 self.files_to_create.insert(handle.lease.handle(handle.index + 1));
                 self.has_news = true;
             }
@@ -202,8 +204,8 @@ impl<W> State<W> {
         }
     }
 
-    /// The empty file of a replica is now durable, or couldn't be made so.
-    pub fn handle_created(&mut self, handle: Handle, result: &Result<(), StoreError>) {
+    /// The empty file of a replica is now durable, or couldn't be made so. Returns whether the file is to be kept.
+    pub fn handle_created(&mut self, handle: Handle, result: &Result<(), StoreError>) -> bool {
         self.files_to_create.remove(&handle);
         match (result, self.appends.lacks_file(handle)) {
             (Ok(()), true) => self.appends.note_file(handle),
@@ -211,6 +213,8 @@ impl<W> State<W> {
             (Err(error), true) => self.abort(handle, error),
             _ => {}
         }
+        self.unused_files.contains(&handle)
+            || self.replicas.get(handle).is_some_and(|replica| replica.name == ReplicaName::first(handle))
     }
 
     /// A file that was created for a lease's next chunk, though the lease has ended before it.

@@ -38,7 +38,8 @@ impl TestStore {
 async fn answer_appends(store: Store, waiters: Arc<Mutex<Waiters>>) {
     loop {
         for appended in store.appended().await {
-            let waiter = waiters.lock().get_mut(&(appended.handle, appended.end)).and_then(VecDeque::pop_front);
+            let waiter =
+                waiters.lock().get_mut(&(appended.handle, appended.end)).and_then(VecDeque::pop_front);
             let _ = waiter.expect("an append has one outcome").send(appended.result);
         }
     }
@@ -63,7 +64,8 @@ pub struct Sample {
 impl Sample {
     pub fn new(index: u32, record_bytes: impl IntoIterator<Item = usize>) -> Self {
         let handle = LeaseId { file: FileId(7), version: LEASED }.handle(ChunkIndex(index));
-        let payload = |(sequence, bytes)| (0..bytes).map(|at: usize| (1 + (at + sequence) % 255) as u8).collect();
+        let payload =
+            |(sequence, bytes)| (0..bytes).map(|at: usize| (1 + (at + sequence) % 255) as u8).collect();
         Self::of(handle, record_bytes.into_iter().enumerate().map(payload))
     }
 

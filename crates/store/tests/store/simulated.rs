@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 
 use futures::future::{Either, select};
-use protocol::{Handle, Version};
 use protocol::messages::heartbeat::DiskHealth;
+use protocol::{Handle, Version};
 use runtime::disk::{self, Mode};
 use sim_runtime::{Machine, Volume};
 use tallyfs_store::{Config, Extent, LOG, ReplicaName, SegmentId, Store, extents_in_segment, replica_path};
