@@ -42,6 +42,17 @@ impl<'a> StoredReplica<'a> {
         files.iter().filter_map(replica).collect()
     }
 
+    /// Flips a bit of one of its bytes, which the loss budget isn't told of.
+    pub fn rot(&self, position: usize) {
+        let places = self.places(position);
+        assert!(!places.is_empty() && places.iter().all(|(path, at)| self.disk.rot(path, *at)));
+    }
+
+    pub fn make_bad_sector(&self, position: usize) {
+        let places = self.places(position);
+        assert!(!places.is_empty() && places.iter().all(|(path, at)| self.disk.make_bad_sector(path, *at)));
+    }
+
     /// Where one of its bytes is: in the log, in its file, or around a drain in both.
     pub fn places(&self, position: usize) -> Vec<Place> {
         let in_log = self.extents.iter().filter_map(|(id, extent)| {

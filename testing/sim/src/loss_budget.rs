@@ -99,9 +99,7 @@ impl Cluster {
         let loss = Loss::Replicas([handle].into());
         assert!(self.loss_budget.borrow_mut().try_lose(&server.addr, loss), "no promise survives this loss");
         let replica = server.stored_replica(handle).expect("there is such a replica");
-        let places = replica.places(position(replica.length));
-        let rotted = places.iter().filter(|(path, position)| replica.disk.rot(path, *position)).count();
-        assert!(rotted > 0, "the replica has no such byte");
+        replica.rot(position(replica.length));
         server.volumes().for_each(|disk| disk.evict());
     }
 }

@@ -215,7 +215,7 @@ impl ConfigRandomizer<'_> {
 
     fn vary_store(&self, config: &mut store::Config, chunk_bytes: usize) {
         config.reserve_bytes = self.0.spread(1..=2048) as u64;
-        config.segment_bytes = self.0.spread(4096..=262_144) as u64;
+        config.segment_bytes = self.0.spread(4096..=2 << 20) as u64;
         self.vary(&mut config.log_bytes, 4096, 1 << 20);
         self.vary(&mut config.log_extents, 1, 100);
         self.vary_ms(&mut config.drain_delay, 50, 5000);

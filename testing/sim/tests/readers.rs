@@ -115,7 +115,9 @@ fn a_read_of_the_last_records_passes_a_trim_of_older_ones_but_its_cursor_passes_
 
 #[test]
 fn a_split_above_a_provisional_seal_does_not_grow_with_the_open_leases() {
-    let settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(1 << 20) };
+    let mut settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(1 << 20) };
+    // A slow disk wouldn't hold up a copy that is served from memory.
+    settings.chunkserver.store.cache_bytes = 0;
     tell(settings, async |cluster, client| {
         set_width(&client, 3).await;
         let writers = one_writer_each(cluster, &client).await;

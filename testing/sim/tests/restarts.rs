@@ -1,6 +1,5 @@
 //! Sealing after every server has restarted, from disks that are slow or have bad sectors (S10).
 
-use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,9 +8,10 @@ use futures::future::join_all;
 use protocol::Lease;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
+use runtime::disk::BLOCK_BYTES;
 use runtime::{now, sleep};
 use sim_runtime::Volume;
-use tallyfs_sim::{Cluster, Node, Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop, StoredReplica};
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
@@ -63,20 +63,22 @@ fn disk(server: &Node) -> &Volume {
     &server.disks[0].1
 }
 
-fn replica_path(server: &Node, lease: &Lease) -> PathBuf {
-    let handle = lease.id.handle(lease.first);
-    store::replica_path(&server.disks[0].0, handle, lease.id.version)
+fn replica<'a>(server: &'a Node, lease: &Lease) -> StoredReplica<'a> {
+    server.stored_replica(lease.id.handle(lease.first)).unwrap()
 }
 
 fn make_frame_unreadable(server: &Node, lease: &Lease, frame: usize) {
-    assert!(disk(server).make_bad_sector(replica_path(server, lease), frame * FRAME_BYTES + 600));
+    replica(server, lease).make_bad_sector(frame * FRAME_BYTES + 600);
 }
 
-/// The journal's bundles are a page each, and the first holds the second record.
-fn make_journal_unreadable(server: &Node, frame: usize) {
-    let (segment, _) =
-        disk(server).files().into_iter().find(|it| store::SegmentId::at(&it.0).is_some()).unwrap();
-    assert!(disk(server).make_bad_sector(segment, (frame - 1) * 4096));
+/// Each frame has a commit group of its own. A table is repeated by the next, so all the later ones go too.
+fn make_tables_unreadable(server: &Node, lease: &Lease, first_frame: usize) {
+    let replica = replica(server, lease);
+    for position in (first_frame * FRAME_BYTES..replica.length).step_by(FRAME_BYTES) {
+        let [(segment, offset)] = replica.places(position).try_into().unwrap();
+        assert!(store::SegmentId::at(&segment).is_some());
+        assert!(disk(server).make_bad_sector(segment, offset / BLOCK_BYTES * BLOCK_BYTES));
+    }
 }
 
 fn while_down(servers: &[Rc<Node>], damage: impl FnOnce()) {
@@ -98,9 +100,9 @@ async fn is_sealed_within(client: &Client, time: Duration) -> bool {
     true
 }
 
-/// Long enough for the journal to be checkpointed, so that no replay writes over a bad sector.
-async fn wait_for_checkpoint() {
-    sleep(4 * SECOND).await;
+/// Long enough for an idle log to be drained.
+async fn wait_for_drain() {
+    sleep(4 * SECOND + SECOND / 10).await;
 }
 
 #[test]
@@ -112,25 +114,41 @@ fn a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption() {
         let mut settings = Settings { disks_by_server: vec![1; 3], files: FILES, ..Settings::plain(1 << 20) };
         // Pieces take as long here as whole ones do on a real disk. The scrubber's reads aren't the subject.
         settings.chunkserver.store.transfer_bytes = 4096 / 16;
+        settings.chunkserver.store.segment_bytes = CHUNK_BYTES as u64;
         settings.coordinator.repair.scrub_bytes_per_second = 1;
         settings
     };
-    tell_on(settings, async |cluster, client| {
-        let fill = async |path: String| {
-            let appender = client.appender(&path).await.unwrap();
-            cluster.append(&appender, vec![b'a'; CHUNK_BYTES].into()).await.unwrap().await.unwrap();
-        };
-        join_all(cluster.files().into_iter().map(|file| fill(file.path))).await;
-        let (slow, open_bytes) = (disk(&cluster.servers[0]), (FILES * CHUNK_BYTES) as u64);
-        while_down(&cluster.servers, || slow.set_read_rate(Some(open_bytes / READ_DURATION.as_secs())));
-        let before = slow.bytes_read();
+    for is_drained in [true, false] {
+        tell_on(settings, async move |cluster, client| {
+            let fill = async |path: String| {
+                let appender = client.appender(&path).await.unwrap();
+                cluster.append(&appender, vec![b'a'; CHUNK_BYTES].into()).await.unwrap().await.unwrap();
+            };
+            join_all(cluster.files().into_iter().map(|file| fill(file.path))).await;
+            if is_drained {
+                while disk(&cluster.servers[0])
+                    .files()
+                    .iter()
+                    .any(|(path, bytes)| store::SegmentId::at(path).is_some() && *bytes > 0)
+                {
+                    sleep(SECOND).await;
+                }
+            }
+            let (slow, open_bytes) = (disk(&cluster.servers[0]), (FILES * CHUNK_BYTES) as u64);
+            while_down(&cluster.servers, || slow.set_read_rate(Some(open_bytes / READ_DURATION.as_secs())));
+            let before = slow.bytes_read();
 
-        assert!(is_sealed_within(&client, READ_DURATION * 3 / 2).await);
-        sleep(10 * SECOND).await;
-        assert!(client.call(&Status).await.unwrap().healthy);
-        let read_bytes = slow.bytes_read() - before;
-        assert!(read_bytes < open_bytes * 11 / 10, "it read {read_bytes} bytes, and holds {open_bytes}");
-    });
+            assert!(is_sealed_within(&client, READ_DURATION * 3 / 2).await);
+            sleep(10 * SECOND).await;
+            assert!(client.call(&Status).await.unwrap().healthy);
+            let read_bytes = slow.bytes_read() - before;
+            let drained_bytes = if is_drained { 0 } else { open_bytes };
+            assert!(
+                read_bytes < open_bytes * 11 / 10 + drained_bytes,
+                "it read {read_bytes} bytes, and holds {open_bytes}"
+            );
+        });
+    }
 }
 
 const PIECE_BYTES: u64 = 10_000;
@@ -139,6 +157,7 @@ const PIECE_BYTES: u64 = 10_000;
 fn small_pieces() -> Settings {
     let mut settings = Settings { disks_by_server: vec![1; 3], files: 30, ..Settings::plain(1 << 20) };
     settings.chunkserver.store.transfer_bytes = PIECE_BYTES as usize / 16;
+    settings.chunkserver.store.segment_bytes = 10 * PIECE_BYTES;
     settings
 }
 
@@ -181,10 +200,10 @@ fn the_scrubber_leaves_a_disk_to_its_seals() {
         fill(cluster, &client, 30, 2).await;
         while_down(&cluster.servers, || {});
         assert!(is_sealed_within(&client, 20 * SECOND).await);
-        wait_for_checkpoint().await;
+        wait_for_drain().await;
         fill(cluster, &client, 1, 20).await;
         fill(cluster, &client, 1, 20).await;
-        wait_for_checkpoint().await;
+        wait_for_drain().await;
         restart_slowly(cluster);
         let slow = disk(&cluster.servers[0]);
         let before = slow.bytes_read();
@@ -196,28 +215,34 @@ fn the_scrubber_leaves_a_disk_to_its_seals() {
 
 #[test]
 fn a_bad_sector_in_one_open_replica_does_not_block_the_file() {
-    tell(async |cluster, client| {
-        let (lease, replicas) = append(cluster, &client, "abcde").await;
-        wait_for_checkpoint().await;
-        while_down(&replicas, || make_frame_unreadable(&replicas[0], &lease, 2));
-        assert!(is_sealed_within(&client, 5 * SECOND).await);
-        assert_eq!(read(&client).await, "abcde");
-        cluster.run_liveness_phase().await;
-    });
+    for is_drained in [true, false] {
+        tell(async move |cluster, client| {
+            let (lease, replicas) = append(cluster, &client, "abcde").await;
+            if is_drained {
+                wait_for_drain().await;
+            }
+            while_down(&replicas, || make_frame_unreadable(&replicas[0], &lease, 2));
+            assert!(is_sealed_within(&client, 5 * SECOND).await);
+            assert_eq!(read(&client).await, "abcde");
+            cluster.run_liveness_phase().await;
+        });
+    }
 }
 
 #[test]
 fn bad_sectors_in_all_three_replicas_at_different_places_lose_nothing() {
-    for restart_all in [true, false] {
+    for (restart_all, is_drained) in [(true, true), (false, true), (true, false), (false, false)] {
         tell(async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "abcde").await;
-            wait_for_checkpoint().await;
+            if is_drained {
+                wait_for_drain().await;
+            }
             let down = if restart_all { &replicas[..] } else { &replicas[..1] };
             while_down(down, || {
                 (0..3).for_each(|nth| make_frame_unreadable(&replicas[nth], &lease, 2 * nth))
             });
             assert!(is_sealed_within(&client, 5 * SECOND).await);
-            wait_for_checkpoint().await;
+            wait_for_drain().await;
             assert_eq!(read(&client).await, "abcde");
         });
     }
@@ -229,7 +254,7 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
     for loss in 0..3 {
         tell(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
-            wait_for_checkpoint().await;
+            wait_for_drain().await;
             let images = [replicas[1].images(), replicas[2].images()];
             // No heartbeat gets to report these as committed.
             let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
@@ -243,7 +268,7 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
                 for (replica, image) in replicas[1..].iter().zip(&images) {
                     match loss {
                         0 => replica.restore(image),
-                        1 => assert!(disk(replica).rot(replica_path(replica, &lease), 3 * FRAME_BYTES)),
+                        1 => self::replica(replica, &lease).rot(3 * FRAME_BYTES),
                         _ => disk(replica).wipe(),
                     }
                 }
@@ -253,7 +278,7 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
 
             disk(&replicas[0]).clear_bad_sectors();
             assert!(is_sealed_within(&client, 5 * SECOND).await);
-            wait_for_checkpoint().await;
+            wait_for_drain().await;
             assert_eq!(read(&client).await, "abc");
         });
     }
@@ -265,7 +290,7 @@ fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_waits_for_an_o
     for first_down in [0, 1] {
         tell(async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "ab").await;
-            wait_for_checkpoint().await;
+            wait_for_drain().await;
             replicas[1..].iter().for_each(|replica| replica.machine.pause());
             let appender = client.appender(PATH).await.unwrap();
             let _unacknowledged = cluster.append(&appender, vec![b'c'; 100_000].into()).await.unwrap();
@@ -285,26 +310,26 @@ fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_waits_for_an_o
 async fn restart_with_two_old_images(
     cluster: &Cluster,
     client: &Client,
-    is_checkpointed: bool,
+    is_drained: bool,
     damage: impl FnOnce(&Node, &Lease),
 ) -> (Lease, Rc<Node>) {
     let (_, replicas) = append(cluster, client, "ab").await;
-    wait_for_checkpoint().await;
+    wait_for_drain().await;
     let images = [replicas[1].images(), replicas[2].images()];
     // No heartbeat gets to report these as committed.
     let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
     cluster.world.network().partition(&[replicas[0].machine.clone()], &coordinators);
     let (lease, _) = append(cluster, client, "cdef").await;
-    if is_checkpointed {
+    if is_drained {
         replicas[1..].iter().for_each(|replica| replica.machine.pause());
         cluster.coordinators.iter().for_each(|node| node.machine.pause());
-        wait_for_checkpoint().await;
+        wait_for_drain().await;
     }
     while_down(&replicas, || {
         damage(&replicas[0], &lease);
         replicas[1..].iter().zip(&images).for_each(|(replica, image)| replica.restore(image));
     });
-    if is_checkpointed {
+    if is_drained {
         cluster.coordinators.iter().for_each(|node| node.machine.resume());
     }
     cluster.world.network().heal();
@@ -322,16 +347,16 @@ fn a_seal_waits_for_one_unreadable_frame_after_another() {
         assert!(!is_sealed_within(&client, 15 * SECOND).await);
         disk(&server).clear_bad_sectors();
         assert!(is_sealed_within(&client, 5 * SECOND).await);
-        wait_for_checkpoint().await;
+        wait_for_drain().await;
         assert_eq!(read(&client).await, "abcdef");
     });
 }
 
 #[test]
-fn a_read_error_in_the_journal_that_passes_loses_nothing() {
-    for restarts_again in [false, true] {
+fn a_read_error_in_the_log_that_passes_loses_nothing() {
+    for (first_frame, restarts_again) in [(2, false), (2, true), (5, false), (5, true)] {
         tell(async move |cluster, client| {
-            let damage = |server: &Node, _: &Lease| make_journal_unreadable(server, 1);
+            let damage = |server: &Node, lease: &Lease| make_tables_unreadable(server, lease, first_frame);
             let (_, server) = restart_with_two_old_images(cluster, &client, false, damage).await;
             assert!(!is_sealed_within(&client, 60 * SECOND).await);
             if restarts_again {
@@ -340,38 +365,39 @@ fn a_read_error_in_the_journal_that_passes_loses_nothing() {
             }
             disk(&server).clear_bad_sectors();
             assert!(is_sealed_within(&client, 5 * SECOND).await);
-            wait_for_checkpoint().await;
+            wait_for_drain().await;
             assert_eq!(read(&client).await, "abcdef");
         });
     }
 }
 
 #[test]
-fn a_replay_that_a_passing_error_kept_out_of_a_replica_is_made_again() {
+fn a_drain_that_a_passing_error_kept_out_of_a_replica_is_made_again() {
     tell(async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+        wait_for_drain().await;
         let (lease, replicas) = append(cluster, &client, "bcde").await;
         while_down(&replicas, || {
-            assert!(disk(&replicas[0]).make_bad_sector(replica_path(&replicas[0], &lease), 0));
+            replica(&replicas[0], &lease).make_bad_sector(0);
             replicas[1..].iter().for_each(|replica| disk(replica).wipe());
         });
         assert!(!is_sealed_within(&client, 10 * SECOND).await);
         disk(&replicas[0]).clear_bad_sectors();
         assert!(is_sealed_within(&client, 5 * SECOND).await);
-        wait_for_checkpoint().await;
+        wait_for_drain().await;
         assert_eq!(read(&client).await, "abcde");
     });
 }
 
 #[test]
-fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
+fn a_bad_sector_in_the_log_does_not_keep_a_disk_from_opening() {
     // Three disks, so that no append can do without the one that has the bad sector.
     let settings = || Settings { disks_by_server: vec![1; 3], files: 2, ..Settings::plain(1 << 20) };
     for frame in [1, 3] {
         tell_on(settings, async move |cluster, client| {
-            let (_, replicas) = append(cluster, &client, "abcde").await;
-            while_down(&replicas, || make_journal_unreadable(&replicas[0], frame));
+            let (lease, replicas) = append(cluster, &client, "abcde").await;
+            while_down(&replicas, || make_tables_unreadable(&replicas[0], &lease, frame));
             let restarted = now();
             let other = client.appender("/queues/1").await.unwrap();
             cluster.append(&other, "x".into()).await.unwrap().await.unwrap();
@@ -389,14 +415,13 @@ fn a_bad_sector_in_the_journal_does_not_keep_a_disk_from_opening() {
 }
 
 #[test]
-fn a_bad_sector_where_the_journal_is_replayed_does_not_keep_a_disk_from_opening() {
+fn a_bad_sector_where_the_log_is_drained_does_not_keep_a_disk_from_opening() {
     tell(async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
         cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+        wait_for_drain().await;
         let (lease, replicas) = append(cluster, &client, "bcde").await;
-        while_down(&replicas, || {
-            assert!(disk(&replicas[0]).make_bad_sector(replica_path(&replicas[0], &lease), 0))
-        });
+        while_down(&replicas, || replica(&replicas[0], &lease).make_bad_sector(0));
         assert!(is_sealed_within(&client, 5 * SECOND).await);
         assert_eq!(read(&client).await, "abcde");
         cluster.run_liveness_phase().await;
@@ -404,11 +429,11 @@ fn a_bad_sector_where_the_journal_is_replayed_does_not_keep_a_disk_from_opening(
 }
 
 #[test]
-fn a_replica_that_lost_part_of_its_journal_never_decides_the_end_alone() {
+fn a_replica_that_lost_part_of_its_log_never_decides_the_end_alone() {
     tell(async |cluster, client| {
-        let (_, replicas) = append(cluster, &client, "abcde").await;
+        let (lease, replicas) = append(cluster, &client, "abcde").await;
         while_down(&replicas, || {
-            make_journal_unreadable(&replicas[0], 3);
+            make_tables_unreadable(&replicas[0], &lease, 3);
             replicas[1..].iter().for_each(|replica| disk(replica).wipe());
         });
         assert!(!is_sealed_within(&client, 40 * SECOND).await);
@@ -423,7 +448,7 @@ fn a_bad_sector_in_the_identity_file_is_rewritten() {
     for (position, restarts) in [(0, true), (0, false), (4096, true)] {
         tell(async move |cluster, client| {
             let (_, replicas) = append(cluster, &client, "ab").await;
-            wait_for_checkpoint().await;
+            wait_for_drain().await;
             let identity = store::identity_path(&replicas[0].disks[0].0);
             let down = if restarts { &replicas[..] } else { &[] };
             while_down(down, || assert!(disk(&replicas[0]).make_bad_sector(&identity, position)));

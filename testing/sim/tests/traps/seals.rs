@@ -127,13 +127,6 @@ fn a_reader_that_starts_between_two_copies_of_a_record_gets_neither() {
     });
 }
 
-/// Makes the first sector of the only replica on a server's first disk unreadable.
-fn make_replica_unreadable(server: &Node) {
-    let disk = &server.disks[0].1;
-    let (path, _) = disk.files().into_iter().find(|(path, _)| store::replica_at(path).is_some()).unwrap();
-    assert!(disk.make_bad_sector(path, 0));
-}
-
 #[test]
 fn a_frame_that_is_unreadable_for_a_long_time_is_not_lost() {
     set_trap(async |cluster| {
@@ -143,7 +136,9 @@ fn a_frame_that_is_unreadable_for_a_long_time_is_not_lost() {
 
         replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
         cluster.rot(&replicas[0], lease.id.handle(lease.first), |length| length - 1);
-        replicas[1..].iter().for_each(|replica| make_replica_unreadable(replica));
+        for replica in &replicas[1..] {
+            replica.stored_replica(lease.id.handle(lease.first)).unwrap().make_bad_sector(0);
+        }
         replicas.iter().for_each(|replica| replica.restart());
         cluster.world.network().heal();
         sleep(11 * 60 * SECOND).await;
@@ -152,10 +147,10 @@ fn a_frame_that_is_unreadable_for_a_long_time_is_not_lost() {
 }
 
 #[test]
-fn a_finished_chunk_whose_end_is_in_three_unreadable_journals_is_not_lost() {
+fn a_finished_chunk_whose_end_is_in_three_unreadable_logs_is_not_lost() {
     let mut settings = Settings::plain(4096);
     settings.chunkserver.store.idle_timeout = 20 * SECOND;
-    // A scrub would sync the replicas' own files.
+    // The story says when the replicas are checked.
     settings.coordinator.repair.scrub_bytes_per_second = 1;
     set_trap_on(settings, async |cluster| {
         let lease = lease_after(cluster, Version(0)).await;
@@ -164,15 +159,17 @@ fn a_finished_chunk_whose_end_is_in_three_unreadable_journals_is_not_lost() {
         for _ in 0..5 {
             cluster.append(&appender, vec![1; 900].into()).await.unwrap().await.unwrap();
         }
-        // The first chunk reaches the table, while all but its first record is durable only in the journals.
+        // The first chunk reaches the table, while its records are durable only in the logs.
         sleep(3 * SECOND).await;
 
         for replica in &replicas {
             replica.stop(Stop::PowerCut);
-            let disk = &replica.disks[0].1;
-            let (segment, _) =
-                disk.files().into_iter().find(|it| store::SegmentId::at(&it.0).is_some()).unwrap();
-            assert!(disk.make_bad_sector(segment, 0));
+            // Only the first commit group is left, since each table is repeated by the next.
+            let stored = replica.stored_replica(lease.id.handle(lease.first)).unwrap();
+            let (segment, _) = stored.places(0).remove(0);
+            for block in 1..8 {
+                assert!(stored.disk.make_bad_sector(&segment, block * runtime::disk::BLOCK_BYTES));
+            }
             replica.restart();
         }
         // A replica that was torn and kept its length passes an audit, so this stands in for the scrubber.
