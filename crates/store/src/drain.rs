@@ -43,6 +43,8 @@ pub async fn run(disk: Arc<Disk>) {
                 true => Some(Duration::ZERO),
                 false => (!state.queue.has_backlog(now)).then_some(disk.config.drain_delay),
             };
+            // Readers wait for a seal, which has its replica locked. After a restart, that may take all of the disk's time.
+            let age_min = age_min.filter(|_| state.locked.is_empty());
             let order = state.log.next_to_drain(&disk.config, state.space.free_bytes, age_min, now);
             order.filter(|_| !state.has_failed())
         };

@@ -91,9 +91,7 @@ pub async fn report_damage(server: Arc<Server>, report: ReportDamage, by: Princi
     if store.replica(handle).is_none() {
         return Ok(());
     }
-    let scanner = server.clone();
     let scan = async move {
-        let _guard = scanner.repair.chunk_locks.lock(disk, handle).await;
         if !store.damaged().contains(&handle) {
             let _ = store.verify(handle).await;
         }

@@ -3,17 +3,18 @@
 //! Requests can be delayed for any time, and come from leaders long deposed. So they are ordered here by the log index
 //! that they carry, and not by when they arrive.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use protocol::{DiskId, Handle, LogIndex};
-use tokio::sync::Notify;
+use rpc::WeakMap;
+use tokio::sync::OwnedMutexGuard;
 
 type Replica = (DiskId, Handle);
 
 pub struct ChunkLocks {
     state: Mutex<State>,
-    unlocked: Notify,
+    locks: WeakMap<Replica, tokio::sync::Mutex<()>>,
     adopts_max: usize,
 }
 
@@ -23,23 +24,17 @@ struct State {
     adopted_at: BTreeMap<Replica, LogIndex>,
     /// The highest log index that has been dropped from `adopted_at`. It may have been any replica's.
     forgotten: LogIndex,
-    locked: BTreeSet<Replica>,
 }
 
 impl ChunkLocks {
     pub fn new(adopts_max: usize) -> Self {
-        Self { state: Mutex::default(), unlocked: Notify::new(), adopts_max }
+        Self { state: Mutex::default(), locks: WeakMap::default(), adopts_max }
     }
 
     /// Waits until no other request is at work on this replica.
     pub async fn lock(&self, disk: DiskId, handle: Handle) -> ChunkGuard<'_> {
-        loop {
-            let unlocked = self.unlocked.notified();
-            if self.state.lock().locked.insert((disk, handle)) {
-                return ChunkGuard { chunk_locks: self, replica: (disk, handle) };
-            }
-            unlocked.await;
-        }
+        let replica = (disk, handle);
+        ChunkGuard { chunk_locks: self, replica, _locked: self.locks.get(replica).lock_owned().await }
     }
 }
 
@@ -47,6 +42,7 @@ impl ChunkLocks {
 pub struct ChunkGuard<'a> {
     chunk_locks: &'a ChunkLocks,
     replica: Replica,
+    _locked: OwnedMutexGuard<()>,
 }
 
 impl ChunkGuard<'_> {
@@ -67,12 +63,5 @@ impl ChunkGuard<'_> {
         let state = self.chunk_locks.state.lock();
         index > state.forgotten
             && state.adopted_at.get(&self.replica).is_none_or(|adopted_at| index > *adopted_at)
-    }
-}
-
-impl Drop for ChunkGuard<'_> {
-    fn drop(&mut self) {
-        self.chunk_locks.state.lock().locked.remove(&self.replica);
-        self.chunk_locks.unlocked.notify_waiters();
     }
 }
