@@ -268,8 +268,10 @@ impl Log {
             pieces.push(Bytes::from_static(&ZEROS[..zero_bytes]));
             write_end += zero_bytes as u64;
         }
+        // A start has to search all that follows the last group, so not much is allocated ahead.
+        let allocated_end = write_end + write_end.min(self.segment_bytes / 8);
         let allocate_bytes =
-            (write_end > segment.bytes).then(|| (2 * write_end).min(self.segment_bytes).max(write_end));
+            (write_end > segment.bytes).then(|| allocated_end.min(self.segment_bytes).max(write_end));
         segment.bytes = allocate_bytes.unwrap_or(segment.bytes);
         segment.written_bytes = segment.written_bytes.max(write_end);
         segment.groups_in_flight += 1;
