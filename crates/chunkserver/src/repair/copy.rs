@@ -49,11 +49,14 @@ async fn copy(server: &Server, request: &MakeCopy) -> Result<(), Refusal> {
         runtime::timeout_at(deadline, permits.acquire()).await.map_err(busy)?.expect("it is never closed");
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.digest).await?;
     let mut fetcher = FrameFetcher::new(server, request);
-    while incoming.written_bytes() < chunk.digest.length as usize {
-        let frames = fetcher.next_frames().await?;
+    let mut next = fetcher.next_frames().await?;
+    while let Some(frames) = next {
         let share_done = incoming.written_bytes() as f64 / f64::from(chunk.digest.length);
         runtime::sleep_until(began + request.spread_over.mul_f64(share_done)).await;
-        incoming.write(frames).await?;
+        // The source's disk and ours work at the same time.
+        let (written, fetched) = futures::join!(incoming.write(frames), fetcher.next_frames());
+        written?;
+        next = fetched?;
     }
     Ok(incoming.finish().await?)
 }
@@ -76,12 +79,16 @@ impl<'a> FrameFetcher<'a> {
         Self { server, chunk: &request.adopt, sources: &request.sources, current: 0, verified, unverified }
     }
 
-    async fn next_frames(&mut self) -> Result<Bytes, Refusal> {
+    /// `None` at the end of the chunk.
+    async fn next_frames(&mut self) -> Result<Option<Bytes>, Refusal> {
+        if self.verified.length == self.chunk.digest.length {
+            return Ok(None);
+        }
         let mut failures = Vec::new();
         for _ in self.sources {
             let source = &self.sources[self.current];
             match self.next_frames_from(source).await {
-                Ok(frames) => return Ok(frames),
+                Ok(frames) => return Ok(Some(frames)),
                 Err(reason) => failures.push(format!("{}: {reason}", source.addr)),
             }
             runtime::cover("a copy turned to another source");
