@@ -259,12 +259,17 @@ impl Disk {
     }
 
     pub fn read_failed(&self, handle: Handle, error: &io::Error) -> StoreError {
+        runtime::cover("a replica was unreadable");
+        self.suspect(handle, error)
+    }
+
+    /// Lists a replica as damaged until it has been verified, and has a probe decide whether it is the whole disk.
+    pub fn suspect(&self, handle: Handle, error: &io::Error) -> StoreError {
         if !is_resource_exhaustion(error) {
-            runtime::cover("a replica was unreadable");
             let mut state = self.state();
             state.has_read_error = true;
             if state.replicas.note_damage(handle, Damage::Unreadable) {
-                tracing::warn!(dir = %self.dir.display(), %handle, %error, "can't read a replica");
+                tracing::warn!(dir = %self.dir.display(), %handle, %error, "can't read or drain a replica");
             }
         }
         self.describe(error)

@@ -161,8 +161,11 @@ async fn write_share(
                 note_progress(disk, bytes);
             }
             Err(error) if is_out_of_space(&error) => return Err(disk.write_failed(&error)),
-            // A write beside a bad sector fails as a read of it does. A probe decides whether it is the whole disk.
-            Err(error) => return Err(disk.read_failed(handle, &error)),
+            // A write beside a bad sector fails as a read of it does.
+            Err(error) => {
+                runtime::cover("a drain failed");
+                return Err(disk.suspect(handle, &error));
+            }
         }
         if share.pieces.is_empty() {
             let mut state = disk.state();

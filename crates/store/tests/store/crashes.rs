@@ -275,6 +275,7 @@ fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
         "a table of the log is taken from the next",
         "a start found a gap in a replica",
         "a segment is used again",
+        "a drain failed",
         "a drain holds up appends",
     ] {
         assert!(reached.contains(mark), "no seed reached {mark:?}");

@@ -1,51 +1,29 @@
 //! One fault at a time, on a simulated disk.
 
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
-use protocol::{LeaderEpoch, LogIndex, LogPosition};
-use sim_runtime::Volume;
-use tallyfs_store::{Config, Store, StoreError, journal_entries, replica_path, segment_paths};
+use sim_runtime::Hang;
+use tallyfs_store::{Config, StoreError};
 
 use crate::sample::{LEASED, SEALED, Sample, until};
-
-pub const DIR: &str = "/disk";
-
-pub async fn open() -> Store {
-    Store::open(Path::new(DIR), Config::default()).await.unwrap()
-}
-
-fn path_of(sample: &Sample) -> PathBuf {
-    replica_path(Path::new(DIR), sample.handle, LEASED)
-}
-
-/// Runs `test` in one process, under several seeds.
-fn in_a_process(test: impl AsyncFn(Volume) + Copy + 'static) {
-    for seed in 0..20 {
-        sim_runtime::run(seed, async move |world| {
-            let (machine, disk) = (world.machine("a"), world.machine("a").disk());
-            machine.run(async move { test(disk).await }).await;
-        });
-    }
-}
-
-async fn until_health_is(store: &Store, health: DiskHealth) {
-    until(&format!("the disk is {health:?}"), || store.report().health == health).await;
-}
+use crate::simulated::*;
 
 #[test]
 fn appends_that_queue_together_share_a_sync_and_new_replicas_share_the_directorys() {
     in_a_process(async |disk| {
         let (store, sample) = (open().await, Sample::new(0, [100; 500]));
+        // A segment's name is synced too, ahead of need.
+        Sample::small(99).write(&store, 1).await;
+        let_upkeep_finish().await;
         let before = disk.syncs();
         join_all((0..500).map(|frame| sample.append(&store, frame))).await;
         assert_eq!(disk.syncs() - before, 2);
 
         let before = disk.syncs();
         join_all((1..=50).map(|index| Sample::small(index).append(&store, 0))).await;
-        assert!(disk.syncs() - before < 75);
+        assert!(disk.syncs() - before <= 4);
     });
 }
 
@@ -60,23 +38,11 @@ fn bytes_are_not_readable_before_they_are_durable() {
             {
                 runtime::sleep(Duration::from_micros(10)).await;
             }
-            assert!(durable_bytes(&disk, &sample) == sample.bytes(frame + 1), "{frame} isn't durable");
+            let durable = Vec::from_iter(durable_extents(&disk).into_iter().flat_map(|(.., bytes)| bytes));
+            assert!(durable == sample.bytes(frame + 1), "{frame} isn't durable");
+            assert!(disk.with_durable(partial_path(&sample), |_| ()).is_some(), "its name isn't durable");
         }
     });
-}
-
-/// What a replica's file would hold after a power cut, and a replay of the journal.
-fn durable_bytes(disk: &Volume, sample: &Sample) -> Vec<u8> {
-    let mut file = disk.with_durable(path_of(sample), <[u8]>::to_vec).unwrap();
-    for path in segment_paths(Path::new(DIR)) {
-        let segment = disk.with_durable(path, <[u8]>::to_vec).unwrap_or_default();
-        for entry in journal_entries(&segment).filter(|entry| entry.handle == sample.handle) {
-            let (start, end) = (entry.position as usize, entry.position as usize + entry.bytes.len());
-            file.resize(file.len().max(end), 0);
-            file[start..end].copy_from_slice(entry.bytes);
-        }
-    }
-    file
 }
 
 #[test]
@@ -84,6 +50,7 @@ fn after_a_failed_sync_a_replica_takes_no_more_and_counts_only_what_was_synced()
     in_a_process(async |disk| {
         let (store, sample) = (open().await, Sample::small(0));
         sample.append(&store, 0).await.unwrap();
+        let_upkeep_finish().await;
         disk.fail_syncs(1);
         let failing = sample.append(&store, 1);
         runtime::sleep(Duration::from_micros(150)).await;
@@ -98,35 +65,6 @@ fn after_a_failed_sync_a_replica_takes_no_more_and_counts_only_what_was_synced()
         assert_eq!(store.examine(sample.handle, u32::MAX).await, Ok(sample.prefixes[1]));
         assert_eq!(store.adopt(sample.handle, SEALED, sample.prefixes[1]).await, Ok(true));
         Sample::small(1).write(&store, 5).await;
-    });
-}
-
-#[test]
-fn a_full_disk_serves_reads_seals_and_deletes_and_recovers_once_there_is_room() {
-    in_a_process(async |disk| {
-        disk.set_capacity(Some(100_000));
-        let (store, big, next) = (open().await, Sample::new(0, [90_000]), Sample::new(1, [1000; 20]));
-        big.write(&store, 1).await;
-        let mut frame = 0;
-        while next.append(&store, frame).await.is_ok() {
-            frame += 1;
-        }
-        assert_eq!(store.report().health, DiskHealth::Full);
-        assert_eq!(Sample::small(2).append(&store, 0).await, Err(StoreError::Full));
-        assert_eq!(Sample::small(3).copy(&store, SEALED, 1).await, Err(StoreError::Full));
-        assert_eq!(big.read(&store, LEASED).await.unwrap(), big.bytes(1));
-        store.save_log_position(LogPosition { index: LogIndex(5), epoch: LeaderEpoch(1) }).await.unwrap();
-        assert_eq!(store.adopt(next.handle, SEALED, next.prefixes[frame]).await, Ok(true));
-        runtime::sleep(Duration::from_secs(10)).await;
-        assert_eq!(store.report().health, DiskHealth::Full);
-
-        drop(store);
-        disk.set_capacity(Some(disk.used_bytes()));
-        let store = open().await;
-        assert_eq!(store.report().health, DiskHealth::Full);
-        store.delete(big.handle).await.unwrap();
-        until_health_is(&store, DiskHealth::Healthy).await;
-        Sample::small(4).write(&store, 5).await;
     });
 }
 
@@ -152,6 +90,8 @@ fn a_replica_stays_listed_as_damaged_only_if_its_reads_keep_failing() {
     in_a_process(async |disk| {
         let (store, sample) = (open().await, Sample::small(0));
         sample.write(&store, 5).await;
+        // Until then it is read from memory.
+        runtime::sleep(Duration::from_secs(20)).await;
         disk.fail_reads(1);
         assert!(matches!(sample.read(&store, LEASED).await, Err(StoreError::Failed(_))));
         until("it was tried again", || store.damaged().is_empty()).await;
@@ -164,13 +104,12 @@ fn a_replica_stays_listed_as_damaged_only_if_its_reads_keep_failing() {
 }
 
 #[test]
-fn a_scrub_finds_rot_beneath_the_page_cache_of_a_cold_replica() {
+fn a_scrub_finds_rot_beneath_the_page_cache() {
     in_a_process(async |disk| {
         let (store, sample) = (open().await, Sample::small(0));
         sample.write(&store, 5).await;
-        disk.rot(path_of(&sample), 3000);
-        assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()), "a hot replica stays cached");
-        runtime::sleep(Config::default().idle_file_timeout * 2).await;
+        store.drain().await.unwrap();
+        assert!(disk.rot(whole_path(&sample, LEASED), 3000));
         assert!(matches!(store.verify(sample.handle).await, Err(StoreError::Damaged { .. })));
     });
 }
@@ -195,7 +134,7 @@ fn quarantine_is_bounded_in_size_and_in_age() {
             quarantine_max_age: Duration::from_secs(20),
             ..Config::default()
         };
-        let store = Store::open(Path::new(DIR), config).await.unwrap();
+        let store = open_with(config).await;
         for sample in (0..4).map(Sample::small) {
             sample.write(&store, 5).await;
             store.quarantine(sample.handle).await.unwrap();
@@ -220,6 +159,8 @@ fn the_report_shows_the_load_and_an_idle_disk_is_only_pinged() {
             (4000..=5240).contains(&busy.append_bytes_per_second) && busy.append_latency > Duration::ZERO
         );
 
+        until_the_log_is_empty(&disk).await;
+        runtime::sleep(Duration::from_secs(2)).await;
         let syncs = disk.syncs();
         // Any write would fail the disk.
         disk.fail_writes(u64::MAX);
@@ -232,23 +173,28 @@ fn the_report_shows_the_load_and_an_idle_disk_is_only_pinged() {
 }
 
 #[test]
-fn a_copy_stops_yielding_to_appends_at_its_deadline() {
-    sim_runtime::run(0, async |world| {
-        let machine = world.machine("a");
-        let disk = machine.disk();
-        let work = async move {
-            let (store, copy) = (open().await, Sample::small(1));
-            Sample::small(0).write(&store, 1).await;
-            let mut incoming = store.receive(copy.handle, SEALED, copy.whole()).await.unwrap();
-            let (syncs, deadline) = (disk.syncs(), runtime::now() + Duration::from_millis(500));
-            incoming.write_between_appends(copy.frames[0].clone(), deadline).await.unwrap();
-            assert_eq!(disk.syncs(), syncs + 1);
-            for frame in &copy.frames[1..] {
-                incoming.write_between_appends(frame.clone(), runtime::now()).await.unwrap();
-            }
-            assert_eq!(disk.syncs(), syncs + 1);
-            incoming.finish().await.unwrap();
-        };
-        machine.run(work).await;
+fn an_idle_disk_that_hangs_is_noticed() {
+    in_a_process(async |disk| {
+        let store = open().await;
+        runtime::sleep(Duration::from_secs(10)).await;
+        disk.hang(Hang::Syncs);
+        until_health_is(&store, DiskHealth::Failed).await;
+        disk.end_hang();
+        until_health_is(&store, DiskHealth::Healthy).await;
+    });
+}
+
+#[test]
+fn a_disk_whose_syncs_keep_failing_stays_failed() {
+    in_a_process(async |disk| {
+        let store = open().await;
+        Sample::small(0).write(&store, 5).await;
+        let_upkeep_finish().await;
+        disk.fail_syncs(u64::MAX);
+        assert!(Sample::small(1).append(&store, 0).await.is_err());
+        for _ in 0..10_000 {
+            assert_eq!(store.report().health, DiskHealth::Failed);
+            runtime::sleep(Duration::from_micros(500)).await;
+        }
     });
 }

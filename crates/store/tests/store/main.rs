@@ -2,5 +2,14 @@
 
 mod crashes;
 mod overlaps;
+mod damage;
+mod drain;
+mod each_step;
+mod faults;
+mod format;
+mod full_disk;
+mod log;
+mod replicas;
 mod sample;
 mod simulated;
+mod start_up;

@@ -6,11 +6,11 @@ use std::path::Path;
 use bytes::Bytes;
 use futures::future::join_all;
 use protocol::{ChunkDigest, Version};
-use tallyfs_store::{Config, ReplicaInfo, Store, StoreError, replica_path};
+use tallyfs_store::{ReplicaInfo, StoreError, replica_path};
 use tempfile::tempdir;
 
 use crate::sample::{LEASED, SEALED, Sample, until};
-use crate::start_up::{fast_config, open};
+use crate::start_up::open;
 
 fn contents(dir: &Path) -> Vec<Vec<u8>> {
     fs::read_dir(dir).unwrap().filter_map(|entry| fs::read(entry.unwrap().path()).ok()).collect()
@@ -24,7 +24,9 @@ async fn a_replicas_file_is_exactly_its_frames() {
     assert!(store.replica(sample.handle).unwrap().open);
     store.close(sample.handle);
     assert!(join_all(syncing).await.iter().all(Result::is_ok));
+    assert!(sample.read(&store, LEASED).await.unwrap() == sample.frames.concat());
 
+    store.drain().await.unwrap();
     assert!(fs::read(dir.path().join("chunks/7-2-4.v2")).unwrap() == sample.frames.concat());
     let info =
         ReplicaInfo { handle: sample.handle, version: LEASED, length: sample.whole().length, open: false };
@@ -78,6 +80,7 @@ async fn adopting_takes_the_version_and_quarantines_the_excess() {
     }
     assert_eq!(sample.read(&store, LEASED).await, Err(StoreError::NoReplica));
     assert_eq!(sample.read(&store, SEALED).await.unwrap(), sample.bytes(3));
+    store.drain().await.unwrap();
     assert_eq!(contents(&dir.path().join("chunks")), [sample.bytes(3)]);
     assert_eq!(contents(&dir.path().join("quarantine")), [sample.frames[3..].concat()]);
 }
@@ -144,6 +147,9 @@ async fn rot_is_reported_until_a_copy_replaces_it() {
     let dir = tempdir().unwrap();
     let (store, sample) = (open(dir.path()).await, Sample::small(0));
     sample.write(&store, 5).await;
+    store.drain().await.unwrap();
+    drop(store);
+    let store = open(dir.path()).await;
     let mut rotten = sample.bytes(5);
     rotten[2500] ^= 1;
     fs::write(replica_path(dir.path(), sample.handle, LEASED), &rotten).unwrap();
@@ -173,9 +179,9 @@ async fn deleting_frees_a_replica_and_quarantine_keeps_it_aside() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn many_open_replicas_share_a_few_file_descriptors() {
+async fn open_replicas_hold_no_file_descriptors() {
     let dir = tempdir().unwrap();
-    let store = Store::open(dir.path(), Config { open_files: 4, ..fast_config() }).await.unwrap();
+    let store = open(dir.path()).await;
     let samples: Vec<_> = (0..100).map(Sample::small).collect();
     for frame in 0..5 {
         let syncing = samples.iter().map(|sample| sample.append(&store, frame));
@@ -184,7 +190,7 @@ async fn many_open_replicas_share_a_few_file_descriptors() {
     for sample in &samples {
         assert_eq!(sample.read(&store, LEASED).await.unwrap(), sample.bytes(5));
     }
-    let chunks = dir.path().canonicalize().unwrap().join("chunks");
+    let dir = dir.path().canonicalize().unwrap();
     let targets = fs::read_dir("/proc/self/fd").unwrap().filter_map(|fd| fs::read_link(fd.ok()?.path()).ok());
-    assert_eq!(targets.filter(|target| target.starts_with(&chunks)).count(), 4);
+    assert!(targets.filter(|target| target.starts_with(&dir)).count() <= 12);
 }

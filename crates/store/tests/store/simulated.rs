@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::future::{Either, select};
 use protocol::messages::heartbeat::DiskHealth;
@@ -96,7 +97,25 @@ pub fn durable_extents(disk: &Volume) -> Vec<(Handle, Extent, Vec<u8>)> {
 }
 
 pub async fn set_length(path: &Path, length: u32) {
-    let file = disk::open(path, Mode::Update).await.unwrap();
+    let file = disk::open(path, Mode::Create).await.unwrap();
     file.set_length(length.into()).await.unwrap();
     file.sync().await.unwrap();
+}
+
+pub async fn until_the_log_is_empty(disk: &Volume) {
+    until("the log is empty", || log_bytes(disk) == 0).await;
+}
+
+/// With these, only the log's limits or a call to `drain` start a drain.
+pub fn never_draining() -> Config {
+    Config {
+        drain_delay: Duration::from_secs(3600),
+        idle_timeout: Duration::from_secs(3600),
+        ..Config::default()
+    }
+}
+
+/// Gives the store time to prepare its next segment and to index its last, so that their calls aren't taken for a test's.
+pub async fn let_upkeep_finish() {
+    runtime::sleep(Duration::from_millis(100)).await;
 }

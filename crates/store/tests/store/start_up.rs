@@ -12,7 +12,7 @@ use tallyfs_store::{
 };
 use tempfile::tempdir;
 
-use crate::sample::{LEASED, SEALED, Sample, until};
+use crate::sample::{LEASED, SEALED, Sample, TestStore, until};
 
 pub fn fast_config() -> Config {
     Config {
@@ -22,8 +22,8 @@ pub fn fast_config() -> Config {
     }
 }
 
-pub async fn open(dir: &Path) -> Store {
-    Store::open(dir, fast_config()).await.unwrap()
+pub async fn open(dir: &Path) -> TestStore {
+    TestStore::open(dir, fast_config()).await.unwrap()
 }
 
 fn log_position(index: u64) -> LogPosition {
@@ -55,13 +55,14 @@ async fn a_disk_keeps_its_id_its_cluster_and_its_newest_log_position() {
 #[tokio::test]
 async fn the_identity_file_is_as_documented() {
     let dir = tempdir().unwrap();
-    let mut record = b"TLFSDISK\x01\0\0\0\x03\0\0\0".to_vec();
+    let mut record = b"TLFSDISK\x02\0\0\0\x03\0\0\0".to_vec();
     record.extend([0x11_u64, 0x22, 0x33, 9].map(u64::to_le_bytes).as_flattened());
     record.extend(crc(&record).to_le_bytes());
     fs::create_dir(dir.path().join("chunks")).unwrap();
+    fs::create_dir(dir.path().join("log")).unwrap();
     let file = [&record[..], &[0; 4096 - 52], &record].concat();
-    // Earlier programs wrote the copies side by side. Such a file is read, from either, and written afresh.
-    for before in [file.clone(), record.repeat(2), [&[0; 52], &record[..]].concat()] {
+    // Either copy is enough, and the file is then written afresh.
+    for before in [file.clone(), record.clone(), [&[0; 4096], &record[..]].concat()] {
         fs::write(dir.path().join("identity"), before).unwrap();
         let store = open(dir.path()).await;
         assert_eq!((store.disk(), store.cluster()), (DiskId(0x11), Some(ClusterId(0x22))));
@@ -120,11 +121,31 @@ async fn an_identity_that_is_lost_or_unknown_is_never_replaced() {
 }
 
 #[tokio::test]
-async fn a_disk_that_lost_its_chunks_directory_is_a_new_disk() {
+async fn a_disk_that_lost_its_chunks_directory_or_its_log_is_a_new_disk() {
+    for lost in ["chunks", "log"] {
+        let dir = tempdir().unwrap();
+        let old = open(dir.path()).await.disk();
+        fs::rename(dir.path().join(lost), dir.path().join("elsewhere")).unwrap();
+        assert_ne!(open(dir.path()).await.disk(), old);
+    }
+}
+
+#[tokio::test]
+async fn a_directory_in_the_old_format_is_refused_and_left_as_it_is() {
     let dir = tempdir().unwrap();
-    let old = open(dir.path()).await.disk();
-    fs::remove_dir(dir.path().join("chunks")).unwrap();
-    assert_ne!(open(dir.path()).await.disk(), old);
+    let mut record = b"TLFSDISK\x01\0\0\0".to_vec();
+    record.resize(48, 0);
+    record.extend(crc(&record).to_le_bytes());
+    let identity = [&record[..], &[0; 4096 - 52], &record].concat();
+    fs::write(dir.path().join("identity"), &identity).unwrap();
+    fs::write(dir.path().join("lock"), []).unwrap();
+    fs::create_dir(dir.path().join("chunks")).unwrap();
+
+    let refusal = Store::open(dir.path(), fast_config()).await.err().unwrap().to_string();
+    assert!(refusal.contains("disk format 1") && refusal.contains("use an empty directory"), "{refusal}");
+    assert_eq!(inspect(dir.path()).await.unwrap_err().to_string(), refusal);
+    assert_eq!(fs::read(dir.path().join("identity")).unwrap(), identity);
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 3);
 }
 
 #[tokio::test]
@@ -201,7 +222,7 @@ async fn inspect_shows_what_verifies_and_what_does_not() {
     assert_eq!(found, [(good.whole(), None), (torn.prefixes[2], Some(BadFrame::Incomplete))]);
     assert_eq!(disk.disk, store.disk());
 
-    assert!(matches!(inspect(&torn_path).await, Ok(Inspection::Replica(found)) if found.file_bytes == 2500));
+    assert!(matches!(inspect(&torn_path).await, Ok(Inspection::Replica(found)) if found.length == 2500));
     let mut frames = Vec::new();
     inspect_frames(&torn_path, |position, _, payload| frames.push((position, payload.len()))).await.unwrap();
     assert_eq!(frames, [(0, 1000), (1048, 1000)]);

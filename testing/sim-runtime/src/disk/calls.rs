@@ -247,8 +247,10 @@ impl File for OpenFile {
                 state.bad_sector_errors += 1;
                 return Err(io::Error::from_raw_os_error(EIO));
             }
-            let room =
-                (state.free_bytes() + inode.lock().cached.len() as u64).saturating_sub(position) as usize;
+            let held_bytes = inode.lock().allocated_bytes(position as usize..position as usize + bytes.len());
+            // A hole takes memory here, so no file may be longer than the disk.
+            let longest = state.capacity_bytes.unwrap_or(UNLIMITED_BYTES).max(inode.lock().cached.len() as u64);
+            let room = (state.free_bytes() as usize + held_bytes).min(longest.saturating_sub(position) as usize);
             let mut outcome = fail_if_due(&mut state.failing_writes);
             if outcome.is_err() {
                 bytes.truncate(state.timeline.random.below(bytes.len()));
@@ -278,13 +280,15 @@ impl File for OpenFile {
 
     fn allocate(&self, length: u64) -> Io<()> {
         self.change(move |state, inode| {
-            let more = length.saturating_sub(inode.lock().cached.len() as u64);
+            let more = length - inode.lock().allocated_bytes(0..length as usize) as u64;
             if more > state.free_bytes() {
                 return Err(ErrorKind::StorageFull.into());
             }
-            if more > 0 {
-                inode.lock().change(Change::SetLength(length as usize));
+            let mut contents = inode.lock();
+            if length as usize > contents.cached.len() {
+                contents.change(Change::SetLength(length as usize));
             }
+            contents.fill_holes(0..length as usize);
             Ok(())
         })
     }

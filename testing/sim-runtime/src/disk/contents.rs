@@ -23,6 +23,8 @@ pub(super) struct Contents {
     pub changes: u64,
     /// The numbers of the sectors that can't be read.
     pub bad_sectors: BTreeSet<usize>,
+    /// The parts that were skipped over and have never been written, which take no space.
+    holes: Vec<Range<usize>>,
     /// The file's lock, which is held for as long as the process lives and its handle is open.
     pub lock: Option<Weak<LivenessFlag>>,
 }
@@ -95,6 +97,19 @@ impl Contents {
         position.min(self.cached.len())..position.saturating_add(length).min(self.cached.len())
     }
 
+    /// How much space the file takes within these positions.
+    pub fn allocated_bytes(&self, range: Range<usize>) -> usize {
+        let held = self.within(range.start, range.len());
+        let overlap = |hole: &Range<usize>| hole.end.min(held.end).saturating_sub(hole.start.max(held.start));
+        held.len() - self.holes.iter().map(overlap).sum::<usize>()
+    }
+
+    /// Gives these positions space of their own.
+    pub fn fill_holes(&mut self, filled: Range<usize>) {
+        let rest = |hole: Range<usize>| [hole.start..hole.end.min(filled.start), hole.start.max(filled.end)..hole.end];
+        self.holes = self.holes.drain(..).flat_map(rest).filter(|hole| !hole.is_empty()).collect();
+    }
+
     pub fn has_bad_sector_in(&self, range: Range<usize>) -> bool {
         self.bad_sectors.range(sectors(range)).next().is_some()
     }
@@ -113,7 +128,15 @@ impl Contents {
             Change::SetLength(length) => length.div_ceil(SECTOR_BYTES)..usize::MAX,
         };
         self.bad_sectors.retain(|sector| !replaced.contains(sector));
+        let old_length = self.cached.len();
         change.apply(&mut self.cached);
+        if self.cached.len() > old_length {
+            self.fill_holes(old_length..usize::MAX);
+            self.holes.push(old_length..self.cached.len());
+        }
+        if let Change::Write { position, bytes } = &change {
+            self.fill_holes(*position..position + bytes.len());
+        }
         self.changes += 1;
         self.dirty.push_back((self.changes, change));
     }

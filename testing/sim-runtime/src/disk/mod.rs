@@ -102,7 +102,7 @@ impl Volume {
         self.0.lock().latency = latency;
     }
 
-    /// Writes that would take the files past this fail with `StorageFull`. `None` is no limit.
+    /// Writes that would take the files past this fail with `StorageFull`. A hole takes no space. `None` is no limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;
     }
@@ -281,7 +281,7 @@ impl Volume {
 
 impl State {
     fn used_bytes(&self) -> u64 {
-        files(&self.directories.cached).map(|(_, inode)| inode.lock().cached.len() as u64).sum()
+        files(&self.directories.cached).map(|(_, inode)| inode.lock().allocated_bytes(0..usize::MAX) as u64).sum()
     }
 
     fn free_bytes(&self) -> u64 {

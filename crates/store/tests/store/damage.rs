@@ -1,0 +1,278 @@
+//! Rot and bad sectors, anywhere in a segment or in its index.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use futures::future::join_all;
+use sim_runtime::{Machine, Volume};
+use tallyfs_store::{QUARANTINE, Store, StoreError};
+
+use crate::sample::{LEASED, SEALED, Sample, until};
+use crate::simulated::*;
+
+const SECTOR_BYTES: usize = 512;
+const GROUP_BYTES: usize = 4096;
+/// The replicas that have a frame in each commit group.
+const GROUPS: [&[usize]; 9] = [&[0], &[1], &[2], &[3], &[0, 1], &[1, 2], &[0, 2], &[0, 1], &[1, 2]];
+const LAST_GROUP: usize = (GROUPS.len() - 1) * GROUP_BYTES;
+
+/// A disk whose replicas are all in one segment.
+#[derive(Clone)]
+struct Logged {
+    segment: PathBuf,
+    index: Option<PathBuf>,
+    /// Each replica, with where each of its frames is in the segment.
+    replicas: Vec<(Sample, Vec<Range<usize>>)>,
+}
+
+impl Logged {
+    async fn write(machine: &Machine, is_indexed: bool) -> Self {
+        let frame_count = |replica| GROUPS.iter().filter(|group| group.contains(&replica)).count();
+        let samples = move || [0, 1, 2, 3].map(|it| Sample::new(it as u32, vec![1300; frame_count(it)]));
+        on(machine, async move |_| {
+            let (store, samples, mut next) = (open().await, samples(), [0; 4]);
+            for group in GROUPS {
+                group.iter().for_each(|&it| next[it] += 1);
+                join_all(group.iter().map(|&it| samples[it].queue(&store, next[it] - 1..next[it]))).await;
+            }
+        })
+        .await;
+        machine.cut_power();
+        let disk = machine.disk();
+        let (id, extents) = (segments(&disk)[0], durable_extents(&disk));
+        let index = is_indexed.then(|| id.index_path(Path::new(DIR)));
+        if let Some(index) = index.clone() {
+            on(machine, async move |disk| {
+                let _store = open().await;
+                let_upkeep_finish().await;
+                assert!(disk.read(index).is_some());
+            })
+            .await;
+            machine.crash();
+        }
+        assert_eq!(extents.last().unwrap().1.offset as usize / GROUP_BYTES * GROUP_BYTES, LAST_GROUP);
+        let with_offsets = |sample: Sample| {
+            let own = extents.iter().filter(|(handle, ..)| *handle == sample.handle);
+            let offsets = own.map(|(_, extent, _)| extent.offsets()).collect();
+            (sample, offsets)
+        };
+        Self { segment: id.path(Path::new(DIR)), index, replicas: samples().map(with_offsets).into() }
+    }
+
+    async fn check_all_is_there(&self, store: &Store) {
+        for (sample, _) in &self.replicas {
+            assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()));
+            assert_eq!(store.examine_rest(sample.handle, sample.whole(), u32::MAX).await, Ok(sample.whole()));
+        }
+    }
+
+    /// Only a replica with bytes in the sector loses any, and then the store never says that it has no more (S10).
+    async fn check_bad_sector(&self, store: &Store, sector: Range<usize>) {
+        // No later table repeats the last one, or shows that there is none after it.
+        let hides_a_table =
+            self.index.is_none() && [LAST_GROUP, LAST_GROUP + GROUP_BYTES].contains(&sector.start);
+        for (sample, frames) in &self.replicas {
+            let is_lost = |frame: &Range<usize>| {
+                let is_hidden = hides_a_table && frame.start > sector.start;
+                is_hidden || frame.start < sector.end && sector.start < frame.end
+            };
+            let readable = sample.prefixes[frames.iter().position(is_lost).unwrap_or(frames.len())];
+            assert_eq!(store.examine_for_seal(sample.handle, u32::MAX).await, Ok(readable), "{sector:?}");
+            let rest = store.examine_rest(sample.handle, readable, u32::MAX).await;
+            if readable != sample.whole() {
+                assert!(rest.is_err(), "{sector:?} made {} seem short", sample.handle);
+                assert!(store.adopt(sample.handle, SEALED, sample.whole()).await.is_err());
+            } else if !hides_a_table {
+                assert_eq!(rest, Ok(readable), "{sector:?}");
+                assert!(!store.damaged().contains(&sample.handle));
+            }
+        }
+    }
+
+    /// Only the frame that has the byte is lost. A start takes a rotten last table for a torn one.
+    async fn check_rot(&self, store: &Store, offset: usize) {
+        let last_table = LAST_GROUP..LAST_GROUP + 32 + 4 * 28;
+        for (sample, frames) in &self.replicas {
+            let is_lost = |frame: &Range<usize>| {
+                let seems_torn = self.index.is_none() && last_table.contains(&offset) && frame.start > offset;
+                seems_torn || frame.contains(&offset)
+            };
+            let Some(lost) = frames.iter().position(is_lost) else {
+                assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()), "{offset}");
+                continue;
+            };
+            assert_eq!(store.examine(sample.handle, u32::MAX).await, Ok(sample.prefixes[lost]), "{offset}");
+            let rest = store.examine_rest(sample.handle, sample.prefixes[lost + 1], u32::MAX).await;
+            assert_eq!(rest, Ok(sample.whole()), "{offset} cost the frames after it");
+            let may_be_torn = self.index.is_none() && offset >= LAST_GROUP - GROUP_BYTES;
+            if !may_be_torn || lost + 1 < frames.len() {
+                assert!(matches!(store.verify(sample.handle).await, Err(StoreError::Damaged { .. })));
+            }
+        }
+    }
+}
+
+/// Runs `check` after a start, after a drain, and after the start that follows that.
+async fn check_twice_across_a_drain(machine: &Machine, check: impl AsyncFn(&Store) + Clone + 'static) {
+    for _ in 0..2 {
+        let check = check.clone();
+        on(machine, async move |_| {
+            let store = open().await;
+            check(&store).await;
+            runtime::sleep(Duration::from_secs(30)).await;
+            check(&store).await;
+        })
+        .await;
+        machine.cut_power();
+    }
+}
+
+#[test]
+fn a_bad_sector_anywhere_in_a_segment_is_silence_and_costs_only_the_replicas_with_bytes_in_it() {
+    for is_indexed in [false, true] {
+        for start in (0..LAST_GROUP + 3 * GROUP_BYTES).step_by(SECTOR_BYTES) {
+            sim_runtime::run(start as u64, async move |world| {
+                let machine = world.machine("a");
+                let logged = Logged::write(&machine, is_indexed).await;
+                assert!(machine.disk().make_bad_sector(&logged.segment, start));
+                let damaged = logged.clone();
+                let check = async move |store: &Store| {
+                    damaged.check_bad_sector(store, start..start + SECTOR_BYTES).await
+                };
+                check_twice_across_a_drain(&machine, check).await;
+                machine.disk().clear_bad_sectors();
+                on(&machine, async move |_| logged.check_all_is_there(&*open().await).await).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn rot_anywhere_in_a_segment_costs_only_the_frame_that_it_is_in() {
+    let in_tables =
+        (0..GROUPS.len()).flat_map(|group| (0..200).step_by(5).map(move |at| group * GROUP_BYTES + at));
+    for offset in in_tables.chain((0..LAST_GROUP + 2 * GROUP_BYTES).step_by(331)) {
+        for is_indexed in [false, true] {
+            sim_runtime::run(offset as u64, async move |world| {
+                let machine = world.machine("a");
+                let logged = Logged::write(&machine, is_indexed).await;
+                assert!(machine.disk().rot(&logged.segment, offset));
+                check_twice_across_a_drain(&machine, async move |store: &Store| {
+                    logged.check_rot(store, offset).await
+                })
+                .await;
+            });
+        }
+    }
+}
+
+#[test]
+fn an_index_that_is_rotten_torn_or_unreadable_costs_nothing() {
+    const INDEX_BYTES: usize = 32 + 14 * 28;
+    for (position, fault) in (0..INDEX_BYTES).flat_map(|position| [0, 1, 2].map(|fault| (position, fault))) {
+        sim_runtime::run(position as u64, async move |world| {
+            let machine = world.machine("a");
+            let logged = Logged::write(&machine, true).await;
+            let index = logged.index.clone().unwrap();
+            on(&machine, async move |disk| {
+                match fault {
+                    0 => assert!(disk.rot(index, position)),
+                    1 => set_length(&index, position as u32).await,
+                    _ => assert!(disk.make_bad_sector(index, position)),
+                }
+                disk.evict();
+            })
+            .await;
+            check_twice_across_a_drain(&machine, async move |store: &Store| {
+                logged.check_all_is_there(store).await
+            })
+            .await;
+        });
+    }
+}
+
+#[test]
+fn a_copy_gets_the_bytes_of_a_log_that_has_become_readable_again() {
+    for offset in [0, LAST_GROUP] {
+        with_a_machine(async move |machine| {
+            let logged = Logged::write(&machine, false).await;
+            assert!(machine.disk().make_bad_sector(&logged.segment, offset));
+            on(&machine, async move |disk| {
+                let store = open().await;
+                runtime::sleep(Duration::from_secs(10)).await;
+                disk.clear_bad_sectors();
+                for (sample, _) in &logged.replicas {
+                    assert!(
+                        store.salvage(sample.handle, 0, u32::MAX).await.unwrap() == sample.frames.concat()
+                    );
+                }
+                until_the_log_is_empty(&disk).await;
+                logged.check_all_is_there(&store).await;
+            })
+            .await;
+        });
+    }
+}
+
+#[test]
+fn giving_up_on_a_frame_keeps_its_segment_in_quarantine_and_lets_the_seal_go_on() {
+    for offset in [LAST_GROUP, LAST_GROUP + SECTOR_BYTES] {
+        with_a_machine(async move |machine| {
+            let logged = Logged::write(&machine, false).await;
+            let sample = logged.replicas[1].0.clone();
+            let (handle, readable) = (sample.handle, sample.prefixes[sample.frames.len() - 1]);
+            let segment = machine.disk().read(&logged.segment).unwrap();
+            assert!(machine.disk().make_bad_sector(&logged.segment, offset));
+            on(&machine, async move |_| open().await.give_up(handle, readable).await.unwrap()).await;
+            machine.cut_power();
+            on(&machine, async move |disk| {
+                let store = open().await;
+                assert_eq!(store.examine_rest(handle, readable, u32::MAX).await, Ok(readable));
+                assert_eq!(store.adopt(handle, SEALED, readable).await, Ok(true));
+                assert!(
+                    files_in(&disk, QUARANTINE).iter().any(|(path, _)| disk.read(path).unwrap() == segment)
+                );
+            })
+            .await;
+        });
+    }
+}
+
+#[test]
+fn rot_in_one_replica_has_the_rest_of_the_disk_scrubbed() {
+    in_a_process(async |disk: Volume| {
+        let (store, samples) = (open().await, [0, 1, 2, 3].map(Sample::small));
+        samples[0].write(&store, 5).await;
+        samples[1].write(&store, 5).await;
+        store.drain().await.unwrap();
+        samples[2].write(&store, 5).await;
+        samples[3].write(&store, 5).await;
+        assert!(
+            disk.rot(whole_path(&samples[0], LEASED), 3000) && disk.rot(whole_path(&samples[1], LEASED), 10)
+        );
+        let (_, logged, _) = durable_extents(&disk).into_iter().find(|it| it.0 == samples[2].handle).unwrap();
+        let segment = segments(&disk).into_iter().find(|id| id.number == logged.segment).unwrap();
+        assert!(disk.rot(segment.path(Path::new(DIR)), logged.offset as usize));
+
+        assert!(store.verify(samples[1].handle).await.is_err());
+        until("the rest is found", || store.damaged() == [0, 1, 2].map(|it| samples[it].handle)).await;
+    });
+}
+
+#[test]
+fn a_rotten_table_has_the_rest_of_the_disk_scrubbed() {
+    with_a_machine(async |machine| {
+        let logged = Logged::write(&machine, false).await;
+        let (sample, frames) = logged.replicas[3].clone();
+        assert!(
+            machine.disk().rot(&logged.segment, GROUP_BYTES)
+                && machine.disk().rot(&logged.segment, frames[0].start)
+        );
+        on(&machine, async move |_| {
+            let store = open().await;
+            until("the rotten frame is found", || store.damaged() == [sample.handle]).await;
+        })
+        .await;
+    });
+}

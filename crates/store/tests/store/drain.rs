@@ -1,0 +1,178 @@
+//! When the log is drained, and what that leaves.
+
+use std::time::Duration;
+
+use futures::future::{join_all, select};
+use protocol::messages::heartbeat::DiskHealth;
+use sim_runtime::Volume;
+use tallyfs_store::{CHUNKS, Config, Store};
+
+use crate::log::all_is_there;
+use crate::sample::{LEASED, Sample, TestStore};
+use crate::simulated::*;
+
+/// Whether a power cut would leave all of the replica in its own file, under either name.
+fn file_is_durable(disk: &Volume, sample: &Sample) -> bool {
+    let is_all_there = |path| disk.with_durable(path, |bytes| bytes == sample.frames.concat()) == Some(true);
+    is_all_there(partial_path(sample)) || is_all_there(whole_path(sample, LEASED))
+}
+
+#[test]
+fn once_appends_stop_the_files_are_whole_and_the_log_is_empty() {
+    let append_and_wait = async |disk: Volume| {
+        let store = open_with(Config { segment_bytes: 1 << 20, ..Config::default() }).await;
+        let (open, busy) = (Sample::small(0), Sample::new(1, [200_000; 30]));
+        join_all([&open, &busy].map(|sample| sample.append_each(&store))).await;
+        store.close(busy.handle);
+        runtime::sleep(3 * Config::default().idle_timeout).await;
+        assert!(file_is_durable(&disk, &open) && file_is_durable(&disk, &busy));
+        assert_eq!(log_bytes(&disk), 0);
+
+        store.close(open.handle);
+        runtime::sleep(2 * Config::default().idle_timeout).await;
+        let files = Vec::from_iter(files_in(&disk, CHUNKS).into_iter().map(|(path, _)| path));
+        assert_eq!(files, [&open, &busy].map(|sample| whole_path(sample, LEASED)));
+        assert!(disk.used_bytes() < u64::from(busy.whole().length) + 300_000);
+    };
+    across_a_power_cut(append_and_wait, all_is_there);
+}
+
+#[test]
+fn a_drain_leaves_nothing_that_needs_the_log() {
+    let append = async |disk: Volume| {
+        let (store, sample) = (open().await, Sample::small(0));
+        sample.append_each(&store).await;
+        store.drain().await.unwrap();
+        assert!(file_is_durable(&disk, &sample));
+    };
+    across_a_power_cut(append, all_is_there);
+}
+
+#[test]
+fn what_is_removed_soon_is_written_once() {
+    in_a_process(async |disk| {
+        let (store, sample) = (open().await, Sample::new(0, [200_000; 3]));
+        sample.append_each(&store).await;
+        assert_eq!(disk.read(partial_path(&sample)).unwrap(), []);
+        store.delete(sample.handle).await.unwrap();
+        until_the_log_is_empty(&disk).await;
+        assert!(disk.bytes_read() < 1000);
+    });
+}
+
+#[test]
+fn what_a_failed_sync_dropped_is_drained_again() {
+    let fail_once = async |disk: Volume| {
+        let (store, sample) = (open().await, Sample::small(0));
+        sample.append_each(&store).await;
+        // The drain's sync is the first after its write.
+        let mut draining = std::pin::pin!(store.drain());
+        while disk.read(partial_path(&sample)).unwrap().is_empty() {
+            assert!(runtime::timeout(Duration::from_micros(100), &mut draining).await.is_err());
+        }
+        disk.fail_syncs(u64::MAX);
+        assert!(draining.await.is_err());
+        disk.fail_syncs(0);
+        assert_eq!(durable_extents(&disk).len(), 5);
+        assert_eq!(store.examine(sample.handle, u32::MAX).await, Ok(sample.whole()));
+        until_the_log_is_empty(&disk).await;
+        assert!(file_is_durable(&disk, &sample));
+        assert_eq!((store.report().health, store.damaged()), (DiskHealth::Healthy, vec![]));
+    };
+    across_a_power_cut(fail_once, all_is_there);
+}
+
+#[test]
+fn a_disk_whose_drains_keep_failing_has_failed_and_keeps_its_log() {
+    let keep_failing = async |disk: Volume| {
+        let (store, sample) = (open().await, Sample::small(0));
+        sample.append_each(&store).await;
+        disk.fail_syncs(u64::MAX);
+        assert!(store.drain().await.is_err());
+        until_health_is(&store, DiskHealth::Failed).await;
+        runtime::sleep(Duration::from_secs(60)).await;
+        assert_eq!(durable_extents(&disk).len(), 5);
+        assert!(sample.append(&store, 4).await.is_err());
+        disk.fail_syncs(0);
+    };
+    across_a_power_cut(keep_failing, all_is_there);
+}
+
+/// Appends to each sample as fast as the store allows, and calls `check` each millisecond.
+async fn flood(store: &TestStore, samples: &[Sample], mut check: impl FnMut()) {
+    let appending = join_all(samples.iter().map(async |sample| {
+        sample.append_each(store).await;
+        store.close(sample.handle);
+    }));
+    let checking = async {
+        loop {
+            check();
+            runtime::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    select(appending, std::pin::pin!(checking)).await;
+}
+
+async fn check_all_are_there(store: &Store, samples: &[Sample]) {
+    for sample in samples {
+        assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()));
+    }
+}
+
+const SEGMENT_BYTES: usize = 100_000;
+/// Besides those that count towards its limits, the log has a head, a spare and some that wait to be used again.
+const OTHER_SEGMENTS: usize = 8;
+
+#[test]
+fn a_flood_keeps_the_log_within_its_size_and_its_segments_are_used_again() {
+    const LOG_BYTES: usize = 1_000_000;
+    fn samples() -> Vec<Sample> {
+        (0..30).map(|index| Sample::new(index, [2000; 200])).collect()
+    }
+    across_a_power_cut(
+        async |disk| {
+            let limits = Config {
+                segment_bytes: SEGMENT_BYTES as u64,
+                log_bytes: LOG_BYTES as u64,
+                ..never_draining()
+            };
+            let check = || {
+                let bytes = log_bytes(&disk);
+                assert!(bytes <= LOG_BYTES + OTHER_SEGMENTS * 2 * SEGMENT_BYTES, "the log has {bytes} bytes");
+            };
+            flood(&open_with(limits).await, &samples(), check).await;
+        },
+        async |_| check_all_are_there(&*open().await, &samples()).await,
+    );
+}
+
+#[test]
+fn a_flood_of_small_records_keeps_the_log_within_its_number_of_extents() {
+    const LOG_EXTENTS: usize = 1000;
+    in_a_process(async |_| {
+        let limits =
+            Config { segment_bytes: SEGMENT_BYTES as u64, log_extents: LOG_EXTENTS, ..never_draining() };
+        let (store, samples) =
+            (open_with(limits).await, Vec::from_iter((0..30).map(|it| Sample::new(it, [2; 1000]))));
+        let check = || {
+            let extents = store.stats().log_extents as usize;
+            // A segment that is closed or being written has up to 25 groups of 30 extents.
+            assert!(extents <= LOG_EXTENTS + 3 * 25 * 30, "the log has {extents} extents");
+        };
+        flood(&store, &samples, check).await;
+        check_all_are_there(&store, &samples).await;
+    });
+}
+
+#[test]
+fn steady_appends_are_drained_once_they_are_old() {
+    in_a_process(async |disk| {
+        let (store, sample) = (open().await, Sample::new(0, [1000; 200]));
+        for frame in 0..200 {
+            sample.append(&store, frame).await.unwrap();
+            let drained_frames = disk.read(partial_path(&sample)).unwrap().len() / 1048;
+            assert!((frame.saturating_sub(130)..=frame.saturating_sub(55)).contains(&drained_frames));
+            runtime::sleep(Duration::from_secs(1)).await;
+        }
+    });
+}

@@ -1,0 +1,206 @@
+//! A disk that has no room for appends, or for what its log holds.
+
+use std::path::Path;
+use std::time::Duration;
+
+use futures::future::join_all;
+use protocol::messages::heartbeat::DiskHealth;
+use protocol::{LeaderEpoch, LogIndex, LogPosition};
+use sim_runtime::{Machine, Volume};
+use tallyfs_store::{Config, StoreError};
+
+use crate::sample::{LEASED, SEALED, Sample, TestStore};
+use crate::simulated::*;
+
+const CAPACITY_BYTES: u64 = 4_000_000;
+
+#[test]
+fn a_full_disk_serves_reads_seals_and_deletes_and_recovers_once_there_is_room() {
+    in_a_process(async |disk| {
+        disk.set_capacity(Some(CAPACITY_BYTES));
+        let (store, big) = (open().await, Sample::new(0, [36_000; 100]));
+        big.append_each(&store).await;
+        until_the_log_is_empty(&disk).await;
+        let (next, mut frame) = (Sample::new(1, [40_000; 20]), 0);
+        while next.append(&store, frame).await.is_ok() {
+            frame += 1;
+        }
+        assert_eq!(store.report().health, DiskHealth::Full);
+        assert_eq!(Sample::small(2).append(&store, 0).await, Err(StoreError::Full));
+        assert_eq!(Sample::small(3).copy(&store, SEALED, 1).await, Err(StoreError::Full));
+        assert!(big.read(&store, LEASED).await.unwrap() == big.bytes(100));
+        store.save_log_position(LogPosition { index: LogIndex(5), epoch: LeaderEpoch(1) }).await.unwrap();
+        assert_eq!(store.adopt(next.handle, SEALED, next.prefixes[frame]).await, Ok(true));
+        // Another program takes what a drain would free.
+        disk.set_capacity(Some(CAPACITY_BYTES - 100_000));
+        runtime::sleep(Duration::from_secs(10)).await;
+        assert_eq!(store.report().health, DiskHealth::Full);
+
+        drop(store);
+        disk.set_capacity(Some(disk.used_bytes()));
+        let store = open().await;
+        assert_eq!(store.report().health, DiskHealth::Full);
+        store.delete(big.handle).await.unwrap();
+        until_health_is(&store, DiskHealth::Healthy).await;
+        Sample::small(4).write(&store, 5).await;
+        assert_eq!(store.verify(next.handle).await, Ok(next.prefixes[frame]));
+    });
+}
+
+/// Fills the disk with replicas that share every segment, with a pause after each round of appends.
+async fn fill(store: &TestStore, pause: Duration) -> Vec<Sample> {
+    let samples = Vec::from_iter((0..8).map(|index| Sample::new(index, [2440; 250])));
+    for frame in 0.. {
+        let queued = Vec::from_iter(samples.iter().map(|sample| sample.queue(store, frame..frame + 1)));
+        if join_all(queued).await.contains(&Err(StoreError::Full)) {
+            break;
+        }
+        runtime::sleep(pause).await;
+    }
+    samples
+}
+
+#[test]
+fn deleting_half_of_the_replicas_frees_their_space_though_every_segment_has_the_others_too() {
+    for pause in [Duration::ZERO, Duration::from_millis(20)] {
+        in_a_process(async move |disk| {
+            disk.set_capacity(Some(CAPACITY_BYTES));
+            let store = open().await;
+            let samples = fill(&store, pause).await;
+            let live_bytes = || store.replicas().iter().map(|replica| u64::from(replica.length)).sum::<u64>();
+            assert!(
+                live_bytes() > CAPACITY_BYTES * 9 / 10 && log_bytes(&disk) as u64 > live_bytes() * 9 / 10
+            );
+            for sample in samples.iter().step_by(2) {
+                store.delete(sample.handle).await.unwrap();
+            }
+            let kept = store.replicas();
+            runtime::sleep(Duration::from_secs(60)).await;
+            assert!(disk.used_bytes() <= live_bytes() * 5 / 4, "it has {:?}", disk.files());
+            until_health_is(&store, DiskHealth::Healthy).await;
+            for replica in kept {
+                assert_eq!(store.verify(replica.handle).await.unwrap().length, replica.length);
+            }
+        });
+    }
+}
+
+fn logged() -> Sample {
+    Sample::new(0, [10_000; 40])
+}
+
+fn bystander() -> Sample {
+    Sample::new(1, [200_000; 5])
+}
+
+/// Leaves one replica in the log alone, and then has another program take every free byte.
+async fn cut_power_and_fill(machine: &Machine) {
+    on(machine, async |disk| {
+        let store = open().await;
+        bystander().write(&store, 5).await;
+        until_the_log_is_empty(&disk).await;
+        logged().append_each(&store).await;
+    })
+    .await;
+    machine.cut_power();
+    // The reserve grows with the log. Here it is too small for a drain.
+    machine.run(set_length(Path::new("/disk/reserve"), 100_000)).await;
+    machine.disk().set_capacity(Some(machine.disk().used_bytes()));
+}
+
+#[test]
+fn the_reserve_is_given_up_for_a_drain_when_another_program_has_filled_the_disk() {
+    in_a_process(async |disk| {
+        let config = Config { segment_bytes: 40_000, reserve_bytes: 5000, ..Config::default() };
+        let (store, sample) = (open_with(config).await, Sample::new(0, [1000; 1000]));
+        sample.append_each(&store).await;
+        runtime::sleep(Duration::from_secs(2)).await;
+        disk.set_capacity(Some(disk.used_bytes()));
+        until_the_log_is_empty(&disk).await;
+        assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()));
+        until_health_is(&store, DiskHealth::Healthy).await;
+        assert!(disk.read("/disk/reserve").is_some_and(|reserve| !reserve.is_empty()));
+    });
+}
+
+#[test]
+fn a_replica_that_there_is_no_room_to_drain_is_served_whole_from_the_log() {
+    let starting = async |disk: Volume| {
+        let (store, sample) = (open().await, logged());
+        runtime::sleep(Duration::from_secs(60)).await;
+        assert!(!segments(&disk).is_empty());
+        assert_eq!(store.damaged(), []);
+        assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()));
+        assert!(sample.read(&store, LEASED).await.unwrap() == sample.bytes(40));
+        assert_eq!(store.quarantine(sample.handle).await, Err(StoreError::Full));
+        assert_eq!(store.preserve(sample.handle).await, Err(StoreError::Full));
+        assert_eq!(store.report().health, DiskHealth::Full);
+        assert_eq!(Sample::small(2).append(&store, 0).await, Err(StoreError::Full));
+        assert_eq!(sample.copy(&store, SEALED, 1).await, Err(StoreError::Full));
+        assert_eq!(store.examine(sample.handle, u32::MAX).await, Ok(sample.whole()));
+        assert_eq!(store.adopt(bystander().handle, SEALED, bystander().whole()).await, Ok(true));
+        assert!(bystander().read(&store, SEALED).await.unwrap() == bystander().bytes(5));
+    };
+    with_a_machine(async move |machine| {
+        cut_power_and_fill(&machine).await;
+        for _ in 0..2 {
+            on(&machine, starting).await;
+            machine.cut_power();
+        }
+    });
+}
+
+#[test]
+fn a_full_disk_takes_a_seal_that_cuts_a_replica_in_the_log() {
+    with_a_machine(async |machine| {
+        cut_power_and_fill(&machine).await;
+        on(&machine, async |_| {
+            let (store, sample) = (open().await, logged());
+            assert_eq!(store.adopt(sample.handle, SEALED, sample.prefixes[5]).await, Ok(true));
+            assert!(sample.read(&store, SEALED).await.unwrap() == sample.bytes(5));
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_deletion_lets_the_drain_finish_wherever_the_power_is_cut_again() {
+    let recovering = async |disk: Volume| {
+        let (store, sample) = (open().await, logged());
+        store.delete(bystander().handle).await.unwrap();
+        until_the_log_is_empty(&disk).await;
+        until_health_is(&store, DiskHealth::Healthy).await;
+        assert_eq!(store.examine(sample.handle, u32::MAX).await, Ok(sample.whole()));
+        assert_eq!(store.damaged(), []);
+    };
+    for seed in 0..200 {
+        sim_runtime::run(seed, async move |world| {
+            let machine = world.machine("a");
+            cut_power_and_fill(&machine).await;
+            let disk = machine.disk();
+            // Most of the steps are those of waiting, so half of the cuts come once the drain has begun.
+            let first_try = machine.spawn(recovering(disk.clone()));
+            while seed % 2 == 1 && disk.read(partial_path(&logged())).unwrap().is_empty() {
+                machine.steps(1).await;
+            }
+            futures::future::select(first_try, std::pin::pin!(machine.steps(seed / 2))).await;
+            machine.cut_power();
+            on(&machine, recovering).await;
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_there_is_no_room_to_drain_can_be_deleted() {
+    with_a_machine(async |machine| {
+        cut_power_and_fill(&machine).await;
+        on(&machine, async |disk| {
+            let store = open().await;
+            store.delete(logged().handle).await.unwrap();
+            until_the_log_is_empty(&disk).await;
+            until_health_is(&store, DiskHealth::Healthy).await;
+            Sample::small(2).write(&store, 5).await;
+        })
+        .await;
+    });
+}
