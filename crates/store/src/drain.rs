@@ -48,9 +48,17 @@ pub async fn run(disk: Arc<Disk>) {
             let order = state.log.next_to_drain(&disk.config, state.space.free_bytes, age_min, now);
             order.filter(|_| !state.has_failed())
         };
-        let order = runtime::timeout(disk.config.idle_timeout, disk.until(poll)).await;
-        if let Ok(order) = order {
-            let _ = drain_segment(&disk, order).await;
+        // Appends stay held from one forced drain to the next, or the log would grow by what they take in between.
+        let order = poll(&mut disk.state());
+        disk.state().queue.hold_appends_to_drain(order.is_some_and(|order| order.is_forced));
+        write::submit(&disk);
+        if let Some(DrainOrder { segment, is_forced }) = order {
+            if is_forced {
+                runtime::cover("a drain holds up appends");
+            }
+            let _ = drain_segment(&disk, segment).await;
+        } else if runtime::timeout(disk.config.idle_timeout, disk.until(poll)).await.is_ok() {
+            continue;
         }
         rename_drained_replicas(&disk).await;
     }
@@ -65,44 +73,46 @@ pub async fn drain_all(disk: Arc<Disk>) -> Result<(), StoreError> {
     for segment in segments {
         disk.until(|state| state.log.get(segment).is_none_or(|it| !it.is_being_written()).then_some(()))
             .await;
-        drain_segment(&disk, DrainOrder { segment, is_forced: false }).await?;
+        drain_segment(&disk, segment).await?;
     }
     rename_drained_replicas(&disk).await;
     Ok(())
 }
 
 /// Whatever can't be read or written stays in the log, and the rest is drained all the same.
-async fn drain_segment(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), StoreError> {
+async fn drain_segment(disk: &Arc<Disk>, number: u32) -> Result<(), StoreError> {
     let (mut spans, mut shares) = (VecDeque::new(), BTreeMap::new());
     let _pinned = {
-        let mut state = disk.state();
-        let Some(segment) = state.log.get(order.segment) else { return Ok(()) };
+        let state = disk.state();
+        let Some(segment) = state.log.get(number) else { return Ok(()) };
         let path = segment.path.clone();
         for (handle, extent) in state.extents_in(segment) {
+            let replica = state.replicas.get(handle).expect("it has an extent");
+            if replica.has_gap_before(number) {
+                continue;
+            }
             let place = Place::Log { segment: path.clone(), offset: extent.offset };
             spans.push_back(Span { handle, position: extent.position, length: extent.length, place });
-            let generation = state.replicas.get(handle).expect("it has an extent").generation;
-            shares.entry(handle).or_insert(Share { generation, pieces: VecDeque::new() });
+            shares.entry(handle).or_insert(Share { generation: replica.generation, pieces: VecDeque::new() });
         }
-        state.queue.hold_appends_to_drain(order.is_forced);
         path
     };
-    if order.is_forced {
-        runtime::cover("a drain holds up appends");
-    }
     let mut outcome = read_shares(disk, spans, &mut shares).await;
-    let writes = stream::iter(shares).map(|(handle, share)| write_share(disk, order.segment, handle, share));
+    let writes = stream::iter(shares).map(|(handle, share)| write_share(disk, number, handle, share));
     let mut writes = writes.buffer_unordered(CONCURRENT_REPLICAS);
     while let Some(written) = writes.next().await {
         outcome = outcome.and(written);
     }
     let retry_at = runtime::now() + disk.config.check_interval * RETRY_CHECKS;
     disk.change(|state| {
-        state.log.get_mut(order.segment).retry_at = retry_at;
-        state.queue.hold_appends_to_drain(false);
+        if outcome == Err(StoreError::Full) {
+            // This segment is finished once there is room. Beginning others would use that room up, and free none.
+            state.space.free_bytes = 0;
+        } else {
+            state.log.get_mut(number).retry_at = retry_at;
+        }
         state.is_active = true;
     });
-    write::submit(disk);
     outcome
 }
 

@@ -101,7 +101,7 @@ pub async fn inspect_frames(
     }
     let file = disk::open(path, Mode::Read).await.map_err(failed)?;
     let length = file.length().await.map_err(failed)?.try_into().unwrap_or(u32::MAX);
-    let span = Span { handle: name.handle, position: 0, length, place: Place::File { is_whole: true } };
+    let span = Span { handle: name.handle, position: 0, length, place: Place::File { has_gap: false } };
     inspect_replica(
         ReplicaLayout { name, path: path.to_owned(), length, extents: Vec::new(), spans: vec![span] },
         visit,

@@ -107,7 +107,8 @@ pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
         let began_in =
             replica.extents().first().filter(|first| first.position == 0).map(|first| first.segment);
         replica.may_be_short = last_incomplete.is_some_and(|last| began_in.is_none_or(|began| began <= last));
-        if replica.has_gap(file_bytes) {
+        replica.gap = replica.find_gap(file_bytes);
+        if replica.gap.is_some() {
             runtime::cover("a start found a gap in a replica");
             contents.replicas.note_damage(name.handle, Damage::Unverifiable);
         } else if replica.length == 0 && !replica.may_be_short && name == ReplicaName::first(name.handle) {

@@ -50,7 +50,9 @@ pub async fn remove(
         Removal::Quarantine => Some(expiring_path(&disk, whole_name)),
         Removal::Preserve => Some(disk.dir.join(QUARANTINE).join(format!("lost_{whole_name}"))),
     };
-    if let Some(kept_path) = kept_path.as_ref().filter(|_| !name.is_whole) {
+    // An earlier try may have got as far as removing the file.
+    let is_gone = disk.state().locked_replica(handle).0.is_being_removed;
+    if let Some(kept_path) = kept_path.as_ref().filter(|_| !name.is_whole && !is_gone) {
         let mut copy = Draft::create(&disk, handle, Class::Repair).await?;
         copy.copy_from(handle, 0..length).await?;
         if removal == Removal::Preserve {
@@ -66,6 +68,7 @@ pub async fn remove(
         None => disk::remove(&path).await,
     };
     if let Some(error) = removed.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
+        disk.state().locked_replica(handle).0.is_being_removed = is_gone;
         return Err(disk.write_failed(&error));
     }
     if kept_path.is_some() && name.is_whole {

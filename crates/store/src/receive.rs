@@ -63,7 +63,7 @@ impl Draft {
             let read = read(&self.disk, handle, position..end, self.class, Source::Drive).await;
             let mut bytes = read.pieces.concat();
             match read.error {
-                // A whole replica's file has ended early.
+                // The replica's file has ended early.
                 None => bytes.resize((end - position) as usize, 0),
                 Some(error) if bytes.is_empty() && read.unreadable_bytes == 0 => return Err(error),
                 Some(error) => {

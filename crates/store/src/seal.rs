@@ -99,8 +99,8 @@ async fn cut_and_rename(
     length: u32,
 ) -> Result<(), StoreError> {
     let name = disk.change(|state| {
-        let (replica, log) = state.locked_replica(guard.handle);
-        replica.cut(length, log);
+        let (replica, _) = state.locked_replica(guard.handle);
+        replica.cut(length);
         // A part of the log that reads again must not lengthen it from here on.
         replica.may_be_short = false;
         replica.name
@@ -111,7 +111,12 @@ async fn cut_and_rename(
         file.set_length(length.into()).await?;
         file.sync().await
     });
-    disk.write(cutting).await?;
+    let cut = disk.write(cutting).await;
+    disk.change(|state| {
+        let (replica, log) = state.locked_replica(guard.handle);
+        replica.release_extents_past_end(log);
+    });
+    cut?;
     if new_name != name {
         disk.rename(guard, new_name).await?;
     }

@@ -32,9 +32,9 @@ pub enum Place {
         segment: PinnedSegment,
         offset: u32,
     },
-    /// The replica's own file. A partial replica's may end early, and the bytes that it lacks read as zeros.
+    /// The replica's own file. If the replica has a gap, what the file lacks reads as zeros.
     File {
-        is_whole: bool,
+        has_gap: bool,
     },
 }
 
@@ -101,7 +101,7 @@ pub fn cost_bytes(spans: &VecDeque<Span>) -> usize {
     lengths.sum::<usize>().saturating_sub(GAP_BYTES_MAX)
 }
 
-/// The bytes of each span, until a read fails or a whole replica's file ends. The last piece is then the start of the span at fault.
+/// The bytes of each span, until a read fails or a replica's file ends early. The last piece is then the start of the span at fault.
 pub async fn read_spans(
     spans: &[Span],
     replica: Option<&dyn File>,
@@ -139,7 +139,7 @@ pub async fn read_spans(
             };
             if bytes.len() < length
                 && error.is_none()
-                && !matches!(span.place, Place::File { is_whole: true })
+                && !matches!(span.place, Place::File { has_gap: false })
             {
                 bytes = [&bytes[..], &vec![0; length - bytes.len()]].concat().into();
             }

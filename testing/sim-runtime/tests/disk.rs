@@ -147,6 +147,21 @@ fn disks_fill_up_rot_and_go_back_in_time() {
 }
 
 #[test]
+fn a_hole_takes_no_space_until_it_is_written_or_allocated() {
+    run(0, |world| async move {
+        let (volume, file) = (world.machine("driver").disk(), create("/file").await);
+        file.write_at(100, vec!["end".into()]).await.unwrap();
+        file.set_length(200).await.unwrap();
+        file.write_at(98, vec!["over".into()]).await.unwrap();
+        assert_eq!(volume.used_bytes(), 5);
+        file.allocate(50).await.unwrap();
+        assert_eq!(volume.used_bytes(), 55);
+        volume.set_capacity(Some(56));
+        assert_eq!(file.write_at(60, vec!["no".into()]).await.unwrap_err().kind(), ErrorKind::StorageFull);
+    });
+}
+
+#[test]
 fn a_hung_call_neither_returns_nor_takes_effect_until_the_hang_ends() {
     run(0, |world| async move {
         let (volume, file) = (world.machine("driver").disk(), create("/file").await);

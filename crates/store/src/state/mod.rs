@@ -349,6 +349,7 @@ impl<W> State<W> {
         self.replicas.clear_damage(handle, Damage::Unverifiable);
         if let Some(replica) = self.replicas.get_mut(handle) {
             let is_sealed = replica.version > handle.lease.version;
+            replica.gap = None;
             replica.may_be_short &= !digest.padded && !is_sealed;
         }
     }

@@ -172,7 +172,8 @@ impl<W> Queue<W> {
 
     /// From now on, appends may add to the log only as many bytes as are [drained](Self::note_drained), or not.
     pub fn hold_appends_to_drain(&mut self, is_held: bool) {
-        self.allowance = is_held.then_some(0);
+        // What they have overdrawn is still owed, and what they haven't used is lost.
+        self.allowance = is_held.then(|| self.allowance.unwrap_or(0).min(0));
     }
 
     pub fn note_drained(&mut self, bytes: usize) {

@@ -53,6 +53,8 @@ pub struct Replica {
     pub generation: u64,
     /// An incomplete segment of the log may have frames for it (S10).
     pub may_be_short: bool,
+    /// Where a start found bytes to be missing.
+    pub gap: Option<u32>,
     pub verified: Option<Verified>,
     /// In order of position. All the other bytes below `length` are in its file.
     extents: Vec<Extent>,
@@ -82,14 +84,19 @@ impl Replica {
         }
     }
 
-    /// Whether some of its bytes are neither in the log nor within a file of this length.
-    pub fn has_gap(&self, file_bytes: u32) -> bool {
+    /// The first of its bytes that is neither in the log nor within a file of this length.
+    pub fn find_gap(&self, file_bytes: u32) -> Option<u32> {
         let mut covered = file_bytes;
-        self.extents.iter().any(|extent| {
-            let is_after_gap = extent.position > covered;
+        self.extents.iter().find_map(|extent| {
+            let gap = (extent.position > covered).then_some(covered);
             covered = covered.max(extent.end());
-            is_after_gap
+            gap
         })
+    }
+
+    /// Whether it has bytes in this segment that follow a gap. Draining those would hide the gap from the next start.
+    pub fn has_gap_before(&self, segment: u32) -> bool {
+        self.gap.is_some_and(|gap| self.extents.iter().any(|it| it.segment == segment && it.position > gap))
     }
 
     pub fn append(&mut self, extent: Extent, log: &mut Log) {
@@ -105,10 +112,17 @@ impl Replica {
         self.extents.shrink_to(2 * self.extents.len());
     }
 
-    pub fn cut(&mut self, length: u32, log: &mut Log) {
+    pub fn cut(&mut self, length: u32) {
         self.generation += u64::from(length < self.length);
         self.length = length;
+        self.gap.take_if(|gap| *gap >= length);
+    }
+
+    /// Lets go of the extents that have been cut off, once a power cut could no longer restore its length.
+    pub fn release_extents_past_end(&mut self, log: &mut Log) {
+        let length = self.length;
         while let Some(last) = self.extents.pop_if(|last| last.end() > length) {
+            self.generation += 1;
             log.release(last);
             if last.position < length {
                 self.extents.push(last.within(0..length));
@@ -151,7 +165,7 @@ impl Replica {
             }
             next => {
                 let end = next.map_or(positions.end, |next| next.position.min(positions.end));
-                (end, Place::File { is_whole: self.name.is_whole })
+                (end, Place::File { has_gap: self.gap.is_some() })
             }
         }
     }
@@ -200,6 +214,7 @@ impl Replicas {
             length,
             generation: self.entered_count << 24,
             may_be_short: false,
+            gap: None,
             verified: None,
             extents: Vec::new(),
             recent: VecDeque::new(),

@@ -9,7 +9,7 @@ use protocol::{LeaderEpoch, LogIndex, LogPosition};
 use sim_runtime::{Machine, Volume};
 use tallyfs_store::{Config, StoreError};
 
-use crate::sample::{LEASED, SEALED, Sample, TestStore};
+use crate::sample::{LEASED, SEALED, Sample, TestStore, until};
 use crate::simulated::*;
 
 const CAPACITY_BYTES: u64 = 4_000_000;
@@ -75,8 +75,7 @@ fn deleting_half_of_the_replicas_frees_their_space_though_every_segment_has_the_
                 store.delete(sample.handle).await.unwrap();
             }
             let kept = store.replicas();
-            runtime::sleep(Duration::from_secs(60)).await;
-            assert!(disk.used_bytes() <= live_bytes() * 5 / 4, "it has {:?}", disk.files());
+            until("the space is back", || disk.used_bytes() <= live_bytes() * 5 / 4).await;
             until_health_is(&store, DiskHealth::Healthy).await;
             for replica in kept {
                 assert_eq!(store.verify(replica.handle).await.unwrap().length, replica.length);

@@ -1,7 +1,6 @@
 //! The store, on real directories and on a simulated disk.
 
 mod crashes;
-mod overlaps;
 mod damage;
 mod drain;
 mod each_step;
@@ -9,6 +8,7 @@ mod faults;
 mod format;
 mod full_disk;
 mod log;
+mod overlaps;
 mod replicas;
 mod sample;
 mod simulated;

@@ -249,8 +249,10 @@ impl File for OpenFile {
             }
             let held_bytes = inode.lock().allocated_bytes(position as usize..position as usize + bytes.len());
             // A hole takes memory here, so no file may be longer than the disk.
-            let longest = state.capacity_bytes.unwrap_or(UNLIMITED_BYTES).max(inode.lock().cached.len() as u64);
-            let room = (state.free_bytes() as usize + held_bytes).min(longest.saturating_sub(position) as usize);
+            let longest =
+                state.capacity_bytes.unwrap_or(UNLIMITED_BYTES).max(inode.lock().cached.len() as u64);
+            let room =
+                (state.free_bytes() as usize + held_bytes).min(longest.saturating_sub(position) as usize);
             let mut outcome = fail_if_due(&mut state.failing_writes);
             if outcome.is_err() {
                 bytes.truncate(state.timeline.random.below(bytes.len()));

@@ -106,7 +106,9 @@ impl Contents {
 
     /// Gives these positions space of their own.
     pub fn fill_holes(&mut self, filled: Range<usize>) {
-        let rest = |hole: Range<usize>| [hole.start..hole.end.min(filled.start), hole.start.max(filled.end)..hole.end];
+        let rest = |hole: Range<usize>| {
+            [hole.start..hole.end.min(filled.start), hole.start.max(filled.end)..hole.end]
+        };
         self.holes = self.holes.drain(..).flat_map(rest).filter(|hole| !hole.is_empty()).collect();
     }
 

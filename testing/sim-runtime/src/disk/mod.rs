@@ -281,7 +281,9 @@ impl Volume {
 
 impl State {
     fn used_bytes(&self) -> u64 {
-        files(&self.directories.cached).map(|(_, inode)| inode.lock().allocated_bytes(0..usize::MAX) as u64).sum()
+        files(&self.directories.cached)
+            .map(|(_, inode)| inode.lock().allocated_bytes(0..usize::MAX) as u64)
+            .sum()
     }
 
     fn free_bytes(&self) -> u64 {
