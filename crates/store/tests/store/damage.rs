@@ -69,9 +69,9 @@ impl Logged {
 
     /// Only a replica with bytes in the sector loses any, and then the store never says that it has no more (S10).
     async fn check_bad_sector(&self, store: &Store, sector: Range<usize>) {
-        // No later table repeats the last one, or shows that there is none after it.
-        let hides_a_table =
-            self.index.is_none() && [LAST_GROUP, LAST_GROUP + GROUP_BYTES].contains(&sector.start);
+        // No later table repeats the last one, and any block after it could begin another.
+        let may_be_a_table = sector.start >= LAST_GROUP && sector.start.is_multiple_of(GROUP_BYTES);
+        let hides_a_table = self.index.is_none() && may_be_a_table;
         for (sample, frames) in &self.replicas {
             let is_lost = |frame: &Range<usize>| {
                 let is_hidden = hides_a_table && frame.start > sector.start;
