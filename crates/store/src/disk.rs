@@ -25,7 +25,9 @@ pub struct Disk {
     pub dir: PathBuf,
     pub config: Config,
     state: Mutex<State>,
+    /// Wake the procedures that wait for a replica, and the tasks that wait for work.
     news: Notify,
+    work: Notify,
     pub appended: Notify,
     /// Wakes the watchdog, which doesn't tick while no call is pending.
     pub call_begun: Notify,
@@ -84,6 +86,7 @@ impl Disk {
             config,
             state: Mutex::new(state),
             news: Notify::new(),
+            work: Notify::new(),
             appended: Notify::new(),
             call_begun: Notify::new(),
             liveness: watch::Sender::default(),
@@ -104,10 +107,14 @@ impl Disk {
         let mut state = self.state();
         let outcome = step(&mut state);
         let has_news = mem::take(&mut state.has_news);
+        let has_work = has_news && !state.is_at_rest();
         let has_outcomes = !state.appended.is_empty();
         drop(state);
         if has_news {
             self.news.notify_waiters();
+        }
+        if has_work {
+            self.work.notify_waiters();
         }
         if has_outcomes {
             self.appended.notify_one();
@@ -123,9 +130,18 @@ impl Disk {
         })
     }
 
-    pub async fn until<T>(&self, mut poll: impl FnMut(&mut State) -> Option<T>) -> T {
+    pub async fn until<T>(&self, poll: impl FnMut(&mut State) -> Option<T>) -> T {
+        self.poll_on(&self.news, poll).await
+    }
+
+    /// Like [`until`](Self::until), for a background task. It isn't woken while the disk is [at rest](State::is_at_rest).
+    pub async fn until_work<T>(&self, poll: impl FnMut(&mut State) -> Option<T>) -> T {
+        self.poll_on(&self.work, poll).await
+    }
+
+    async fn poll_on<T>(&self, notify: &Notify, mut poll: impl FnMut(&mut State) -> Option<T>) -> T {
         loop {
-            let news = self.news.notified();
+            let news = notify.notified();
             if let Some(outcome) = poll(&mut self.state()) {
                 return outcome;
             }

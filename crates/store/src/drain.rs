@@ -57,7 +57,7 @@ pub async fn run(disk: Arc<Disk>) {
                 runtime::cover("a drain holds up appends");
             }
             let _ = drain_segment(&disk, segment).await;
-        } else if runtime::timeout(disk.config.idle_timeout, disk.until(poll)).await.is_ok() {
+        } else if runtime::timeout(disk.config.idle_timeout, disk.until_work(poll)).await.is_ok() {
             continue;
         }
         rename_drained_replicas(&disk).await;

@@ -44,6 +44,10 @@ pub async fn scan(
     let mut verifier = Verifier::new(handle, after);
     let (mut position, mut fault, mut read_error) = (after.length, None, None);
     while position < length && fault.is_none() && read_error.is_none() {
+        if class == Class::Scrub {
+            // Its share of the queue isn't enough of a limit, since a seal's scan leaves the queue after each piece.
+            disk.until(|state| (state.seal_scan_count == 0).then_some(())).await;
+        }
         let end = length.min(position.saturating_add(disk.config.piece_bytes()));
         let read = read(disk, handle, position..end, class, source).await;
         fault = read.pieces.iter().find_map(|piece| verifier.feed(piece, |_, _, _| ()).err());
@@ -76,8 +80,10 @@ pub async fn examine_for_seal(
         runtime::cover("a seal shares an earlier scan");
         return Ok(earlier.digest);
     }
+    disk.state().seal_scan_count += 1;
     let digest =
         scan(&disk, handle, ChunkDigest::default(), at_most, Class::Tail, Source::Drive).await.digest;
+    disk.change(|state| state.seal_scan_count -= 1);
     let expires = runtime::now() + SEAL_SCAN_LIFETIME;
     disk.state().locked_replica(handle).0.verified = Some(Verified { digest, scanned_bytes, expires });
     Ok(digest)
@@ -162,7 +168,7 @@ pub async fn verify(disk: Arc<Disk>, handle: Handle, class: Class) -> Result<Chu
 /// Rot seldom comes alone. So whenever some is found, this verifies every other replica on the disk.
 pub async fn scrub_after_rot(disk: Arc<Disk>) {
     loop {
-        disk.until(|state| (state.wants_scrub && !state.has_failed()).then_some(())).await;
+        disk.until_work(|state| (state.wants_scrub && !state.has_failed()).then_some(())).await;
         runtime::cover("rot has the rest of a disk scrubbed");
         let handles: Vec<_> = disk.state().replicas.all().map(|replica| replica.name.handle).collect();
         for handle in handles {

@@ -100,7 +100,8 @@ pub async fn monitor_health(disk: Arc<Disk>) {
 pub async fn retry_unreadable(disk: Arc<Disk>) {
     loop {
         let is_probed = |state: &crate::disk::State| !state.has_read_error && !state.has_failed();
-        let handle = disk.until(|state| is_probed(state).then(|| state.replicas.take_unreadable())?).await;
+        let handle =
+            disk.until_work(|state| is_probed(state).then(|| state.replicas.take_unreadable())?).await;
         if let Err(StoreError::Failed(_)) = scan::verify(disk.clone(), handle, Class::Repair).await {
             disk.change(|state| state.wants_scrub = true);
         }

@@ -54,7 +54,7 @@ pub async fn create_replica_files(disk: Arc<Disk>) {
             let (wanted, unwanted) = (state.files_to_create.clone(), state.take_unwanted_file());
             (!wanted.is_empty() || unwanted.is_some()).then_some((wanted, unwanted))
         };
-        let (wanted, unwanted) = disk.until(poll).await;
+        let (wanted, unwanted) = disk.until_work(poll).await;
         if let Some(handle) = unwanted {
             remove_leftover(&path(handle)).await;
         }
@@ -91,7 +91,7 @@ pub async fn prepare_segments(disk: Arc<Disk>) {
                 (state.log.take_number(), if is_idle { None } else { state.log.take_for_reuse() })
             })
         };
-        let (number, dead) = disk.until(poll).await;
+        let (number, dead) = disk.until_work(poll).await;
         match prepare_segment(&disk, SegmentId { number, salt: runtime::random() }, dead).await {
             Ok(()) => submit(&disk),
             Err(_) => runtime::sleep(disk.config.check_interval).await,
@@ -137,10 +137,12 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
             let closed = state.log.next_to_index().map(|it| (it.id, it.path.clone(), state.extents_in(it)));
             (dead.is_some() || closed.is_some()).then_some((dead, closed))
         };
-        let (dead, closed) = disk.until(poll).await;
+        let (dead, closed) = disk.until_work(poll).await;
         if let Some(dead) = dead {
             remove_leftover(&dead.path).await;
             remove_leftover(&dead.id.index_path(&disk.dir)).await;
+            // A power cut would bring it back, to be drained again.
+            let _ = disk.write(disk::sync_dir(&disk.dir.join(LOG))).await;
             disk.state().is_active = true;
         }
         if let Some((id, _pinned, extents)) = closed {

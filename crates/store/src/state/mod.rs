@@ -85,6 +85,8 @@ pub struct State<W> {
     pub unused_files: BTreeSet<Handle>,
     /// The replicas that are being adopted, drained, replaced or removed. Appends and reads take no lock.
     pub locked: BTreeSet<Handle>,
+    /// How many replicas are being read for a seal. Readers wait for those, so a scrub waits too.
+    pub seal_scan_count: usize,
     /// The files of copies that were dropped unfinished.
     pub abandoned: Vec<PathBuf>,
 
@@ -128,6 +130,7 @@ impl<W> State<W> {
             files_to_create: BTreeSet::new(),
             unused_files: BTreeSet::new(),
             locked: BTreeSet::new(),
+            seal_scan_count: 0,
             abandoned: Vec::new(),
             space,
             write_error: None,
@@ -158,6 +161,14 @@ impl<W> State<W> {
 
     pub fn has_failed(&self) -> bool {
         self.write_error.is_some() && !self.is_full()
+    }
+
+    /// Whether there is no file to create or remove, no segment but the spare, and nothing to verify.
+    pub fn is_at_rest(&self) -> bool {
+        let has_files = !self.files_to_create.is_empty() || !self.unused_files.is_empty();
+        let has_segments = !self.log.has_spare() || self.log.all().nth(1).is_some();
+        let has_damage = self.wants_scrub || self.replicas.damaged().next().is_some();
+        !(has_files || has_segments || has_damage)
     }
 
     /// A replica that the caller has locked, and so knows to be there.
