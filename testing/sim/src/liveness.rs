@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use protocol::messages::housekeeping::{Forget, GetRepairInfo, GiveUp, ListServer
 use protocol::messages::layout::{LayoutTail, Locate};
 use protocol::{Chunk, ChunkIndex, FileId};
 use sim_runtime::Volume;
+use store::SegmentId;
 
 use crate::node::Role;
 use crate::promises::{Contents, one_history, read_once, saved_on_three};
@@ -87,13 +89,20 @@ impl LivenessPhase<'_> {
     }
 
     /// Does as the alarm says for each frame that a seal waits for (S10). Read errors that pass have passed by now, so
-    /// only a sector that was counted as a loss is ever given up on.
+    /// what is given up on was counted as a loss. Or else a segment with a bad sector has been used again, and the sector
+    /// might hide a table. It hides none, so giving up has to lose nothing.
     async fn give_up_on_bad_sectors(&self) {
         loop {
             runtime::sleep(GIVE_UP_DELAY).await;
             let Ok(info) = self.client.call(&GetRepairInfo).await else { continue };
             for frame in info.unreadable_frames {
-                if self.cluster.loss_budget.borrow().has_lost(&frame.addr, frame.handle) {
+                let server = self.cluster.node(&frame.addr).expect("a frame is on a server");
+                let has_bad_segment = server.disk_named(frame.disk).is_some_and(|(_, disk)| {
+                    disk.files()
+                        .iter()
+                        .any(|(path, _)| SegmentId::at(path).is_some() && disk.has_bad_sector(path))
+                });
+                if has_bad_segment || self.cluster.loss_budget.borrow().has_lost(&frame.addr, frame.handle) {
                     let _ = self.client.change(&GiveUp { handle: frame.handle, disk: frame.disk }).await;
                 }
             }
@@ -155,7 +164,15 @@ impl LivenessPhase<'_> {
         }
         for server in &self.cluster.servers {
             let disks = server.volumes().filter(|disk| !self.cluster.is_out_for_good(server, disk));
-            let replicas = disks.flat_map(Volume::files).filter_map(|(path, _)| store::replica_at(&path));
+            let files: Vec<_> = disks.flat_map(Volume::files).collect();
+            let is_left_over = |(path, length): &&(PathBuf, usize)| {
+                SegmentId::at(path).is_some() && *length > 0
+                    || path.to_string_lossy().contains(store::INCOMING)
+            };
+            if let Some((path, _)) = files.iter().find(is_left_over) {
+                return Err(format!("{} still has {}", server.name(), path.display()));
+            }
+            let replicas = files.iter().filter_map(|(path, _)| store::replica_at(path));
             for (handle, version) in replicas {
                 let is_hostile = self.cluster.wire_state.borrow_mut().file(handle.lease.file).is_hostile;
                 if !expected.remove(&(server.addr.clone(), handle)) && !is_hostile {

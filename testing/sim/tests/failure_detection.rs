@@ -172,7 +172,6 @@ fn one_sync_that_does_not_return_ends_its_lease_in_ten_seconds_though_its_disk_f
         let stuck = DiskLatency { sync: 100 * SECOND..=100 * SECOND, ..DiskLatency::default() };
         server.volumes().for_each(|disk| disk.set_latency(stuck.clone()));
         let appending = async {
-            // This is too large for the disk's journal, which the other files go on using.
             let (began, record) = (now(), vec![1; cluster.chunk_size().max_record_bytes()]);
             cluster.append(&story.appender, record.into()).await.unwrap().await.unwrap();
             assert!(began.elapsed() < 10 * SECOND, "{:?}", began.elapsed());

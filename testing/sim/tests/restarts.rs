@@ -287,8 +287,14 @@ fn a_seal_waits_for_an_unreadable_frame_that_no_other_replica_has() {
 #[test]
 fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_waits_for_an_operator() {
     // If it stays up, the primary is a live replica, and becomes the only holder.
+    let settings = || {
+        let mut settings = Settings::plain(1 << 20);
+        // It would otherwise have the frame copied from memory.
+        settings.chunkserver.store.cache_bytes = 0;
+        settings
+    };
     for first_down in [0, 1] {
-        tell(async move |cluster, client| {
+        tell_on(settings, async move |cluster, client| {
             let (lease, replicas) = append(cluster, &client, "ab").await;
             wait_for_drain().await;
             replicas[1..].iter().for_each(|replica| replica.machine.pause());

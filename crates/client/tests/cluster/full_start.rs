@@ -1,17 +1,16 @@
-//! A power cut on full disks, which then have no room to replay their journals.
+//! A power cut on full disks, which then have no room to drain their logs.
 
 use protocol::Handle;
 use protocol::messages::chunkserver_control::{Discard, DiscardMode};
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::Heartbeat;
-use runtime::disk::{self, Mode};
+use runtime::disk;
 use sim_runtime::Machine;
 use tallyfs_client::*;
 
 use crate::cluster::{Cluster, FILE, SECOND, append, on_cluster};
 
 const OLD_FILES: usize = 12;
-const FRAME_BYTES: u64 = 1048;
 
 fn old_path(nth: usize) -> String {
     format!("/old/{nth}")
@@ -25,7 +24,7 @@ async fn count_records(client: &Client, path: &str) -> Result<usize, Error> {
     Ok(count)
 }
 
-/// Leaves old files on every server, and all but the first of the file's ten records in three journals alone.
+/// Leaves old files on every server, and the file's ten records in three logs alone.
 async fn cut_power_and_fill(cluster: &Cluster) -> Location {
     for nth in 0..OLD_FILES {
         append(&cluster.client.appender(&old_path(nth)).await.unwrap(), 40).await;
@@ -38,13 +37,7 @@ async fn cut_power_and_fill(cluster: &Cluster) -> Location {
     let (replicas, chunk) = (cluster.replicas().await, cluster.client.locate(FILE).await.unwrap().remove(0));
     replicas.iter().for_each(Machine::cut_power);
     for replica in &replicas {
-        let path = format!("/data/chunks/{}.v{}", chunk.handle, chunk.version);
-        let using_up_the_room = async move {
-            let file = disk::open(path.as_ref(), Mode::Update).await.unwrap();
-            file.set_length(FRAME_BYTES).await.unwrap();
-            disk::remove("/data/reserve".as_ref()).await.unwrap();
-        };
-        replica.run(using_up_the_room).await;
+        replica.run(async { disk::remove("/data/reserve".as_ref()).await.unwrap() }).await;
         replica.disk().set_capacity(Some(replica.disk().used_bytes()));
         cluster.start_server(replica);
     }
@@ -53,16 +46,23 @@ async fn cut_power_and_fill(cluster: &Cluster) -> Location {
 }
 
 #[test]
-fn a_lease_waits_for_journals_that_have_no_room_and_a_purge_lets_it_be_sealed_whole() {
+fn a_lease_is_read_whole_from_logs_that_have_no_room_to_drain_and_a_purge_lets_them() {
     on_cluster(async |cluster| {
         cut_power_and_fill(&cluster).await;
+        let partial_count = || {
+            let files = cluster.servers.iter().flat_map(|server| server.disk().files());
+            files.filter(|(path, _)| path.extension().is_some_and(|it| it == "partial")).count()
+        };
+        assert_eq!(partial_count(), 3);
         for nth in 0..OLD_FILES {
             assert_eq!(count_records(&cluster.client, &old_path(nth)).await.unwrap(), 40);
         }
-        count_records(&cluster.client, FILE).await.unwrap_err();
+        assert_eq!(cluster.read(Start::Beginning).await, Vec::from_iter(0..10));
 
         cluster.client.remove("/old", true).await.unwrap();
         cluster.client.empty_trash("/", &cluster.client.list_trash("/").await.unwrap()).await.unwrap();
+        runtime::sleep(60 * SECOND).await;
+        assert_eq!(partial_count(), 0);
         assert_eq!(cluster.read(Start::Beginning).await, Vec::from_iter(0..10));
     });
 }

@@ -19,14 +19,21 @@ impl Cluster {
 /// Cuts the power of the lease's servers, and spoils each one's replicas in a different frame.
 async fn rot_everywhere(cluster: &Cluster) {
     let (lease, replicas) = cluster.lease().await;
+    let mut rotten_count = 0;
+    replicas.iter().for_each(|replica| replica.cut_power());
     for (nth, replica) in replicas.iter().enumerate() {
-        replica.cut_power();
-        for (path, length) in replica.disk().files() {
-            if path.starts_with("/data/chunks") && length > 5000 {
-                assert!(replica.disk().rot(&path, 500 + 2000 * nth));
-            }
+        let layouts = replica.run(store::inspect_layout("/data".as_ref())).await.unwrap();
+        let position = 500 + 2000 * nth as u32;
+        for layout in layouts.iter().filter(|layout| layout.length > 5000) {
+            let in_log = layout.extents.iter().find(|(it, _)| (it.position..it.end()).contains(&position));
+            let (path, offset) = in_log
+                .map_or((&layout.path, position), |(it, path)| (&**path, it.offset + position - it.position));
+            assert!(replica.disk().rot(path, offset as usize));
+            rotten_count += 1;
         }
+        replica.cut_power();
     }
+    assert!(rotten_count >= 3);
     replicas.iter().for_each(|replica| cluster.restart(replica));
     cluster.until_catalog(|it| it.lease(lease.id).is_none() && it.provisional(lease.id).is_none()).await;
     cluster.assert_nothing_is_lost().await;

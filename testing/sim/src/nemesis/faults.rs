@@ -42,6 +42,8 @@ pub enum Fault {
     FailWrites,
     FailReads,
     FillDisk,
+    /// It starts again on full disks, with its last appends still in the log. Its reserve may not make room either.
+    FillDiskWhileDown,
 
     Rot,
     /// Rot that is found only on restarting.
@@ -56,7 +58,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 27] = {
+    pub const ALL: [Self; 28] = {
         use Fault::*;
         [
             Crash,
@@ -79,6 +81,7 @@ impl Fault {
             FailWrites,
             FailReads,
             FillDisk,
+            FillDiskWhileDown,
             Rot,
             RotWhileDown,
             BadSector,
@@ -139,6 +142,7 @@ impl Nemesis {
             Fault::SlowDisk | Fault::FailSyncs | Fault::FailWrites | Fault::FailReads | Fault::FillDisk => {
                 self.degrade_disk(fault, node, time).await;
             }
+            Fault::FillDiskWhileDown => self.restart_on_full_disks(node, time).await,
             Fault::HangDisk => self.hang_disk(node, time).await,
             Fault::Rot => self.rot(node),
             Fault::RotWhileDown => self.keep_down(node, self.any_stop(), time, || self.rot(node)).await,
@@ -210,6 +214,19 @@ impl Nemesis {
         if random.one_in(2) {
             disk.evict();
         }
+    }
+
+    async fn restart_on_full_disks(&self, node: &Rc<Node>, time: Duration) {
+        runtime::cover("a node starts on a full disk");
+        let fill = |disk: &Volume| {
+            let (used_bytes, bytes) = (disk.used_bytes(), self.random().spread(0..=16_384) as u64);
+            disk.set_capacity(Some(
+                *self.random().pick(&[used_bytes + bytes, used_bytes.saturating_sub(bytes)]),
+            ));
+        };
+        self.keep_down(node, self.any_stop(), time / 8, || node.volumes().for_each(fill)).await;
+        runtime::sleep(time).await;
+        node.volumes().for_each(|disk| disk.set_capacity(None));
     }
 
     async fn hang_disk(&self, node: &Node, time: Duration) {

@@ -33,9 +33,21 @@ const TRIGGERS: [u16; 13] = [
 ];
 
 /// The faults that leave a replica's answer to a fence missing or incomplete (S10).
-const FORGETTING_FAULTS: [Fault; 10] = {
+const FORGETTING_FAULTS: [Fault; 11] = {
     use Fault::*;
-    [Crash, PowerCut, Pause, Isolate, HangDisk, RotWhileDown, BadSectorWhileDown, Wipe, OldImage, OldImage]
+    [
+        Crash,
+        PowerCut,
+        Pause,
+        Isolate,
+        HangDisk,
+        FillDiskWhileDown,
+        RotWhileDown,
+        BadSectorWhileDown,
+        Wipe,
+        OldImage,
+        OldImage,
+    ]
 };
 
 const TRIGGER_TIMEOUT: Duration = Duration::from_secs(3);

@@ -29,6 +29,8 @@ fn set_trap(story: impl AsyncFn(&Cluster) + Copy + 'static) {
 fn set_trap_on(mut settings: Settings, story: impl AsyncFn(&Cluster) + Copy + 'static) {
     // A leader that loses its quorum soon resigns, but nothing may rest on that.
     settings.coordinator.consensus.check_quorum_timeout = 100 * SECOND;
+    // A story that damages a replica means it to be lost, and not to be copied from memory.
+    settings.chunkserver.store.cache_bytes = 0;
     for seed in 0..5 {
         let settings = settings.clone();
         sim_runtime::run(seed, move |world| async move {
