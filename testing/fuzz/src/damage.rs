@@ -110,7 +110,7 @@ pub fn u32_at(bytes: &[u8], position: usize) -> Option<u32> {
     bytes.get(position..)?.first_chunk().copied().map(u32::from_le_bytes)
 }
 
-/// Gives `bytes` the checksum that an envelope or a journal's bundle begins with.
+/// Gives `bytes` the checksum that an envelope begins with, or that follows the salt in a table of the log.
 pub fn fix_leading_checksum(bytes: &mut [u8]) {
     if let Some((checksum, covered)) = bytes.split_first_chunk_mut() {
         *checksum = protocol::frame::crc(covered).to_le_bytes();

@@ -193,6 +193,19 @@ fn an_index_that_is_rotten_torn_or_unreadable_costs_nothing() {
 }
 
 #[test]
+fn an_index_that_a_start_did_without_does_not_come_back() {
+    with_a_machine(async |machine| {
+        let index = Logged::write(&machine, true).await.index.unwrap();
+        machine.run(async { drop(open().await) }).await;
+        machine.crash();
+        assert!(machine.disk().make_bad_sector(&index, 0));
+        machine.run(async { drop(open().await) }).await;
+        machine.cut_power();
+        assert!(!machine.disk().has_bad_sector(&index));
+    });
+}
+
+#[test]
 fn a_copy_gets_the_bytes_of_a_log_that_has_become_readable_again() {
     for offset in [0, LAST_GROUP] {
         with_a_machine(async move |machine| {

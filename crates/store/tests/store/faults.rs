@@ -28,6 +28,20 @@ fn appends_that_queue_together_share_a_sync_and_new_replicas_share_the_directory
 }
 
 #[test]
+fn a_name_does_not_share_a_sync_that_began_before_it_was_made() {
+    in_a_process(async |disk| {
+        let (store, samples) = (open().await, Vec::from_iter((0..20).map(Sample::small)));
+        join_all(samples.iter().map(|sample| sample.write(&store, 5))).await;
+        let deletions = samples.iter().zip(0..).map(async |(sample, nth)| {
+            runtime::sleep(Duration::from_micros(300) * nth).await;
+            store.delete(sample.handle).await.unwrap();
+            assert_eq!(disk.with_durable(partial_path(sample), |_| ()), None);
+        });
+        join_all(deletions).await;
+    });
+}
+
+#[test]
 fn bytes_are_not_readable_before_they_are_durable() {
     in_a_process(async |disk| {
         let (store, sample) = (open().await, Sample::small(0));

@@ -1,5 +1,6 @@
 //! Readers on a simulated cluster: real and forged cursors and splits, over failovers, wide files and damaged replicas.
 
+use std::path::Path;
 use std::time::Duration;
 
 use client::{Client, Cursor, ReadOptions, Record, Split, Start, Stop};
@@ -192,7 +193,9 @@ async fn read<'a>(
         }
         Read::Damage { server, replica, edits } => {
             let (server, Files(mut files)) = (cluster.server(server), Files::on(cluster.server(server)));
-            files.retain(|(path, _)| store::replica_at(path).is_some());
+            let holds_frames =
+                |path: &Path| store::replica_at(path).is_some() || store::SegmentId::at(path).is_some();
+            files.retain(|(path, bytes)| holds_frames(path) && !bytes.is_empty());
             if !files.is_empty() {
                 let mut damaged = Files(vec![files.swap_remove(usize::from(replica) % files.len())]);
                 damaged.damage(&FileDamage::Edit(0, edits));

@@ -22,7 +22,18 @@ use crate::encode;
 #[path = "../../../../crates/tallyfs/src/units.rs"]
 mod units;
 
-const UNITS: [&str; 8] = ["4096", "64KiB", "1.5 GB", "500ms", "2h 30m", "1e9s", "a:1,[::1]:2", "7-2-0.v3"];
+const UNITS: [&str; 10] = [
+    "4096",
+    "64KiB",
+    "1.5 GB",
+    "500ms",
+    "2h 30m",
+    "1e9s",
+    "a:1,[::1]:2",
+    "7-2-0.v3",
+    "7-2-0.v2.partial",
+    "0000002a-0123456789abcdef",
+];
 
 static CERTIFICATES: LazyLock<[String; 5]> = LazyLock::new(|| {
     let authority = Authority::generate().unwrap();
@@ -137,7 +148,8 @@ fn parse(text: &str) {
     round_trip(text, |it| it.parse::<Rights>().ok(), Rights::to_string);
     round_trip(text, |it| it.parse::<Role>().ok(), Role::to_string);
     round_trip(text, |it| serde_json::from_str::<Split>(it).ok(), |it| serde_json::to_string(it).unwrap());
-    round_trip(text, store::parse_replica_name, |(handle, version)| format!("{handle}.v{version}"));
+    round_trip(text, store::ReplicaName::parse, store::ReplicaName::to_string);
+    round_trip(text, store::SegmentId::parse, store::SegmentId::to_string);
     round_trip(text, |it| units::bytes(it).ok(), u64::to_string);
     round_trip(
         text,
