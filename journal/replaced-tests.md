@@ -619,3 +619,21 @@ No limit, timing or seed changed. Three things in the lab did, for the scenarios
   The reads of the final check are free, as they were when they hit the cache.
 - The lab now empties the trash after it removes a generation. `rotation`, `late-producers`, `speed/long-overload` and the random mixes say `keep_trash = true`, and so run as before.
 - `refuses_whatever_it_cannot_honour` had `seek_ms` and `stored_pct` as its unknown key and metric. It has two others now.
+
+## The simulator's tests, when the log replaced the journal
+
+None of these was wrong. Each was about the journal, or damaged a replica by its file's name, and was rewritten for the log by someone who didn't write the log.
+
+| Test | What changed | As strict? |
+|---|---|---|
+| `durable_state.rs`, `damage.rs` and the nemesis | A replica is its file with the log's durable extents over it. Damage is aimed at a replica's byte wherever that is, and at tables and indexes. Servers also start on full disks | Stricter. The journal never rotted, and any bad sector in it counted as a lost server. Damage to an index or a repeated table now counts as nothing |
+| The liveness phase | Every replica must be drained and every segment gone, except on a server that is starved for good. The operator also gives up on a frame whose disk has a bad sector in a segment, though that replica wasn't counted as lost | Stricter in the first. The second is more help than before: a segment that is used again can bring an old bad sector to where a table might be. The checkers still allow no loss for it |
+| `vary_store` | The least transfer is a thirty-second of a chunk or 32 bytes. The old scans' least piece was an eighth, which for the smallest chunk is 32 bytes | The same or smaller pieces |
+| All of `unreadable_frames.rs`, `a_bad_sector_in_one_open_replica…` and `bad_sectors_in_all_three_replicas…` | Each is told with the frames in the log, and again with them drained. A replica counts as whole in quarantine if its file and the segments kept with it have every record | Stricter |
+| `a_read_error_in_the_log_that_passes…`, `a_bad_sector_in_the_log_does_not_keep…`, `a_replica_that_lost_part_of_its_log…`, `…three_unreadable_logs…` | One bad sector ended a journal. In the log the next table repeats a lost one, so these make every table unreadable from that frame on. The first also runs with only the last table bad | The same assertions and limits |
+| `a_drain_that_a_passing_error_kept_out…`, `a_bad_sector_where_the_log_is_drained…` | They were about a replay into a bad sector. The first record is now drained before the others are appended, so that the file has a sector to spoil | The same assertions and limits |
+| `a_slow_disk_reads_each_open_chunk_once…`, `rereading_after_a_restart…`, `the_scrubber_leaves_a_disk_to_its_seals` | A segment is scaled down to the size of one of their chunks, as it is shipped. The first runs with the chunks drained, and again with them in the log, where it allows the drain one more reading of them | The same limits. The first and the last failed, and the store was fixed |
+| Every trap, `unreadable_frames.rs`, `a_sector_that_stays_bad…` and `a_split_above_a_provisional_seal…` | The store keeps no recent appends in memory. Otherwise a copy is served from there, and the rot, bad sector or slow disk that the story sets up is never met | The same assertions. Random runs use the cache |
+| The client's `a_lease_waits_for_journals_that_have_no_room…` | A start no longer needs room. The test demanded an error until a purge. It now demands all ten records at once, with the replicas still in the log, and that they are drained after the purge | Stricter |
+| The coordinator's `rot_everywhere` | It finds the byte in the log or the file, and asserts that it rotted three replicas | Stricter |
+| The client's `a_discard_that_is_refused…` | Quarantining a replica that is in the log needs room, which the deletion in the same request makes. So the last of its 100 tries may now succeed | It still demands the refusal and the deletion. The replica must be in place as before, or else whole in quarantine |

@@ -26,20 +26,33 @@ pub struct StoredReplica<'a> {
 }
 
 impl<'a> StoredReplica<'a> {
-    pub(crate) fn all_on((dir, disk): &'a (PathBuf, Volume)) -> Vec<Self> {
-        let (log, files) = (DurableLog::read(dir, disk, |_| true), disk.files());
-        let segments: Vec<_> = files.iter().filter_map(|(path, _)| SegmentId::at(path)).collect();
-        let replica = |(path, file_bytes): &(PathBuf, usize)| {
-            store::replica_at(path)?;
-            let name = ReplicaName::parse(path.file_name()?.to_str()?)?;
-            let mut extents = log.extents(name).to_vec();
-            extents.retain(|(id, _)| segments.contains(id));
-            let ends = extents.iter().map(|(_, extent)| extent.end() as usize);
-            let length =
-                ends.filter(|_| name == ReplicaName::first(name.handle)).fold(*file_bytes, usize::max);
-            Some(Self { disk, name, length, dir, file_bytes: *file_bytes, extents })
+    pub(crate) fn all_on(mounted @ (dir, disk): &'a (PathBuf, Volume)) -> Vec<Self> {
+        let log = DurableLog::read(dir, disk, |_| true);
+        let names = disk.names(dir.join(store::CHUNKS), ReplicaName::parse);
+        names.into_iter().map(|name| Self::new(mounted, name, log.extents(name))).collect()
+    }
+
+    pub(crate) fn find_on(mounted @ (dir, disk): &'a (PathBuf, Volume), handle: Handle) -> Option<Self> {
+        let prefix = format!("{handle}.");
+        let parse = |name: &str| name.starts_with(&prefix).then(|| ReplicaName::parse(name))?;
+        let name = disk.names(dir.join(store::CHUNKS), parse).into_iter().max()?;
+        Some(Self::new(mounted, name, DurableLog::read(dir, disk, |other| other == handle).extents(name)))
+    }
+
+    fn new((dir, disk): &'a (PathBuf, Volume), name: ReplicaName, extents: &[(SegmentId, Extent)]) -> Self {
+        let file_bytes = disk.read(name.path(dir)).map_or(0, |bytes| bytes.len());
+        let (segments, mut extents) = (disk.names(dir.join(store::LOG), SegmentId::parse), extents.to_vec());
+        extents.retain(|(id, _)| segments.contains(id));
+        let ends = extents.iter().map(|(_, extent)| extent.end() as usize);
+        let length = ends.filter(|_| name == ReplicaName::first(name.handle)).fold(file_bytes, usize::max);
+        Self { disk, name, length, dir, file_bytes, extents }
+    }
+
+    pub(crate) fn has_bad_sector(&self) -> bool {
+        let is_bad = |(id, extent): &(SegmentId, Extent)| {
+            self.disk.has_bad_sector_in(id.path(self.dir), extent.offsets())
         };
-        files.iter().filter_map(replica).collect()
+        self.disk.has_bad_sector(self.name.path(self.dir)) || self.extents.iter().any(is_bad)
     }
 
     /// Flips a bit of one of its bytes, which the loss budget isn't told of.
@@ -65,7 +78,7 @@ impl<'a> StoredReplica<'a> {
 
 impl Node {
     pub fn stored_replica(&self, handle: Handle) -> Option<StoredReplica<'_>> {
-        self.disks.iter().flat_map(StoredReplica::all_on).find(|replica| replica.name.handle == handle)
+        self.disks.iter().find_map(|disk| StoredReplica::find_on(disk, handle))
     }
 }
 

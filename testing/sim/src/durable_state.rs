@@ -59,7 +59,7 @@ impl Node {
     }
 }
 
-fn with_replica_on<T>(
+pub(crate) fn with_replica_on<T>(
     (dir, volume): &(PathBuf, Volume),
     handle: Handle,
     version: Version,

@@ -169,7 +169,9 @@ impl LivenessPhase<'_> {
                 SegmentId::at(path).is_some() && *length > 0
                     || path.to_string_lossy().contains(store::INCOMING)
             };
-            if let Some((path, _)) = files.iter().find(is_left_over) {
+            if let Some((path, _)) = files.iter().find(is_left_over)
+                && !self.cluster.is_starved_for_good(server)
+            {
                 return Err(format!("{} still has {}", server.name(), path.display()));
             }
             let replicas = files.iter().filter_map(|(path, _)| store::replica_at(path));

@@ -221,7 +221,7 @@ impl ConfigRandomizer<'_> {
         self.vary_ms(&mut config.drain_delay, 50, 5000);
         self.vary_ms(&mut config.idle_timeout, 100, 2000);
         self.vary(&mut config.cache_bytes, 1, 4 * chunk_bytes);
-        self.vary(&mut config.transfer_bytes, chunk_bytes / 64, chunk_bytes);
+        self.vary(&mut config.transfer_bytes, (chunk_bytes / 32).max(32), chunk_bytes);
         self.vary(&mut config.quarantine_bytes, 1, 4 * chunk_bytes);
         self.vary_ms(&mut config.quarantine_max_age, 100, 10_000);
         self.vary_ms(&mut config.check_interval, 200, 2000);

@@ -11,6 +11,7 @@ use tallyfs_client::*;
 use crate::cluster::{Cluster, FILE, SECOND, append, on_cluster};
 
 const OLD_FILES: usize = 12;
+const FRAME_BYTES: usize = 1048;
 
 fn old_path(nth: usize) -> String {
     format!("/old/{nth}")
@@ -104,6 +105,13 @@ fn a_discard_that_is_refused_does_not_keep_back_the_deletions_that_would_make_ro
             let prefix = format!("/data/chunks/{handle}.");
             server.disk().files().iter().any(|(path, _)| path.to_string_lossy().starts_with(&prefix))
         };
-        assert!(holds(chunk.handle) && !holds(old[0]));
+        assert!(!holds(old[0]));
+        // The deletion may have made room for one of the last tries.
+        let is_in_quarantine = server
+            .disk()
+            .files()
+            .iter()
+            .any(|(path, length)| path.starts_with("/data/quarantine") && *length == 10 * FRAME_BYTES);
+        assert!(holds(chunk.handle) || is_in_quarantine);
     });
 }

@@ -237,7 +237,13 @@ impl Volume {
         Some(look(&inode(state.directories.durable.get(&key(path.as_ref()))?)?.lock().durable))
     }
 
-    /// What `parse` makes of each name in a directory that is sure to outlast a power cut.
+    /// What `parse` makes of each name that a process would find in a directory.
+    pub fn names<T>(&self, dir: impl AsRef<Path>, parse: impl Fn(&str) -> Option<T>) -> Vec<T> {
+        let state = self.0.lock();
+        children(&state.directories.cached, &key(dir.as_ref())).filter_map(|(name, _)| parse(name)).collect()
+    }
+
+    /// The same for the names that are sure to outlast a power cut.
     pub fn durable_names<T>(&self, dir: impl AsRef<Path>, parse: impl Fn(&str) -> Option<T>) -> Vec<T> {
         let state = self.0.lock();
         children(&state.directories.durable, &key(dir.as_ref())).filter_map(|(name, _)| parse(name)).collect()

@@ -65,6 +65,14 @@ impl Cluster {
         nodes.get(self.random().below(nodes.len())).cloned()
     }
 
+    /// Such a server may have no time to drain its log.
+    pub(crate) fn is_starved_for_good(&self, node: &Node) -> bool {
+        self.permanent_faults
+            .borrow()
+            .iter()
+            .any(|(fault, it)| *fault == Fault::Starve && it.addr == node.addr)
+    }
+
     /// Whether a permanent fault keeps this disk from holding a replica that counts.
     pub(crate) fn is_out_for_good(&self, node: &Node, disk: &sim_runtime::Volume) -> bool {
         self.permanent_faults.borrow().iter().filter(|(_, victim)| victim.addr == node.addr).any(

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::frame::{self, Kind};
 use protocol::{Chunk, ChunkDigest, FileId, Handle, Holder, LeaseId, Offset};
-use store::ReplicaName;
 
 use super::{Contents, frames};
-use crate::Cluster;
+use crate::durable_state::with_replica_on;
+use crate::{Cluster, StoredReplica};
 
 /// Were the power cut everywhere as the acknowledgement leaves, three servers would still have the records.
 pub(crate) fn on_acknowledgement(cluster: &Cluster, lease: LeaseId, offsets: &[Offset]) {
@@ -75,22 +75,21 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
     let mut replicas = BTreeSet::new();
     for Holder { addr, disk } in &chunk.holders {
         let server = cluster.node(addr).expect("a holder is a server");
-        let (dir, disk) =
-            server.disk_named(*disk).ok_or_else(|| format!("{addr} lacks the disk of a holder"))?;
-        let path = store::replica_path(dir, chunk.handle, chunk.version);
-        if disk.has_bad_sector(&path) {
+        let mounted = server.disk_named(*disk).ok_or_else(|| format!("{addr} lacks the disk of a holder"))?;
+        let replica =
+            StoredReplica::find_on(mounted, chunk.handle).filter(|it| it.name.version == chunk.version);
+        let replica = replica.ok_or_else(|| format!("{addr} lacks a replica"))?;
+        if replica.has_bad_sector() {
             return Err(format!("the replica on {addr} has a bad sector"));
         }
-        if cluster.is_out_for_good(server, disk) {
+        if cluster.is_out_for_good(server, replica.disk) {
             return Err(format!("the replica on {addr} is counted on, though it is out of use for good"));
         }
-        if disk.read(&path).is_none() {
-            return Err(format!("{addr} lacks a replica, or hasn't drained it"));
+        if !replica.name.is_whole && !cluster.is_starved_for_good(server) {
+            return Err(format!("the replica on {addr} hasn't been drained"));
         }
-        // The rename that ends a drain isn't synced, since either name is true.
-        let partial = ReplicaName { handle: chunk.handle, version: chunk.version, is_whole: false }.path(dir);
-        let bytes = [path, partial].iter().find_map(|path| disk.with_durable(path, <[u8]>::to_vec));
-        let bytes = bytes.ok_or_else(|| format!("{addr} lacks a replica"))?;
+        let bytes = with_replica_on(mounted, chunk.handle, chunk.version, <[u8]>::to_vec);
+        let bytes = bytes.ok_or_else(|| format!("the replica on {addr} isn't durable"))?;
         let mut digest = ChunkDigest::default();
         if frame::verify_all(&bytes, chunk.handle, &mut digest).is_err() || digest != chunk.digest {
             return Err(format!("the replica on {addr} doesn't match the table"));
