@@ -102,7 +102,7 @@ impl Volume {
         self.0.lock().latency = latency;
     }
 
-    /// Writes that would take the files past this fail with `StorageFull`. `None` is no limit.
+    /// Writes that would take the files past this fail with `StorageFull`. A hole takes no space. `None` is no limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;
     }
@@ -237,7 +237,13 @@ impl Volume {
         Some(look(&inode(state.directories.durable.get(&key(path.as_ref()))?)?.lock().durable))
     }
 
-    /// What `parse` makes of each name in a directory that is sure to outlast a power cut.
+    /// What `parse` makes of each name that a process would find in a directory.
+    pub fn names<T>(&self, dir: impl AsRef<Path>, parse: impl Fn(&str) -> Option<T>) -> Vec<T> {
+        let state = self.0.lock();
+        children(&state.directories.cached, &key(dir.as_ref())).filter_map(|(name, _)| parse(name)).collect()
+    }
+
+    /// The same for the names that are sure to outlast a power cut.
     pub fn durable_names<T>(&self, dir: impl AsRef<Path>, parse: impl Fn(&str) -> Option<T>) -> Vec<T> {
         let state = self.0.lock();
         children(&state.directories.durable, &key(dir.as_ref())).filter_map(|(name, _)| parse(name)).collect()
@@ -281,7 +287,9 @@ impl Volume {
 
 impl State {
     fn used_bytes(&self) -> u64 {
-        files(&self.directories.cached).map(|(_, inode)| inode.lock().cached.len() as u64).sum()
+        files(&self.directories.cached)
+            .map(|(_, inode)| inode.lock().allocated_bytes(0..usize::MAX) as u64)
+            .sum()
     }
 
     fn free_bytes(&self) -> u64 {
