@@ -637,3 +637,20 @@ None of these was wrong. Each was about the journal, or damaged a replica by its
 | The client's `a_lease_waits_for_journals_that_have_no_room…` | A start no longer needs room. The test demanded an error until a purge. It now demands all ten records at once, with the replicas still in the log, and that they are drained after the purge | Stricter |
 | The coordinator's `rot_everywhere` | It finds the byte in the log or the file, and asserts that it rotted three replicas | Stricter |
 | The client's `a_discard_that_is_refused…` | Quarantining a replica that is in the log needs room, which the deletion in the same request makes. So the last of its 100 tries may now succeed | It still demands the refusal and the deletion. The replica must be in place as before, or else whole in quarantine |
+
+## Tests on real processes, carried over to the log
+
+A replica's bytes are now its file with the log's extents laid over it, a clean stop no longer empties the log, and a server keeps its last 10 s of appends in memory. No scenario's limits, times, load or seed changed.
+
+| Test | What changed | How strict |
+|---|---|---|
+| The lab's `corrupt` and `bad_sector` | They hit a payload wherever it is, in a segment or in the replica's file. A flipped bit is followed through the drain | As strict on the disk. **Weaker for readers**, who are served recent bytes from memory whatever `drop_cache` does. In `rot.toml` a scrub may now find a flip before a reader meets it |
+| The lab's final check | It reads every replica through the log. So a server that is still without power is no longer taken on trust, and that row has gone from `tests/checker.rs` | Stricter |
+| The lab's count of chunks that lack a replica, for `repair_s` and `needs_repair` | A partial replica at its lease's version has its length only in the log. That is read at the end of the run, and before then only on a disk that was restored | As strict at the end. **Weaker during the run**, where such a replica that a bug had shortened would count |
+| `the_scrubber_mends_a_chunk…`, `rot_reaches_no_reader…`, the black box's `rot_everywhere` | They wait for the drain, and restart the servers, before they flip the same bytes. Otherwise memory would supply a sound copy | As strict |
+| `a_disk_that_lost_some_replicas_or_all…`, `an_operator_gives_up_on_a_frame…` | They wait for the drain before they damage the same files | As strict. `a_disk_that_lost_its_log_or_the_end_of_it…` is new |
+| `inspect_dumps_a_stopped_server…`, `fsck_reads_every_lease…`, the crowds' comparison of replicas, the black box's `rot_in_open_chunk` | They flip or read the bytes wherever those are. The last finds a record by its contents, a different one on each disk | As strict |
+| The black box's damage, and its comparison of replicas | It also flips, truncates and removes segments and indexes. It compares replicas' files once the logs are empty | Stricter, since it fails if a log is never drained |
+| `a_cursor_from_the_lost_history…` | It waits for both names of a replica to go | As strict |
+| `an_urgent_copy_does_not_wait…` | The copies that take their time are those without `is_urgent`, where they had `Pace::YieldFor` | As strict |
+| `repair_takes_the_slack…`, `slowness_that_repair_did_not_cause…` | They were deleted, with the coordinator's throttle | **No longer promised** that the budgets shrink. `rack-loss.toml` and `repair-beside-appends.toml` limit appends' p99 beside a repair |

@@ -191,6 +191,10 @@ def rot_everywhere(c, _rng):
         exits(c, 0, "append", path, stdin=LINES)
     time.sleep(3)
     c.await_drained()
+    # A server keeps recent appends in memory, where rot can't reach them.
+    crash(c.servers)
+    c.start_all()
+    expect("the servers are back", wait_until(lambda: c.run("fsck").returncode == 0, 60), True)
     for path, stride in (("/spread", 200_000), ("/same", 0)):
         chunk = c.query("locate", path)["chunks"][1]
         for i, addr in enumerate(chunk["replicas"]):

@@ -21,9 +21,9 @@ def get(addr, path):
 
 
 def total(cluster, series):
-    """Summed over every node."""
+    """Summed over every node, and over any labels that `series` leaves out."""
     lines = [line for node in cluster.nodes for line in get(node["addr"], "/metrics")[1].splitlines()]
-    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"{series} "))
+    return sum(float(line.split()[-1]) for line in lines if line.startswith((f"{series} ", series + "{")))
 
 
 def test_promtool_accepts_every_nodes_metrics_and_they_hold_all_that_the_rules_use():

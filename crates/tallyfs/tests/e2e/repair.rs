@@ -100,6 +100,15 @@ impl Stocked {
         eventually("the logs are drained", || self.servers().into_iter().all(is_drained).then_some(()));
     }
 
+    /// Leaves the replicas in their files alone. A server that stayed up would have recent appends in memory too.
+    fn drain_and_restart(&mut self) {
+        self.await_drained();
+        let servers = self.servers();
+        self.kill_together(&servers);
+        self.bring_back(&servers);
+        self.await_repair("the open chunks are sealed", |it| it["done"] == true && it["chunks"] == 5 * FILES);
+    }
+
     /// The servers that have a file for each handle.
     fn on_disk(&self) -> BTreeMap<String, Vec<usize>> {
         let mut holders = BTreeMap::<_, Vec<_>>::new();
@@ -216,8 +225,8 @@ fn repair_carries_on_when_the_leader_and_then_another_server_fail() {
 
 #[test]
 fn the_scrubber_mends_a_chunk_that_has_rot_in_every_replica() {
-    let cluster = Stocked::new(3, 1, NEVER);
-    cluster.await_drained();
+    let mut cluster = Stocked::new(3, 1, NEVER);
+    cluster.drain_and_restart();
     let paths = || cluster.servers().into_iter().map(|node| cluster.replicas(node).pop_first().unwrap().1);
     let good = fs::read(paths().next().unwrap()).unwrap();
     paths().zip([50_000, 450_000, 850_000]).for_each(|(path, position)| flip_in(&path, position));
@@ -227,10 +236,10 @@ fn the_scrubber_mends_a_chunk_that_has_rot_in_every_replica() {
 
 #[test]
 fn rot_reaches_no_reader_and_fsck_names_it() {
-    let cluster = Stocked::new(3, 1, NEVER);
+    let mut cluster = Stocked::new(3, 1, NEVER);
+    cluster.drain_and_restart();
     cluster.run("repair limit 0");
     let node = cluster.servers()[0];
-    cluster.await_drained();
     cluster.replicas(node).values().for_each(|path| flip_in(path, 250_000));
     let report = cluster.tallyfs("fsck").run().fails(3, "repair status").stdout;
     assert!(
