@@ -105,6 +105,24 @@ on 296-byte chunks located one at a time, looked back for nearly every resent re
 out. For a while such a reader was given longer, which was [the wrong cure](replaced-tests.md): seeds 2815 and 15429 then failed the longer limit
 too. Now a reader that looks back may [grow its table](duplicates.md), up to 16 times `remembered_writers` (131,072 as shipped), and the limit is 120 s again.
 
+## What it found in the log
+
+The log was checked by someone who didn't write it, with seeds, with the scripted stories, and by reading it for paths that seeds seldom reach.
+The tests are in `store/tests/store/overlaps.rs`, `sim/tests/restarts.rs` and `sim/tests/traps/recoveries.rs`, and each failed before its fix.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| One seed in a hundred | A new replica's empty file stayed for ever if the directory's sync failed | The task that creates the files removes those that no replica has |
+| Reading | A table that couldn't be read went unnoticed if the one before it was torn or rotten, so a replica said that it had no next frame (S10) | A bad sector counts wherever a table may be, past the last sound one |
+| Reading | An index lacks unconfirmed appends. A start that couldn't read it found them, a seal kept them, and the index then read again and hid them | A start removes an index that it can't use |
+| Reading | A part of the log that read again lengthened a replica between its cut and its new name | The cut ends the wait for the log |
+| Reading | A forced drain held appends up and waited for a replica's lock, whose holder waited for those appends | The drain passes over a replica that is being closed |
+| Reading | A bad sector in a file, under bytes that were still in the log, failed every drain and no scan | The replica is copied into a new file |
+| Reading | An idle disk gave up its spare segment, and at once used it again | An idle log uses no segment again |
+| Stories | A starved server took back no replicas, since every change woke all six of each disk's background tasks | They sleep while the disk has nothing for them |
+| Stories | A scrub took every other turn from a seal's scan, whose next piece isn't yet queued when a turn ends | A scrub waits for those scans |
+| Stories | A power cut brought removed segments back, and they were drained again while seals waited | The removal is synced |
+
 ## 100,000 seeds
 
 Seeds 0 to 99,999 pass at commit f81ecff: 462 simulated hours and 23.8 million acknowledged records, in under ten minutes on 32 cores. Three

@@ -14,10 +14,11 @@ use futures::{StreamExt, stream};
 use protocol::Handle;
 use runtime::disk::{self, Mode};
 
-use crate::disk::{Disk, State};
+use crate::disk::{Disk, ReplicaGuard, State};
 use crate::error::is_out_of_space;
 use crate::layout::ReplicaName;
 use crate::read::{Source, read_one_turn};
+use crate::receive::Draft;
 use crate::span::{Place, Span};
 use crate::state::{Access, Class, DrainOrder};
 use crate::{StoreError, write};
@@ -149,7 +150,7 @@ async fn write_share(
 ) -> Result<(), StoreError> {
     loop {
         // Whoever locks an open replica waits for its appends, which a forced drain holds up.
-        let Some(_guard) = disk.lock_unless_closing(handle).await else {
+        let Some(guard) = disk.lock_unless_closing(handle).await else {
             runtime::cover("a drain passes over a replica that is being closed");
             return Ok(());
         };
@@ -174,6 +175,9 @@ async fn write_share(
             // A write beside a bad sector fails as a read of it does.
             Err(error) => {
                 runtime::cover("a drain failed");
+                if rewrite(disk, &guard).await == Ok(true) {
+                    return Ok(());
+                }
                 return Err(disk.suspect(handle, &error));
             }
         }
@@ -184,6 +188,27 @@ async fn write_share(
             return Ok(());
         }
     }
+}
+
+/// Copies a closed replica into a new file, and returns whether it did. Its own may have a bad sector where only the drain
+/// goes, which no scan would find and no repair would replace.
+async fn rewrite(disk: &Arc<Disk>, guard: &ReplicaGuard<'_>) -> Result<bool, StoreError> {
+    let handle = guard.handle;
+    let (version, length) = {
+        let state = disk.state();
+        let replica = state.replicas.get(handle).expect("a replica stays while it is locked");
+        let is_sound = !replica.may_be_short && !state.replicas.is_damaged(handle);
+        if !is_sound || replica.is_being_removed || state.is_open(handle) {
+            return Ok(false);
+        }
+        (replica.name.version, replica.length)
+    };
+    let mut draft = Draft::create(disk, handle, Class::Drain).await?;
+    if draft.copy_from(handle, 0..length).await?.is_some() {
+        return Ok(false);
+    }
+    runtime::cover("a replica is drained into a new file");
+    draft.install(guard, version, length).await.map(|()| true)
 }
 
 /// Takes up to `bytes` from the front of a share, as runs of consecutive pieces, each with its position.

@@ -9,10 +9,10 @@ use runtime::sleep;
 use sim_runtime::DiskLatency;
 use tallyfs_store::{CHUNKS, Config};
 
-use crate::sample::{SEALED, Sample};
+use crate::sample::{SEALED, Sample, until};
 use crate::simulated::{
     DIR, across_a_power_cut, files_in, in_a_process, on, open, open_with, segments, until_health_is,
-    with_a_machine,
+    whole_path, with_a_machine,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -133,5 +133,22 @@ fn an_idle_log_uses_no_segment_again() {
             assert!(segments(&disk).iter().all(|segment| before.contains(segment)));
         }
         assert_eq!(segments(&disk), []);
+    });
+}
+
+/// A write to a part of a bad sector fails every time. The replica verifies from the log, so no repair would replace it.
+#[test]
+fn a_replica_is_drained_into_a_new_file_if_its_own_takes_no_write() {
+    in_a_process(async |disk| {
+        let store = open_with(Config { segment_bytes: BLOCK_BYTES as u64, ..Config::default() }).await;
+        let sample = Sample::small(0);
+        sample.append_each(&store).await;
+        assert_eq!(store.adopt(sample.handle, SEALED, sample.whole()).await, Ok(true));
+        let (path, _) = files_in(&disk, CHUNKS).remove(0);
+        assert!(disk.make_bad_sector(path, sample.prefixes[1].length as usize));
+
+        until("the log is empty", || segments(&disk).is_empty()).await;
+        assert_eq!(files_in(&disk, CHUNKS), [(whole_path(&sample, SEALED), sample.bytes(5).len())]);
+        assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()));
     });
 }
