@@ -19,7 +19,7 @@ pub struct Config {
     pub idle_timeout: Duration,
     /// How much of what was last appended stays in memory, for readers at the tail.
     pub cache_bytes: usize,
-    /// The least that the queue limits one read or write to, however slow the disk. The most is 64 times this.
+    /// The least that the queue limits one read or write to, however slow the disk. The most is 128 times this.
     pub transfer_bytes: usize,
     /// The least size of the reserve file, which is deleted to make space when the disk fills. At most a hundredth of
     /// the disk, and enough to replace its identity file.
@@ -68,7 +68,7 @@ impl Default for Config {
             segment_bytes: 64 << 20,
             log_bytes: 1 << 40,
             log_extents: 4 << 20,
-            drain_delay: Duration::from_secs(crate::state::knob("DRAIN_DELAY", 60).into()),
+            drain_delay: Duration::from_secs(60),
             idle_timeout: Duration::from_secs(3),
             cache_bytes: 64 << 20,
             transfer_bytes: 256 << 10,

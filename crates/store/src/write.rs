@@ -16,6 +16,7 @@ pub fn submit(disk: &Arc<Disk>) {
     while let Some(first) = disk.step(|state| state.poll_write(runtime::now())) {
         disk.call_begun.notify_one();
         runtime::spawn_on_disk_thread(write_groups(disk.clone(), first));
+        submit_later(disk);
     }
 }
 
@@ -23,7 +24,6 @@ pub fn submit(disk: &Arc<Disk>) {
 async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
     let mut next = Some(first);
     while let Some((id, call, write)) = next {
-        submit_later(&disk);
         let result = write_group(write).await.map_err(|error| disk.write_failed(&error));
         let now = runtime::now();
         let evicted;
@@ -33,18 +33,16 @@ async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
             (state.poll_write(now), state.replicas.trim_cache(disk.config.cache_bytes, now))
         });
         drop(evicted);
-        if next.is_some() {
-            submit(&disk);
-        }
+        submit(&disk);
+        submit_later(&disk);
     }
 }
 
-/// Has the next commit group start when the one that is starting now has nearly ended.
+/// In a flood, has a second commit group start when the one in flight has nearly ended.
 fn submit_later(disk: &Arc<Disk>) {
     let overlap_at = {
-        let state = disk.state();
-        Some(state.queue.overlap_at)
-            .filter(|at| state.queue.has_backlog(runtime::now()) && runtime::now() < *at)
+        let (queue, now) = (&disk.state().queue, runtime::now());
+        queue.overlap_at().filter(|at| now < *at && queue.has_backlog(now))
     };
     if let Some(overlap_at) = overlap_at {
         let disk = Arc::downgrade(disk);

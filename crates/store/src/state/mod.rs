@@ -17,7 +17,7 @@ use runtime::disk::Space;
 pub use self::appends::Append;
 use self::appends::Appends;
 use self::meter::LoadMeter;
-pub use self::queue::{Class, Grant, Queue, knob};
+pub use self::queue::{Class, Grant, Queue};
 pub use self::replicas::{Damage, Replica, Replicas, Verified};
 pub use self::segments::{DrainOrder, GroupWrite, Log, Segment, Stage};
 use self::watchdog::Watchdog;

@@ -342,18 +342,7 @@ impl Log {
             (ready().min_by_key(live_share)?, true)
         } else {
             let age_min = age_min?;
-            (
-                ready()
-                    .filter(|segment| {
-                        now - segment.closed >= age_min
-                            && (super::knob("KEEP", 0) == 0
-                                || 4 * segment.live_bytes < 3 * segment.bytes
-                                || segment.live_bytes
-                                    < (segment.live_extents as u64 * u64::from(super::knob("KEEP", 0))) << 10)
-                    })
-                    .min_by_key(live_share)?,
-                false,
-            )
+            (ready().filter(|segment| now - segment.closed >= age_min).min_by_key(live_share)?, false)
         };
         Some(DrainOrder { segment: segment.id.number, is_forced })
     }
