@@ -118,7 +118,7 @@ macro_rules! scenarios {
 }
 
 scenarios! {
-    paused_primary retries_and_padding rack_loss partitions lost_disks rot rot_in_open_chunks power_loss sick_disks stepped_clocks
+    paused_primary retries_and_padding rack_loss partitions lost_disks rot rot_in_open_chunks power_loss power_loss_while_draining sick_disks stepped_clocks
     coordinator_faults rolling_restart rotation late_producers overload ballast
     hung_disk bad_sectors starvation endless_faults hostile_clients restart_with_open_chunks
     wide_failovers wide_partitions wide_power_loss wide_leader_loss wide_by_load
@@ -148,23 +148,37 @@ fn mix_is_safe(seed: u64) {
     is_safe(&dir.path().join("mix.toml"));
 }
 
-fn power_loss_loses_records_with(flags: &[&str]) {
-    if can_run(&scenario("power-loss")) {
+fn loses_records_with(name: &str, flags: &[&str]) {
+    if can_run(&scenario(name)) {
         let _permit = ClusterPermit::take();
-        let verdict =
-            verdict(lab().arg("run").arg(scenario("power-loss")).args(["--scale", "0.25"]).args(flags));
+        let verdict = verdict(lab().arg("run").arg(scenario(name)).args(["--scale", "0.25"]).args(flags));
         assert!(verdict["violations"].to_string().contains("rule 1, lost record"));
     }
 }
 
 #[test]
 fn power_loss_catches_servers_that_skip_their_syncs() {
-    power_loss_loses_records_with(&["--skip-syncs"]);
+    loses_records_with("power-loss", &["--skip-syncs"]);
 }
 
 #[test]
 fn power_loss_catches_servers_that_skip_the_sync_of_their_chunks_directory() {
-    power_loss_loses_records_with(&["--skip-syncs-of", store::CHUNKS]);
+    loses_records_with("power-loss", &["--skip-syncs-of", store::CHUNKS]);
+}
+
+#[test]
+fn power_loss_catches_servers_whose_writes_to_the_log_are_not_durable() {
+    loses_records_with("power-loss", &["--skip-syncs-of", "log/*"]);
+}
+
+#[test]
+fn power_loss_catches_servers_that_skip_the_sync_of_their_log_directory() {
+    loses_records_with("power-loss", &["--skip-syncs-of", store::LOG]);
+}
+
+#[test]
+fn power_loss_catches_servers_that_skip_the_syncs_of_a_drain() {
+    loses_records_with("power-loss-while-draining", &["--skip-syncs-of", "chunks/*"]);
 }
 
 #[test]
