@@ -654,3 +654,34 @@ A replica's bytes are now its file with the log's extents laid over it, a clean 
 | `a_cursor_from_the_lost_history…` | It waits for both names of a replica to go | As strict |
 | `an_urgent_copy_does_not_wait…` | The copies that take their time are those without `is_urgent`, where they had `Pace::YieldFor` | As strict |
 | `repair_takes_the_slack…`, `slowness_that_repair_did_not_cause…` | They were deleted, with the coordinator's throttle | **No longer promised** that the budgets shrink. `rack-loss.toml` and `repair-beside-appends.toml` limit appends' p99 beside a repair |
+
+## The store's tests, from the journal to the log
+
+These are in `crates/store/tests/store`. A test that isn't listed kept its faults, seeds and checks. Some now drain before they look at a replica's file, or wait for the next segment
+to be prepared before they fail a sync, so that the fault still falls on the append. Their author didn't write the store.
+
+| Old test | What it guarded | What guards that now |
+|---|---|---|
+| `whatever_was_confirmed_survives_…` | The same | The same 2,000 seeds, with the log's settings drawn at random. It cuts in after up to 600 steps and not 250, since a start takes more. It also drains, fills the disk, and checks that a removal stays. A sealed replica's bytes are read through the store, and from its file once that is whole |
+| `small_appends_to_many_replicas_share_one_sync_…` | One sync for 100 replicas, and no loss | `appends_to_many_replicas_share_one_sync_…`. A start no longer writes the files, so it verifies each replica |
+| `a_replay_does_not_hide_that_a_file_was_cut_short`, and the two `a_hole_is_…` | Bytes that are missing before the journal's are reported, across restarts, until they are made good | `the_log_does_not_hide_…` and the two `a_gap_is_…`. The cut now comes at any step of the start or of its drain, and a seal is a third remedy |
+| `large_appends_are_written_once` | A cost, which the log gives up | `what_is_removed_soon_is_written_once_…` is what is left of it |
+| `once_appends_stop_…`, `a_checkpoint_leaves_nothing_to_replay` | An idle disk has whole files | `once_appends_stop_…`, `a_drain_leaves_nothing_that_needs_the_log` |
+| `a_journal_in_steady_use_stays_short_…` | A bounded journal | The two `a_flood_…` tests, and `steady_appends_are_drained_once_they_are_old` |
+| `a_replay_undoes_no_…`, `a_replay_does_not_lengthen_…`, `appends_after_a_failed_bundle_…`, `a_copy_gets_the_bytes_of_a_journal_…` | The same | The same tests, named for the log |
+| `what_a_failed_checkpoint_dropped_…` | Bytes that a failed sync dropped are written again, and the replica closes (S6) | `what_a_failed_sync_dropped_is_drained_again` and `a_disk_whose_drains_keep_failing_…`. **One failed drain no longer closes the replica or fails the disk.** No acknowledgement rests on that sync, so a probe decides |
+| `bundles_left_from_a_files_earlier_use_do_not_count` | The same | `nothing_from_a_segments_earlier_use_counts_…`, with forged tables and torn writes |
+| `the_reserve_is_given_up_for_a_replay` | A full disk can empty its journal | `the_reserve_is_given_up_for_a_drain_…` |
+| `a_replica_that_awaits_its_replay_is_never_said_to_be_short_…` | Silence and not a short replica (S10), while the others are served | `a_replica_that_there_is_no_room_to_drain_is_served_whole_from_the_log`. The replica must now be read and verified, where it used to be refused |
+| `a_deletion_lets_the_replay_finish_…`, `a_replica_that_awaits_its_replay_can_be_deleted` | The same | The same tests, named for the drain |
+| `a_full_disk_serves_reads_seals_and_deletes_…` | The same | The same checks on a disk of 4 MB and not 100 kB, which has room for segments. The disk is made 100 kB smaller after the seal, since a drain frees the log's padding and the disk would rightly recover |
+| `appends_that_queue_together_share_a_sync_…` | The same | 50 new replicas may take 4 syncs, and not 74 |
+| `a_scrub_finds_rot_beneath_the_page_cache_of_a_cold_replica` | The same | It finds the rot at once, in a hot replica too |
+| `a_copy_stops_yielding_to_appends_at_its_deadline` | A copy isn't starved by appends | The deadline is gone. `a_copy_and_a_scan_finish_beside_a_flood` |
+| `many_open_replicas_share_a_few_file_descriptors` | A bound on descriptors | `open_replicas_hold_no_file_descriptors`, which counts those of the whole directory |
+| `the_identity_file_is_as_documented` | Either copy is enough | The same. Its case of two copies side by side was of disk format 1, which is now refused |
+
+The simulated disk's files are now sparse, as they are on every file system that we support. The drain takes segments in any order, and a hole that took space made a full disk look stuck.
+
+`mutants.toml` skips each of the store's syncs in turn, but one. When a whole replica is renamed into quarantine, both directories are synced, as POSIX asks. The simulator's renames are atomic, like those of ext4 and XFS,
+so either sync is enough there, and no test can miss the first.

@@ -5,6 +5,8 @@ mod meter;
 mod queue;
 mod replicas;
 mod segments;
+#[cfg(test)]
+mod tests;
 mod watchdog;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -190,9 +192,7 @@ impl<W> State<W> {
         });
         match result {
             Ok(()) if (position..end).contains(&self.busy_replica_bytes) && handle.index.0 < u32::MAX => {
-                runtime::cover("a replica's file is created ahead");
-                self.files_to_create.insert(handle.lease.handle(handle.index + 1));
-                self.has_news = true;
+                self.create_file_ahead(handle.lease.handle(handle.index + 1));
             }
             Ok(()) => {}
             Err(error) => {
@@ -201,6 +201,15 @@ impl<W> State<W> {
                 }
                 self.appended.push(Appended { handle, end, result: Err(error) });
             }
+        }
+    }
+
+    /// A new file for a replica that has been removed would make its extents count again, so only a new chunk gets one.
+    fn create_file_ahead(&mut self, handle: Handle) {
+        if self.replicas.get(handle).is_none() && !self.log.all().any(|it| it.handles.contains(&handle)) {
+            runtime::cover("a replica's file is created ahead");
+            self.files_to_create.insert(handle);
+            self.has_news = true;
         }
     }
 

@@ -1,4 +1,4 @@
-//! Everything at once, cut short at any await by a crash or a power cut, while writes and syncs fail.
+//! Everything at once, cut short at any await by a crash or a power cut, while writes and syncs fail and the disk fills.
 //!
 //! The promise: whatever a call confirmed is still so afterwards, and a replica never has a sealed version with
 //! anything but the bytes of that seal or a later one. `STORE_SEEDS=100000` runs more seeds.
@@ -214,15 +214,21 @@ async fn run_process(record: Rc<RefCell<Record>>, random: Random) {
     futures::join!(appending, acting, remembering);
 }
 
-async fn check(record: Rc<RefCell<Record>>, disk: Volume) {
+async fn check(record: Rc<RefCell<Record>>, disk: Volume, drains: bool) {
     let store = open().await;
     assert!(record.borrow().disk.is_none_or(|known| known == store.disk()));
     assert!(
         store.log_position().map_or(0, |log_position| log_position.index.0) >= record.borrow().log_position
     );
     let chunks = record.borrow().chunks.clone();
-    for chunk in chunks {
+    for chunk in &chunks {
         chunk.check(&store, &disk).await;
+    }
+    if drains {
+        store.drain().await.unwrap();
+        for chunk in &chunks {
+            chunk.check(&store, &disk).await;
+        }
     }
     let files = disk.files().into_iter().filter(|(path, _)| path.starts_with("/disk/chunks"));
     assert_eq!(files.count(), store.replicas().len(), "no file is left over");
@@ -239,6 +245,9 @@ async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
                 match random.below(4) {
                     0 => disk.fail_syncs(random.between(1..=2) as u64),
                     1 => disk.fail_writes(1),
+                    2 if random.one_in(2) => {
+                        disk.set_capacity(Some(disk.used_bytes() + random.below(30_000) as u64))
+                    }
                     _ => {}
                 }
             }
@@ -246,12 +255,13 @@ async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
         futures::future::select(living, std::pin::pin!(injecting_faults)).await;
         disk.fail_syncs(0);
         disk.fail_writes(0);
+        disk.set_capacity(None);
         // After a mere crash the next process finds unsynced bytes in the cache, and must not report them as durable.
         if random.one_in(2) && life < 5 {
             machine.crash();
         } else {
             machine.cut_power();
-            machine.run(check(record.clone(), disk.clone())).await;
+            machine.run(check(record.clone(), disk.clone(), life == 5)).await;
             machine.crash();
         }
     }
@@ -271,6 +281,7 @@ fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
         "a read raced with a rename",
         "a crash left two versions of a replica",
         "a disk recovered",
+        "no room to quarantine a tail",
         "a commit group failed",
         "a table of the log is taken from the next",
         "a start found a gap in a replica",

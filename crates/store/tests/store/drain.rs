@@ -1,8 +1,9 @@
 //! When the log is drained, and what that leaves.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{join_all, select};
+use futures::future::{Either, join_all, select};
 use protocol::messages::heartbeat::DiskHealth;
 use sim_runtime::Volume;
 use tallyfs_store::{CHUNKS, Config, Store};
@@ -49,15 +50,17 @@ fn a_drain_leaves_nothing_that_needs_the_log() {
 }
 
 #[test]
-fn what_is_removed_soon_is_written_once() {
-    in_a_process(async |disk| {
+fn what_is_removed_soon_is_written_once_and_its_space_stays_free() {
+    let remove = async |disk: Volume| {
         let (store, sample) = (open().await, Sample::new(0, [200_000; 3]));
         sample.append_each(&store).await;
         assert_eq!(disk.read(partial_path(&sample)).unwrap(), []);
         store.delete(sample.handle).await.unwrap();
         until_the_log_is_empty(&disk).await;
         assert!(disk.bytes_read() < 1000);
-    });
+        let_upkeep_finish().await;
+    };
+    across_a_power_cut(remove, async |disk| assert_eq!(log_bytes(&disk), 0));
 }
 
 #[test]
@@ -66,7 +69,7 @@ fn what_a_failed_sync_dropped_is_drained_again() {
         let (store, sample) = (open().await, Sample::small(0));
         sample.append_each(&store).await;
         // The drain's sync is the first after its write.
-        let mut draining = std::pin::pin!(store.drain());
+        let mut draining = pin!(store.drain());
         while disk.read(partial_path(&sample)).unwrap().is_empty() {
             assert!(runtime::timeout(Duration::from_micros(100), &mut draining).await.is_err());
         }
@@ -110,7 +113,26 @@ async fn flood(store: &TestStore, samples: &[Sample], mut check: impl FnMut()) {
             runtime::sleep(Duration::from_millis(1)).await;
         }
     };
-    select(appending, std::pin::pin!(checking)).await;
+    select(appending, pin!(checking)).await;
+}
+
+#[test]
+fn a_copy_and_a_scan_finish_beside_a_flood() {
+    in_a_process(async |_| {
+        let store = open_with(Config { transfer_bytes: 1024, cache_bytes: 0, ..Config::default() }).await;
+        let (copy, samples) =
+            (Sample::small(99), Vec::from_iter((0..30).map(|it| Sample::new(it, [2000; 200]))));
+        let copying = async {
+            let_upkeep_finish().await;
+            copy.copy(&store, LEASED, 5).await.unwrap();
+            assert!(copy.read(&store, LEASED).await.unwrap() == copy.bytes(5));
+        };
+        let (flooding, copying) = (pin!(flood(&store, &samples, || ())), pin!(copying));
+        assert!(
+            matches!(select(flooding, copying).await, Either::Right(_)),
+            "they waited for the flood to end"
+        );
+    });
 }
 
 async fn check_all_are_there(store: &Store, samples: &[Sample]) {

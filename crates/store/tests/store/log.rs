@@ -199,6 +199,20 @@ fn the_log_undoes_no_removal_seal_or_copy() {
 }
 
 #[test]
+fn a_file_that_is_created_ahead_does_not_bring_a_removed_replica_back() {
+    across_a_power_cut(
+        async |_| {
+            let (store, busy, next) = (open().await, Sample::new(0, [200_000; 6]), Sample::small(1));
+            next.write(&store, 5).await;
+            store.delete(next.handle).await.unwrap();
+            busy.append_each(&store).await;
+            let_upkeep_finish().await;
+        },
+        async |_| assert_eq!(open().await.replicas().len(), 1),
+    );
+}
+
+#[test]
 fn the_log_does_not_lengthen_what_was_cut_or_replaced_at_the_leases_own_version() {
     across_a_power_cut(
         async |_| {

@@ -2,15 +2,17 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use protocol::{ChunkDigest, Version};
-use tallyfs_store::{ReplicaInfo, StoreError, replica_path};
+use tallyfs_store::{Config, ReplicaInfo, StoreError, replica_path};
 use tempfile::tempdir;
 
-use crate::sample::{LEASED, SEALED, Sample, until};
-use crate::start_up::open;
+use crate::sample::{LEASED, SEALED, Sample, TestStore, until};
+use crate::start_up::{fast_config, open};
 
 fn contents(dir: &Path) -> Vec<Vec<u8>> {
     fs::read_dir(dir).unwrap().filter_map(|entry| fs::read(entry.unwrap().path()).ok()).collect()
@@ -193,4 +195,46 @@ async fn open_replicas_hold_no_file_descriptors() {
     let dir = dir.path().canonicalize().unwrap();
     let targets = fs::read_dir("/proc/self/fd").unwrap().filter_map(|fd| fs::read_link(fd.ok()?.path()).ok());
     assert!(targets.filter(|target| target.starts_with(&dir)).count() <= 12);
+}
+
+/// The simulator has one thread, so it shows no race between the disk's threads.
+#[allow(clippy::disallowed_methods)]
+#[tokio::test(flavor = "multi_thread")]
+async fn appends_reads_seals_copies_and_drains_run_side_by_side_on_real_threads() {
+    let dir = tempdir().unwrap();
+    let config = Config {
+        segment_bytes: 50_000,
+        log_bytes: 200_000,
+        idle_timeout: Duration::from_millis(20),
+        cache_bytes: 10_000,
+        transfer_bytes: 4096,
+        ..fast_config()
+    };
+    let store = Arc::new(TestStore::open(dir.path(), config).await.unwrap());
+    let life = async |store: Arc<TestStore>, index: u32| {
+        let sample = Sample::new(index, [2000; 12]);
+        for frame in 0..12 {
+            sample.append(&store, frame).await.unwrap();
+            assert!(sample.read(&store, LEASED).await.unwrap() == sample.bytes(frame + 1));
+        }
+        match index % 3 {
+            0 => assert_eq!(store.adopt(sample.handle, SEALED, sample.prefixes[9]).await, Ok(true)),
+            1 => sample.copy(&store, SEALED, 9).await.unwrap(),
+            _ => return store.delete(sample.handle).await.unwrap(),
+        }
+        assert_eq!(store.verify(sample.handle).await, Ok(sample.prefixes[9]));
+    };
+    for round in 0..4 {
+        let lives = (0..24).map(|index| tokio::spawn(life(store.clone(), 24 * round + index)));
+        join_all(lives).await.into_iter().for_each(Result::unwrap);
+    }
+    store.drain().await.unwrap();
+    until("the log is empty", || store.stats().log_bytes == 0).await;
+    assert_eq!(store.damaged(), []);
+    let mut expected =
+        Vec::from_iter((0..96).filter(|it| it % 3 < 2).map(|it| Sample::new(it, [2000; 9]).bytes(9)));
+    let mut files = contents(&dir.path().join("chunks"));
+    expected.sort();
+    files.sort();
+    assert!(files == expected);
 }
