@@ -25,6 +25,8 @@ const BLANK_NAMES: [&str; 4] = ["lost+found", LOCK, "identity.draft", RESERVE];
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Enough for a spinning disk to put its seeks in order.
 const CONCURRENT_INDEX_READS: usize = 16;
+/// A number beyond this is damage, and counting on from it could wrap round to a segment that is still there.
+const SEGMENT_NUMBER_MAX: u32 = u32::MAX / 2;
 
 /// What a disk's directory holds.
 pub struct Contents {
@@ -146,6 +148,9 @@ impl Contents {
         let mut segments = BTreeMap::new();
         for entry in &entries {
             if let Some(id) = SegmentId::parse(&entry.name) {
+                if id.number > SEGMENT_NUMBER_MAX {
+                    return Err(io::Error::other(format!("segment {id} has a number that no log reaches")));
+                }
                 if segments.insert(id.number, (id, entry.length)).is_some() {
                     return Err(io::Error::other(format!("two segments of the log have the number of {id}")));
                 }

@@ -70,6 +70,12 @@ impl Replica {
     /// Adds an extent that a start has found, unless the replica has those bytes in the log already.
     pub fn recover(&mut self, mut extent: Extent, log: &mut Log) {
         let handle = self.name.handle;
+        // The drain reads all of a segment's extents into memory, so none is believed beyond the segment's end.
+        let room = log.get_mut(extent.segment).bytes.saturating_sub(extent.offset.into());
+        extent.length = room.min(extent.length.into()) as u32;
+        if extent.length == 0 {
+            return;
+        }
         if self.name == ReplicaName::first(handle) {
             self.length = self.length.max(extent.end());
         }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sim_runtime::{Machine, Volume};
-use tallyfs_store::{QUARANTINE, Store, StoreError};
+use tallyfs_store::{Config, QUARANTINE, SegmentId, Store, StoreError};
 
+use crate::format::table;
 use crate::sample::{LEASED, SEALED, Sample, until};
 use crate::simulated::*;
 
@@ -190,6 +191,33 @@ fn an_index_that_is_rotten_torn_or_unreadable_costs_nothing() {
             .await;
         });
     }
+}
+
+#[test]
+fn an_extent_counts_only_as_far_as_its_segment_goes() {
+    with_a_machine(async |machine| {
+        let logged = Logged::write(&machine, true).await;
+        let (id, sample) = (SegmentId::at(&logged.segment).unwrap(), logged.replicas[0].0.clone());
+        let extents = [(sample.handle, [0, 1 << 31, 60]), (sample.handle, [1 << 31, 1 << 30, 1 << 31])];
+        let index = table(id.salt, [0; 3], &extents, &[]);
+        on(&machine, async move |disk| {
+            runtime::disk::replace(&id.index_path(Path::new(DIR)), index.into()).await.unwrap();
+            let store = open().await;
+            assert!(store.replica(sample.handle).unwrap().length as usize <= log_bytes(&disk));
+            assert_eq!(store.examine(sample.handle, u32::MAX).await, Ok(sample.prefixes[1]));
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_segment_whose_number_leaves_none_for_later_ones_is_refused() {
+    in_a_process(async |_| {
+        drop(open().await);
+        set_length(&SegmentId { number: u32::MAX, salt: 1 }.path(Path::new(DIR)), 0).await;
+        let refusal = Store::open(Path::new(DIR), Config::default()).await.err().unwrap().to_string();
+        assert!(refusal.contains("ffffffff-0000000000000001"), "{refusal}");
+    });
 }
 
 #[test]
