@@ -1,5 +1,6 @@
 //! Tables of the state's decisions.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::time::Duration;
 
@@ -7,11 +8,13 @@ use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, LeaseId, Version};
 use runtime::Instant;
 
 use super::appends::{Append, Appends};
+use super::queue::{Class, Queue};
 use super::segments::{Log, Segment, Stage};
 use crate::log::Extent;
 use crate::{Config, SegmentId};
 
 const START: Instant = Instant::BOOT;
+const FLOOR_BYTES: usize = 256 << 10;
 
 fn handle(file: u64, index: u32) -> Handle {
     LeaseId { file: FileId(file), version: Version(1) }.handle(ChunkIndex(index))
@@ -95,5 +98,85 @@ fn the_drain_takes_the_segment_that_does_most_for_the_limit_that_the_log_is_over
         let config = Config { log_bytes, log_extents, ..Config::default() };
         let order = log.next_to_drain(&config, free_bytes, age_min.map(Duration::from_secs), now);
         assert_eq!(order.map(|order| (order.segment, order.is_forced)), expected, "{case}");
+    }
+}
+
+/// Gives `count` turns, one at a time, and returns the bytes of each class. Each class always has a request waiting.
+fn serve(queue: &mut Queue<Class>, count: usize) -> [usize; 5] {
+    let mut served = [0; 5];
+    for _ in 0..count {
+        let (class, grant) = queue.poll_turn(START).expect("the window is empty");
+        served[class as usize] += grant.bytes;
+        queue.push(class, FLOOR_BYTES, class);
+        queue.finish_turn(grant, false, START);
+    }
+    served
+}
+
+#[test]
+fn each_class_gets_twice_the_bytes_of_the_next_and_nothing_for_having_been_idle() {
+    let mut queue = Queue::new(FLOOR_BYTES);
+    queue.push(Class::Drain, FLOOR_BYTES, Class::Drain);
+    assert_eq!(serve(&mut queue, 1000)[Class::Drain as usize], 1000 * FLOOR_BYTES);
+    for class in [Class::Tail, Class::Scan, Class::Repair, Class::Scrub] {
+        queue.push(class, FLOOR_BYTES, class);
+    }
+    let turns = serve(&mut queue, 310).map(|bytes| bytes / FLOOR_BYTES);
+    assert!(
+        turns.iter().zip([160, 80, 40, 20, 10]).all(|(turns, share)| turns.abs_diff(share) <= 2),
+        "{turns:?}"
+    );
+}
+
+#[test]
+fn held_appends_go_only_as_far_as_the_drain_has_and_owe_what_they_overdraw() {
+    let mut queue = Queue::<()>::new(FLOOR_BYTES);
+    let may_append = |queue: &Queue<()>| queue.group_limit(1, START).is_some();
+    queue.hold_appends_to_drain(true);
+    assert!(!may_append(&queue));
+    queue.note_drained(100);
+    assert!(may_append(&queue));
+    let grant = queue.start_group(300, FLOOR_BYTES, START);
+    queue.finish_group(grant, START);
+    queue.hold_appends_to_drain(true);
+    queue.note_drained(200);
+    assert!(!may_append(&queue));
+    queue.hold_appends_to_drain(false);
+    assert!(may_append(&queue));
+}
+
+#[test]
+fn a_flood_gets_most_of_a_drive_in_commit_groups_that_keep_a_quiet_files_wait_short() {
+    const APPEND_BYTES: usize = 16 << 10;
+    for (drive, megabytes_per_second, sync_microseconds, wait_milliseconds_max) in [
+        ("fast", 2000, 200, 50),
+        ("throttled", 125, 2000, 50),
+        ("spinning", 150, 8000, 100),
+        ("very slow", 20, 5000, 100),
+    ] {
+        // The drive serves its requests in order. The first ten seconds are for the queue to learn its speed.
+        let (settled, end) = (START + Duration::from_secs(10), START + Duration::from_secs(20));
+        let (mut queue, mut in_flight) = (Queue::<()>::new(FLOOR_BYTES), VecDeque::new());
+        let (mut now, mut written_bytes) = (START, 0);
+        while now < end {
+            while let Some(limit) = queue.group_limit(usize::MAX, now) {
+                let bytes = limit.next_multiple_of(APPEND_BYTES);
+                let time = Duration::from_micros(sync_microseconds + bytes as u64 / megabytes_per_second);
+                let ends = in_flight.back().map_or(now, |(ends, _)| *ends) + time;
+                in_flight.push_back((ends, queue.start_group(bytes, limit, now)));
+                if now >= settled {
+                    written_bytes += bytes as u64;
+                    // An append that has just missed the last group waits for that one too.
+                    let wait = ends - now + time;
+                    assert!(wait <= Duration::from_millis(wait_milliseconds_max), "{drive}: {wait:?}");
+                }
+            }
+            now = now + Duration::from_micros(100);
+            while let Some((_, grant)) = in_flight.pop_front_if(|(ends, _)| *ends <= now) {
+                queue.finish_group(grant, now);
+            }
+        }
+        let percent = written_bytes / (megabytes_per_second * 100_000);
+        assert!(percent >= 75, "{drive}: {percent}%");
     }
 }
