@@ -6,6 +6,7 @@ use std::marker::PhantomData;
 use std::mem;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -46,6 +47,8 @@ struct Calls {
     established: bool,
     sent: u64,
     answered: u64,
+    /// Counts the replies of several connections to one server.
+    shared_count: Option<Arc<AtomicU64>>,
     waiting: FxHashMap<u64, Waiter>,
 }
 
@@ -74,6 +77,12 @@ impl Connection {
             }
         });
         Self { shared, _driver: Arc::new(driver) }
+    }
+
+    /// Has each reply from now on add one to `count`, which may outlive the connection.
+    pub fn count_replies_in(self, count: Arc<AtomicU64>) -> Self {
+        self.shared.calls.lock().shared_count = Some(count);
+        self
     }
 
     /// Opens a second connection to the same server.
@@ -208,6 +217,9 @@ impl Shared {
             let payload = inbox.take(envelope.payload_bytes).await?;
             let mut calls = self.calls.lock();
             calls.answered += 1;
+            if let Some(count) = &calls.shared_count {
+                count.fetch_add(1, Ordering::Relaxed);
+            }
             let caller = calls.waiting.remove(&envelope.call);
             drop(calls);
             match caller {

@@ -1,5 +1,6 @@
 //! Pinging a chunkserver until it answers, which is how servers and clients alike find that it is gone.
 
+use std::mem;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -27,6 +28,12 @@ pub struct Keepalive<'a> {
     /// Pings on new connections, one for each [`GRACE`] that the answer has been overdue.
     retries: FuturesUnordered<Pending<Ping>>,
     retry_count: u32,
+    /// Counts what has come from the server on other connections.
+    other_messages: &'a (dyn Fn() -> u64 + Sync),
+    messages_heard: u64,
+    /// How long the ping had waited when the server was last heard from.
+    heard_after: Duration,
+    was_late: bool,
 }
 
 impl<'a> Keepalive<'a> {
@@ -43,10 +50,22 @@ impl<'a> Keepalive<'a> {
             connection,
             retries: FuturesUnordered::new(),
             retry_count: 0,
+            other_messages: &|| 0,
+            messages_heard: answered_before,
+            heard_after: Duration::ZERO,
+            was_late: false,
         }
     }
 
-    /// Waits for the answer, or for the next reason to suspect the server: `Late` once, and then `Silent` at every tick.
+    /// On a congested link the answer queues behind data, so a server isn't late while `count` keeps rising. It is still
+    /// silent at the usual time, since its messages don't show that we can reach it.
+    pub fn with_other_messages(mut self, count: &'a (dyn Fn() -> u64 + Sync)) -> Self {
+        self.other_messages = count;
+        self.messages_heard += count();
+        self
+    }
+
+    /// Waits for the answer, or for the next reason to suspect the server: `Late` at most once, and then `Silent` at every tick.
     /// It must not be called again after an answer, or after `Gone`.
     pub async fn next(&mut self) -> Result<(), Cause> {
         loop {
@@ -68,12 +87,16 @@ impl<'a> Keepalive<'a> {
     }
 
     fn tick(&mut self) -> Result<(), Cause> {
-        let Some(overdue) = self.detector.tick(self.answered_before, true, runtime::now()) else {
+        let overdue = self.detector.tick(self.answered_before, true, runtime::now());
+        let messages_heard = self.connection.answered() + (self.other_messages)();
+        if mem::replace(&mut self.messages_heard, messages_heard) != messages_heard {
+            self.heard_after = self.detector.silence();
+        }
+        let Some(overdue) = overdue else {
             // If a packet was lost, another shows TCP the gap at once. Its own timer would take 200 ms.
             drop(self.connection.send(&Ping, &[]));
             return Ok(());
         };
-        let is_newly_late = self.retry_count == 0;
         if overdue >= GRACE * self.retry_count {
             // The fault may be in this one connection, as when it has lost several packets in a row.
             if self.retries.len() == RETRIES_MAX {
@@ -84,7 +107,9 @@ impl<'a> Keepalive<'a> {
         }
         match overdue >= GRACE {
             true => Err(Cause::Silent),
-            false if is_newly_late => Err(Cause::Late),
+            false if overdue >= self.heard_after && !mem::replace(&mut self.was_late, true) => {
+                Err(Cause::Late)
+            }
             false => Ok(()),
         }
     }

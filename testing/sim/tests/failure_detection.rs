@@ -96,6 +96,21 @@ fn a_link_that_stalls_for_a_third_of_a_second_ends_no_lease() {
 }
 
 #[test]
+fn a_primary_whose_batches_arrive_is_not_late_though_both_secondaries_wait_for_a_keepalive() {
+    tell(async |story| {
+        let [primary, secondaries @ ..] = [0, 1, 2].map(|slot| story.replica(slot).machine.clone());
+        let network = story.cluster.world.network();
+        secondaries.iter().for_each(|secondary| network.raise_firewall(secondary, &primary));
+        story.append_for(300 * MILLISECOND).await;
+        assert_eq!(story.status().await.failover_count, 0);
+
+        // A secondary that can't reach it at all still says so.
+        story.append_for(300 * MILLISECOND).await;
+        assert_eq!(story.status().await.failover_count, 1);
+    });
+}
+
+#[test]
 fn a_server_whose_freezes_grow_from_80_to_300_ms_loses_no_lease_to_a_failover() {
     tell(async |story| {
         let primary = story.replica(0).machine.clone();

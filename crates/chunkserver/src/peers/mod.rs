@@ -1,6 +1,7 @@
 //! The other servers that this one shares leases with: connections to them, keepalives, and failure detection.
 
 mod keepalive;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -15,6 +16,7 @@ use tokio::sync::watch;
 
 pub(crate) use self::keepalive::KeepaliveMode;
 use self::keepalive::KeepaliveSchedule;
+use self::traffic::Traffic;
 use crate::Config;
 use crate::replica::Replica;
 use crate::server::Server;
@@ -61,6 +63,7 @@ struct Link {
     /// Why the peer is suspected, if it is. That is sent again for as long as it lasts.
     failure: watch::Sender<Option<Cause>>,
     schedule: KeepaliveSchedule,
+    traffic: Traffic,
 }
 
 impl Peers {
@@ -81,6 +84,7 @@ impl Peers {
             lanes: Mutex::default(),
             failure: watch::Sender::new(None),
             schedule: KeepaliveSchedule::new(self.keepalive_interval),
+            traffic: Traffic::default(),
         });
         let detector = FailureDetector::new(self.silence_timeout, self.silence_timeout / TICKS_PER_TIMEOUT);
         let keepalive = Task::spawn(link.clone().keep_alive(detector));
@@ -100,8 +104,11 @@ impl Peer {
     pub fn lane(&self, Lane(number): Lane) -> Connection {
         let lane = &mut self.link.lanes.lock()[number];
         lane.take_if(|connection| connection.is_closed());
-        lane.get_or_insert_with(|| Connection::open(self.link.peer.addr.clone(), self.link.identity.clone()))
-            .clone()
+        let Link { peer, identity, traffic, .. } = &*self.link;
+        lane.get_or_insert_with(|| {
+            traffic.count_replies(Connection::open(peer.addr.clone(), identity.clone()))
+        })
+        .clone()
     }
 }
 
@@ -125,7 +132,9 @@ impl Link {
 
     /// Waits for a keepalive's answer, however long that takes. Returns `false` if the process has gone.
     async fn ping(&self, detector: &mut FailureDetector) -> bool {
-        let mut keepalive = Keepalive::send(&self.control, &self.peer, detector);
+        let other_messages = || self.traffic.count();
+        let mut keepalive =
+            Keepalive::send(&self.control, &self.peer, detector).with_other_messages(&other_messages);
         loop {
             match keepalive.next().await {
                 Ok(()) => return true,
@@ -145,6 +154,9 @@ impl Link {
 }
 
 pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<Peer>, mode: KeepaliveMode) {
+    if server.leases.secondary(replica.lease).is_ok() {
+        peer.link.traffic.count_batches(&replica);
+    }
     tokio::select! {
         biased;
         () = report_failures(&server, &replica, &peer) => {}
