@@ -28,6 +28,7 @@ fn file(rates: &[f64]) -> FileLoad {
         delay: Duration::from_millis(5),
         divisible_into: 30,
         is_backlogged: false,
+        is_surging: false,
         is_running_out: false,
     };
     FileLoad {
@@ -88,6 +89,7 @@ fn play(
 fn a_lease_is_split_only_as_far_as_that_helps() {
     let devices = |device_count| ClusterLoad { device_count, ..BUSY };
     let writers = |count| with(file(&[100.0]), move |lease| lease.divisible_into = count);
+    let surging = |rate| with(file(&[rate]), |lease| lease.is_surging = true);
     let late = |rate| with(file(&[rate]), |lease| lease.delay = Duration::from_millis(120));
     for (what, load, cluster, expected) in [
         ("under half the mean disk", file(&[25.0]), BUSY, vec![]),
@@ -95,6 +97,9 @@ fn a_lease_is_split_only_as_far_as_that_helps() {
         ("far over it", file(&[100.0]), BUSY, vec![(1, 7)]),
         ("held back by a backlog", with(file(&[100.0]), |it| it.is_backlogged = true), BUSY, vec![(1, 14)]),
         ("a surge", file(&[500.0]), BUSY, vec![(1, 16)]),
+        ("a surge that has only begun", surging(40.0), BUSY, vec![(1, 10)]),
+        ("a surge in a quiet cluster", surging(9.0), QUIET, vec![(1, 3)]),
+        ("a surge that stays small", surging(25.0), BUSY, vec![]),
         ("under the floor", file(&[7.0]), QUIET, vec![]),
         ("over the floor", file(&[9.0]), QUIET, vec![(1, 3)]),
         ("under the floor, and not keeping up", late(3.0), QUIET, vec![(1, 2)]),

@@ -88,6 +88,8 @@ pub struct LeaseLoad {
     pub divisible_into: u32,
     /// Backpressure holds its writers back, so they offer more than its rate.
     pub is_backlogged: bool,
+    /// Its rate has just leapt, and is probably still rising.
+    pub is_surging: bool,
     /// Its range is fixed, and [nearly used up](ranges::is_running_out).
     pub is_running_out: bool,
 }

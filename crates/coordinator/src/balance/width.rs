@@ -20,6 +20,9 @@ const PERIODS: u32 = 4;
 const DELAY_MAX: Duration = Duration::from_millis(30);
 /// The writers of a lease with a backlog are taken to offer this many times what gets in.
 const BACKLOG_FACTOR: f64 = 2.0;
+/// A surge passes the split rate while most of its writers are still connecting, however high it will go. So its
+/// successors are sized for disks that take this many times less, as they are in a cluster that has just started.
+const SURGE_FACTOR: f64 = 4.0;
 
 pub(super) struct FileHistory {
     /// When each period began, oldest first, and the file's highest rate in it.
@@ -98,7 +101,8 @@ fn splits(load: &FileLoad, cluster: ClusterLoad, config: &Config) -> Vec<HandOve
     let share = |lease: &LeaseLoad| share_of_split_rate(lease, cluster, config);
     let useful_successors = |lease: &LeaseLoad| {
         let offered = lease.rate * if lease.is_backlogged { BACKLOG_FACTOR } else { 1.0 };
-        let needed = leases_for(offered / config.split_rate(cluster.mean_disk_rate)).max(2);
+        let disk_rate = cluster.mean_disk_rate / if lease.is_surging { SURGE_FACTOR } else { 1.0 };
+        let needed = leases_for(offered / config.split_rate(disk_rate)).max(2);
         let disjoint = cluster.device_count.div_ceil(3);
         needed.min(lease.divisible_into).min(disjoint).min(MAX_SUCCESSORS)
     };

@@ -49,6 +49,8 @@ pub struct LeaseRate {
     pub rate: u64,
     /// Its primary's latest report.
     pub report: Option<LeaseReport>,
+    /// That report more than doubled its rate.
+    pub is_surging: bool,
     /// How many reports its rate is an average of.
     report_count: u64,
     /// How many reports in a row have shown a slow link.
@@ -66,6 +68,7 @@ impl LeaseRate {
             disks,
             rate: rate.min(RATE_MAX),
             report: None,
+            is_surging: false,
             report_count: 0,
             slow_link_reports: 0,
             is_active: true,
@@ -236,6 +239,7 @@ impl LeaseRates {
         let is_near = reported.max(lease.rate) <= STEADY_FACTOR * reported.min(lease.rate) + RATE_NOISE;
         let earlier = if is_near && reported > 0 { lease.report_count.min(REPORTS_AVERAGED - 1) } else { 0 };
         self.totals.change(report.lease, lease, |lease| {
+            lease.is_surging = !is_near && reported > lease.rate;
             lease.rate = (earlier * lease.rate + reported) / (earlier + 1);
             lease.report_count = earlier + 1;
             lease.report = Some(report);

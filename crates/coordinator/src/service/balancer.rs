@@ -96,6 +96,7 @@ fn lease_load(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant) -> Le
         delay: report.and_then(|report| report.delays.into_iter().max()).unwrap_or_default(),
         divisible_into: report.map_or(1, |report| report.divisible_into),
         is_backlogged: report.is_some_and(|report| report.is_backlogged),
+        is_surging: registry.lease_rate(id).is_some_and(|lease| lease.is_surging),
         is_running_out: is_concurrent
             && ranges::is_running_out(used_bytes, left_bytes, rate, catalog.settings().lease_duration),
     }

@@ -209,6 +209,18 @@ fn other_files_keep_away_from_a_hot_one() {
 }
 
 #[test]
+fn a_lease_is_surging_only_while_its_reports_more_than_double_its_rate() {
+    with_servers(30, 5, |harness| {
+        harness.place(0);
+        let lease = harness.leases(0)[0];
+        for (rate, is_surging) in [(20, true), (30, false), (70, true), (70, false), (10, false)] {
+            harness.run_at(&[(lease, rate * MB)]);
+            assert_eq!(harness.registry.lease_rate(lease).unwrap().is_surging, is_surging, "{rate}");
+        }
+    });
+}
+
+#[test]
 fn successors_share_their_predecessors_rate_and_go_on_different_servers() {
     with_servers(30, 5, |harness| {
         harness.place(0);
