@@ -19,7 +19,7 @@ brought failovers with no machine down, mostly because [one client's ping was la
 | A lease that commits nothing for 10 s | `commit_timeout` | The detector, on the connection (`connection_timeout`). One batch may take a minute at most |
 | A disk that finishes nothing, with its own count of ticks | `stall_timeout`, `hang_timeout` | The detector counts the silence. Both settings stay, and the store's `silence_timeout` takes the place of `slow_timeout` |
 | A client's ping, with a fixed timeout that counted the client's own pauses | `ping_delay`, `ping_interval` | The detector, through the same `rpc::Keepalive` as the servers. It causes a hand-over |
-| A hand-over that takes 5 s | `hand_over_timeout` | It applies until the primary acknowledges. The drain then has a minute, or 15 s if the lease is [closed](early-hand-overs.md) |
+| A hand-over that takes 5 s | `hand_over_timeout` | It applies until the primary acknowledges. The drain then has 30 s, or 15 s if the lease is [closed](early-hand-overs.md) |
 | A server that is silent when it is told of a lease | `notify_timeout` | Kept |
 | A server that misses its heartbeats | `heartbeat_timeout` | Kept. Repair and the leases' expiry go by the same fixed time |
 | A rack with two suspects | | Kept. It only steers placement |

@@ -26,8 +26,9 @@ use crate::catalog::{Command, Grant, Stage, Uptime};
 /// file isn't all short chunks.
 const SLOW_FILE_ROTATION_INTERVALS: u32 = 10;
 /// A primary that has acknowledged a hand-over has this many hand-over timeouts to drain. It reports any replica that
-/// falls silent meanwhile, and a fence would only have the writers send a slow one's backlog again.
-const DRAIN_TIMEOUTS: u32 = 12;
+/// falls silent meanwhile, and a fence would only have the writers send a slow one's backlog again. But the primary
+/// refuses readers while it drains.
+const DRAIN_TIMEOUTS: u32 = 6;
 /// A closed lease has only this many. It was closed because the cluster isn't overloaded, so its successors can take that
 /// backlog, and readers can't go on to them until it is sealed.
 const CLOSED_DRAIN_TIMEOUTS: u32 = 3;

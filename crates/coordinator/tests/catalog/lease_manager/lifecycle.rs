@@ -78,11 +78,11 @@ fn an_overdue_hand_over_is_proposed_for_failover_until_that_commits() {
 }
 
 #[test]
-fn a_primary_that_acknowledges_a_hand_over_has_a_minute_to_drain() {
+fn a_primary_that_acknowledges_a_hand_over_has_thirty_seconds_to_drain() {
     let (mut leader, [lease]) = Leader::with_leases();
     leader.hand_over(&[lease], 1);
     leader.event(lease, Event::Notified { slot: 0, is_acknowledged: true });
-    leader.advance(59_999);
+    leader.advance(29_999);
     assert_eq!(leader.transcript(), ["notify 0"]);
     leader.advance(1);
     assert_eq!(leader.transcript(), ["end: HandOverOverdue"]);
