@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
-use protocol::Version;
-use protocol::messages::layout::AwaitLease;
+use protocol::messages::layout::{AwaitFence, AwaitLease};
+use protocol::{LeaseId, Version};
 use rpc::Connection;
 use runtime::{FailureDetector, Instant};
 use tokio::sync::Notify;
@@ -72,6 +72,11 @@ impl ReplyCount {
 /// they carry on with the lease. With news of its end, this returns its connection's count from before the poll.
 async fn await_lease(sender: &FileSender, past: Version) -> Option<ReplyCount> {
     let (client, config) = (&sender.client, sender.client.config());
+    // `AwaitLease` is answered at once if the successors are known, and then only a fence would be news.
+    if sender.inspect(past, |lease| lease.route.successors().is_some()) {
+        let lease = LeaseId { file: sender.file, version: past };
+        while let Ok(false) = client.call_within(&AwaitFence { lease }, config.connect_timeout).await {}
+    }
     let began = runtime::now();
     let before = ReplyCount::of(sender, past);
     let reply = client.call_within(&AwaitLease { file: sender.file, past }, config.connect_timeout).await;

@@ -48,6 +48,7 @@ impl CoordinatorService {
         self.route_with_token(router, Leader::remove);
 
         self.route_with_token(router, requests::await_lease);
+        self.route(router, requests::await_fence);
         self.route(router, Leader::locate);
         self.route(router, Leader::list_leases);
         self.route(router, Leader::watch);

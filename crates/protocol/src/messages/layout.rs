@@ -17,6 +17,7 @@ requests! {
     203: CannotReach => (), |it| File(Rights::ANY, it.lease.file);
     204: TailViaLeader => CommitMark, |it| File(Rights::READ, it.lease.file), waits LONG_POLL, reads 0;
     205: ListLeases => LeaseList, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
+    206: AwaitFence => bool, |it| File(Rights::APPEND, it.lease.file), waits LONG_POLL, reads 0;
 }
 
 /// Asks whom to append to, and has a lease granted if there is none that the writer may use.
@@ -28,6 +29,14 @@ pub struct AwaitLease {
     pub file: FileId,
     /// The lease that the writer has been using, or 0 for a new writer.
     pub past: Version,
+}
+
+/// Asks whether a lease has been fenced, for a writer that knows its successors and still awaits its answers.
+///
+/// Answers as soon as it has been, and with `false` when the long poll times out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitFence {
+    pub lease: LeaseId,
 }
 
 /// A lease that a writer may use. Each writer takes one of the offers at random, in proportion to their weights.

@@ -128,7 +128,7 @@ proptest! {
         let _ = (bytes.first_chunk().map(Hello::decode), bytes.first_chunk().map(Envelope::decode), Envelope::verify(&bytes));
         for decode in decoders! {
             namespace: Open Stat List MakeDirectory Rename Remove;
-            layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases;
+            layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence;
             width: SetWidth GetWidth;
             data: Append Read Tail Ping ReportDamage Check;
             replication: Replicate Confirm Fetch Probe;

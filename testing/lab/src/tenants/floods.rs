@@ -13,7 +13,9 @@ use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, Report
 use protocol::messages::housekeeping::{
     EmptyTrash, GetRetention, Keep, ListTrash, PreviewDrop, Retention, SetRetention, Trim, Undelete,
 };
-use protocol::messages::layout::{AwaitLease, CannotReach, ListLeases, Locate, TailViaLeader, Watch};
+use protocol::messages::layout::{
+    AwaitFence, AwaitLease, CannotReach, ListLeases, Locate, TailViaLeader, Watch,
+};
 use protocol::messages::members::FindLeader;
 use protocol::messages::namespace::{List, MakeDirectory, Open, Remove, Rename, Stat};
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
@@ -76,6 +78,7 @@ pub fn all() -> Result<Vec<Flood>> {
             let offer = it.call(AwaitLease { file: any_file(it), past: Version(0) }).await?.pop()?;
             it.call(CannotReach { lease: offer.lease.id }).await
         };
+        AwaitFence => it.call(AwaitFence { lease: lease(it).id }).await;
         TailViaLeader => it.call(TailViaLeader { lease: lease(it).id, from: Offset(0), wait: false }).await;
         GetFileToken => it.call(GetFileToken { token: it.attacker.key, file: any_file(it) }).await;
         GetWriterId => it.call(GetWriterId { file: any_file(it), writer: WriterId(1) }).await;

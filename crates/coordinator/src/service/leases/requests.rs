@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::messages::LONG_POLL;
 use protocol::messages::admin::{FailOver, Reason};
 use protocol::messages::heartbeat::{Close, Release, ReportFailure};
-use protocol::messages::layout::{AwaitLease, CannotReach, LeaseOffer};
+use protocol::messages::layout::{AwaitFence, AwaitLease, CannotReach, LeaseOffer};
 use protocol::{Access, FileId, LeaseId, Principal, Refusal, Rights, TokenId, Version};
 use runtime::Instant;
 
@@ -55,6 +55,19 @@ pub async fn await_lease(
         let _ = runtime::timeout_at(retry_at.min(deadline), changed).await;
         if runtime::now() >= deadline {
             return answer.map(|()| Vec::new());
+        }
+    }
+}
+
+pub async fn await_fence(leader: Arc<Leader>, AwaitFence { lease }: AwaitFence) -> Result<bool, Refusal> {
+    let deadline = runtime::now() + LONG_POLL;
+    leader.confirm().await?;
+    loop {
+        let changed = leader.file_watchers.changed(lease.file);
+        leader.read(|catalog| catalog.live_file(lease.file).map(drop))?;
+        let was_fenced = leader.leases.manager().was_fenced(lease) == Some(true);
+        if was_fenced || runtime::timeout_at(deadline, changed).await.is_err() {
+            return Ok(was_fenced);
         }
     }
 }
