@@ -27,6 +27,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [A model of wide files](wide-files-model.md): eight rules for several leases on one file, and the seven ways in which it broke them.
 - [Simulating wide files](simulating-wide-files.md): what seeds reach, and how soon they catch a breach of each rule.
 - [When a file is widened, narrowed and moved](widening.md): the earlier policy, by shares of each disk's capacity.
+- [Late keepalives and surges](late-keepalives-and-surges.md): what a cold start and a reshuffle wait for on real machines, and why a peer that sends data is not late.
 - [Early hand-overs](early-hand-overs.md): a lease is closed, and its successors granted, before it has drained.
 - [Reading a wide file](wide-readers.md): a head in offset order, and a scan for each concurrent lease below it.
 

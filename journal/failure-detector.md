@@ -48,6 +48,7 @@ brought failovers with no machine down, mostly because [one client's ping was la
 - **Two witnesses at 150 ms, or one at 400.** A pause may stall appends for 300 ms, of which the failover and the backlog take about 100. So the timeout can't outlast the freezes of 100 to 300 ms that real VMs have,
   and three other things stand in the way of false alarms. A fault of one link or one observer has no second witness. A peer whose freezes have reached 100 ms gets 300, and [spells come back to the same machine](slow-spells.md).
   And for two minutes after one failure, a server is judged only by the longer time. **A first freeze of over 150 ms, with no warning, still costs a busy server its leases.** `--silence-timeout` trades that against the pause.
+- **A peer whose data keeps arriving isn't late.** That rule [came afterwards](late-keepalives-and-surges.md), when keepalives were found to queue on congested links.
 - **The second witness is another server.** A ping from the leader was ruled out on paper: it adds its own timeout to every pause, and may need a new connection just when the suspect is busiest.
 - **A late ping is repeated on a new connection.** One connection can lose several packets in a row, or its SYN, which TCP sends again only after a second.
 - **A primary asks whether a disk is silent.** Had the disk's server told the leader, disks that stall together on one device would all have been fenced. The primary sees whether another replica is getting on.
