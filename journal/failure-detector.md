@@ -19,7 +19,7 @@ brought failovers with no machine down, mostly because [one client's ping was la
 | A lease that commits nothing for 10 s | `commit_timeout` | The detector, on the connection (`connection_timeout`). One batch may take a minute at most |
 | A disk that finishes nothing, with its own count of ticks | `stall_timeout`, `hang_timeout` | The detector counts the silence. Both settings stay, and the store's `silence_timeout` takes the place of `slow_timeout` |
 | A client's ping, with a fixed timeout that counted the client's own pauses | `ping_delay`, `ping_interval` | The detector, through the same `rpc::Keepalive` as the servers. It causes a hand-over |
-| A hand-over that takes 5 s | `hand_over_timeout` | It applies until the primary acknowledges. The drain then has a minute, or 15 s if the lease is [closed](early-hand-overs.md) |
+| A hand-over that takes 5 s | `hand_over_timeout` | It applies until the primary acknowledges. The drain then has 30 s, or 15 s if the lease is [closed](early-hand-overs.md) |
 | A server that is silent when it is told of a lease | `notify_timeout` | Kept |
 | A server that misses its heartbeats | `heartbeat_timeout` | Kept. Repair and the leases' expiry go by the same fixed time |
 | A rack with two suspects | | Kept. It only steers placement |
@@ -48,6 +48,7 @@ brought failovers with no machine down, mostly because [one client's ping was la
 - **Two witnesses at 150 ms, or one at 400.** A pause may stall appends for 300 ms, of which the failover and the backlog take about 100. So the timeout can't outlast the freezes of 100 to 300 ms that real VMs have,
   and three other things stand in the way of false alarms. A fault of one link or one observer has no second witness. A peer whose freezes have reached 100 ms gets 300, and [spells come back to the same machine](slow-spells.md).
   And for two minutes after one failure, a server is judged only by the longer time. **A first freeze of over 150 ms, with no warning, still costs a busy server its leases.** `--silence-timeout` trades that against the pause.
+- **A peer whose data keeps arriving isn't late.** That rule [came afterwards](late-keepalives-and-surges.md), when keepalives were found to queue on congested links.
 - **The second witness is another server.** A ping from the leader was ruled out on paper: it adds its own timeout to every pause, and may need a new connection just when the suspect is busiest.
 - **A late ping is repeated on a new connection.** One connection can lose several packets in a row, or its SYN, which TCP sends again only after a second.
 - **A primary asks whether a disk is silent.** Had the disk's server told the leader, disks that stall together on one device would all have been fenced. The primary sees whether another replica is getting on.
