@@ -40,6 +40,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The cost of a request](cost-of-a-request.md): indexes in place of walks, and bounds on what a limit on width can cost.
 - [Replica files](replica-files.md): one plain file for each, with its version in its name.
 - [The write path](write-path.md): small appends share a sync in a journal, and large ones sync their own files.
+- [Replication as one state machine](replication-state-machine.md): a shard for each disk with no IO, its driver, and one rule for memory.
 - [Syncs at once](syncs-at-once.md): a few, since waiting in memory is cheaper than waiting in the kernel.
 - [Fan-out or a chain](fan-out-or-chain.md): both were built, and fan-out stayed.
 - [The cost of a record](cost-of-a-record.md): wake-ups and allocation, once the disk is out of the picture.
