@@ -215,13 +215,13 @@ impl ConfigRandomizer<'_> {
 
     fn vary_store(&self, config: &mut store::Config, chunk_bytes: usize) {
         config.reserve_bytes = self.0.spread(1..=2048) as u64;
-        config.segment_bytes = self.0.spread(4096..=262_144) as u64;
+        config.segment_bytes = self.0.spread(4096..=2 << 20) as u64;
         self.vary(&mut config.log_bytes, 4096, 1 << 20);
         self.vary(&mut config.log_extents, 1, 100);
         self.vary_ms(&mut config.drain_delay, 50, 5000);
         self.vary_ms(&mut config.idle_timeout, 100, 2000);
         self.vary(&mut config.cache_bytes, 1, 4 * chunk_bytes);
-        self.vary(&mut config.transfer_bytes, chunk_bytes / 64, chunk_bytes);
+        self.vary(&mut config.transfer_bytes, (chunk_bytes / 32).max(32), chunk_bytes);
         self.vary(&mut config.quarantine_bytes, 1, 4 * chunk_bytes);
         self.vary_ms(&mut config.quarantine_max_age, 100, 10_000);
         self.vary_ms(&mut config.check_interval, 200, 2000);

@@ -1,5 +1,15 @@
 //! The store, on real directories and on a simulated disk.
 
 mod crashes;
+mod damage;
+mod drain;
+mod each_step;
+mod faults;
+mod format;
+mod full_disk;
+mod log;
+mod overlaps;
+mod replicas;
 mod sample;
 mod simulated;
+mod start_up;
