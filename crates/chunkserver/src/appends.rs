@@ -65,6 +65,7 @@ impl InOrder<Replicate> for Server {
 
     async fn admit(&self, request: &Replicate, payload_bytes: usize) -> Self::Admission {
         let replica = self.leases.get(request.lease)?;
+        replica.primary.as_ref().ok_or(Refusal::NoLease)?.count_batch();
         let credit = match self.batch_credits.acquire(replica.driver.disk, payload_bytes) {
             Ok(credit) => credit,
             Err(grant) => grant.await.map_err(|_| Refusal::NoLease)?,

@@ -54,7 +54,7 @@ impl<K: Ord + Copy> Credits<K> {
     ) -> Result<Credit<K>, oneshot::Receiver<Credit<K>>> {
         let mut ledger = self.0.lock();
         let may_take = |account: &Account<K>| account.waiting.is_empty() && account.held < ledger.threshold();
-        if ledger.accounts.get(&holder).is_none_or(may_take) {
+        if bytes == 0 || ledger.accounts.get(&holder).is_none_or(may_take) {
             ledger.change(holder, |account| account.held += bytes);
             return Ok(Credit { credits: self.clone(), holder, bytes });
         }

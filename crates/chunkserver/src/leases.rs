@@ -26,7 +26,6 @@ struct Table {
 
 struct Entry {
     replica: Arc<Replica>,
-    is_primary: bool,
     /// A primary watches both secondaries, and each of them watches the primary.
     _watches: Vec<Task>,
 }
@@ -43,7 +42,7 @@ impl Leases {
     /// In how many leases this server is the primary, and in how many a secondary.
     pub fn count_replicas(&self) -> (usize, usize) {
         let entries = &self.0.read().entries;
-        let primary = entries.values().filter(|entry| entry.is_primary).count();
+        let primary = entries.values().filter(|entry| entry.replica.primary.is_none()).count();
         (primary, entries.len() - primary)
     }
 
@@ -77,18 +76,19 @@ impl Leases {
 
 impl Entry {
     fn new(server: &Arc<Server>, driver: &Arc<Driver>, lease: &Lease, renewal: &Renewal) -> Self {
+        let is_ours = |slot: usize| lease.replicas[slot].incarnation == server.incarnation;
         let replica = Arc::new(Replica {
             lease: lease.id,
             chunk_size: renewal.chunk_size,
             driver: driver.clone(),
+            primary: (!is_ours(0)).then(|| server.peers.get(lease.primary())),
             readable: Notify::new(),
             synced: Notify::new(),
         });
-        let is_ours = |slot: usize| lease.replicas[slot].incarnation == server.incarnation;
         let mode = if is_ours(1) { KeepaliveMode::Always } else { KeepaliveMode::WhileInUse };
         let watch =
             |slot| Task::spawn(peers::watch(server.clone(), replica.clone(), server.peers.get(slot), mode));
         let watched = if is_ours(0) { &lease.replicas[1..] } else { &lease.replicas[..1] };
-        Self { _watches: watched.iter().map(watch).collect(), is_primary: is_ours(0), replica }
+        Self { _watches: watched.iter().map(watch).collect(), replica }
     }
 }

@@ -6,11 +6,14 @@ use protocol::{ChunkDigest, ChunkIndex, ChunkSize, LeaseId, Refusal};
 use tokio::sync::Notify;
 
 use crate::driver::Driver;
+use crate::peers::Peer;
 
 pub(crate) struct Replica {
     pub lease: LeaseId,
     pub chunk_size: ChunkSize,
     pub driver: Arc<Driver>,
+    /// The lease's primary, unless this server is that.
+    pub primary: Option<Arc<Peer>>,
     /// Wakes the reads that wait at the primary.
     pub readable: Notify,
     pub synced: Notify,
@@ -22,6 +25,7 @@ impl Replica {
         self.driver.with(|shard| shard.replica(self.lease).map(look))
     }
 
+    /// Where the next batch must start. For a lease that has been forgotten, that is beyond any chunk.
     pub fn open_chunk(&self) -> (ChunkIndex, ChunkDigest) {
         self.inspect(|replica| replica.open_chunk()).unwrap_or((ChunkIndex(u32::MAX), ChunkDigest::default()))
     }

@@ -1,9 +1,9 @@
 //! The other servers that this one shares leases with: connections to them, keepalives, and failure detection.
 
 mod keepalive;
-mod traffic;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,7 +16,6 @@ use tokio::sync::watch;
 
 pub(crate) use self::keepalive::KeepaliveMode;
 use self::keepalive::KeepaliveSchedule;
-use self::traffic::Traffic;
 use crate::Config;
 use crate::replica::Replica;
 use crate::server::Server;
@@ -63,7 +62,8 @@ struct Link {
     /// Why the peer is suspected, if it is. That is sent again for as long as it lasts.
     failure: watch::Sender<Option<Cause>>,
     schedule: KeepaliveSchedule,
-    traffic: Traffic,
+    /// The peer's batches and its replies to ours, which show as well as a keepalive does that it is alive.
+    messages: Arc<AtomicU64>,
 }
 
 impl Peers {
@@ -84,7 +84,7 @@ impl Peers {
             lanes: Mutex::default(),
             failure: watch::Sender::new(None),
             schedule: KeepaliveSchedule::new(self.keepalive_interval),
-            traffic: Traffic::default(),
+            messages: Arc::default(),
         });
         let detector = FailureDetector::new(self.silence_timeout, self.silence_timeout / TICKS_PER_TIMEOUT);
         let keepalive = Task::spawn(link.clone().keep_alive(detector));
@@ -101,12 +101,16 @@ impl Peer {
         self.link.control.get(&self.link.peer.addr)
     }
 
+    pub fn count_batch(&self) {
+        self.link.messages.fetch_add(1, Ordering::Relaxed);
+    }
+
     pub fn lane(&self, Lane(number): Lane) -> Connection {
         let lane = &mut self.link.lanes.lock()[number];
         lane.take_if(|connection| connection.is_closed());
-        let Link { peer, identity, traffic, .. } = &*self.link;
+        let Link { peer, identity, messages, .. } = &*self.link;
         lane.get_or_insert_with(|| {
-            traffic.count_replies(Connection::open(peer.addr.clone(), identity.clone()))
+            Connection::open(peer.addr.clone(), identity.clone()).count_replies_in(messages.clone())
         })
         .clone()
     }
@@ -132,7 +136,7 @@ impl Link {
 
     /// Waits for a keepalive's answer, however long that takes. Returns `false` if the process has gone.
     async fn ping(&self, detector: &mut FailureDetector) -> bool {
-        let other_messages = || self.traffic.count();
+        let other_messages = || self.messages.load(Ordering::Relaxed);
         let mut keepalive =
             Keepalive::send(&self.control, &self.peer, detector).with_other_messages(&other_messages);
         loop {
@@ -154,9 +158,6 @@ impl Link {
 }
 
 pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<Peer>, mode: KeepaliveMode) {
-    if server.leases.secondary(replica.lease).is_ok() {
-        peer.link.traffic.count_batches(&replica);
-    }
     tokio::select! {
         biased;
         () = report_failures(&server, &replica, &peer) => {}
