@@ -22,7 +22,7 @@ pub struct Options {
     /// A TOML file with any of these options, and "cluster", as keys. Flags win
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Threads for the network [default: one a core, and at most 4 in a chunkserver]
+    /// Threads for the network [default: one a core. A chunkserver has one more than its disks, and at most 4]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZero<usize>>,
     /// Listen beyond this machine even without --credentials

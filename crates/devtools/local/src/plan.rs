@@ -218,7 +218,10 @@ impl Plan {
             Role::Gateway => "gateway",
         };
         let (dir, threads) = (node.dir.to_string_lossy(), self.threads_per_node().to_string());
-        let mut words = vec![role, "--listen", &node.addr, "--threads", &threads];
+        let mut words = vec![role, "--listen", &node.addr];
+        if node.role != Role::Chunkserver {
+            words.extend(["--threads", &threads]);
+        }
         if node.role != Role::Gateway {
             words.extend(["--dir", &dir]);
         }
@@ -252,7 +255,7 @@ impl Plan {
         argv
     }
 
-    /// The servers share this machine's cores.
+    /// The nodes share this machine's cores. A chunkserver with one disk takes only two threads by itself.
     fn threads_per_node(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         cores.div_ceil(self.saved.shape.servers).clamp(2, 4)

@@ -68,7 +68,9 @@ impl Chunkserver {
         if options.disks.is_empty() {
             return Err(Exit::Usage.because("say where to keep chunks, with --dir"));
         }
-        let usual = std::thread::available_parallelism().map(|cores| cores.min(THREADS_MAX));
+        // One thread alone holds a hot file back, and each further one costs CPU in waking the others.
+        let wanted = NonZero::<usize>::MIN.saturating_add(options.disks.len()).min(THREADS_MAX);
+        let usual = std::thread::available_parallelism().map(|cores| cores.min(wanted));
         node::block_on(self.node.threads.or(usual.ok()), serve(options))
     }
 }
