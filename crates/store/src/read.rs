@@ -86,7 +86,7 @@ pub async fn read_one_turn(
     source: Source,
 ) -> (Vec<Span>, PartialRead) {
     let mode = if source == Source::Cache { Mode::Read } else { Mode::ReadDirect };
-    let wanted_bytes = span::cost_bytes(spans);
+    let wanted_bytes = span::wanted_bytes(spans, disk.config.transfer_bytes);
     let begin = |granted_bytes| {
         let (disk, taken) = (disk.clone(), span::take_for_one_turn(spans, granted_bytes));
         async move {
@@ -94,7 +94,13 @@ pub async fn read_one_turn(
             (taken, read)
         }
     };
-    disk.transfer(class, Access::Read, wanted_bytes, begin).await
+    let began = runtime::now();
+    let read = disk.transfer(class, Access::Read, wanted_bytes, begin).await;
+    let pause = disk.state().queue.pause_after(class, began.elapsed(), runtime::now());
+    if !pause.is_zero() {
+        runtime::sleep(pause).await;
+    }
+    read
 }
 
 async fn read_spans(disk: &Disk, spans: &[Span], mode: Mode) -> PartialRead {

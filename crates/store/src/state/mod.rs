@@ -5,6 +5,8 @@ mod meter;
 mod queue;
 mod replicas;
 mod segments;
+#[cfg(test)]
+mod tests;
 mod watchdog;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -17,11 +19,11 @@ use runtime::disk::Space;
 pub use self::appends::Append;
 use self::appends::Appends;
 use self::meter::LoadMeter;
-pub use self::queue::{Access, Class, Grant, Queue};
+pub use self::queue::{Class, Grant, Queue};
 pub use self::replicas::{Damage, Replica, Replicas, Verified};
 pub use self::segments::{DrainOrder, GroupWrite, Log, Segment, Stage};
 use self::watchdog::Watchdog;
-pub use self::watchdog::{Liveness, TICK_INTERVAL};
+pub use self::watchdog::{Access, Liveness, TICK_INTERVAL};
 use crate::identity::Identity;
 use crate::layout::ReplicaName;
 use crate::log::Extent;
@@ -190,9 +192,7 @@ impl<W> State<W> {
         });
         match result {
             Ok(()) if (position..end).contains(&self.busy_replica_bytes) && handle.index.0 < u32::MAX => {
-                runtime::cover("a replica's file is created ahead");
-                self.files_to_create.insert(handle.lease.handle(handle.index + 1));
-                self.has_news = true;
+                self.create_file_ahead(handle.lease.handle(handle.index + 1));
             }
             Ok(()) => {}
             Err(error) => {
@@ -201,6 +201,15 @@ impl<W> State<W> {
                 }
                 self.appended.push(Appended { handle, end, result: Err(error) });
             }
+        }
+    }
+
+    /// A new file for a replica that has been removed would make its extents count again, so only a new chunk gets one.
+    fn create_file_ahead(&mut self, handle: Handle) {
+        if self.replicas.get(handle).is_none() && !self.log.all().any(|it| it.handles.contains(&handle)) {
+            runtime::cover("a replica's file is created ahead");
+            self.files_to_create.insert(handle);
+            self.has_news = true;
         }
     }
 
@@ -265,7 +274,7 @@ impl<W> State<W> {
 
     /// The next commit group, if one should be written now. This is the one place where appends are batched and ordered.
     pub fn poll_write(&mut self, now: Instant) -> Option<(GroupId, u64, GroupWrite)> {
-        let limit_bytes = self.queue.group_limit(self.appends.waiting_bytes())?;
+        let limit_bytes = self.queue.group_limit(self.appends.waiting_bytes(), now)?;
         // After a failed write, the next group must go to a new segment, which it does once that failure is confirmed.
         if self.groups.iter().any(|group| group.is_exclusive || group.result.is_some()) {
             return None;
@@ -277,7 +286,7 @@ impl<W> State<W> {
         }
         let (write, extents) = self.log.append(self.appends.take_group(limit_bytes), now);
         let bytes = extents.iter().map(|(_, extent)| extent.length as usize).sum();
-        let grant = self.queue.start_group(bytes, self.appends.waiting_bytes() > 0, now);
+        let grant = self.queue.start_group(bytes, limit_bytes, now);
         self.started_group_count += 1;
         let (id, segment, is_exclusive) = (self.started_group_count, write.segment, write.is_exclusive);
         self.groups.push_back(Group { id, segment, extents, grant, is_exclusive, result: None });
