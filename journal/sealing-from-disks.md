@@ -82,4 +82,4 @@ One seed of 195,400 left an acknowledged record unreadable for good. Two replica
 A kept journal was replayed only for a seal, or for a replica that was asked to adopt its chunk. Repair kept choosing the rotten two as its targets, so the third was only ever asked for its bytes, and gave its torn file.
 
 A replica now replays a kept journal before it serves a copy, too. With that switched on only once the errors had passed, the seed took the same course and recovered. A story with three servers didn't reproduce the fault,
-so the test is the store's `a_copy_gets_the_bytes_of_a_journal_that_has_become_readable_again`.
+so the test is the store's `a_copy_gets_the_bytes_of_a_log_that_has_become_readable_again`.

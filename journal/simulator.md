@@ -140,7 +140,7 @@ gone: a server verifies each frame before its store sees it, so only the store's
 |---|---|---|
 | A server shows a decision that the leader never made | It is S19's alarm, and a seed that raises it fails | The story of coordinators restored from a backup |
 | A look-back passes over a damaged chunk | One frame would have to be bad on all three holders, which is more than is promised | `a_copy_that_is_damaged_or_lost_or_trimmed…` |
-| A replay leaves a hole in a replica | No fault cuts synced bytes off a file and leaves the journal | `a_replay_does_not_hide_that_a_file_was_cut_short`, `a_hole_is_not_forgotten…` |
+| A replay leaves a hole in a replica | No fault cuts synced bytes off a file and leaves the journal | `the_log_does_not_hide_that_a_file_was_cut_short`, `a_hole_is_not_forgotten…` |
 
 ## Each bug has a scripted test
 
