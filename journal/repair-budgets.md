@@ -1,7 +1,7 @@
 # Repair that doesn't hurt appends
 
 The leader keeps the operator's byte budgets, which bound the network, and each disk's queue protects appends. The throttle that this page describes, which cut the budgets when appends
-slowed, was removed once there was that queue. Without it, one run of `repair-on-slow-disks.toml` on ten cores of its own had a p99 of 46 ms over the same 16 s, and was repaired in 13.3 s.
+slowed, was removed once there was that queue. Without it, one run of `repair-on-slow-disks.toml` on ten cores of its own had a p99 of 35 ms over the same 16 s, against 19 ms before the fault, and was repaired in 10.3 s.
 
 The aim: while a rack is repaired, append p99 stays within twice what it was, or 50 ms, and with no appends repair uses at least
 70% of its budget. Every figure here is from one run, on 32 cores with a load average of 60 to 220 from other work. Only large

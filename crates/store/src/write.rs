@@ -174,5 +174,6 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
 async fn write_index(disk: &Disk, id: SegmentId, table: Table) -> io::Result<()> {
     let file = disk::open(&id.index_path(&disk.dir), Mode::Create).await?;
     file.write_at(0, vec![table.encode(id).into()]).await?;
-    file.sync().await
+    file.sync().await?;
+    disk::sync_dir(&disk.dir.join(LOG)).await
 }

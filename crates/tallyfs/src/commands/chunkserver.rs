@@ -23,7 +23,7 @@ pub struct Chunkserver {
     rack: String,
     #[arg(long, value_name = "HOST:PORT", value_parser = units::addr, default_value = "127.0.0.1:7410")]
     listen: Addr,
-    /// How much each disk's log may hold before appends wait for it to be drained [default: 64GiB]
+    /// How much each disk's log may hold before appends wait for it to be drained [default: 1TiB]
     #[arg(long, value_name = "SIZE", value_parser = units::bytes_with_unit)]
     log_size: Option<u64>,
     /// How long a peer may take to answer before it is late, at the least. Raise it on machines that often freeze
