@@ -38,7 +38,8 @@ A primary used to admit an append to its lease's queue and then read the payload
 waits in the payload budget and then in its sockets. Its connections still aren't read while they wait, so clients see the same backpressure.
 
 We considered two other ways, and built neither. *Charging each piece as it arrives* can fill the budget with unfinished payloads that wait for each other. It
-also gains little, since a sender can stop one byte from the end. So a payload takes nothing until 64 KiB of it have arrived, and then all at once.
+also gains little, since a sender can stop one byte from the end. So a payload takes nothing until 64 KiB of it have arrived, and then all at once. It has since become
+[two parts](replication-state-machine.md#credits).
 *Admitting first, and taking the admission back after a short grace* lets each stalled sender cost the file one grace, and on a saturated network every honest sender overstays.
 
 ## Requests are work, too

@@ -43,3 +43,25 @@ A real replica in each model state would have put three heap-allocated queues in
 and a state holds the number of one. The commit mark and the answer to a read are functions of what the primary has heard, so a real `Inflights` and a real `Shard` are told that afresh.
 The model visits 10,487,726 states of freshness and 8,958,085 of repair, where its own copies gave 10.5 and 9.0 million, and all 15 shortcuts still break a promise.
 It doesn't drive the sequencer, hand-overs or failed syncs. The transcripts and the simulator do.
+
+## Threads
+
+**A chunkserver now has one more network thread than it has disks, and at most four.** It had four. These are medians of three alternating runs of 1 to 1.5 s, with six servers and the load on ten cores,
+on tmpfs. **The rest of the machine was overloaded**, and the store was an early build of the log, so only the differences within a row mean anything.
+
+| | 1 thread | 2 threads | 4 threads | 15503e8, with 2 |
+|---|---|---|---|---|
+| `small`: records a second | 160,000 | 150,000 | 130,000 | 161,000 |
+| `small`: servers' CPU, s/GB | 30.8 | 34.2 | 40.2 | 31.2 |
+| `hot`: MB/s | 550 | 689 | 680 | 1,078 |
+| `orchard`: MB/s; CPU, s/GB | 1,000; 7.7 | 991; 7.6 | 940; 8.2 | 1,102; 6.2 |
+| `lone`: median, ms | 0.43 | 0.45 | 0.43 | 0.39 |
+
+The second thread gives a hot file a quarter more, and costs small records a ninth more CPU. The third and fourth gave nothing, and cost a sixth more again, in all three runs.
+
+Nothing here beats 15503e8. On tmpfs a sync is free, so the log saves nothing, and it pays for pages that it preallocates and for its drain: `fallocate` and page faults were over a third of the servers' CPU in a profile of `orchard`.
+In a profile of `small`, no function of replication or its driver had over 0.7% of the samples. The kernel's waking and switching of threads had about 20%, copying 5% and the allocator 5%.
+The disk's answer now takes one more hop between threads than when a callback replied from the disk's thread, which may be the lone append's 0.05 ms. We didn't trace that.
+
+We expected that yielding before each turn of the disk's task, as well as after it, would gather larger bursts. In single runs of `small` it gave 125,000 and 137,000 records a second, never yielding gave 117,000,
+and yielding only afterwards 150,000. That is within the noise of those runs. The task yields afterwards, since the connections that it has just woken may be waiting for its thread.
