@@ -3,7 +3,7 @@
 //! No replica is read, and none is cut. A tail may be unconfirmed or may be all that is left of acknowledged records, and
 //! only a seal can say which (S11).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -36,6 +36,8 @@ pub struct Contents {
     /// Files that hold nothing of any replica.
     leftovers: Vec<PathBuf>,
     damaged_indexes: Vec<PathBuf>,
+    /// The partial replicas that a seal has cut short of their extents.
+    cut: BTreeSet<ReplicaName>,
     /// The older of two files for one chunk, which a crash can leave.
     superseded: Vec<ReplicaName>,
 }
@@ -63,12 +65,17 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     }
 
     let space = disk::space(dir).await.map_err(failed)?;
-    let Contents { replicas, mut log, has_rot, leftovers, damaged_indexes, superseded } =
+    let Contents { replicas, mut log, has_rot, leftovers, damaged_indexes, cut, superseded } =
         read_contents(dir).await.map_err(failed)?;
     // An index lacks the appends that were never confirmed. Now that they may be sealed, it must never read again.
     for path in damaged_indexes {
         disk::remove(&path).await.map_err(failed)?;
         disk::sync_dir(&dir.join(LOG)).await.map_err(failed)?;
+    }
+    // The last process may have died before it synced a cut. The log is about to let go of what lay beyond it.
+    for name in cut {
+        let file = disk::open(&name.path(dir), Mode::Update).await.map_err(failed)?;
+        file.sync().await.map_err(failed)?;
     }
     log.segment_bytes = config.segment_bytes_on(space);
     let mut state = State::new(identity, replicas, log, space, &config, runtime::now());
@@ -98,6 +105,7 @@ pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
         has_rot: false,
         leftovers: Vec::new(),
         damaged_indexes: Vec::new(),
+        cut: BTreeSet::new(),
         superseded: Vec::new(),
     };
     let file_lengths = contents.find_files(dir).await?;
@@ -182,6 +190,9 @@ impl Contents {
             for (handle, extent) in extents {
                 if let Some(replica) = self.replicas.get_mut(handle) {
                     replica.recover(extent, &mut self.log);
+                    if !replica.name.is_whole && extent.end() > replica.length {
+                        self.cut.insert(replica.name);
+                    }
                 }
             }
         }

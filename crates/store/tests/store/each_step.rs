@@ -183,6 +183,15 @@ fn a_second_seal_frees_no_segment_before_its_cut_is_durable() {
         machine.crash();
         let store = machine.run(open_with(config())).await;
         let has_ended = run_for(&machine, steps, async move { change.make(&store).await.unwrap() }).await;
+        if world.random().one_in(2) {
+            // The next process finds a length that may not be durable yet.
+            machine.crash();
+            let starting = async {
+                let _store = open_with(config()).await;
+                let_upkeep_finish().await;
+            };
+            machine.run(starting).await;
+        }
         machine.cut_power();
         machine.run(async move { open().await.verify(sample.handle).await.unwrap() }).await;
         has_ended
