@@ -173,7 +173,8 @@ fn power_loss_catches_servers_whose_writes_to_the_log_are_not_durable() {
 
 #[test]
 fn power_loss_catches_servers_that_skip_the_sync_of_their_log_directory() {
-    loses_records_with("power-loss", &["--skip-syncs-of", store::LOG]);
+    // The first segment is made before syncs are skipped, so this needs a scenario that fills it.
+    loses_records_with("power-loss-while-draining", &["--skip-syncs-of", store::LOG]);
 }
 
 #[test]
