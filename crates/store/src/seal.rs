@@ -45,7 +45,7 @@ pub async fn adopt(
             return Err(error);
         }
         draft.install(&guard, version, sealed.length).await?;
-    } else {
+    } else if !is_settled(&disk, name, version, sealed) {
         cut_and_rename(&disk, &guard, ReplicaName { version, ..name }, sealed.length).await?;
     }
     disk.change(|state| {
@@ -62,6 +62,17 @@ pub async fn adopt(
         state.replicas.clear_damage(handle, Damage::Mismatched);
     });
     Ok(true)
+}
+
+/// Whether a whole replica is durable as sealed already, as one that repair takes back usually is. A padded chunk is never cut,
+/// and any other has a later version only once its cut has been synced.
+fn is_settled(disk: &Disk, name: ReplicaName, version: Version, sealed: ChunkDigest) -> bool {
+    let (state, handle) = (disk.state(), name.handle);
+    let is_unchanged = state.replicas.get(handle).is_some_and(|replica| {
+        replica.version == version && replica.length == sealed.length && !replica.is_being_removed
+    });
+    let is_final = sealed.padded || version > handle.lease.version;
+    name.is_whole && is_unchanged && is_final && !state.replicas.is_damaged(handle)
 }
 
 /// Whether the replica's frames begin with exactly `sealed`. It reads only what hasn't lately been verified.

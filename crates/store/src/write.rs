@@ -175,5 +175,9 @@ async fn write_index(disk: &Disk, id: SegmentId, table: Table) -> io::Result<()>
     let file = disk::open(&id.index_path(&disk.dir), Mode::Create).await?;
     file.write_at(0, vec![table.encode(id).into()]).await?;
     file.sync().await?;
+    // If another index is waiting, its sync of the directory will do for both.
+    if disk.state().log.all().any(|it| it.stage == Stage::Closed && it.id != id) {
+        return Ok(());
+    }
     disk::sync_dir(&disk.dir.join(LOG)).await
 }
