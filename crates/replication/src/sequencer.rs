@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use bytes::{Buf, BytesMut};
+use bytes::BytesMut;
 use protocol::frame::{HEADER_BYTES, Header, Kind};
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal};
 
@@ -86,7 +86,10 @@ impl Sequencer {
         if self.last_chunk_needed_by(fresh) >= self.limit {
             return Err(Rejection::LimitReached);
         }
-        frames.advance(repeated.iter().map(Header::frame_bytes).sum());
+        if !repeated.is_empty() {
+            // The store caches the fresh frames, and a slice would keep the repeats in memory too.
+            frames = frames[repeated.iter().map(Header::frame_bytes).sum()..].into();
+        }
         let new_bytes = frames.len();
         for record in fresh {
             if !self.fits(self.chunk.length, record) {

@@ -54,6 +54,11 @@ pub trait File: Send + Sync {
         Box::pin(std::future::ready(Ok(())))
     }
 
+    /// How many bytes one bad sector makes unreadable. Neither the page cache nor a direct read fetches less than a block.
+    fn sector_bytes(&self) -> usize {
+        BLOCK_BYTES
+    }
+
     /// Locks the file against other processes while it stays open. Fails with `WouldBlock` if one has it.
     fn lock(&self) -> Io<()>;
 }

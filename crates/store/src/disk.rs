@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use protocol::Handle;
-use runtime::Instant;
 use runtime::disk::{self, File};
 use tokio::sync::{Notify, oneshot, watch};
 
@@ -16,7 +15,8 @@ use crate::directory_sync::DirectorySyncs;
 use crate::error::{is_out_of_space, is_resource_exhaustion};
 use crate::identity::Identity;
 use crate::layout::{CHUNKS, ReplicaName};
-use crate::state::{self, Access, Class, Damage, Grant, Liveness};
+use crate::scan::LogPasses;
+use crate::state::{self, Access, Backoff, Class, Damage, Grant, Liveness};
 use crate::{Config, StoreError};
 
 pub type State = state::State<oneshot::Sender<Turn>>;
@@ -34,8 +34,9 @@ pub struct Disk {
     pub liveness: watch::Sender<Liveness>,
     directory_syncs: DirectorySyncs,
     pub saving_identity: tokio::sync::Mutex<()>,
-    /// When the incomplete segments were last read again.
-    pub last_reread: tokio::sync::Mutex<Option<Instant>>,
+    /// Held while the incomplete segments are read again.
+    pub reread_backoff: tokio::sync::Mutex<Backoff>,
+    pub log_passes: LogPasses,
     _lock: Arc<dyn File>,
 }
 
@@ -57,6 +58,14 @@ impl Drop for Turn {
 pub struct ReplicaGuard<'a> {
     disk: &'a Disk,
     pub handle: Handle,
+}
+
+impl ReplicaGuard<'_> {
+    pub fn name_and_length(&self) -> (ReplicaName, u32) {
+        let mut state = self.disk.state();
+        let (replica, _) = state.locked_replica(self.handle);
+        (replica.name, replica.length)
+    }
 }
 
 impl Drop for ReplicaGuard<'_> {
@@ -92,7 +101,8 @@ impl Disk {
             liveness: watch::Sender::default(),
             directory_syncs: DirectorySyncs::default(),
             saving_identity: tokio::sync::Mutex::default(),
-            last_reread: tokio::sync::Mutex::default(),
+            reread_backoff: Backoff::new(runtime::now()).into(),
+            log_passes: LogPasses::default(),
             _lock: lock,
         }
     }
@@ -139,6 +149,13 @@ impl Disk {
         self.poll_on(&self.work, poll).await
     }
 
+    /// Like [`until_work`](Self::until_work), for a `poll` that searches all segments. It is run only once for each
+    /// [revision](state::Log::revision) of the log.
+    pub async fn until_log_work<T>(&self, mut poll: impl FnMut(&mut State) -> Option<T>) -> T {
+        let mut seen = None;
+        self.until_work(|state| (seen.replace(state.log.revision) != seen).then(|| poll(state))?).await
+    }
+
     async fn poll_on<T>(&self, notify: &Notify, mut poll: impl FnMut(&mut State) -> Option<T>) -> T {
         loop {
             let news = notify.notified();
@@ -154,13 +171,9 @@ impl Disk {
         ReplicaGuard { disk: self, handle }
     }
 
-    /// Like [`lock`](Self::lock), but doesn't wait while another holds the lock of an open replica.
-    pub async fn lock_unless_closing(&self, handle: Handle) -> Option<ReplicaGuard<'_>> {
-        let poll = |state: &mut State| {
-            let is_ours = state.locked.insert(handle);
-            (is_ours || state.is_open(handle)).then_some(is_ours)
-        };
-        self.until(poll).await.then(|| ReplicaGuard { disk: self, handle })
+    pub fn try_lock(&self, handle: Handle) -> Option<ReplicaGuard<'_>> {
+        let is_ours = self.state().locked.insert(handle);
+        is_ours.then(|| ReplicaGuard { disk: self, handle })
     }
 
     /// Closes a replica, and waits until nothing more will be appended to it.
@@ -306,7 +319,8 @@ impl Disk {
     }
 
     pub fn describe(&self, error: &io::Error) -> StoreError {
-        StoreError::Failed(format!("{}: {error}", self.dir.display()))
+        let kind = if is_resource_exhaustion(error) { StoreError::Exhausted } else { StoreError::Failed };
+        kind(format!("{}: {error}", self.dir.display()))
     }
 
     pub fn hang(&self) -> io::Error {

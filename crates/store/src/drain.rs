@@ -1,9 +1,9 @@
 //! Draining the log: copying a segment's live extents into their replicas' own files, so that the segment can be freed.
 //!
-//! A segment is read in order, and each replica's share of it is then written as one run. Going replica by replica would
-//! cost a spinning disk a seek for every extent.
+//! A segment is read in order, and each replica's share of it is then verified and written as one run. The drain never
+//! waits for a replica's lock, since appends may be waiting for the drain.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,29 +11,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use protocol::Handle;
+use protocol::{ChunkDigest, Handle};
 use runtime::disk::{self, Mode};
 
-use crate::disk::{Disk, ReplicaGuard, State};
+use crate::disk::{Disk, State};
 use crate::error::is_out_of_space;
 use crate::layout::ReplicaName;
-use crate::read::{Source, read_one_turn};
+use crate::read::{Share, read_shares};
 use crate::receive::Draft;
-use crate::span::{Place, Span};
-use crate::state::{Access, Class, DrainOrder};
-use crate::{StoreError, write};
+use crate::state::{Access, Class, DrainOrder, Replica, Stage};
+use crate::verifier::Verifier;
+use crate::{StoreError, scan, write};
 
 /// How many replicas' files may be being written at once, so that their syncs overlap.
 const CONCURRENT_REPLICAS: usize = 8;
-/// How many health checks pass before a segment that couldn't be emptied is tried again.
+/// How many health checks pass, at the least, before a segment that couldn't be emptied is tried again.
 const RETRY_CHECKS: u32 = 10;
-
-/// One replica's share of a segment.
-struct Share {
-    generation: u64,
-    /// Each with its position, in order.
-    pieces: VecDeque<(u32, Bytes)>,
-}
 
 /// Drains segments whenever the log calls for it, for as long as the store is open.
 pub async fn run(disk: Arc<Disk>) {
@@ -57,134 +50,124 @@ pub async fn run(disk: Arc<Disk>) {
             if is_forced {
                 runtime::cover("a drain holds up appends");
             }
-            let _ = drain_segment(&disk, segment).await;
-        } else if runtime::timeout(disk.config.idle_timeout, disk.until_work(poll)).await.is_ok() {
+            let _ = drain_segment(&disk, segment, if is_forced { Class::Tail } else { Class::Drain }).await;
+        } else if runtime::timeout(disk.config.idle_timeout, disk.until_log_work(poll)).await.is_ok() {
             continue;
         }
         rename_drained_replicas(&disk).await;
     }
 }
 
-/// Drains all that has been appended so far.
+/// Drains all that has been appended so far, except what follows a gap.
 pub async fn drain_all(disk: Arc<Disk>) -> Result<(), StoreError> {
     let segments: Vec<_> = disk.change(|state| {
         state.log.close_head(runtime::now());
         state.log.all().filter(|segment| segment.live_bytes > 0).map(|segment| segment.id.number).collect()
     });
-    for segment in segments {
-        disk.until(|state| state.log.get(segment).is_none_or(|it| !it.is_being_written()).then_some(()))
-            .await;
-        drain_segment(&disk, segment).await?;
+    for number in segments {
+        let is_drainable = |state: &mut State| {
+            let Some(segment) = state.log.get(number) else { return Some(false) };
+            let mut replicas =
+                segment.runs.iter().filter_map(|(handle, at)| Some((state.replicas.get(*handle)?, *at)));
+            let has_bytes =
+                replicas.any(|(it, at)| it.run_at(at, number).next().is_some() && !it.has_gap_before(number));
+            (!segment.is_being_written() && state.locked.is_empty()).then_some(has_bytes)
+        };
+        while disk.until(is_drainable).await {
+            drain_segment(&disk, number, Class::Drain).await?;
+        }
     }
     rename_drained_replicas(&disk).await;
     Ok(())
 }
 
-/// Whatever can't be read or written stays in the log, and the rest is drained all the same.
-async fn drain_segment(disk: &Arc<Disk>, number: u32) -> Result<(), StoreError> {
-    let (mut spans, mut shares) = (VecDeque::new(), BTreeMap::new());
-    let _pinned = {
-        let state = disk.state();
-        let Some(segment) = state.log.get(number) else { return Ok(()) };
-        let path = segment.path.clone();
-        for (handle, extent) in state.extents_in(segment) {
-            let replica = state.replicas.get(handle).expect("it has an extent");
-            if replica.has_gap_before(number) {
-                continue;
-            }
-            let place = Place::Log { segment: path.clone(), offset: extent.offset };
-            spans.push_back(Span { handle, position: extent.position, length: extent.length, place });
-            shares.entry(handle).or_insert(Share { generation: replica.generation, pieces: VecDeque::new() });
-        }
-        path
+/// Whatever is locked, or can't be read or written, stays in the log, and the rest is drained all the same.
+async fn drain_segment(disk: &Arc<Disk>, number: u32, class: Class) -> Result<(), StoreError> {
+    let _pinned = match disk.state().log.get(number) {
+        None => return Ok(()),
+        Some(segment) if segment.stage == Stage::Incomplete => return Err(scan::hidden_frames(disk)),
+        Some(segment) => segment.path.clone(),
     };
-    let mut outcome = read_shares(disk, spans, &mut shares).await;
-    let writes = stream::iter(shares).map(|(handle, share)| write_share(disk, number, handle, share));
+    let began = runtime::now();
+    let chooses =
+        |state: &State, it: &Replica| !state.locked.contains(&it.name.handle) && !it.has_gap_before(number);
+    let (shares, mut outcome) = read_shares(disk, number, class, chooses, |it| note_progress(disk, it)).await;
+    let writes = stream::iter(shares).map(|(handle, share)| drain_share(disk, number, class, handle, share));
     let mut writes = writes.buffer_unordered(CONCURRENT_REPLICAS);
     while let Some(written) = writes.next().await {
         outcome = outcome.and(written);
     }
-    let retry_at = runtime::now() + disk.config.check_interval * RETRY_CHECKS;
     disk.change(|state| {
         if outcome == Err(StoreError::Full) {
             // This segment is finished once there is room. Beginning others would use that room up, and free none.
             state.space.free_bytes = 0;
         } else {
-            state.log.get_mut(number).retry_at = retry_at;
+            state.log.get_mut(number).backoff.note_try(
+                began,
+                disk.config.check_interval * RETRY_CHECKS,
+                runtime::now(),
+            );
         }
         state.is_active = true;
     });
     outcome
 }
 
-/// A replica that has an unreadable extent is taken out of `shares`.
-async fn read_shares(
-    disk: &Arc<Disk>,
-    mut spans: VecDeque<Span>,
-    shares: &mut BTreeMap<Handle, Share>,
-) -> Result<(), StoreError> {
-    let mut outcome = Ok(());
-    while !spans.is_empty() {
-        let (mut taken, read) = read_one_turn(disk, &mut spans, Class::Drain, Source::Drive).await;
-        taken.split_off(read.pieces.len()).into_iter().rev().for_each(|unread| spans.push_front(unread));
-        if let Some(error) = read.error {
-            let unreadable = taken.last().expect("the read of some span failed").handle;
-            shares.remove(&unreadable);
-            spans.retain(|span| span.handle != unreadable);
-            outcome = Err(error);
-        }
-        note_progress(disk, read.pieces.iter().map(Bytes::len).sum());
-        for (span, piece) in taken.into_iter().zip(read.pieces) {
-            shares.entry(span.handle).and_modify(|share| share.pieces.push_back((span.position, piece)));
-        }
-    }
-    outcome
-}
-
-/// The replica is locked only for one turn at a time, so that a seal doesn't wait for the whole share.
-async fn write_share(
+async fn drain_share(
     disk: &Arc<Disk>,
     segment: u32,
+    class: Class,
     handle: Handle,
-    mut share: Share,
+    share: Share,
 ) -> Result<(), StoreError> {
+    let verifying = async move { (verify(handle, &share), share) };
+    let (verified, Share { generation, mut pieces }) = runtime::on_disk_thread(verifying).await;
+    // It may be the read that was bad, so the bytes stay in the log. If the replica is still listed as damaged at the
+    // next try, it is rot, which is no worse in the replica's file.
+    if let Err(error) = verified
+        && scan::note_rot(disk, handle, generation, &error)
+    {
+        return Err(error);
+    }
     loop {
-        // Whoever locks an open replica waits for its appends, which a forced drain holds up.
-        let Some(guard) = disk.lock_unless_closing(handle).await else {
-            runtime::cover("a drain passes over a replica that is being closed");
-            return Ok(());
-        };
-        let name = disk
-            .state()
-            .replicas
-            .get(handle)
-            .filter(|it| it.generation == share.generation)
-            .map(|it| it.name);
-        // A replica that has been cut or replaced since its share was read must not be given those bytes.
-        let Some(name) = name else { return Ok(()) };
-        let wanted_bytes = share.pieces.iter().map(|(_, piece)| piece.len()).sum();
+        let wanted_bytes = pieces.iter().map(|(_, piece)| piece.len()).sum();
         let begin = |granted_bytes| {
-            write_and_sync(name.path(&disk.dir), take_front(&mut share.pieces, granted_bytes))
+            let (disk, runs) = (disk.clone(), take_front(&mut pieces, granted_bytes));
+            let is_last = pieces.is_empty();
+            // The replica is locked only while a turn lasts, so that a seal waits for neither the queue nor the whole share.
+            async move {
+                let _guard = disk.try_lock(handle)?;
+                // A replica that has been cut or replaced since its share was read must not be given those bytes.
+                let name = disk.state().replicas.get(handle).filter(|it| it.generation == generation)?.name;
+                let written = write_and_sync(name.path(&disk.dir), runs).await;
+                if written.is_ok() && is_last {
+                    let mut state = disk.state();
+                    let (replica, log) = state.locked_replica(handle);
+                    replica.release_extents_in(segment, log);
+                }
+                Some(written)
+            }
         };
-        match disk.transfer(Class::Drain, Access::Write, wanted_bytes, begin).await {
-            Ok(bytes) => {
+        match disk.transfer(class, Access::Write, wanted_bytes, begin).await {
+            Some(Ok(bytes)) => {
                 disk.state().drained_bytes_total += bytes as u64;
                 note_progress(disk, bytes);
             }
-            Err(error) if is_out_of_space(&error) => return Err(disk.write_failed(&error)),
+            Some(Err(error)) if is_out_of_space(&error) => return Err(disk.write_failed(&error)),
             // A write beside a bad sector fails as a read of it does.
-            Err(error) => {
+            Some(Err(error)) => {
                 runtime::cover("a drain failed");
-                if rewrite(disk, &guard).await == Ok(true) {
+                if rewrite(disk, handle, class).await == Ok(true) {
                     return Ok(());
                 }
                 return Err(disk.suspect(handle, &error));
             }
+            None => {
+                runtime::cover("a drain passes over a replica that is being changed");
+                return Ok(());
+            }
         }
-        if share.pieces.is_empty() {
-            let mut state = disk.state();
-            let (replica, log) = state.locked_replica(handle);
-            replica.release_extents_in(segment, log);
+        if pieces.is_empty() {
             return Ok(());
         }
     }
@@ -192,23 +175,37 @@ async fn write_share(
 
 /// Copies a closed replica into a new file, and returns whether it did. Its own may have a bad sector where only the drain
 /// goes, which no scan would find and no repair would replace.
-async fn rewrite(disk: &Arc<Disk>, guard: &ReplicaGuard<'_>) -> Result<bool, StoreError> {
-    let handle = guard.handle;
+async fn rewrite(disk: &Arc<Disk>, handle: Handle, class: Class) -> Result<bool, StoreError> {
+    let Some(guard) = disk.try_lock(handle) else { return Ok(false) };
     let (version, length) = {
         let state = disk.state();
-        let replica = state.replicas.get(handle).expect("a replica stays while it is locked");
-        let is_sound = !replica.may_be_short && !state.replicas.is_damaged(handle);
+        let Some(replica) = state.replicas.get(handle) else { return Ok(false) };
+        let is_sound = !replica.may_be_short() && !state.replicas.is_damaged(handle);
         if !is_sound || replica.is_being_removed || state.is_open(handle) {
             return Ok(false);
         }
         (replica.name.version, replica.length)
     };
-    let mut draft = Draft::create(disk, handle, Class::Drain).await?;
+    let mut draft = Draft::create(disk, handle, class).await?;
     if draft.copy_from(handle, 0..length).await?.is_some() {
         return Ok(false);
     }
     runtime::cover("a replica is drained into a new file");
-    draft.install(guard, version, length).await.map(|()| true)
+    draft.install(&guard, version, length).await.map(|()| true)
+}
+
+/// Every extent begins and ends between frames.
+fn verify(handle: Handle, share: &Share) -> Result<(), StoreError> {
+    let (mut verifier, mut end) = (Verifier::new(handle, ChunkDigest::default()), 0);
+    for (position, piece) in &share.pieces {
+        if *position != end {
+            verifier = Verifier::new(handle, ChunkDigest { length: *position, ..ChunkDigest::default() });
+        }
+        end = position + piece.len() as u32;
+        let fed = verifier.feed(piece, |_, _, _| ());
+        fed.map_err(|fault| StoreError::Damaged { handle, position: verifier.digest.length, fault })?;
+    }
+    Ok(())
 }
 
 /// Takes up to `bytes` from the front of a share, as runs of consecutive pieces, each with its position.
@@ -247,16 +244,15 @@ fn note_progress(disk: &Arc<Disk>, transferred_bytes: usize) {
 
 /// Marks the files that have all of their replicas' bytes as whole. The rename needs no sync, since either name is true.
 async fn rename_drained_replicas(disk: &Disk) {
-    let drained = |state: &State, handle| {
-        state.replicas.get(handle).filter(|it| state.is_drained(it)).map(|it| it.name)
-    };
     let handles: Vec<_> = {
         let state = disk.state();
         state.replicas.all().filter(|it| state.is_drained(it)).map(|it| it.name.handle).collect()
     };
-    for handle in handles {
-        let guard = disk.lock(handle).await;
-        let name = drained(&disk.state(), handle);
+    let drained = |state: &State, handle| {
+        state.replicas.get(handle).filter(|it| state.is_drained(it)).map(|it| it.name)
+    };
+    for guard in handles.into_iter().filter_map(|handle| disk.try_lock(handle)) {
+        let name = drained(&disk.state(), guard.handle);
         if let Some(name) = name
             && disk.rename(&guard, ReplicaName { is_whole: true, ..name }).await.is_err()
         {

@@ -37,6 +37,9 @@ pub enum StoreError {
     Full,
     #[error("{0}")]
     Failed(String),
+    /// The process is short of memory or of file descriptors.
+    #[error("{0}")]
+    Exhausted(String),
     #[error("replica {handle} takes no append at position {position}")]
     NotAppendable { handle: Handle, position: u32 },
     #[error("the disk already has chunk {handle} at the newer version {version}")]
@@ -54,7 +57,7 @@ impl From<StoreError> for Refusal {
         match error {
             StoreError::NoReplica => Self::NoReplica,
             StoreError::Full => Self::Full,
-            StoreError::Failed(reason) => Self::DiskFailed(reason),
+            StoreError::Failed(reason) | StoreError::Exhausted(reason) => Self::DiskFailed(reason),
             StoreError::NotAppendable { .. } => Self::OutOfOrder,
             StoreError::Damaged { .. } | StoreError::BadCopy(_) => Self::Corrupt,
             StoreError::Superseded { .. } | StoreError::OtherCluster { .. } => {

@@ -139,7 +139,7 @@ pub async fn inspect_replica(
         && let taken @ [_, ..] = &span::take_for_one_turn(&mut spans, PIECE_BYTES)[..]
     {
         let (pieces, error) = span::read_spans(taken, Some(&*file), Mode::Read).await;
-        error.map_or(Ok(()), Err).map_err(failed)?;
+        error.map_or(Ok(()), |it| Err(failed(it.error)))?;
         fault = pieces.iter().find_map(|piece| verifier.feed(piece, &mut visit).err());
     }
     let digest = verifier.digest;

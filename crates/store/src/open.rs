@@ -16,6 +16,7 @@ use runtime::disk::{self, Entry, File, Mode};
 use crate::disk::{Disk, State, remove_leftover};
 use crate::identity::Identity;
 use crate::layout::{CHUNKS, IDENTITY, INCOMING, LOCK, LOG, QUARANTINE, RESERVE, ReplicaName, SegmentId};
+use crate::log::Recovered;
 use crate::state::{Damage, Log, Replicas, Segment, Stage};
 use crate::{Config, OpenError, log, quarantine, upkeep};
 
@@ -109,19 +110,19 @@ pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
         superseded: Vec::new(),
     };
     let file_lengths = contents.find_files(dir).await?;
-    contents.find_extents(dir).await?;
-    let last_incomplete =
-        contents.log.all().filter(|it| it.stage == Stage::Incomplete).map(|it| it.id.number).max();
+    let last_lacking_table = contents.find_extents(dir).await?;
     for (name, file_bytes) in file_lengths.into_iter().filter(|(name, _)| !name.is_whole) {
         let replica = contents.replicas.get_mut(name.handle).expect("each file has been entered");
         let began_in =
             replica.extents().first().filter(|first| first.position == 0).map(|first| first.segment);
-        replica.may_be_short = last_incomplete.is_some_and(|last| began_in.is_none_or(|began| began <= last));
+        if last_lacking_table.is_some_and(|last| began_in.is_none_or(|began| began <= last)) {
+            replica.hidden_end = u32::MAX;
+        }
         replica.gap = replica.find_gap(file_bytes);
         if replica.gap.is_some() {
             runtime::cover("a start found a gap in a replica");
             contents.replicas.note_damage(name.handle, Damage::Unverifiable);
-        } else if replica.length == 0 && !replica.may_be_short && name == ReplicaName::first(name.handle) {
+        } else if replica.length == 0 && !replica.may_be_short() && name == ReplicaName::first(name.handle) {
             contents.replicas.remove(name.handle, &mut contents.log);
             contents.leftovers.push(name.path(dir));
         }
@@ -151,7 +152,8 @@ impl Contents {
         Ok(newest)
     }
 
-    async fn find_extents(&mut self, dir: &Path) -> io::Result<()> {
+    /// Returns the number of the last segment that lacks a table.
+    async fn find_extents(&mut self, dir: &Path) -> io::Result<Option<u32>> {
         let entries = disk::list(&dir.join(LOG)).await?;
         let mut segments = BTreeMap::new();
         for entry in &entries {
@@ -168,26 +170,28 @@ impl Contents {
                 self.leftovers.push(id.index_path(dir));
             }
         }
-        let indexes =
-            stream::iter(segments.into_values()).map(async |it| (it, log::read_index(dir, it.0).await));
-        let mut indexes = indexes.buffered(CONCURRENT_INDEX_READS);
+        let read_index = |(id, bytes)| {
+            let dir = dir.to_owned();
+            runtime::on_disk_thread(async move { ((id, bytes), log::read_index(&dir, id).await) })
+        };
+        let mut indexes =
+            stream::iter(segments.into_values()).map(read_index).buffered(CONCURRENT_INDEX_READS);
+        let mut last_lacking_table = None;
         while let Some(((id, bytes), index)) = indexes.next().await {
-            let (stage, extents) = match index {
-                Some(extents) => (Stage::Indexed, extents),
+            let (stage, recovered) = match index {
+                Some(extents) => (Stage::Indexed, Recovered { extents, ..Recovered::default() }),
                 None => {
                     if entries.iter().any(|entry| id.index_path(dir).ends_with(&entry.name)) {
                         self.damaged_indexes.push(id.index_path(dir));
                     }
                     let recovered = log::read_segment(dir, id).await?;
-                    self.has_rot |= recovered.has_rot || recovered.is_incomplete;
-                    (
-                        if recovered.is_incomplete { Stage::Incomplete } else { Stage::Closed },
-                        recovered.extents,
-                    )
+                    (if recovered.is_incomplete() { Stage::Incomplete } else { Stage::Closed }, recovered)
                 }
             };
+            self.has_rot |= recovered.has_rot || recovered.is_incomplete();
+            last_lacking_table = recovered.lacks_table.then_some(id.number).or(last_lacking_table);
             self.log.insert(Segment::found(dir, id, stage, bytes, runtime::now()));
-            for (handle, extent) in extents {
+            for (handle, extent) in recovered.extents {
                 if let Some(replica) = self.replicas.get_mut(handle) {
                     replica.recover(extent, &mut self.log);
                     if !replica.name.is_whole && extent.end() > replica.length {
@@ -195,8 +199,13 @@ impl Contents {
                     }
                 }
             }
+            for (handle, extent) in recovered.unverifiable {
+                if let Some(replica) = self.replicas.get_mut(handle).filter(|it| !it.name.is_whole) {
+                    replica.hidden_end = replica.hidden_end.max(extent.end());
+                }
+            }
         }
-        Ok(())
+        Ok(last_lacking_table)
     }
 }
 

@@ -9,12 +9,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use protocol::{ChunkDigest, Handle};
 use runtime::disk::{self, Entry};
 
+use crate::StoreError;
 use crate::disk::{Disk, ReplicaGuard, remove_leftover};
 use crate::layout::{QUARANTINE, ReplicaName};
 use crate::receive::Draft;
 use crate::scan::examine_rest;
 use crate::state::{Class, Stage};
-use crate::{ReplicaInfo, StoreError};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Removal {
@@ -23,26 +23,9 @@ pub enum Removal {
     Preserve,
 }
 
-/// Returns whether there was a replica, and `should_remove` agreed to its removal.
-pub async fn remove(
-    disk: Arc<Disk>,
-    handle: Handle,
-    removal: Removal,
-    should_remove: impl FnOnce(ReplicaInfo) -> bool,
-) -> Result<bool, StoreError> {
-    let info = || {
-        let state = disk.state();
-        state.replicas.get(handle).map(|replica| (state.info(replica), replica.name))
-    };
-    if info().is_none() {
-        return Ok(false);
-    }
-    let guard = disk.lock(handle).await;
-    if !info().is_some_and(|(info, _)| should_remove(info)) {
-        return Ok(false);
-    }
-    disk.close(handle).await;
-    let Some((ReplicaInfo { length, .. }, name)) = info() else { return Ok(true) };
+pub async fn remove(disk: Arc<Disk>, handle: Handle, removal: Removal) -> Result<(), StoreError> {
+    let Some(guard) = disk.lock_closed(handle).await else { return Ok(()) };
+    let (name, length) = guard.name_and_length();
 
     let whole_name = ReplicaName { is_whole: true, ..name };
     let kept_path = match removal {
@@ -80,17 +63,14 @@ pub async fn remove(
         state.replicas.remove(handle, &mut state.log);
         state.is_active = true;
     });
-    Ok(true)
+    Ok(())
 }
 
 /// Copies what a replica holds from `position` on. A full disk skips the copy, or it could never be sealed.
 pub async fn keep_tail(disk: &Arc<Disk>, guard: &ReplicaGuard<'_>, position: u32) -> Result<(), StoreError> {
     let handle = guard.handle;
-    let (name, length) = {
-        let mut state = disk.state();
-        let (replica, _) = state.locked_replica(handle);
-        (ReplicaName { is_whole: true, ..replica.name }, replica.length)
-    };
+    let (name, length) = guard.name_and_length();
+    let name = ReplicaName { is_whole: true, ..name };
     if length <= position {
         return Ok(());
     }
@@ -122,11 +102,7 @@ pub async fn give_up(disk: Arc<Disk>, handle: Handle, after: ChunkDigest) -> Res
         return Ok(());
     }
     disk.check_drive_reads().await?;
-    let (name, length) = {
-        let mut state = disk.state();
-        let (replica, _) = state.locked_replica(handle);
-        (replica.name, replica.length)
-    };
+    let (name, length) = guard.name_and_length();
     let mut copy = Draft::create(&disk, handle, Class::Repair).await?;
     copy.copy_from(handle, 0..length).await?;
     // A link, so that the replica's name always leads to the original or to the copy. After a crash that left neither,
@@ -147,7 +123,7 @@ async fn link_unreadable_segments(disk: &Disk, guard: &ReplicaGuard<'_>) -> Resu
         let (replica, log) = state.locked_replica(guard.handle);
         let has_extent = |number| replica.extents().iter().any(|extent| extent.segment == number);
         let unreadable = log.all().filter(|segment| match segment.stage {
-            Stage::Incomplete => replica.may_be_short || has_extent(segment.id.number),
+            Stage::Incomplete => replica.may_be_short() || has_extent(segment.id.number),
             _ => segment.has_read_error && has_extent(segment.id.number),
         });
         unreadable.map(|segment| (segment.id, segment.path.clone())).collect()

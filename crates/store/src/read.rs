@@ -1,6 +1,6 @@
 //! Reading a replica's bytes, from memory, the log and its file, a turn at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,10 +10,9 @@ use protocol::Handle;
 use runtime::disk::{File, Mode};
 
 use crate::StoreError;
-use crate::disk::Disk;
-use crate::error::is_resource_exhaustion;
-use crate::span::{self, Place, Span};
-use crate::state::{Access, Class};
+use crate::disk::{Disk, State};
+use crate::span::{self, FailedRead, Place, Span};
+use crate::state::{Access, Class, Replica};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Source {
@@ -78,6 +77,54 @@ pub async fn read(
     PartialRead { pieces, error: None, unreadable_bytes: 0 }
 }
 
+/// One replica's share of a segment.
+pub struct Share {
+    pub generation: u64,
+    /// Each with its position, in order.
+    pub pieces: VecDeque<(u32, Bytes)>,
+}
+
+/// Reads the chosen replicas' extents in a segment, in the order that they lie there. Going replica by replica would cost
+/// a spinning disk a seek for every extent. A replica that has an unreadable extent is left out, and the error returned.
+pub async fn read_shares(
+    disk: &Arc<Disk>,
+    segment: u32,
+    class: Class,
+    chooses: impl Fn(&State, &Replica) -> bool,
+    note_progress: impl Fn(usize),
+) -> (BTreeMap<Handle, Share>, Result<(), StoreError>) {
+    let (mut spans, mut shares, mut outcome) = (VecDeque::new(), BTreeMap::new(), Ok(()));
+    if let state = disk.state()
+        && let Some(segment) = state.log.get(segment)
+    {
+        for (handle, extent) in state.extents_in(segment) {
+            let replica = state.replicas.get(handle).expect("it has an extent");
+            if shares.contains_key(&handle) || chooses(&state, replica) {
+                let place = Place::Log { segment: segment.path.clone(), offset: extent.offset };
+                spans.push_back(Span { handle, position: extent.position, length: extent.length, place });
+                shares
+                    .entry(handle)
+                    .or_insert(Share { generation: replica.generation, pieces: VecDeque::new() });
+            }
+        }
+    }
+    while !spans.is_empty() {
+        let (mut taken, read) = read_one_turn(disk, &mut spans, class, Source::Drive).await;
+        taken.split_off(read.pieces.len()).into_iter().rev().for_each(|unread| spans.push_front(unread));
+        if let Some(error) = read.error {
+            let unreadable = taken.last().expect("the read of some span failed").handle;
+            shares.remove(&unreadable);
+            spans.retain(|span| span.handle != unreadable);
+            outcome = Err(error);
+        }
+        note_progress(read.pieces.iter().map(Bytes::len).sum());
+        for (span, piece) in taken.into_iter().zip(read.pieces) {
+            shares.entry(span.handle).and_modify(|share| share.pieces.push_back((span.position, piece)));
+        }
+    }
+    (shares, outcome)
+}
+
 /// Takes as many of `spans` as one turn allows, and returns them with a piece for each that it could read.
 pub async fn read_one_turn(
     disk: &Arc<Disk>,
@@ -112,12 +159,13 @@ async fn read_spans(disk: &Disk, spans: &[Span], mode: Mode) -> PartialRead {
         }
     }
     let (pieces, error) = span::read_spans(spans, file.as_deref(), mode).await;
-    let Some(error) = error else { return PartialRead { pieces, error: None, unreadable_bytes: 0 } };
-    let (span, piece) = spans.iter().zip(&pieces).next_back().expect("the read of some span failed");
+    let Some(FailedRead { error, unreadable_bytes }) = error else {
+        return PartialRead { pieces, error: None, unreadable_bytes: 0 };
+    };
+    let span = &spans[pieces.len() - 1];
     if let Place::Log { segment, .. } = &span.place {
         disk.state().log.note_read_error(segment);
     }
-    let unreadable_bytes = if is_resource_exhaustion(&error) { 0 } else { span.rest_of_sector(piece.len()) };
     PartialRead { error: Some(disk.read_failed(span.handle, &error)), pieces, unreadable_bytes }
 }
 

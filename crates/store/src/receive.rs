@@ -35,6 +35,10 @@ impl Draft {
     /// Each turn's bytes are synced within that turn, so that none pile up for an append to wait behind.
     async fn write(&mut self, mut bytes: Bytes) -> Result<(), StoreError> {
         while !bytes.is_empty() {
+            // Any room on a full disk is what its reserve has left for the drain.
+            if self.disk.state().is_full() {
+                return Err(StoreError::Full);
+            }
             let wanted_bytes = bytes.len();
             let begin = |granted_bytes: usize| {
                 let (file, position) = (self.file.clone(), self.written_bytes);
@@ -65,6 +69,7 @@ impl Draft {
             match read.error {
                 // The replica's file has ended early.
                 None => bytes.resize((end - position) as usize, 0),
+                Some(error @ StoreError::Exhausted(_)) => return Err(error),
                 Some(error) if bytes.is_empty() && read.unreadable_bytes == 0 => return Err(error),
                 Some(error) => {
                     self.disk.check_drive_reads().await?;

@@ -1,33 +1,82 @@
 //! Verifying a replica from the drive itself: for a seal (S10), for a check, and to find rot.
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
 use protocol::frame::BadFrame;
 use protocol::{ChunkDigest, Handle};
+use tokio::sync::oneshot;
 
-use crate::StoreError;
-use crate::disk::Disk;
-use crate::log;
-use crate::read::{Source, read};
-use crate::state::{Access, Class, Damage, Stage, Verified};
+use crate::disk::{Disk, ReplicaGuard, State, run_to_completion};
+use crate::read::{Source, read, read_shares};
+use crate::state::{Access, Class, Damage, Replica, Stage, VERIFIED_LIFETIME, Verified};
 use crate::verifier::Verifier;
+use crate::{StoreError, log};
 
 /// How long a scan for a seal is reused. It is longer than a disk takes to read all its open chunks, since a seal may
 /// wait for the last of them.
 const SEAL_SCAN_LIFETIME: Duration = Duration::from_secs(600);
+/// How long a request waits for the log to be read again. A bad sector may take longer to fail than a leader waits.
+const REREAD_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The good frames that a scan found, and what stopped them short, if anything did.
+/// The good frames that a scan has found, and what stopped them short, if anything did.
 pub struct Scan {
-    pub digest: ChunkDigest,
+    handle: Handle,
+    verifier: Verifier,
+    /// How far it has read, and how far it is to read.
+    position: u32,
+    end: u32,
     pub fault: Option<BadFrame>,
     /// A read failed. That may pass, so there may be more good frames.
     pub read_error: Option<StoreError>,
 }
 
 impl Scan {
+    fn new(disk: &Disk, handle: Handle, after: ChunkDigest, at_most: u32) -> Self {
+        let end = disk.state().replicas.get(handle).map_or(0, |replica| replica.length.min(at_most));
+        let verifier = Verifier::new(handle, after);
+        Self { handle, verifier, position: after.length, end, fault: None, read_error: None }
+    }
+
+    pub fn digest(&self) -> ChunkDigest {
+        self.verifier.digest
+    }
+
     pub fn unless_unreadable(mut self) -> Result<Self, StoreError> {
         self.read_error.take().map_or(Ok(self), Err)
+    }
+
+    fn is_over(&self) -> bool {
+        self.position >= self.end || self.fault.is_some() || self.read_error.is_some()
+    }
+
+    fn feed(&mut self, piece: &[u8]) {
+        if !self.is_over() {
+            let piece = &piece[..piece.len().min((self.end - self.position) as usize)];
+            self.fault = self.verifier.feed(piece, |_, _, _| ()).err();
+            self.position += piece.len() as u32;
+        }
+    }
+
+    async fn read_to(&mut self, disk: &Arc<Disk>, position: u32, class: Class, source: Source) {
+        while self.position < position && !self.is_over() {
+            if class == Class::Scrub {
+                // Like the drain, a routine scrub waits for seals.
+                disk.until(|state| state.locked.is_empty().then_some(())).await;
+            }
+            let end = position.min(self.end).min(self.position.saturating_add(disk.config.piece_bytes()));
+            let read = read(disk, self.handle, self.position..end, class, source).await;
+            read.pieces.iter().for_each(|piece| self.feed(piece));
+            (self.read_error, self.position) = (read.error, end);
+        }
+    }
+
+    async fn finish(mut self, disk: &Arc<Disk>, class: Class, source: Source) -> Self {
+        self.read_to(disk, u32::MAX, class, source).await;
+        self.fault = self.fault.or((self.digest().length < self.end).then_some(BadFrame::Incomplete));
+        self
     }
 }
 
@@ -40,27 +89,64 @@ pub async fn scan(
     class: Class,
     source: Source,
 ) -> Scan {
-    let length = disk.state().replicas.get(handle).map_or(0, |replica| replica.length.min(at_most));
-    let mut verifier = Verifier::new(handle, after);
-    let (mut position, mut fault, mut read_error) = (after.length, None, None);
-    while position < length && fault.is_none() && read_error.is_none() {
-        if class == Class::Scrub {
-            // Its share of the queue isn't enough of a limit, since a seal's scan leaves the queue after each piece.
-            disk.until(|state| (state.seal_scan_count == 0).then_some(())).await;
-        }
-        let end = length.min(position.saturating_add(disk.config.piece_bytes()));
-        let read = read(disk, handle, position..end, class, source).await;
-        fault = read.pieces.iter().find_map(|piece| verifier.feed(piece, |_, _, _| ()).err());
-        read_error = read.error;
-        position = end;
+    Scan::new(disk, handle, after, at_most).finish(disk, class, source).await
+}
+
+/// The seals' scans that wait for the next pass over the log. One pass runs at a time.
+#[derive(Default)]
+pub struct LogPasses {
+    waiting: parking_lot::Mutex<BTreeMap<Handle, (Scan, oneshot::Sender<Scan>)>>,
+    running: tokio::sync::Mutex<()>,
+}
+
+/// Verifies a replica from its start to `at_most`, for a seal. After a restart every open replica is sealed at once, and
+/// their extents lie mixed in the log, so the scans that wait together share one pass over it.
+pub async fn scan_for_seal(disk: &Arc<Disk>, guard: &ReplicaGuard<'_>, at_most: u32) -> Scan {
+    let mut scan = Scan::new(disk, guard.handle, ChunkDigest::default(), at_most);
+    let first_extent = disk.state().locked_replica(guard.handle).0.extents().first().copied();
+    if let Some(first_extent) = first_extent {
+        scan.read_to(disk, first_extent.position, Class::Tail, Source::Drive).await;
+        let (done, passed) = oneshot::channel();
+        disk.log_passes.waiting.lock().insert(guard.handle, (scan, done));
+        runtime::spawn(pass_over_log(disk.clone()));
+        scan =
+            passed.await.unwrap_or_else(|_| Scan::new(disk, guard.handle, ChunkDigest::default(), at_most));
     }
-    let digest = verifier.digest;
-    Scan { digest, fault: fault.or((digest.length < length).then_some(BadFrame::Incomplete)), read_error }
+    scan.finish(disk, Class::Tail, Source::Drive).await
+}
+
+/// Takes each waiting scan through its replica's extents. What the pass can't read is left for the scan to read by itself.
+async fn pass_over_log(disk: Arc<Disk>) {
+    let _running = disk.log_passes.running.lock().await;
+    let mut scans = mem::take(&mut *disk.log_passes.waiting.lock());
+    let mut segments = BTreeSet::new();
+    for handle in scans.keys() {
+        let mut state = disk.state();
+        let runs = state.locked_replica(*handle).0.extents().chunk_by(|it, next| it.segment == next.segment);
+        segments.extend(runs.map(|run| run[0].segment));
+    }
+    for segment in segments {
+        let is_wanted =
+            |_: &State, it: &Replica| scans.get(&it.name.handle).is_some_and(|it| !it.0.is_over());
+        for (handle, share) in read_shares(&disk, segment, Class::Tail, is_wanted, drop).await.0 {
+            let (scan, _) = scans.get_mut(&handle).expect("its share was wanted");
+            for (position, piece) in share.pieces {
+                scan.read_to(&disk, position, Class::Tail, Source::Drive).await;
+                if scan.position == position {
+                    scan.feed(&piece);
+                }
+            }
+        }
+        for (_, (scan, done)) in scans.extract_if(.., |_, (scan, _)| scan.is_over()) {
+            let _ = done.send(scan);
+        }
+    }
+    scans.into_values().for_each(|(scan, done)| drop(done.send(scan)));
 }
 
 pub async fn examine(disk: Arc<Disk>, handle: Handle, at_most: u32) -> Result<ChunkDigest, StoreError> {
     let scan = scan(&disk, handle, ChunkDigest::default(), at_most, Class::Scan, Source::Drive).await;
-    Ok(scan.unless_unreadable()?.digest)
+    Ok(scan.unless_unreadable()?.digest())
 }
 
 pub async fn examine_for_seal(
@@ -68,7 +154,7 @@ pub async fn examine_for_seal(
     handle: Handle,
     at_most: u32,
 ) -> Result<ChunkDigest, StoreError> {
-    let Some(_guard) = disk.lock_closed(handle).await else { return Ok(ChunkDigest::default()) };
+    let Some(guard) = disk.lock_closed(handle).await else { return Ok(ChunkDigest::default()) };
     let (scanned_bytes, earlier) = {
         let mut state = disk.state();
         let (replica, _) = state.locked_replica(handle);
@@ -80,11 +166,13 @@ pub async fn examine_for_seal(
         runtime::cover("a seal shares an earlier scan");
         return Ok(earlier.digest);
     }
-    disk.state().seal_scan_count += 1;
-    let digest =
-        scan(&disk, handle, ChunkDigest::default(), at_most, Class::Tail, Source::Drive).await.digest;
-    disk.change(|state| state.seal_scan_count -= 1);
-    let expires = runtime::now() + SEAL_SCAN_LIFETIME;
+    let scan = scan_for_seal(&disk, &guard, at_most).await;
+    let digest = scan.digest();
+    let expires = match scan.read_error {
+        Some(error @ StoreError::Exhausted(_)) => return Err(error),
+        Some(_) => runtime::now() + VERIFIED_LIFETIME,
+        None => runtime::now() + SEAL_SCAN_LIFETIME,
+    };
     disk.state().locked_replica(handle).0.verified = Some(Verified { digest, scanned_bytes, expires });
     Ok(digest)
 }
@@ -98,83 +186,109 @@ pub async fn examine_rest(
     at_most: u32,
 ) -> Result<ChunkDigest, StoreError> {
     let may_go_on = after.length < at_most && !after.padded;
-    let hidden = if may_go_on { reread_log_for(disk, handle).await.err() } else { None };
-    let Scan { digest, read_error, .. } =
-        scan(disk, handle, after, at_most, Class::Tail, Source::Drive).await;
+    let hidden = if may_go_on { reread_log_for(disk, handle, after.length).await.err() } else { None };
+    let scan = scan(disk, handle, after, at_most, Class::Tail, Source::Drive).await;
+    let (digest, read_error) = (scan.digest(), scan.read_error);
     read_error.or(hidden).filter(|_| digest == after).map_or(Ok(digest), Err)
 }
 
-/// If a replica may have frames in the log's incomplete segments, reads those again. Fails if it still may.
-pub async fn reread_log_for(disk: &Arc<Disk>, handle: Handle) -> Result<(), StoreError> {
-    let may_be_short = || disk.state().replicas.get(handle).is_some_and(|replica| replica.may_be_short);
-    if may_be_short() {
-        let mut last_reread = disk.last_reread.lock().await;
-        if last_reread.is_none_or(|last| last.elapsed() >= disk.config.check_interval) {
-            reread_incomplete_segments(disk).await;
-            *last_reread = Some(runtime::now());
-        }
+/// If a replica may have frames from `position` on in the log's incomplete segments, reads those again. Fails if it still may.
+pub async fn reread_log_for(disk: &Arc<Disk>, handle: Handle, position: u32) -> Result<(), StoreError> {
+    let is_hidden = || disk.state().replicas.get(handle).is_some_and(|replica| position < replica.hidden_end);
+    if is_hidden() {
+        let _ = runtime::timeout(REREAD_TIMEOUT, run_to_completion(reread_incomplete_segments(disk.clone())))
+            .await;
     }
-    if may_be_short() {
+    if is_hidden() {
         runtime::cover("a replica waits for an unreadable part of the log");
-        let error =
-            std::io::Error::other("a part of the log can't be read, and may hold this chunk's next frame");
-        return Err(disk.describe(&error));
+        return Err(hidden_frames(disk));
     }
     Ok(())
 }
 
-async fn reread_incomplete_segments(disk: &Arc<Disk>) {
-    let incomplete: Vec<_> = disk
-        .state()
-        .log
-        .all()
-        .filter(|it| it.stage == Stage::Incomplete)
-        .map(|it| (it.id, it.path.clone()))
-        .collect();
-    for (id, _pinned) in incomplete {
-        let Ok(recovered) = disk.watch(Access::Read, log::read_segment(&disk.dir, id)).await else {
-            continue;
-        };
-        disk.change(|state| state.handle_reread(id.number, &recovered.extents, recovered.is_incomplete));
+pub fn hidden_frames(disk: &Disk) -> StoreError {
+    disk.describe(&io::Error::other("a part of the log can't be read, and may hold this chunk's next frame"))
+}
+
+async fn reread_incomplete_segments(disk: Arc<Disk>) -> Result<(), StoreError> {
+    let mut backoff = disk.reread_backoff.lock().await;
+    let began = runtime::now();
+    if began < backoff.retry_at {
+        return Ok(());
     }
+    let incomplete: Vec<_> = {
+        let log = &disk.state().log;
+        log.all().filter(|it| it.stage == Stage::Incomplete).map(|it| (it.id, it.path.clone())).collect()
+    };
+    for (id, _pinned) in incomplete {
+        if let Ok(recovered) = disk.watch(Access::Read, log::read_segment(&disk.dir, id)).await {
+            disk.change(|state| state.handle_reread(id.number, &recovered));
+        }
+    }
+    backoff.note_try(began, disk.config.check_interval, runtime::now());
+    Ok(())
 }
 
 /// Reads a whole replica, and lists it as damaged if any of it fails to verify. It takes no lock, so no seal waits for it.
 pub async fn verify(disk: Arc<Disk>, handle: Handle, class: Class) -> Result<ChunkDigest, StoreError> {
     let generation =
         || disk.state().replicas.get(handle).map(|it| it.generation).ok_or(StoreError::NoReplica);
-    let scan = loop {
+    let (scan, generation) = loop {
         let before = generation()?;
         let scan = scan(&disk, handle, ChunkDigest::default(), u32::MAX, class, Source::Drive).await;
         if generation()? == before {
-            break scan.unless_unreadable()?;
+            break (scan.unless_unreadable()?, before);
         }
     };
     let Some(fault) = scan.fault else {
-        disk.change(|state| state.handle_verified(handle, scan.digest));
-        return Ok(scan.digest);
+        disk.change(|state| state.handle_verified(handle, scan.digest()));
+        return Ok(scan.digest());
     };
-    runtime::cover("a replica failed verification");
-    let error = StoreError::Damaged { handle, position: scan.digest.length, fault };
-    disk.change(|state| {
-        if state.replicas.note_damage(handle, Damage::Unverifiable) {
-            tracing::warn!(dir = %disk.dir.display(), "{error}");
-            state.wants_scrub = true;
-        }
-    });
+    let error = StoreError::Damaged { handle, position: scan.digest().length, fault };
+    note_rot(&disk, handle, generation, &error);
     Err(error)
 }
 
-/// Rot seldom comes alone. So whenever some is found, this verifies every other replica on the disk.
-pub async fn scrub_after_rot(disk: Arc<Disk>) {
-    loop {
-        disk.until_work(|state| (state.wants_scrub && !state.has_failed()).then_some(())).await;
-        runtime::cover("rot has the rest of a disk scrubbed");
-        let handles: Vec<_> = disk.state().replicas.all().map(|replica| replica.name.handle).collect();
-        for handle in handles {
-            disk.until(|state| (!state.has_failed()).then_some(())).await;
-            let _ = verify(disk.clone(), handle, Class::Repair).await;
+/// Lists a replica as damaged, unless it has been cut or replaced since it was read. Returns whether that is news.
+pub fn note_rot(disk: &Disk, handle: Handle, generation: u64, error: &StoreError) -> bool {
+    runtime::cover("a replica failed verification");
+    disk.change(|state| {
+        let is_current = state.replicas.get(handle).is_some_and(|it| it.generation == generation);
+        let is_news = is_current && state.replicas.note_damage(handle, Damage::Unverifiable);
+        if is_news {
+            tracing::warn!(dir = %disk.dir.display(), "{error}");
+            state.wants_scrub = true;
         }
-        disk.state().wants_scrub = false;
+        is_news
+    })
+}
+
+/// Verifies each unreadable replica once more, so that a passing fault, such as a loose cable, doesn't leave every replica
+/// that it touched listed as damaged. And since rot seldom comes alone, it verifies all replicas whenever some is found.
+pub async fn verify_suspects(disk: Arc<Disk>) {
+    let mut unscrubbed = VecDeque::new();
+    loop {
+        let poll = |state: &mut State| {
+            if state.has_failed() {
+                return None;
+            }
+            if let Some(handle) = (!state.has_read_error).then(|| state.replicas.take_unreadable()).flatten()
+            {
+                return Some((handle, false));
+            }
+            if state.wants_scrub && unscrubbed.is_empty() {
+                runtime::cover("rot has the rest of a disk scrubbed");
+                unscrubbed.extend(state.replicas.all().map(|replica| replica.name.handle));
+                state.wants_scrub = !unscrubbed.is_empty();
+            }
+            Some((unscrubbed.pop_front()?, true))
+        };
+        let (handle, is_scrub) = disk.until_work(poll).await;
+        let verified = verify(disk.clone(), handle, Class::Repair).await;
+        if is_scrub {
+            disk.state().wants_scrub = !unscrubbed.is_empty();
+        } else if let Err(StoreError::Failed(_)) = verified {
+            disk.state().wants_scrub = true;
+        }
     }
 }

@@ -9,7 +9,7 @@ use crate::disk::{Disk, ReplicaGuard};
 use crate::layout::ReplicaName;
 use crate::read::Source;
 use crate::receive::Draft;
-use crate::scan::{reread_log_for, scan};
+use crate::scan::{reread_log_for, scan, scan_for_seal};
 use crate::state::{Class, Damage, VERIFIED_LIFETIME, Verified};
 use crate::{StoreError, quarantine};
 
@@ -26,7 +26,7 @@ pub async fn adopt(
     if version < name.version {
         return Ok(false);
     }
-    let hidden = reread_log_for(&disk, handle).await.err();
+    let hidden = reread_log_for(&disk, handle, 0).await.err();
     if !begins_with(&disk, &guard, sealed).await? {
         runtime::cover("a replica didn't match its seal");
         let mut state = disk.state();
@@ -93,12 +93,12 @@ async fn begins_with(
     // Each step of a digest can be undone. So if the frames past the seal lead from it to what was verified, the frames
     // before it add up to the seal.
     if let Some(verified) = verified.filter(|verified| verified.length >= sealed.length)
-        && scan(disk, handle, sealed, verified.length, Class::Tail, Source::Cache).await.digest == verified
+        && scan(disk, handle, sealed, verified.length, Class::Tail, Source::Cache).await.digest() == verified
     {
         return Ok(true);
     }
-    let scan = scan(disk, handle, ChunkDigest::default(), sealed.length, Class::Tail, Source::Drive).await;
-    if scan.digest == sealed { Ok(true) } else { scan.unless_unreadable().map(|_| false) }
+    let scan = scan_for_seal(disk, guard, sealed.length).await;
+    if scan.digest() == sealed { Ok(true) } else { scan.unless_unreadable().map(|_| false) }
 }
 
 /// A sealed replica's length is its file's, whatever the log has. So the file is cut, or lengthened with a hole that the
@@ -113,7 +113,7 @@ async fn cut_and_rename(
         let (replica, _) = state.locked_replica(guard.handle);
         replica.cut(length);
         // A part of the log that reads again must not lengthen it from here on.
-        replica.may_be_short = false;
+        replica.hidden_end = 0;
         replica.name
     });
     let path = name.path(&disk.dir);

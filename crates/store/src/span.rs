@@ -7,9 +7,8 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use protocol::Handle;
-use runtime::disk::{self, File, Mode};
+use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 
-pub const SECTOR_BYTES: usize = 512;
 /// Reading across a gap of this size costs about what another read does.
 const GAP_BYTES_MAX: usize = 32 << 10;
 
@@ -38,6 +37,12 @@ pub enum Place {
     },
 }
 
+pub struct FailedRead {
+    pub error: io::Error,
+    /// How many of the span's next bytes are in the sector that couldn't be read.
+    pub unreadable_bytes: usize,
+}
+
 impl Span {
     fn split_to(&mut self, length: u32) -> Self {
         let front = Self { length, ..self.clone() };
@@ -59,9 +64,10 @@ impl Span {
         }
     }
 
-    /// How many of its bytes after the first `read_bytes` lie in one sector.
-    pub fn rest_of_sector(&self, read_bytes: usize) -> usize {
-        (SECTOR_BYTES - (self.offset() + read_bytes) % SECTOR_BYTES).min(self.length as usize - read_bytes)
+    /// Why its read stopped after `read_bytes`.
+    fn failed(&self, read_bytes: usize, sector_bytes: usize, error: io::Error) -> FailedRead {
+        let rest_of_sector = sector_bytes - (self.offset() + read_bytes) % sector_bytes;
+        FailedRead { error, unreadable_bytes: rest_of_sector.min(self.length as usize - read_bytes) }
     }
 
     fn segment(&self) -> Option<&PinnedSegment> {
@@ -114,7 +120,7 @@ pub async fn read_spans(
     spans: &[Span],
     replica: Option<&dyn File>,
     mode: Mode,
-) -> (Vec<Bytes>, Option<io::Error>) {
+) -> (Vec<Bytes>, Option<FailedRead>) {
     let mut pieces = Vec::new();
     let mut segment: Option<(&PinnedSegment, Arc<dyn File>)> = None;
     for neighbours in spans.chunk_by(|span, next| span.gap_to(next).is_some()) {
@@ -127,7 +133,7 @@ pub async fn read_spans(
                         Ok(file) => segment = Some((path, file)),
                         Err(error) => {
                             pieces.push(Bytes::new());
-                            return (pieces, Some(error));
+                            return (pieces, Some(first.failed(0, BLOCK_BYTES, error)));
                         }
                     }
                 }
@@ -152,9 +158,10 @@ pub async fn read_spans(
                 bytes = [&bytes[..], &vec![0; length - bytes.len()]].concat().into();
             }
             let is_short = bytes.len() < length;
+            let failed = error.map(|error| span.failed(bytes.len(), file.sector_bytes(), error));
             pieces.push(bytes);
-            if is_short || error.is_some() {
-                return (pieces, error);
+            if is_short || failed.is_some() {
+                return (pieces, failed);
             }
         }
     }
@@ -174,10 +181,10 @@ pub async fn read_until_error(file: &dyn File, position: u64, length: usize) -> 
         Ok(bytes) => return (bytes, None),
         Err(error) => error,
     };
-    let mut bytes = BytesMut::new();
+    let (mut bytes, sector_bytes) = (BytesMut::new(), file.sector_bytes());
     while bytes.len() < length {
         let from = position + bytes.len() as u64;
-        let wanted = (SECTOR_BYTES - from as usize % SECTOR_BYTES).min(length - bytes.len());
+        let wanted = (sector_bytes - from as usize % sector_bytes).min(length - bytes.len());
         match file.read_at(from, wanted).await {
             Ok(sector) if !sector.is_empty() => bytes.extend_from_slice(&sector),
             _ => break,

@@ -22,7 +22,8 @@ use crate::{
 
 /// The most damaged replicas in one report. The rest wait for a later report, by when these have been repaired.
 const MAX_REPORTED_DAMAGED: usize = 1024;
-/// A piece this small may be a slice of a much larger buffer, which it would keep in memory for as long as it is cached.
+/// A piece this small may be a slice of a much larger buffer, which it would keep in memory for as long as it is cached. So
+/// it is copied, and so are all the pieces of an append if their mean is this small.
 const SMALL_PIECE_BYTES: usize = 16 << 10;
 
 /// One disk. Its directory stays locked until the last clone is dropped, and the work under way has ended.
@@ -41,9 +42,8 @@ impl Store {
             Task::spawn(write::prepare_segments(disk.clone())),
             Task::spawn(write::index_and_remove_segments(disk.clone())),
             Task::spawn(drain::run(disk.clone())),
-            Task::spawn(scan::scrub_after_rot(disk.clone())),
+            Task::spawn(scan::verify_suspects(disk.clone())),
             Task::spawn(upkeep::monitor_health(disk.clone())),
-            Task::spawn(upkeep::retry_unreadable(disk.clone())),
             Task::spawn(upkeep::watch_for_hangs(disk.clone())),
             Task::spawn(upkeep::ping_periodically(disk.clone())),
         ];
@@ -101,15 +101,16 @@ impl Store {
     ///
     /// Nothing is written until the next [`submit`](Self::submit). After one append fails, so do all later ones on that
     /// replica (S6). It is for the caller to bound how much it has queued.
-    pub fn append(&self, handle: Handle, position: u32, mut frames: Vec<Bytes>, digest: ChunkDigest) {
+    pub fn append(&self, handle: Handle, position: u32, frames: Vec<Bytes>, digest: ChunkDigest) {
         let bytes: usize = frames.iter().map(Bytes::len).sum();
         assert!(
             bytes > 0 && position as usize + bytes == digest.length as usize,
             "the digest ends where the frames do"
         );
-        if bytes < frames.len() * SMALL_PIECE_BYTES {
-            frames = vec![frames.concat().into()];
-        }
+        let is_small = |piece: &Bytes| piece.len().min(bytes / frames.len()) < SMALL_PIECE_BYTES;
+        let runs = frames.chunk_by(|piece, next| is_small(piece) && is_small(next));
+        let frames =
+            runs.map(|run| if is_small(&run[0]) { run.concat().into() } else { run[0].clone() }).collect();
         let append = Append { position, frames, digest, queued: runtime::now() };
         self.disk.step(|state| state.handle_append(handle, append));
     }
@@ -167,7 +168,7 @@ impl Store {
     pub async fn salvage(&self, handle: Handle, position: u32, length: u32) -> Result<Bytes, StoreError> {
         let reading = async {
             // The log may have the only sound copy of these bytes. If it is still unreadable, the rest will do.
-            let _ = scan::reread_log_for(&self.disk, handle).await;
+            let _ = scan::reread_log_for(&self.disk, handle, position).await;
             let positions = position..position.saturating_add(length);
             let read = read(&self.disk, handle, positions, Class::Repair, Source::Cache).await;
             let bytes = self.count_read(read.joined());
@@ -254,31 +255,17 @@ impl Store {
     /// It is no error if there is no such replica. A removal waits even for a hung disk, so that it can't take effect
     /// after its caller has gone on to other things (S20).
     pub async fn delete(&self, handle: Handle) -> Result<(), StoreError> {
-        self.delete_if(handle, |_| true).await.map(drop)
-    }
-
-    /// Deletes a replica if `should_remove` says so, and returns whether it did. The replica can't be adopted or
-    /// replaced between the two, so a late request can't hit a newer copy (S20).
-    pub async fn delete_if(
-        &self,
-        handle: Handle,
-        should_remove: impl FnOnce(ReplicaInfo) -> bool + Send + 'static,
-    ) -> Result<bool, StoreError> {
-        run_to_completion(quarantine::remove(self.disk.clone(), handle, Removal::Delete, should_remove)).await
+        run_to_completion(quarantine::remove(self.disk.clone(), handle, Removal::Delete)).await
     }
 
     /// Like [`delete`](Self::delete), but an operator can still get at the file for a while.
     pub async fn quarantine(&self, handle: Handle) -> Result<(), StoreError> {
-        run_to_completion(quarantine::remove(self.disk.clone(), handle, Removal::Quarantine, |_| true))
-            .await
-            .map(drop)
+        run_to_completion(quarantine::remove(self.disk.clone(), handle, Removal::Quarantine)).await
     }
 
     /// Like [`quarantine`](Self::quarantine), but only an operator ever deletes the file.
     pub async fn preserve(&self, handle: Handle) -> Result<(), StoreError> {
-        run_to_completion(quarantine::remove(self.disk.clone(), handle, Removal::Preserve, |_| true))
-            .await
-            .map(drop)
+        run_to_completion(quarantine::remove(self.disk.clone(), handle, Removal::Preserve)).await
     }
 
     /// In order of handle.

@@ -11,8 +11,8 @@ use crate::disk::{Disk, remove_leftover};
 use crate::error::{is_out_of_space, is_resource_exhaustion};
 use crate::identity::{self, Identity};
 use crate::layout::{CHUNKS, RESERVE, identity_path};
-use crate::state::{Access, Class, Liveness, TICK_INTERVAL};
-use crate::{StoreError, quarantine, scan};
+use crate::state::{Access, Liveness, TICK_INTERVAL};
+use crate::{StoreError, quarantine};
 
 const IDLE_CHECK_FACTOR: u32 = 5;
 const PING_INTERVAL: Duration = Duration::from_secs(3);
@@ -91,19 +91,6 @@ pub async fn monitor_health(disk: Arc<Disk>) {
             if let Err(error) = check(&disk).await {
                 disk.write_failed(&error);
             }
-        }
-    }
-}
-
-/// Verifies each unreadable replica once more, so that a passing fault, such as a loose cable, doesn't leave every replica
-/// that it touched listed as damaged.
-pub async fn retry_unreadable(disk: Arc<Disk>) {
-    loop {
-        let is_probed = |state: &crate::disk::State| !state.has_read_error && !state.has_failed();
-        let handle =
-            disk.until_work(|state| is_probed(state).then(|| state.replicas.take_unreadable())?).await;
-        if let Err(StoreError::Failed(_)) = scan::verify(disk.clone(), handle, Class::Repair).await {
-            disk.change(|state| state.wants_scrub = true);
         }
     }
 }

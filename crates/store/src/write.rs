@@ -152,7 +152,7 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
             let closed = state.log.next_to_index().map(|it| (it.id, it.path.clone(), state.extents_in(it)));
             (dead.is_some() || closed.is_some()).then_some((dead, closed))
         };
-        let (dead, closed) = disk.until_work(poll).await;
+        let (dead, closed) = disk.until_log_work(poll).await;
         if let Some(dead) = dead {
             remove_leftover(&dead.path).await;
             remove_leftover(&dead.id.index_path(&disk.dir)).await;

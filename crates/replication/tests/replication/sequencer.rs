@@ -66,6 +66,17 @@ fn a_repeat_gets_its_first_offset_and_is_not_stored_again() {
 }
 
 #[test]
+fn a_fresh_record_does_not_keep_the_repeats_that_came_with_it_in_memory() {
+    let mut sequencer = sequencer(9, &Config::default());
+    append(&mut sequencer, 1, 0, 0, &[800]).unwrap();
+    next_batch(&mut sequencer);
+    append(&mut sequencer, 1, 0, 0, &[800, 100]).unwrap();
+    let mut buffer = next_batch(&mut sequencer).frames.remove(0).try_into_mut().unwrap();
+    buffer.clear();
+    assert!(!buffer.try_reclaim(800));
+}
+
+#[test]
 fn a_resend_whose_bound_is_within_the_lease_is_stored_as_a_first_copy() {
     let mut sequencer = sequencer(9, &Config::default());
     let request = Append { lease: LEASE, writer: WriterId(1), oldest_outstanding: Sequence(0) };

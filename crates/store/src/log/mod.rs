@@ -4,4 +4,6 @@ mod format;
 mod recovery;
 
 pub use format::{Extent, Table};
-pub use recovery::{GROUPS_IN_FLIGHT_MAX, extents_in_index, extents_in_segment, read_index, read_segment};
+pub use recovery::{
+    GROUPS_IN_FLIGHT_MAX, Recovered, extents_in_index, extents_in_segment, read_index, read_segment,
+};

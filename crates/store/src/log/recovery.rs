@@ -9,9 +9,10 @@ use protocol::frame::{self, BadFrame, Header};
 use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 
 use super::format::{Extent, Table};
+use crate::error::is_resource_exhaustion;
 use crate::identity::Identity;
 use crate::layout::SegmentId;
-use crate::span::{SECTOR_BYTES, read_until_error};
+use crate::span::read_until_error;
 
 /// How many commit groups may be in flight, and so how many at a segment's end a crash can have torn.
 pub const GROUPS_IN_FLIGHT_MAX: usize = 2;
@@ -19,12 +20,21 @@ const PIECE_BYTES: usize = 4 << 20;
 /// After a group this long, the next table is read by itself. Shorter groups are quicker to read through than to skip.
 const LONG_GROUP_BYTES: usize = 128 << 10;
 
+#[derive(Default)]
 pub struct Recovered {
     pub extents: Vec<(Handle, Extent)>,
-    /// A table couldn't be read and no other repeats it, so there may be more extents (S10).
-    pub is_incomplete: bool,
+    /// A table couldn't be read and no other repeats it, so any replica may have more extents (S10).
+    pub lacks_table: bool,
+    /// Extents that may be torn and have a bad sector in them. Only their verified frames are among `extents`.
+    pub unverifiable: Vec<(Handle, Extent)>,
     /// A table was rotten or unreadable, though a later group shows that it had been confirmed.
     pub has_rot: bool,
+}
+
+impl Recovered {
+    pub fn is_incomplete(&self) -> bool {
+        self.lacks_table || !self.unverifiable.is_empty()
+    }
 }
 
 /// The extents that an index file lists, if it is sound.
@@ -56,11 +66,13 @@ pub async fn read_segment(dir: &Path, segment: SegmentId) -> io::Result<Recovere
         match error {
             _ if bytes.len() == end => {}
             None => break,
+            Some(error) if is_resource_exhaustion(&error) => return Err(error),
             Some(error) => {
                 tracing::warn!(dir = %dir.display(), %segment, offset = bytes.len(), %error, "can't read a part of the log");
                 Identity::load(dir).await.map_err(io::Error::other)?;
-                bad_sectors.push(bytes.len());
-                bytes.resize((bytes.len() + 1).next_multiple_of(SECTOR_BYTES), 0);
+                let sector = bytes.len()..(bytes.len() + 1).next_multiple_of(file.sector_bytes());
+                bytes.resize(sector.end, 0);
+                bad_sectors.push(sector);
             }
         }
     }
@@ -95,10 +107,10 @@ async fn read_tables(file: &dyn File, segment: SegmentId, length: usize) -> Vec<
     bytes
 }
 
-/// `bytes` has zeros for the sectors that begin at `bad_sectors`.
-fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[usize]) -> Recovered {
+/// `bytes` has zeros in place of `bad_sectors`.
+fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[Range<usize>]) -> Recovered {
     let is_unreadable = |offsets: Range<usize>| {
-        bad_sectors.iter().any(|&sector| sector < offsets.end && offsets.start < sector + SECTOR_BYTES)
+        bad_sectors.iter().any(|sector| sector.start < offsets.end && offsets.start < sector.end)
     };
     let is_table_unreadable = |offset: usize| {
         let claimed = bytes.get(offset..).and_then(|bytes| Table::claimed_bytes(bytes, segment));
@@ -109,32 +121,31 @@ fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[usize]) -> Recovered
         !bad_sectors.is_empty() && offsets.step_by(BLOCK_BYTES).any(is_table_unreadable)
     };
     let mut groups = Vec::new();
-    let (mut expected, mut is_incomplete) = (0, false);
+    let (mut expected, mut lacks_table) = (0, false);
     // How many groups came before the first table that is missing.
     let mut first_gap = None;
     while let Some(table) = next_table(segment, bytes, expected) {
         if table.offset as usize > expected {
             runtime::cover("a table of the log is taken from the next");
             first_gap = first_gap.or(Some(groups.len()));
-            is_incomplete |= table.previous_offset as usize != expected
+            lacks_table |= table.previous_offset as usize != expected
                 && may_hide_a_table(expected..table.offset as usize);
             groups.push(table.previous_extents);
         }
         expected = table.end as usize;
         groups.push(table.extents);
     }
-    is_incomplete |= may_hide_a_table(expected..bytes.len());
+    lacks_table |= may_hide_a_table(expected..bytes.len());
 
     let last_groups = groups.split_off(groups.len().saturating_sub(GROUPS_IN_FLIGHT_MAX));
-    let mut extents = groups.concat();
+    let (mut extents, mut unverifiable) = (groups.concat(), Vec::new());
     for (handle, extent) in last_groups.concat() {
-        if is_unreadable(extent.offsets()) {
-            extents.push((handle, extent));
-        } else {
-            extents.extend(verified_parts(handle, extent, bytes).into_iter().map(|part| (handle, part)));
-        }
+        extents.extend(
+            verified_parts(handle, extent, bytes, is_unreadable).into_iter().map(|part| (handle, part)),
+        );
+        unverifiable.extend(is_unreadable(extent.offsets()).then_some((handle, extent)));
     }
-    Recovered { extents, is_incomplete, has_rot: first_gap.is_some_and(|gap| gap < groups.len()) }
+    Recovered { extents, lacks_table, unverifiable, has_rot: first_gap.is_some_and(|gap| gap < groups.len()) }
 }
 
 fn next_table(segment: SegmentId, bytes: &[u8], from: usize) -> Option<Table> {
@@ -148,14 +159,21 @@ fn table_at(segment: SegmentId, bytes: &[u8], offset: usize) -> Option<Table> {
 
 /// The parts of an extent that are whole frames. Where a write was torn, the rest is left from the segment's earlier use,
 /// and is no reader's to see. Frames after a bad one are kept, since the bad one may be rot that another disk makes good.
-fn verified_parts(handle: Handle, extent: Extent, segment: &[u8]) -> Vec<Extent> {
+fn verified_parts(
+    handle: Handle,
+    extent: Extent,
+    segment: &[u8],
+    is_unreadable: impl Fn(Range<usize>) -> bool,
+) -> Vec<Extent> {
     let frames =
         segment.get(extent.offset as usize..extent.offsets().end.min(segment.len())).unwrap_or_default();
     let mut parts: Vec<Range<u32>> = Vec::new();
     let mut at = 0;
     while at < frames.len() {
         let position = extent.position + at as u32;
+        let offset = extent.offset as usize + at;
         match frame::verify(&frames[at..], handle, position) {
+            Ok(header) if is_unreadable(offset..offset + header.frame_bytes()) => at += header.frame_bytes(),
             Ok(header) => {
                 at += header.frame_bytes();
                 let start = parts.pop_if(|part| part.end == position).map_or(position, |part| part.start);

@@ -1,6 +1,7 @@
 //! All that is known of one disk, and the decisions that follow from it. Nothing here does IO, or reads a clock.
 
 mod appends;
+mod backoff;
 mod meter;
 mod queue;
 mod replicas;
@@ -18,6 +19,7 @@ use runtime::disk::Space;
 
 pub use self::appends::Append;
 use self::appends::Appends;
+pub use self::backoff::Backoff;
 use self::meter::LoadMeter;
 pub use self::queue::{Class, Grant, Queue};
 pub use self::replicas::{Damage, Replica, Replicas, Verified};
@@ -26,7 +28,7 @@ use self::watchdog::Watchdog;
 pub use self::watchdog::{Access, Liveness, TICK_INTERVAL};
 use crate::identity::Identity;
 use crate::layout::ReplicaName;
-use crate::log::Extent;
+use crate::log::{Extent, Recovered};
 use crate::{Config, StoreError};
 
 /// For how long a seal takes the digest of what was appended on trust, and doesn't read the replica.
@@ -87,8 +89,6 @@ pub struct State<W> {
     pub unused_files: BTreeSet<Handle>,
     /// The replicas that are being adopted, drained, replaced or removed. Appends and reads take no lock.
     pub locked: BTreeSet<Handle>,
-    /// How many replicas are being read for a seal. Readers wait for those, so a scrub waits too.
-    pub seal_scan_count: usize,
     /// The files of copies that were dropped unfinished.
     pub abandoned: Vec<PathBuf>,
 
@@ -132,7 +132,6 @@ impl<W> State<W> {
             files_to_create: BTreeSet::new(),
             unused_files: BTreeSet::new(),
             locked: BTreeSet::new(),
-            seal_scan_count: 0,
             abandoned: Vec::new(),
             space,
             write_error: None,
@@ -206,7 +205,7 @@ impl<W> State<W> {
 
     /// A new file for a replica that has been removed would make its extents count again, so only a new chunk gets one.
     fn create_file_ahead(&mut self, handle: Handle) {
-        if self.replicas.get(handle).is_none() && !self.log.all().any(|it| it.handles.contains(&handle)) {
+        if self.replicas.get(handle).is_none() && !self.log.may_have_removed(handle) {
             runtime::cover("a replica's file is created ahead");
             self.files_to_create.insert(handle);
             self.has_news = true;
@@ -342,25 +341,25 @@ impl<W> State<W> {
 
     pub fn tidy_log(&mut self, config: &Config, now: Instant) {
         self.log.close_old_segments(config, self.is_full(), now);
-        if self.log.has_incomplete_segment() && !self.replicas.all().any(|replica| replica.may_be_short) {
+        if self.log.has_incomplete_segment() && !self.replicas.all().any(|replica| replica.may_be_short()) {
             self.log.close_incomplete_segments();
         }
     }
 
     /// An incomplete segment has been read again. Once none is left, no replica has to wait for the log (S10).
-    pub fn handle_reread(&mut self, segment: u32, extents: &[(Handle, Extent)], is_incomplete: bool) {
-        for (handle, extent) in extents {
-            if let Some(replica) = self.replicas.get_mut(*handle).filter(|replica| replica.may_be_short) {
+    pub fn handle_reread(&mut self, segment: u32, recovered: &Recovered) {
+        for (handle, extent) in &recovered.extents {
+            if let Some(replica) = self.replicas.get_mut(*handle).filter(|replica| replica.may_be_short()) {
                 replica.recover(*extent, &mut self.log);
             }
         }
-        if !is_incomplete {
+        if !recovered.is_incomplete() && self.log.get_mut(segment).stage == Stage::Incomplete {
             runtime::cover("an unreadable part of the log reads again");
             self.log.get_mut(segment).stage = Stage::Closed;
             self.wants_scrub = true;
         }
         if !self.log.has_incomplete_segment() {
-            self.replicas.all_mut().for_each(|replica| replica.may_be_short = false);
+            self.replicas.all_mut().for_each(|replica| replica.hidden_end = 0);
         }
     }
 
@@ -370,25 +369,31 @@ impl<W> State<W> {
         if let Some(replica) = self.replicas.get_mut(handle) {
             let is_sealed = replica.version > handle.lease.version;
             replica.gap = None;
-            replica.may_be_short &= !digest.padded && !is_sealed;
+            if digest.padded || is_sealed {
+                replica.hidden_end = 0;
+            }
         }
     }
 
     /// The live extents of one segment, in the order that they lie there.
     pub fn extents_in(&self, segment: &Segment) -> Vec<(Handle, Extent)> {
-        let replicas = segment.handles.iter().filter_map(|handle| self.replicas.get(*handle));
         let mut extents = Vec::new();
-        for replica in replicas {
-            let here = replica.extents().iter().filter(|extent| extent.segment == segment.id.number);
-            extents.extend(here.map(|extent| (replica.name.handle, *extent)));
+        for &(handle, position) in &segment.runs {
+            let run =
+                self.replicas.get(handle).into_iter().flat_map(|it| it.run_at(position, segment.id.number));
+            extents.extend(run.map(|extent| (handle, *extent)));
         }
         extents.sort_unstable_by_key(|(_, extent)| extent.offset);
+        extents.dedup();
         extents
     }
 
     /// Whether a partial replica's file has all of its bytes, and will never need more.
     pub fn is_drained(&self, replica: &Replica) -> bool {
         let is_in_file = !replica.name.is_whole && replica.extents().is_empty();
-        is_in_file && !replica.may_be_short && !replica.is_being_removed && !self.is_open(replica.name.handle)
+        is_in_file
+            && !replica.may_be_short()
+            && !replica.is_being_removed
+            && !self.is_open(replica.name.handle)
     }
 }

@@ -51,8 +51,8 @@ pub struct Replica {
     pub length: u32,
     /// Changes whenever it is cut or replaced, so that work which began before can tell.
     pub generation: u64,
-    /// An incomplete segment of the log may have frames for it (S10).
-    pub may_be_short: bool,
+    /// An incomplete segment of the log may have frames for it below this position (S10).
+    pub hidden_end: u32,
     /// Where a start found bytes to be missing.
     pub gap: Option<u32>,
     pub verified: Option<Verified>,
@@ -67,27 +67,44 @@ impl Replica {
         &self.extents
     }
 
-    /// Adds an extent that a start has found, unless the replica has those bytes in the log already.
+    pub fn may_be_short(&self) -> bool {
+        self.hidden_end > 0
+    }
+
+    /// Adds an extent that has been found in the log, except for the bytes that the replica has there already.
     pub fn recover(&mut self, mut extent: Extent, log: &mut Log) {
-        let handle = self.name.handle;
         // The drain reads all of a segment's extents into memory, so none is believed beyond the segment's end.
         let room = log.get_mut(extent.segment).bytes.saturating_sub(extent.offset.into());
         extent.length = room.min(extent.length.into()) as u32;
-        if extent.length == 0 {
-            return;
-        }
-        if self.name == ReplicaName::first(handle) {
+        if extent.length > 0 && self.name == ReplicaName::first(self.name.handle) {
             self.length = self.length.max(extent.end());
         }
-        if self.name.is_whole || extent.position >= self.length {
-            return;
+        let (mut position, end) = (extent.position, extent.end().min(self.length));
+        while position < end && !self.name.is_whole {
+            let at = self.extents.partition_point(|earlier| earlier.end() <= position);
+            let free_end = self.extents.get(at).map_or(end, |later| later.position.min(end));
+            if position < free_end {
+                self.insert(at, extent.within(position..free_end), log);
+                self.verified = None;
+            }
+            position = self.extents[at].end();
         }
-        extent = extent.within(0..self.length);
-        let at = self.extents.partition_point(|earlier| earlier.end() <= extent.position);
-        if self.extents.get(at).is_none_or(|later| extent.end() <= later.position) {
-            self.extents.insert(at, extent);
-            log.add_live(handle, extent);
+    }
+
+    fn insert(&mut self, at: usize, extent: Extent, log: &mut Log) {
+        let begins_run = self.extents[..at].last().is_none_or(|earlier| earlier.segment != extent.segment);
+        self.extents.insert(at, extent);
+        log.add_live(extent);
+        // It may also have come between two extents of another segment.
+        for first in self.extents[at..].iter().take(2).filter(|_| begins_run) {
+            log.get_mut(first.segment).runs.push((self.name.handle, first.position));
         }
+    }
+
+    /// Its extent at `position` and those after it, for as long as they are in this segment.
+    pub fn run_at(&self, position: u32, segment: u32) -> impl Iterator<Item = &Extent> {
+        let at = self.extents.partition_point(|earlier| earlier.position < position);
+        self.extents[at..].iter().take_while(move |extent| extent.segment == segment)
     }
 
     /// The first of its bytes that is neither in the log nor within a file of this length.
@@ -108,8 +125,7 @@ impl Replica {
     pub fn append(&mut self, extent: Extent, log: &mut Log) {
         assert_eq!(extent.position, self.length, "commit groups are confirmed in order");
         self.length = extent.end();
-        self.extents.push(extent);
-        log.add_live(self.name.handle, extent);
+        self.insert(self.extents.len(), extent, log);
     }
 
     /// Lets go of its extents in one segment, whose bytes are now durable in its file.
@@ -131,8 +147,7 @@ impl Replica {
             self.generation += 1;
             log.release(last);
             if last.position < length {
-                self.extents.push(last.within(0..length));
-                log.add_live(self.name.handle, last.within(0..length));
+                self.insert(self.extents.len(), last.within(0..length), log);
             }
         }
     }
@@ -219,7 +234,7 @@ impl Replicas {
             version: name.version,
             length,
             generation: self.entered_count << 24,
-            may_be_short: false,
+            hidden_end: 0,
             gap: None,
             verified: None,
             extents: Vec::new(),
@@ -232,6 +247,7 @@ impl Replicas {
         self.damaged.remove(&handle);
         if let Some(replica) = self.table.remove(&handle) {
             replica.extents.into_iter().for_each(|extent| log.release(extent));
+            log.note_removed(handle);
         }
     }
 

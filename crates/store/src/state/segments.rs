@@ -1,6 +1,6 @@
 //! The log's segments: where the next commit group goes, how much of each is live, and which to index, drain or free.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use protocol::Handle;
 use runtime::Instant;
 use runtime::disk::{BLOCK_BYTES, File};
 
+use super::Backoff;
 use super::appends::Run;
 use crate::Config;
 use crate::layout::SegmentId;
@@ -41,14 +42,14 @@ pub struct Segment {
     written_bytes: u64,
     pub live_bytes: u64,
     pub live_extents: usize,
-    /// Every replica that has had an extent in it.
-    pub handles: BTreeSet<Handle>,
+    /// Where in its chunk each replica's extents in this segment begin, whether or not they are still live.
+    pub runs: Vec<(Handle, u32)>,
     pub closed: Instant,
     pub has_read_error: bool,
     /// A read or a write of it has failed, or an earlier process may have linked it into quarantine.
     is_retired: bool,
-    /// After a drain that left something behind, the next waits until then.
-    pub retry_at: Instant,
+    /// After a drain that left something behind, the next waits.
+    pub backoff: Backoff,
     groups_in_flight: usize,
 }
 
@@ -62,11 +63,11 @@ impl Segment {
             written_bytes: 0,
             live_bytes: 0,
             live_extents: 0,
-            handles: BTreeSet::new(),
+            runs: Vec::new(),
             closed: now,
             has_read_error: false,
             is_retired: false,
-            retry_at: now,
+            backoff: Backoff::new(now),
             groups_in_flight: 0,
         }
     }
@@ -127,7 +128,11 @@ pub struct Log {
     /// Empty, and with a name that is durable, so that no append waits for a new segment.
     spare: Option<Writable>,
     pub segment_bytes: u64,
+    /// Rises when a segment closes or empties, and at each health check. Only then are the segments searched for work.
+    pub revision: u64,
     last_number: u32,
+    /// Replicas that have been removed, each with the last segment that may still have its extents.
+    removed: BTreeMap<Handle, u32>,
     last_group: Instant,
     head_opened: Instant,
 }
@@ -139,7 +144,9 @@ impl Log {
             head: None,
             spare: None,
             segment_bytes: 0,
+            revision: 0,
             last_number: 0,
+            removed: BTreeMap::new(),
             last_group: now,
             head_opened: now,
         }
@@ -194,17 +201,25 @@ impl Log {
         self.all().any(|segment| segment.stage == Stage::Incomplete)
     }
 
-    pub fn add_live(&mut self, handle: Handle, extent: Extent) {
+    pub fn add_live(&mut self, extent: Extent) {
         let segment = self.get_mut(extent.segment);
         segment.live_bytes += u64::from(extent.length);
         segment.live_extents += 1;
-        segment.handles.insert(handle);
     }
 
     pub fn release(&mut self, extent: Extent) {
         let segment = self.get_mut(extent.segment);
         segment.live_bytes -= u64::from(extent.length);
         segment.live_extents -= 1;
+        self.revision += u64::from(segment.live_extents == 0);
+    }
+
+    pub fn note_removed(&mut self, handle: Handle) {
+        self.removed.insert(handle, self.last_number);
+    }
+
+    pub fn may_have_removed(&self, handle: Handle) -> bool {
+        self.removed.contains_key(&handle)
     }
 
     /// Moves on to the spare if the head is full, and returns whether there is a head to write to. A full head is written
@@ -233,6 +248,7 @@ impl Log {
         if !is_head && segment.groups_in_flight == 0 {
             segment.stage = Stage::Closed;
             segment.closed = now;
+            self.revision += 1;
         }
     }
 
@@ -296,6 +312,9 @@ impl Log {
 
     /// Closes a head that has been open for long enough to be drained, and gives up an idle log's large spare.
     pub fn close_old_segments(&mut self, config: &Config, is_disk_full: bool, now: Instant) {
+        self.revision += 1;
+        let first_used = self.all().find(|segment| !segment.runs.is_empty()).map(|segment| segment.id.number);
+        self.removed.retain(|_, last| first_used.is_some_and(|first| first <= *last));
         let is_idle = self.is_idle(config, now) || is_disk_full;
         if is_idle || now - self.head_opened >= config.drain_delay {
             self.close_head(now);
@@ -332,13 +351,16 @@ impl Log {
         now: Instant,
     ) -> Option<DrainOrder> {
         let live = || self.all().filter(|segment| segment.is_settled() && segment.live_extents > 0);
-        let ready = || live().filter(|segment| segment.retry_at <= now && segment.live_bytes <= free_bytes);
+        let ready =
+            || live().filter(|segment| segment.backoff.retry_at <= now && segment.live_bytes <= free_bytes);
         let live_share = |segment: &&Segment| segment.live_bytes * 16 / segment.bytes.max(1);
-        let dead_bytes: u64 = live().map(|segment| segment.bytes.saturating_sub(segment.live_bytes)).sum();
+        let (bytes, live_bytes, live_extents) = live().fold((0, 0, 0), |(bytes, live_bytes, extents), it| {
+            (bytes + it.bytes, live_bytes + it.live_bytes, extents + it.live_extents)
+        });
 
-        let (segment, is_forced) = if live().map(|it| it.live_extents).sum::<usize>() > config.log_extents {
+        let (segment, is_forced) = if live_extents > config.log_extents {
             (ready().max_by_key(|segment| segment.live_extents)?, true)
-        } else if live().map(|it| it.bytes).sum::<u64>() > config.log_bytes || dead_bytes > free_bytes {
+        } else if bytes > config.log_bytes || bytes.saturating_sub(live_bytes) > free_bytes {
             (ready().min_by_key(live_share)?, true)
         } else {
             let age_min = age_min?;

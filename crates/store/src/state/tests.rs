@@ -79,9 +79,8 @@ fn the_drain_takes_the_segment_that_does_most_for_the_limit_that_the_log_is_over
     for (number, extent_count, length) in [(1, 3, 400), (2, 8, 100), (3, 1, 400)] {
         let closed = START + Duration::from_secs(60) * number;
         log.insert(Segment::new(Path::new("/"), SegmentId { number, salt: 0 }, Stage::Indexed, 1600, closed));
-        (0..extent_count).for_each(|_| {
-            log.add_live(handle(1, 0), Extent { position: 0, length, segment: number, offset: 0 })
-        });
+        (0..extent_count)
+            .for_each(|_| log.add_live(Extent { position: 0, length, segment: number, offset: 0 }));
     }
     let now = START + Duration::from_secs(200);
     for (case, log_bytes, log_extents, free_bytes, age_min, expected) in [

@@ -317,3 +317,137 @@ fn a_rotten_table_has_the_rest_of_the_disk_scrubbed() {
         .await;
     });
 }
+
+#[test]
+fn a_torn_frame_with_a_bad_sector_in_it_is_silence_and_never_shows_what_the_segment_held_before() {
+    const SECRET: u8 = 0xee;
+    let sample = || Sample::of(Sample::small(0).handle, [vec![1; 3000], vec![2; 3000]]);
+    let shows_no_secret = async move |store: &Store| {
+        let read = store.salvage(sample().handle, 0, u32::MAX).await.unwrap();
+        assert!(!read.windows(8).any(|bytes| bytes == [SECRET; 8]));
+    };
+    // The frame's sectors 2 and 3 were never written. The bad sector comes before them, is one of them, or follows them.
+    for bad_sector in 1..5 {
+        with_a_machine(async move |machine| {
+            on(&machine, async move |_| sample().append_each(&open().await).await).await;
+            machine.cut_power();
+            on(&machine, async move |disk| {
+                let path = segments(&disk)[0].path(Path::new(DIR));
+                let segment = runtime::disk::open(&path, runtime::disk::Mode::Update).await.unwrap();
+                let stale = vec![vec![SECRET; 2 * SECTOR_BYTES].into()];
+                segment.write_at((GROUP_BYTES + 2 * SECTOR_BYTES) as u64, stale).await.unwrap();
+                segment.sync().await.unwrap();
+                assert!(disk.make_bad_sector(&path, GROUP_BYTES + bad_sector * SECTOR_BYTES));
+            })
+            .await;
+            check_twice_across_a_drain(&machine, async move |store: &Store| {
+                shows_no_secret(store).await;
+                store.examine_rest(sample().handle, sample().prefixes[1], u32::MAX).await.unwrap_err();
+            })
+            .await;
+            machine.disk().clear_bad_sectors();
+            check_twice_across_a_drain(&machine, shows_no_secret).await;
+        });
+    }
+}
+
+#[test]
+fn a_bad_block_is_passed_over_whole_by_a_start_and_by_a_copy() {
+    across_a_power_cut(
+        async |_| Sample::new(0, [20_000; 5]).append_each(&open().await).await,
+        async |disk| {
+            let (sample, segment) = (Sample::new(0, [20_000; 5]), segments(&disk)[0].path(Path::new(DIR)));
+            disk.set_sector_bytes(GROUP_BYTES);
+            assert!(disk.make_bad_sector(&segment, GROUP_BYTES) && disk.make_bad_sector(&segment, 90_000));
+            let store = open().await;
+            store.quarantine(sample.handle).await.unwrap();
+            // Going through even one of them by sectors of 512 bytes would fail two reads for each.
+            assert!(disk.bad_sector_errors() < 16, "{} reads failed", disk.bad_sector_errors());
+        },
+    );
+}
+
+#[test]
+fn the_drain_tries_a_slow_bad_sector_less_and_less_often() {
+    in_a_process(async |disk| {
+        let store = open().await;
+        Sample::small(0).append_each(&store).await;
+        assert!(disk.make_bad_sector(segments(&disk)[0].path(Path::new(DIR)), SECTOR_BYTES));
+        // A try then takes 5 s, and fails three reads. One every 15 s would fail 200 of them below.
+        disk.set_read_rate(Some(4000));
+        runtime::sleep(Duration::from_secs(1000)).await;
+        let before = disk.bad_sector_errors();
+        runtime::sleep(Duration::from_secs(1000)).await;
+        assert!(disk.bad_sector_errors() - before < 100);
+        disk.clear_bad_sectors();
+        runtime::sleep(Duration::from_secs(1000)).await;
+        assert_eq!(log_bytes(&disk), 0);
+    });
+}
+
+#[test]
+fn a_seal_is_answered_while_a_slow_bad_sector_is_read_again_and_the_disk_then_gets_a_rest() {
+    with_a_machine(async |machine| {
+        let logged = Logged::write(&machine, false).await;
+        assert!(machine.disk().make_bad_sector(&logged.segment, LAST_GROUP));
+        on(&machine, async move |disk| {
+            let (store, sample) = (open().await, &logged.replicas[3].0);
+            runtime::sleep(Duration::from_secs(10)).await;
+            disk.set_read_rate(Some(disk.read(&logged.segment).unwrap().len() as u64 / 6));
+            let began = runtime::now();
+            while began.elapsed() < Duration::from_secs(1000) {
+                let rest = store.examine_rest(sample.handle, sample.whole(), u32::MAX);
+                runtime::timeout(Duration::from_secs(5), rest).await.unwrap().unwrap_err();
+                runtime::sleep(Duration::from_secs(1)).await;
+            }
+            assert!(disk.bad_sector_errors() < 60, "{} reads failed", disk.bad_sector_errors());
+        })
+        .await;
+    });
+}
+
+#[test]
+fn the_drain_finds_rot_and_copies_it_only_once_the_replica_is_listed_as_damaged() {
+    in_a_process(async |disk| {
+        let (store, sample) = (open().await, Sample::small(0));
+        sample.append_each(&store).await;
+        assert!(disk.rot(segments(&disk)[0].path(Path::new(DIR)), GROUP_BYTES + SECTOR_BYTES));
+        assert!(matches!(store.drain().await, Err(StoreError::Damaged { .. })));
+        assert_eq!(disk.read(partial_path(&sample)).unwrap(), []);
+        until_the_log_is_empty(&disk).await;
+        assert_eq!(store.damaged(), [sample.handle]);
+    });
+}
+
+#[test]
+fn an_incomplete_segment_is_not_drained_even_on_request() {
+    with_a_machine(async |machine| {
+        let logged = Logged::write(&machine, false).await;
+        assert!(machine.disk().make_bad_sector(&logged.segment, LAST_GROUP));
+        on(&machine, async |_| {
+            let store = open().await;
+            store.drain().await.unwrap_err();
+            assert_eq!(store.stats().drained_bytes_total, 0);
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_scan_that_a_passing_error_cut_short_is_not_kept() {
+    in_a_process(async |disk| {
+        let (store, sample) = (open_with(never_draining()).await, Sample::small(0));
+        sample.append_each(&store).await;
+        let_upkeep_finish().await;
+        disk.set_out_of_descriptors(true);
+        store.examine_for_seal(sample.handle, u32::MAX).await.unwrap_err();
+        disk.set_out_of_descriptors(false);
+        assert!(disk.make_bad_sector(segments(&disk)[0].path(Path::new(DIR)), SECTOR_BYTES));
+        assert_eq!(store.examine_for_seal(sample.handle, u32::MAX).await, Ok(sample.prefixes[0]));
+        runtime::sleep(Duration::from_secs(20)).await;
+        assert_eq!(store.examine_for_seal(sample.handle, u32::MAX).await, Ok(sample.prefixes[0]));
+        disk.clear_bad_sectors();
+        runtime::sleep(Duration::from_secs(60)).await;
+        assert_eq!(store.examine_for_seal(sample.handle, u32::MAX).await, Ok(sample.whole()));
+    });
+}

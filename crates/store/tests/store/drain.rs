@@ -187,6 +187,26 @@ fn a_flood_of_small_records_keeps_the_log_within_its_number_of_extents() {
 }
 
 #[test]
+fn a_forced_drain_gets_more_of_the_disk_than_readers_do() {
+    in_a_process(async |disk| {
+        let limits =
+            Config { segment_bytes: 100_000, log_bytes: 100_000, transfer_bytes: 1024, ..never_draining() };
+        let (store, cold) = (open_with(limits).await, Sample::new(99, [2000; 10]));
+        cold.copy(&store, LEASED, 10).await.unwrap();
+        disk.set_read_rate(Some(100_000));
+        let scanning = join_all((0..8).map(async |_| {
+            loop {
+                cold.read(&store, LEASED).await.unwrap();
+            }
+        }));
+        let samples = Vec::from_iter((0..4).map(|index| Sample::new(index, [2000; 100])));
+        select(std::pin::pin!(flood(&store, &samples, || ())), scanning).await;
+        let stats = store.stats();
+        assert!(stats.drained_bytes_total > stats.read_bytes_total / 2, "{stats:?}");
+    });
+}
+
+#[test]
 fn steady_appends_are_drained_once_they_are_old() {
     in_a_process(async |disk| {
         let (store, sample) = (open().await, Sample::new(0, [1000; 200]));

@@ -203,3 +203,18 @@ fn a_replica_that_there_is_no_room_to_drain_can_be_deleted() {
         .await;
     });
 }
+
+#[test]
+fn what_a_seal_cuts_off_does_not_take_the_room_that_the_reserve_left_for_the_drain() {
+    in_a_process(async |disk| {
+        let config = Config { segment_bytes: 40_000, reserve_bytes: 5000, ..never_draining() };
+        let (store, sample) = (open_with(config).await, Sample::new(0, [1000; 1000]));
+        sample.append_each(&store).await;
+        runtime::sleep(Duration::from_secs(2)).await;
+        disk.set_capacity(Some(disk.used_bytes()));
+        Sample::small(1).copy(&store, SEALED, 5).await.unwrap_err();
+        until("the reserve is released", || disk.read("/disk/reserve").is_none()).await;
+        assert_eq!(store.adopt(sample.handle, SEALED, sample.prefixes[965]).await, Ok(true));
+        assert_eq!(files_in(&disk, tallyfs_store::QUARANTINE), []);
+    });
+}

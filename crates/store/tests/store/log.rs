@@ -77,6 +77,46 @@ fn a_tail_is_served_from_memory_and_what_is_older_from_the_disk() {
 }
 
 #[test]
+fn a_small_piece_does_not_keep_its_buffer_in_memory_though_a_large_one_is_beside_it() {
+    in_a_process(async |_| {
+        let (store, mut sample) = (open().await, Sample::new(0, [100, 200_000]));
+        let buffer = bytes::Bytes::from([&sample.frames[0][..], &vec![0; 1 << 20]].concat());
+        sample.frames[0] = buffer.slice(..sample.frames[0].len());
+        sample.write(&store, 2).await;
+        sample.frames.clear();
+        assert!(buffer.is_unique());
+    });
+}
+
+#[test]
+fn seals_that_wait_together_read_the_log_in_one_pass() {
+    fn samples() -> Vec<Sample> {
+        (0..50).map(|index| Sample::new(index, [1000; 40])).collect()
+    }
+    across_a_power_cut(
+        async |_| {
+            let store = open_with(Config { segment_bytes: 500_000, ..never_draining() }).await;
+            let samples = samples();
+            for frame in 0..40 {
+                join_all(samples.iter().map(|sample| sample.queue(&store, frame..frame + 1))).await;
+                if frame == 3 {
+                    store.drain().await.unwrap();
+                }
+            }
+        },
+        async |disk| {
+            let (store, samples) = (open_with(never_draining()).await, samples());
+            let before = disk.reads();
+            join_all(samples.iter().map(async |sample| {
+                assert_eq!(store.examine_for_seal(sample.handle, u32::MAX).await, Ok(sample.whole()));
+            }))
+            .await;
+            assert!(disk.reads() - before < 200, "2,000 extents took {} reads", disk.reads() - before);
+        },
+    );
+}
+
+#[test]
 fn a_start_reads_the_indexes_and_only_the_last_segments() {
     const SEGMENT_BYTES: u64 = 100_000;
     fn long() -> Sample {

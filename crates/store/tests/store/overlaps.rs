@@ -1,8 +1,10 @@
 //! Faults and procedures that meet each other, in orders that the whole cluster's simulator seldom draws.
 
 use std::path::Path;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use protocol::messages::heartbeat::DiskHealth;
 use runtime::disk::BLOCK_BYTES;
 use runtime::sleep;
@@ -11,8 +13,8 @@ use tallyfs_store::{CHUNKS, Config};
 
 use crate::sample::{SEALED, Sample, until};
 use crate::simulated::{
-    DIR, across_a_power_cut, files_in, in_a_process, on, open, open_with, segments, until_health_is,
-    whole_path, with_a_machine,
+    DIR, across_a_power_cut, files_in, in_a_process, never_draining, on, open, open_with, segments,
+    until_health_is, whole_path, with_a_machine,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -150,5 +152,25 @@ fn a_replica_is_drained_into_a_new_file_if_its_own_takes_no_write() {
         until("the log is empty", || segments(&disk).is_empty()).await;
         assert_eq!(files_in(&disk, CHUNKS), [(whole_path(&sample, SEALED), sample.bytes(5).len())]);
         assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()));
+    });
+}
+
+#[test]
+fn a_forced_drain_does_not_hold_up_appends_for_a_replica_that_is_being_quarantined() {
+    in_a_process(async |disk| {
+        let config =
+            Config { segment_bytes: 8192, log_bytes: 200_000, transfer_bytes: 1024, ..never_draining() };
+        let (store, doomed) = (open_with(config).await, Sample::new(0, [[100_000; 20], [1000; 20]].concat()));
+        doomed.queue(&store, 0..20).await.unwrap();
+        store.drain().await.unwrap();
+        for frame in 20..40 {
+            doomed.append(&store, frame).await.unwrap();
+        }
+        // The copy reads 2 MB, which takes far longer than to drain the other replica.
+        disk.set_read_rate(Some(10_000));
+        let other = Sample::new(1, [3900; 70]);
+        let (quarantining, appending) = (store.quarantine(doomed.handle), other.append_each(&store));
+        let (quarantining, appending) = (pin!(quarantining), pin!(appending));
+        assert!(matches!(select(quarantining, appending).await, Either::Right(_)));
     });
 }

@@ -170,7 +170,6 @@ async fn deleting_frees_a_replica_and_quarantine_keeps_it_aside() {
     let (store, doomed, unknown) = (open(dir.path()).await, Sample::small(0), Sample::small(1));
     doomed.write(&store, 5).await;
     unknown.write(&store, 5).await;
-    assert_eq!(store.delete_if(doomed.handle, |replica| replica.version < LEASED).await, Ok(false));
     for _ in 0..2 {
         store.delete(doomed.handle).await.unwrap();
         store.quarantine(unknown.handle).await.unwrap();

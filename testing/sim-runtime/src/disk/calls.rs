@@ -16,6 +16,7 @@ use super::directories::{Node, children, key};
 use super::{Hang, State, UNLIMITED_BYTES, Volume, inode};
 use crate::process::LivenessFlag;
 
+const EMFILE: i32 = 24;
 const EIO: i32 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,6 +77,9 @@ impl DiskAccess {
     pub fn open(&self, path: &Path, mode: Mode) -> Io<Arc<dyn File>> {
         let (access, path) = (self.clone(), key(path));
         self.call(move |state| {
+            if state.is_out_of_descriptors {
+                return Err(io::Error::from_raw_os_error(EMFILE));
+            }
             if matches!(mode, Mode::Create | Mode::WriteDirect)
                 && !state.directories.cached.contains_key(&path)
             {
@@ -225,15 +229,22 @@ impl File for OpenFile {
                 fail_if_due(&mut state.failing_reads)?;
                 let contents = inode.lock();
                 let range = contents.within(position, length);
-                if contents.has_bad_sector_in(range.clone()) {
+                let start = range.start - range.start % state.sector_bytes;
+                let fetched = start..range.end.next_multiple_of(state.sector_bytes);
+                if !range.is_empty() && contents.has_bad_sector_in(fetched) {
                     state.bad_sector_errors += 1;
                     return Err(io::Error::from_raw_os_error(EIO));
                 }
+                state.reads += 1;
                 state.bytes_read += range.len() as u64;
                 Ok(if is_direct { contents.uncached(range) } else { contents.cached[range].to_vec() }.into())
             };
             access.perform(Call::Read { bytes }, effect).await
         })
+    }
+
+    fn sector_bytes(&self) -> usize {
+        self.access.volume.0.lock().sector_bytes
     }
 
     fn write_at(&self, position: u64, pieces: Vec<Bytes>) -> Io<()> {

@@ -34,12 +34,16 @@ struct State {
     failing_syncs: u64,
     failing_writes: u64,
     failing_reads: u64,
+    is_out_of_descriptors: bool,
+    /// A read fetches whole sectors of this size.
+    sector_bytes: usize,
     syncs: u64,
     hang: Option<Hang>,
     hung_calls: Vec<HungCall>,
     read_bytes_per_second: Option<u64>,
     /// The true time at which the reads that have begun will all have been transferred.
     reads_end_at: Duration,
+    reads: u64,
     bytes_read: u64,
     bad_sector_errors: u64,
 }
@@ -88,11 +92,14 @@ impl Volume {
             failing_syncs: 0,
             failing_writes: 0,
             failing_reads: 0,
+            is_out_of_descriptors: false,
+            sector_bytes: SECTOR_BYTES,
             syncs: 0,
             hang: None,
             hung_calls: Vec::new(),
             read_bytes_per_second: None,
             reads_end_at: Duration::ZERO,
+            reads: 0,
             bytes_read: 0,
             bad_sector_errors: 0,
         })))
@@ -123,6 +130,16 @@ impl Volume {
 
     pub fn fail_reads(&self, count: u64) {
         self.0.lock().failing_reads = count;
+    }
+
+    /// While this is set, no file can be opened.
+    pub fn set_out_of_descriptors(&self, is_out: bool) {
+        self.0.lock().is_out_of_descriptors = is_out;
+    }
+
+    /// Has a bad sector fail every read within the same block of this size, as it does on a real machine.
+    pub fn set_sector_bytes(&self, bytes: usize) {
+        self.0.lock().sector_bytes = bytes;
     }
 
     /// Calls neither return nor take effect until [`end_hang`](Self::end_hang), including those that have begun.
@@ -186,6 +203,11 @@ impl Volume {
     /// All reads share this rate, first come first served, and the page cache doesn't help them. `None` is no limit.
     pub fn set_read_rate(&self, bytes_per_second: Option<u64>) {
         self.0.lock().read_bytes_per_second = bytes_per_second;
+    }
+
+    /// How many reads have succeeded.
+    pub fn reads(&self) -> u64 {
+        self.0.lock().reads
     }
 
     /// How many bytes reads have returned, whether or not anyone still waited for them.
