@@ -42,7 +42,7 @@ that hold up nobody. The gain is small, since a sender can still stop one byte f
 A real replica in each model state would have put three heap-allocated queues in each of ten million states. But a real replica has only a few dozen states in so short a log. The model finds them all once,
 and a state holds the number of one. The commit mark and the answer to a read are functions of what the primary has heard, so a real `Inflights` and a real `Shard` are told that afresh.
 The model visits 10,487,726 states of freshness and 8,958,085 of repair, where its own copies gave 10.5 and 9.0 million, and all 15 shortcuts still break a promise.
-It doesn't drive the sequencer, hand-overs or failed syncs. The transcripts and the simulator do.
+So does a real `Inflights` that is edited to commit on two syncs. The model doesn't drive the sequencer, hand-overs or failed syncs. The transcripts and the simulator do.
 
 ## Threads
 
