@@ -102,7 +102,7 @@ pub(crate) enum Damage {
 /// What the format allows damage to one place of a chunkserver's disk to cost.
 pub(crate) enum Loss {
     Replicas(BTreeSet<Handle>),
-    /// A table may be unreadable with no other to repeat it, so no partial replica can say where it ends.
+    /// Any partial replica may be affected. So it is if a table is unreadable and no other repeats it.
     Server,
 }
 
@@ -116,7 +116,8 @@ impl Loss {
         let start = position / bytes * bytes;
         let is_hit = |offsets: Range<usize>| offsets.start < start + bytes && start < offsets.end;
 
-        let durable = disk.with_durable(path, |bytes| tables(id, bytes)).unwrap_or_default();
+        // Until its new name is durable, a segment that is to be used again may come back with its old extents.
+        let Some(durable) = disk.with_durable(path, |bytes| tables(id, bytes)) else { return Self::Server };
         let is_sound = |offset: u32| {
             let table = durable.iter().find(|table| table.offset == offset);
             table.is_some_and(|table| !disk.has_bad_sector_in(path, offsets_of(table)))

@@ -179,6 +179,8 @@ fn restart_slowly(cluster: &Cluster) {
 fn rereading_after_a_restart_queues_one_piece_at_a_time() {
     tell_on(small_pieces, async |cluster, client| {
         fill(cluster, &client, 30, 10).await;
+        // A start reads the log in pieces of its own, before there is any append to delay.
+        wait_for_drain().await;
         restart_slowly(cluster);
         sleep(10 * SECOND).await;
         let (server, slow) = (&cluster.servers[0], disk(&cluster.servers[0]));
