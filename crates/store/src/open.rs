@@ -3,7 +3,7 @@
 //! No replica is read, and none is cut. A tail may be unconfirmed or may be all that is left of acknowledged records, and
 //! only a seal can say which (S11).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use runtime::disk::{self, Entry, File, Mode};
 use crate::disk::{Disk, State, remove_leftover};
 use crate::identity::Identity;
 use crate::layout::{CHUNKS, IDENTITY, INCOMING, LOCK, LOG, QUARANTINE, RESERVE, ReplicaName, SegmentId};
+use crate::log::Recovered;
 use crate::state::{Damage, Log, Replicas, Segment, Stage};
 use crate::{Config, OpenError, log, quarantine, upkeep};
 
@@ -36,6 +37,8 @@ pub struct Contents {
     /// Files that hold nothing of any replica.
     leftovers: Vec<PathBuf>,
     damaged_indexes: Vec<PathBuf>,
+    /// The partial replicas that a seal has cut short of their extents.
+    cut: BTreeSet<ReplicaName>,
     /// The older of two files for one chunk, which a crash can leave.
     superseded: Vec<ReplicaName>,
 }
@@ -63,12 +66,17 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     }
 
     let space = disk::space(dir).await.map_err(failed)?;
-    let Contents { replicas, mut log, has_rot, leftovers, damaged_indexes, superseded } =
+    let Contents { replicas, mut log, has_rot, leftovers, damaged_indexes, cut, superseded } =
         read_contents(dir).await.map_err(failed)?;
     // An index lacks the appends that were never confirmed. Now that they may be sealed, it must never read again.
     for path in damaged_indexes {
         disk::remove(&path).await.map_err(failed)?;
         disk::sync_dir(&dir.join(LOG)).await.map_err(failed)?;
+    }
+    // The last process may have died before it synced a cut. The log is about to let go of what lay beyond it.
+    for name in cut {
+        let file = disk::open(&name.path(dir), Mode::Update).await.map_err(failed)?;
+        file.sync().await.map_err(failed)?;
     }
     log.segment_bytes = config.segment_bytes_on(space);
     let mut state = State::new(identity, replicas, log, space, &config, runtime::now());
@@ -98,22 +106,23 @@ pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
         has_rot: false,
         leftovers: Vec::new(),
         damaged_indexes: Vec::new(),
+        cut: BTreeSet::new(),
         superseded: Vec::new(),
     };
     let file_lengths = contents.find_files(dir).await?;
-    contents.find_extents(dir).await?;
-    let last_incomplete =
-        contents.log.all().filter(|it| it.stage == Stage::Incomplete).map(|it| it.id.number).max();
+    let last_lacking_table = contents.find_extents(dir).await?;
     for (name, file_bytes) in file_lengths.into_iter().filter(|(name, _)| !name.is_whole) {
         let replica = contents.replicas.get_mut(name.handle).expect("each file has been entered");
         let began_in =
             replica.extents().first().filter(|first| first.position == 0).map(|first| first.segment);
-        replica.may_be_short = last_incomplete.is_some_and(|last| began_in.is_none_or(|began| began <= last));
+        if last_lacking_table.is_some_and(|last| began_in.is_none_or(|began| began <= last)) {
+            replica.hidden_end = u32::MAX;
+        }
         replica.gap = replica.find_gap(file_bytes);
         if replica.gap.is_some() {
             runtime::cover("a start found a gap in a replica");
             contents.replicas.note_damage(name.handle, Damage::Unverifiable);
-        } else if replica.length == 0 && !replica.may_be_short && name == ReplicaName::first(name.handle) {
+        } else if replica.length == 0 && !replica.may_be_short() && name == ReplicaName::first(name.handle) {
             contents.replicas.remove(name.handle, &mut contents.log);
             contents.leftovers.push(name.path(dir));
         }
@@ -143,7 +152,8 @@ impl Contents {
         Ok(newest)
     }
 
-    async fn find_extents(&mut self, dir: &Path) -> io::Result<()> {
+    /// Returns the number of the last segment that lacks a table.
+    async fn find_extents(&mut self, dir: &Path) -> io::Result<Option<u32>> {
         let entries = disk::list(&dir.join(LOG)).await?;
         let mut segments = BTreeMap::new();
         for entry in &entries {
@@ -160,32 +170,42 @@ impl Contents {
                 self.leftovers.push(id.index_path(dir));
             }
         }
-        let indexes =
-            stream::iter(segments.into_values()).map(async |it| (it, log::read_index(dir, it.0).await));
-        let mut indexes = indexes.buffered(CONCURRENT_INDEX_READS);
+        let read_index = |(id, bytes)| {
+            let dir = dir.to_owned();
+            runtime::on_disk_thread(async move { ((id, bytes), log::read_index(&dir, id).await) })
+        };
+        let mut indexes =
+            stream::iter(segments.into_values()).map(read_index).buffered(CONCURRENT_INDEX_READS);
+        let mut last_lacking_table = None;
         while let Some(((id, bytes), index)) = indexes.next().await {
-            let (stage, extents) = match index {
-                Some(extents) => (Stage::Indexed, extents),
+            let (stage, recovered) = match index {
+                Some(extents) => (Stage::Indexed, Recovered { extents, ..Recovered::default() }),
                 None => {
                     if entries.iter().any(|entry| id.index_path(dir).ends_with(&entry.name)) {
                         self.damaged_indexes.push(id.index_path(dir));
                     }
                     let recovered = log::read_segment(dir, id).await?;
-                    self.has_rot |= recovered.has_rot || recovered.is_incomplete;
-                    (
-                        if recovered.is_incomplete { Stage::Incomplete } else { Stage::Closed },
-                        recovered.extents,
-                    )
+                    (if recovered.is_incomplete() { Stage::Incomplete } else { Stage::Closed }, recovered)
                 }
             };
+            self.has_rot |= recovered.has_rot || recovered.is_incomplete();
+            last_lacking_table = recovered.lacks_table.then_some(id.number).or(last_lacking_table);
             self.log.insert(Segment::found(dir, id, stage, bytes, runtime::now()));
-            for (handle, extent) in extents {
+            for (handle, extent) in recovered.extents {
                 if let Some(replica) = self.replicas.get_mut(handle) {
                     replica.recover(extent, &mut self.log);
+                    if !replica.name.is_whole && extent.end() > replica.length {
+                        self.cut.insert(replica.name);
+                    }
+                }
+            }
+            for (handle, extent) in recovered.unverifiable {
+                if let Some(replica) = self.replicas.get_mut(handle).filter(|it| !it.name.is_whole) {
+                    replica.hidden_end = replica.hidden_end.max(extent.end());
                 }
             }
         }
-        Ok(())
+        Ok(last_lacking_table)
     }
 }
 

@@ -9,7 +9,7 @@ use crate::disk::{Disk, ReplicaGuard};
 use crate::layout::ReplicaName;
 use crate::read::Source;
 use crate::receive::Draft;
-use crate::scan::{reread_log_for, scan};
+use crate::scan::{reread_log_for, scan, scan_for_seal};
 use crate::state::{Class, Damage, VERIFIED_LIFETIME, Verified};
 use crate::{StoreError, quarantine};
 
@@ -26,7 +26,7 @@ pub async fn adopt(
     if version < name.version {
         return Ok(false);
     }
-    let hidden = reread_log_for(&disk, handle).await.err();
+    let hidden = reread_log_for(&disk, handle, 0).await.err();
     if !begins_with(&disk, &guard, sealed).await? {
         runtime::cover("a replica didn't match its seal");
         let mut state = disk.state();
@@ -45,7 +45,7 @@ pub async fn adopt(
             return Err(error);
         }
         draft.install(&guard, version, sealed.length).await?;
-    } else {
+    } else if !is_settled(&disk, name, version, sealed) {
         cut_and_rename(&disk, &guard, ReplicaName { version, ..name }, sealed.length).await?;
     }
     disk.change(|state| {
@@ -62,6 +62,17 @@ pub async fn adopt(
         state.replicas.clear_damage(handle, Damage::Mismatched);
     });
     Ok(true)
+}
+
+/// Whether a whole replica is durable as sealed already, as one that repair takes back usually is. A padded chunk is never cut,
+/// and any other has a later version only once its cut has been synced.
+fn is_settled(disk: &Disk, name: ReplicaName, version: Version, sealed: ChunkDigest) -> bool {
+    let (state, handle) = (disk.state(), name.handle);
+    let is_unchanged = state.replicas.get(handle).is_some_and(|replica| {
+        replica.version == version && replica.length == sealed.length && !replica.is_being_removed
+    });
+    let is_final = sealed.padded || version > handle.lease.version;
+    name.is_whole && is_unchanged && is_final && !state.replicas.is_damaged(handle)
 }
 
 /// Whether the replica's frames begin with exactly `sealed`. It reads only what hasn't lately been verified.
@@ -82,12 +93,12 @@ async fn begins_with(
     // Each step of a digest can be undone. So if the frames past the seal lead from it to what was verified, the frames
     // before it add up to the seal.
     if let Some(verified) = verified.filter(|verified| verified.length >= sealed.length)
-        && scan(disk, handle, sealed, verified.length, Class::Tail, Source::Cache).await.digest == verified
+        && scan(disk, handle, sealed, verified.length, Class::Tail, Source::Cache).await.digest() == verified
     {
         return Ok(true);
     }
-    let scan = scan(disk, handle, ChunkDigest::default(), sealed.length, Class::Tail, Source::Drive).await;
-    if scan.digest == sealed { Ok(true) } else { scan.unless_unreadable().map(|_| false) }
+    let scan = scan_for_seal(disk, guard, sealed.length).await;
+    if scan.digest() == sealed { Ok(true) } else { scan.unless_unreadable().map(|_| false) }
 }
 
 /// A sealed replica's length is its file's, whatever the log has. So the file is cut, or lengthened with a hole that the
@@ -102,7 +113,7 @@ async fn cut_and_rename(
         let (replica, _) = state.locked_replica(guard.handle);
         replica.cut(length);
         // A part of the log that reads again must not lengthen it from here on.
-        replica.may_be_short = false;
+        replica.hidden_end = 0;
         replica.name
     });
     let path = name.path(&disk.dir);

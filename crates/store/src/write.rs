@@ -152,7 +152,7 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
             let closed = state.log.next_to_index().map(|it| (it.id, it.path.clone(), state.extents_in(it)));
             (dead.is_some() || closed.is_some()).then_some((dead, closed))
         };
-        let (dead, closed) = disk.until_work(poll).await;
+        let (dead, closed) = disk.until_log_work(poll).await;
         if let Some(dead) = dead {
             remove_leftover(&dead.path).await;
             remove_leftover(&dead.id.index_path(&disk.dir)).await;
@@ -174,5 +174,10 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
 async fn write_index(disk: &Disk, id: SegmentId, table: Table) -> io::Result<()> {
     let file = disk::open(&id.index_path(&disk.dir), Mode::Create).await?;
     file.write_at(0, vec![table.encode(id).into()]).await?;
-    file.sync().await
+    file.sync().await?;
+    // If another index is waiting, its sync of the directory will do for both.
+    if disk.state().log.all().any(|it| it.stage == Stage::Closed && it.id != id) {
+        return Ok(());
+    }
+    disk::sync_dir(&disk.dir.join(LOG)).await
 }
