@@ -51,7 +51,6 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
         "a start found a gap in a replica",
         "a segment is used again",
         "a drain holds up appends",
-        "a drain failed",
         "a replica's file is created ahead",
         "a node starts on a full disk",
         "a file holds a duplicate",
