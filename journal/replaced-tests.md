@@ -687,3 +687,10 @@ The simulated disk's files are now sparse, as they are on every file system that
 so either sync is enough there, and no test can miss the first.
 | `rereading_after_a_restart_queues_one_piece_at_a_time`, a second time | Its first port cut the power with the chunks in the log, and failed once a start was still reading a segment when the test looked. The chunks are now drained first, as they were in their files before the log | The same limit, on the same scans. A start's own reads of the log, of up to 4 MiB, come before it serves, and aren't limited |
 | The loss budget, after one seed of a sweep with only disk faults | Rot in a segment that had just been renamed for reuse counted as nothing. Its durable name was still the old one, under which the rotten byte lay over a replica | The budget was wrong, and now counts the server. The checker is unchanged |
+
+## The drain that waits for no lock
+
+| Test | What changed | Why it is as strict |
+|---|---|---|
+| The mutant `drain-behind-a-closing-replica` | Its code is gone. It now has the drain wait until no replica is locked | The same test catches it |
+| `deleting_frees_a_replica_and_quarantine_keeps_it_aside` | It no longer calls `delete_if` | That call has been removed, since only this test used it |
