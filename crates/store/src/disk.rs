@@ -115,10 +115,11 @@ impl Disk {
     /// Changes the state, and wakes those whom the state says that the change concerns.
     pub fn step<T>(&self, step: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state();
+        let had_outcomes = !state.appended.is_empty();
         let outcome = step(&mut state);
         let has_news = mem::take(&mut state.has_news);
         let has_work = has_news && !state.is_at_rest();
-        let has_outcomes = !state.appended.is_empty();
+        let has_first_outcome = !had_outcomes && !state.appended.is_empty();
         drop(state);
         if has_news {
             self.news.notify_waiters();
@@ -126,7 +127,7 @@ impl Disk {
         if has_work {
             self.work.notify_waiters();
         }
-        if has_outcomes {
+        if has_first_outcome {
             self.appended.notify_one();
         }
         outcome
