@@ -8,6 +8,7 @@
 //! [`wide`] is a second model, of a design that is not built: a file with several leases open at once.
 
 mod log;
+pub mod order;
 mod promises;
 mod state;
 mod steps;
