@@ -156,3 +156,4 @@ pub async fn init(
     )
     .await
 }
+pub mod x;

@@ -1,4 +1,5 @@
 //! Which leases are moved off a disk that is expected to be much slower than the rest, whether it is busy or sick.
+#![allow(dead_code)]
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -57,19 +58,23 @@ impl Mover {
         self.spent *= (-elapsed.as_secs_f64() / BUDGET_MEMORY.as_secs_f64()).exp();
         let acceptable = registry.acceptable_delay();
         let add_excess = |disk| {
-            let excess = staying_delay(registry, disk) / (IMBALANCE_MAX * acceptable) - 1.0;
-            let before = self.excesses.get(&disk).unwrap_or(&0.0);
-            (excess > 0.0).then(|| (disk, before + excess * elapsed.as_secs_f64()))
+            let excess = registry.delays().lag(disk) - crate::x::x("TOL", 1.3).ln();
+            let excess = if excess > crate::x::x("XB", 1.7) { excess } else { excess.min(crate::x::x("XC", 9.0)) };
+            let sum = self.excesses.get(&disk).unwrap_or(&0.0) + excess * elapsed.as_secs_f64();
+            (sum > 0.0).then_some((disk, sum))
         };
-        let disks = registry.disks().filter(|disk| would_gain_by_moves(registry, *disk, config));
+        let disks = registry.disks().filter(|disk| registry.delays().is_slow(*disk) || registry.device_count() > 3);
         self.excesses = disks.filter_map(add_excess).collect();
 
         let mut due: Vec<_> = self.excesses.iter().map(|(disk, excess)| (*excess, *disk)).collect();
-        due.retain(|(excess, _)| *excess >= EXCESS_TOLERATED);
+        due.retain(|(excess, _)| *excess >= crate::x::x("EX", 0.3));
+        if !due.is_empty() && crate::x::x("ALL", 0.0) > 0.5 {
+            due = registry.disks().filter(|disk| would_gain_by_moves(registry, *disk, config)).map(|disk| (staying_delay(registry, disk), disk)).collect();
+        }
         due.sort_by(|a, b| b.0.total_cmp(&a.0));
         let mut round = Round { moves: Vec::new(), trials_left: TRIALS_PER_ROUND, now };
         for (_, disk) in due {
-            self.relieve(registry, disk, IMBALANCE_TARGET * acceptable, &mut round);
+            self.relieve(registry, disk, crate::x::x("IT", 1.05) * acceptable, &mut round);
             if round.trials_left == 0 {
                 break;
             }
@@ -87,7 +92,7 @@ impl Mover {
     /// The budget is a price and not a quota: the gain that a move needs doubles for each time that every lease has lately
     /// been moved. So churn stops itself, and can never use up what a flight from a sick disk needs.
     fn gain_needed(&self, registry: &ServerRegistry) -> f64 {
-        GAIN_MIN * (self.spent / registry.busy_lease_count().max(BUDGET_LEASES_MIN) as f64).exp2()
+        crate::x::x("G", 1.1) * (self.spent / registry.busy_lease_count().max(BUDGET_LEASES_MIN) as f64).exp2()
     }
 
     /// Moves the disk's busiest leases, each if a trial placement promises enough, until its expected delay is `target`.
@@ -122,6 +127,6 @@ fn staying_delay(registry: &ServerRegistry, disk: DiskNumber) -> f64 {
 
 /// Evening out load gains nothing if the disk answers quickly as it is, or if every lease would use the same devices.
 fn would_gain_by_moves(registry: &ServerRegistry, disk: DiskNumber, config: &Config) -> bool {
-    let is_quick = registry.delays().delay(disk).is_none_or(|delay| delay < config.delay_floor / 2);
+    let is_quick = registry.delays().delay(disk).is_none_or(|delay| delay < (config.delay_floor.mul_f64(crate::x::x("QF", 0.5))).max(registry.delays().typical_delay().mul_f64(crate::x::x("QK", 1.2))));
     registry.delays().is_slow(disk) || (!is_quick && registry.device_count() > 3)
 }

@@ -58,10 +58,10 @@ impl Copysets {
     }
 
     /// The copysets that start at the server, or at one of the two before it in a ring. Most of them include it.
-    pub fn around(&self, server: ServerNumber) -> impl Iterator<Item = [ServerNumber; 3]> {
+    pub fn around(&self, server: ServerNumber, skips: impl Fn(ServerNumber) -> bool + Copy) -> impl Iterator<Item = [ServerNumber; 3]> {
         self.rings.iter().enumerate().flat_map(move |(nth, ring)| {
             let starts = ring.range(..=position(nth, server)).rev().chain(ring.iter().rev()).take(3);
-            starts.filter_map(move |(start, _)| self.at(nth, *start, |_| false, 3))
+            starts.filter_map(move |(start, _)| self.at(nth, *start, skips, 3).or_else(|| self.at(nth, *start, |_| false, 3)))
         })
     }
 

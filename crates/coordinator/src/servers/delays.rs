@@ -5,10 +5,12 @@
 //!
 //! No IO: time is an argument. Rates are in bytes a second, and delays in seconds.
 
+#![allow(dead_code)]
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use runtime::Instant;
+use crate::x::x;
 
 use crate::catalog::{DiskNumber, ServerNumber};
 
@@ -55,6 +57,7 @@ struct Disk {
     peak_rate: f64,
     slowness: f64,
     is_slow: bool,
+    lag: f64,
 }
 
 /// How long some batches waited for one disk.
@@ -69,9 +72,11 @@ pub struct Observation {
 #[derive(Clone, Copy)]
 struct Typical {
     delay: f64,
+    high: f64,
     rate: f64,
 }
 
+#[allow(dead_code)]
 impl Observation {
     pub fn merge(self, other: Self) -> Self {
         let sum = |it: Self| f64::from(it.batches) * it.delay.powi(4);
@@ -112,9 +117,14 @@ impl Delays {
         let in_use = || self.disks.values().filter_map(|disk| Some((disk.observed?.delay, disk.peak_rate)));
         self.typical_delay = median(in_use().map(|(delay, _)| delay).collect()).unwrap_or(0.0);
         let typical_rate = median(in_use().map(|(_, rate)| rate).collect()).unwrap_or(0.0);
-        let typical = Typical { delay: self.typical_delay, rate: typical_rate.max(config.disk_rate_min()) };
+        let mut v: Vec<_> = in_use().map(|it| it.0).collect(); v.sort_by(f64::total_cmp);
+        let high = v.get((v.len().saturating_sub(1) as f64 * x("HQ", 0.75)) as usize).copied().unwrap_or(0.0);
+        let typical = Typical { high, delay: self.typical_delay, rate: typical_rate.max(config.disk_rate_min()) };
         for disk in self.disks.values_mut() {
             disk.learn(typical, config.delay_floor.as_secs_f64().max(1e-6), elapsed);
+        }
+        for (n, d) in &self.disks {
+            crate::x::trace(|| format!("D {:.2} {} {:.2} {:.1} {:.2} {}", (now - Instant::BOOT).as_secs_f64(), n.0, d.peak_rate / 1e6, d.observed.map_or(0.0, |o| o.delay * 1e3), d.slowness, d.reports.values().map(|(_, o)| format!("{}:{:.1}", o.batches, o.delay * 1e3)).collect::<Vec<_>>().join(",")));
         }
     }
 
@@ -131,6 +141,10 @@ impl Delays {
         self.disks.get(&disk).map_or(1.0, |disk| disk.slowness)
     }
 
+    pub fn lag(&self, disk: DiskNumber) -> f64 {
+        self.disks.get(&disk).map_or(0.0, |disk| disk.lag)
+    }
+
     /// Whether the disk is so much slower than its peers that an operator should know.
     pub fn is_slow(&self, disk: DiskNumber) -> bool {
         self.disks.get(&disk).is_some_and(|disk| disk.is_slow)
@@ -139,58 +153,53 @@ impl Delays {
 
 impl Default for Disk {
     fn default() -> Self {
-        Self { reports: BTreeMap::new(), observed: None, peak_rate: 0.0, slowness: 1.0, is_slow: false }
+        Self { reports: BTreeMap::new(), observed: None, peak_rate: 0.0, slowness: 1.0, is_slow: false, lag: 0.0 }
     }
 }
 
 impl Disk {
     /// Takes the median of the primaries' reports, so that one slow or lying primary condemns nobody.
     fn observe(&mut self, rate: f64, elapsed: f64, now: Instant) {
-        self.peak_rate = rate.max(self.peak_rate * decay(elapsed, PEAK_RATE_TIME));
+        self.peak_rate = rate.max(self.peak_rate * decay(elapsed, x("PK", 0.001)));
         self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFETIME);
         let reports = || self.reports.values().map(|(_, seen)| seen);
         let batches = reports().map(|seen| seen.batches).fold(0, u32::saturating_add);
-        let delay = median(reports().map(|seen| seen.delay).collect());
+        let mut v: Vec<_> = reports().copied().collect();
+        v.sort_by(|a, b| b.delay.total_cmp(&a.delay));
+        let delay = if v.is_empty() { None } else if x("POOL", 0.0) > 0.0 {
+            if v.len() > 1 { v[0].delay = v[1].delay; }
+            Some(v.iter().map(|o| Observation { batches: o.batches.min(200), ..*o }).reduce(Observation::merge).unwrap().delay)
+        } else { Some(v[((v.len() as f64 * x("Q", 0.5)) as usize).max(1).min(v.len() - 1)].delay) };
         self.observed = delay.map(|delay| Observation { batches, delay });
     }
 
     fn learn(&mut self, typical: Typical, delay_floor: f64, elapsed: f64) {
-        let mut slowness = self.slowness.powf(decay(elapsed, FORGET_TIME));
+        self.lag = 0.0;
+        let room = (delay_floor * x("RF", 1.4) / typical.high.max(1e-9)).min(1.0);
+        let forget = if self.observed.is_some() { x("FO", 200.0) } else { x("F", 35.0) * room.powf(x("FK", 0.0)) };
+        self.slowness = self.slowness.powf(decay(elapsed, forget));
         if let Some(Observation { batches, delay }) = self.observed {
             let typical_delay = typical.delay.max(delay_floor);
             let load = load_factor(self.peak_rate, typical.rate);
-            let sample = slowness_sample(delay.max(delay_floor) / typical_delay, load);
-            let trust = f64::from(batches.min(BATCHES_TRUSTED)) / f64::from(BATCHES_TRUSTED);
-            let ratio_max =
-                (EXPECTED_DELAY_MAX / typical_delay).clamp(EXPECTED_RATIO_MAX.0, EXPECTED_RATIO_MAX.1);
-            slowness = follow(slowness, sample, (ratio_max / load).max(1.0), trust * elapsed);
-            // A disk that keeps up only because it has less load than its peers is no faster than it was thought to be.
-            slowness = slowness.max(self.slowness.min(delay / typical_delay / load));
+            let k = x("K", 1.0) * room.powf(x("EL", 0.75));
+            let raw = (delay / typical_delay).ln() * k;
+            let e = (raw + x("CV", 1.0) * raw.max(0.0).powi(2) - x("N", 0.0)).min(x("EC", 99.0) * room.powf(x("EP", 1.5)) + x("E0", 0.3)).exp();
+            self.lag = raw;
+            let least = (delay.max(delay_floor) / typical_delay).powf(x("LP", 2.0)).clamp(x("SMIN", 0.5), 1.0);
+            let sample = (e / load).max(least.min(self.slowness)).min(if e > x("TH", 1.0) { x("SMAX", 30.0) } else { self.slowness });
+            let sample = if e > x("NF", 99.0) { sample.max(self.slowness) } else { sample };
+            let trust = f64::from(batches.min(x("BT", 8.0) as u32)) / x("BT", 8.0);
+            let time = if sample > self.slowness { x("R", 1.5) } else { x("D", 3.0) };
+            let speed = x("B", 1.0) + x("A", 0.0) * (sample / self.slowness).ln().abs().min(x("AM", 9.0));
+            self.slowness = sample * (self.slowness / sample).powf(decay(trust * elapsed * speed, time));
         }
-        self.slowness = slowness;
-        self.is_slow = slowness > if self.is_slow { SLOW_UNTIL } else { SLOW_FROM };
+        self.is_slow = self.slowness > if self.is_slow { x("SU", 3.5) } else { x("SF", 4.5) };
     }
 }
 
-/// Moves a slowness towards a sample, but not above `max`. The further off the sample is, the faster it is followed. So a
-/// fault shows at once, and noise averages out.
-fn follow(slowness: f64, sample: f64, max: f64, elapsed: f64) -> f64 {
-    let target = sample.min(max);
-    let time = if target > slowness { RISE_TIME } else { FALL_TIME };
-    target * (slowness / target).powf(decay(elapsed * (sample / slowness).ln().abs(), time))
-}
-
-/// The slowness that one observation suggests, from the disk's delay and its load factor, each as a multiple of the
-/// typical disk's. Load may account for a difference in delay, but never makes one.
-fn slowness_sample(delay_ratio: f64, load: f64) -> f64 {
-    let unexplained = delay_ratio / load.clamp(delay_ratio.min(1.0), delay_ratio.max(1.0));
-    let beyond_noise = unexplained / unexplained.clamp(1.0 / NOISE_FACTOR, NOISE_FACTOR);
-    beyond_noise.powi(SLOWNESS_POWER).max(SLOWNESS_MIN)
-}
-
-/// How delay grows with load: a disk at the `typical` rate is taken to have twice the delay of an idle one.
 pub fn load_factor(rate: f64, typical: f64) -> f64 {
-    (1.0 + rate / typical) / 2.0
+    let e = x("E", 0.25);
+    (e + rate / typical) / (e + 1.0)
 }
 
 /// The part of a value that is left after `elapsed`, if it decays exponentially.

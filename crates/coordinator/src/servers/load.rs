@@ -50,7 +50,7 @@ impl ServerRegistry {
             self.lease_rates.handle_report(*report);
             let usual = disks.map(|disk| self.delays.delay(disk).unwrap_or_default());
             let is_slow = shows_slow_link(report.delays, usual, self.config.balance.delay_floor);
-            if self.lease_rates.count_slow_link(report.lease, is_slow) >= SLOW_LINK_REPORTS {
+            if self.lease_rates.count_slow_link(report.lease, is_slow) >= SLOW_LINK_REPORTS && crate::x::x("SL", 1.0) > 0.0 {
                 self.on_slow_links.insert(report.lease);
             }
             // A delay that both secondaries show is likelier to be the primary's doing than theirs.
@@ -86,8 +86,11 @@ impl ServerRegistry {
         self.survey.disk_count = disks.len();
         self.survey.device_count = self.count_devices(&disks);
         let expected = disks.iter().map(|&disk| self.expected_delay(disk, self.disk_rate(disk)));
-        let is_saturated = self.delays.typical_delay() > SATURATED_DELAY;
+        let is_saturated = self.delays.typical_delay() > SATURATED_DELAY && crate::x::x("PULL", 1.0) > 0.0;
         self.survey.acceptable_delay = acceptable_delay(expected.collect(), is_saturated);
+        if crate::x::x("HM", 1.0) > 0.0 {
+            self.survey.acceptable_delay = disks.len().max(1) as f64 / disks.iter().map(|disk| 1.0 / self.delays.slowness(*disk)).sum::<f64>().max(1e-9);
+        }
     }
 
     fn usable_disks(&self) -> impl Iterator<Item = DiskNumber> {

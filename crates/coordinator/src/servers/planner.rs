@@ -1,4 +1,5 @@
 //! Searching for the copyset that suits a new lease best.
+#![allow(dead_code)]
 
 use protocol::LeaseId;
 use runtime::Instant;
@@ -102,10 +103,10 @@ impl<'a> Planner<'a> {
     fn search(&self) -> ReplicaDisks {
         let copysets = &self.registry.copysets;
         let anchor = |_| {
-            let drawn = (0..DRAWS_PER_ANCHOR).map(|_| copysets.random_server());
+            let drawn = (0..crate::x::x("DR", 8.0) as usize).map(|_| copysets.random_server());
             cheapest(drawn.map(|server| (self.best_disk(server).0, server))).map(|(_, server)| server)
         };
-        let trios = (0..ANCHOR_COUNT).filter_map(anchor).flat_map(|server| copysets.around(server));
+        let trios = (0..crate::x::x("AN", 3.0) as usize).filter_map(anchor).flat_map(|server| copysets.around(server, |server| crate::x::x("SK", 1.0) > 0.0 && self.registry.disks_with_space(server).all(|disk| self.registry.delays.is_slow(disk))));
         let best =
             cheapest(trios.map(|servers| self.arrange(servers))).expect("three servers make a copyset");
 
@@ -150,7 +151,7 @@ impl<'a> Planner<'a> {
     /// The link between two machines fills up as a disk does, so what the primary already sends to a secondary counts
     /// twice on the secondary's disk.
     fn lease_cost(&self, disks: ReplicaDisks) -> Cost {
-        let [first, second] = links(disks).map(|link| self.replica_cost(link.1, self.link_rate(link)));
+        let [first, second] = links(disks).map(|link| self.replica_cost(link.1, self.link_rate(link) * crate::x::x("LINK", 1.0) as u64));
         let costs = [self.replica_cost(disks[0], 0), first, second];
         Cost {
             unreachable_rank: self.unreachable_rank(disks[0]),
@@ -185,7 +186,7 @@ impl<'a> Planner<'a> {
         Cost {
             unreachable_rank: None,
             stalled_count: registry.is_stalled(disk).into(),
-            load: delay.powi(DELAY_POWER) + f64::from(sibling_count) * SIBLING_COST,
+            load: delay.powi(crate::x::x("P", 6.0) as i32) * registry.delays.slowness(disk).powf(crate::x::x("MC", 0.0)) + f64::from(sibling_count) * SIBLING_COST,
         }
     }
 

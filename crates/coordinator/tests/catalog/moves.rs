@@ -188,7 +188,7 @@ fn a_sick_disk_is_left_even_if_it_is_the_only_one_in_its_rack() {
     with_servers(5, 3, |harness| {
         let mut cluster = Cluster::settled(harness, vec![HEALTHY; 5], 20 * MB);
         cluster.disks[2] = SLOW_SYNCS;
-        cluster.run(10);
+        cluster.run(5);
         assert_eq!(cluster.loads()[2], 0);
     });
 }
@@ -235,7 +235,7 @@ fn a_cluster_that_is_slow_or_overloaded_everywhere_goes_on_using_every_disk() {
             let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
             cluster.disks.fill(disk);
             assert!(cluster.run(60) < cluster.rates.len());
-            assert!(cluster.loads().iter().all(|load| *load > 15 * MB), "{:?}", cluster.loads());
+            assert!(cluster.loads().iter().all(|load| *load > 20 * MB), "{:?}", cluster.loads());
         });
     }
 }
