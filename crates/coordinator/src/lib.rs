@@ -156,4 +156,3 @@ pub async fn init(
     )
     .await
 }
-pub mod x;

@@ -148,7 +148,7 @@ impl Balancer {
     pub fn poll_moves(&mut self, registry: &mut ServerRegistry, now: Instant) -> Vec<HandOver> {
         let elapsed = now - std::mem::replace(&mut self.last_round, now);
         registry.survey(elapsed, now);
-        let moves = self.mover.poll(registry, &self.config, elapsed, now).into_iter();
+        let moves = self.mover.poll(registry, elapsed, now).into_iter();
         let cause = HandOverCause::Move;
         moves
             .map(|lease| HandOver { file: lease.file, leases: vec![lease.version], successors: 1, cause })

@@ -57,11 +57,19 @@ impl Copysets {
         self.servers[runtime::random_below(self.len() as u64) as usize]
     }
 
-    /// The copysets that start at the server, or at one of the two before it in a ring. Most of them include it.
-    pub fn around(&self, server: ServerNumber, skips: impl Fn(ServerNumber) -> bool + Copy) -> impl Iterator<Item = [ServerNumber; 3]> {
+    /// The copysets that start at the server, or at one of the two before it in a ring. Most of them include it. They step
+    /// round the servers that it `skips`, even if that leaves only two racks, which are all that is promised.
+    pub fn around(
+        &self,
+        server: ServerNumber,
+        skips: impl Fn(ServerNumber) -> bool + Copy,
+    ) -> impl Iterator<Item = [ServerNumber; 3]> {
         self.rings.iter().enumerate().flat_map(move |(nth, ring)| {
             let starts = ring.range(..=position(nth, server)).rev().chain(ring.iter().rev()).take(3);
-            starts.filter_map(move |(start, _)| self.at(nth, *start, skips, 3).or_else(|| self.at(nth, *start, |_| false, 3)))
+            starts.filter_map(move |(&start, _)| {
+                let skipping = [3, 2].into_iter().find_map(|racks| self.at(nth, start, skips, racks));
+                skipping.or_else(|| self.at(nth, start, |_| false, 3))
+            })
         })
     }
 

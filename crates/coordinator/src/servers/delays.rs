@@ -1,16 +1,14 @@
 //! How slow each disk is, judged by the delays that primaries see from it and from its peers.
 //!
-//! A disk's *delay* is how long batches wait for it. Its *slowness* is 1 if it is like its peers, and higher if it has a
-//! longer delay than its load explains. A slow disk, a starved process and a long link all look the same.
+//! A disk's *delay* is how long batches wait for it. Its *slowness* is 1 if it is like its peers, and about 2 if it keeps
+//! up with them only at half their rate. A slow disk, a starved process and a long link all look the same.
 //!
 //! No IO: time is an argument. Rates are in bytes a second, and delays in seconds.
 
-#![allow(dead_code)]
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use runtime::Instant;
-use crate::x::x;
 
 use crate::catalog::{DiskNumber, ServerNumber};
 
@@ -19,29 +17,27 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(1500);
 /// A delay that rests on fewer batches than this counts for less.
 const BATCHES_TRUSTED: u32 = 8;
 
-/// A delay within this factor of the typical one is noise. Slowness tends to a power of what is beyond that, so a disk
-/// with twice the typical delay is worse when idle than the others are under load, and is left.
-const NOISE_FACTOR: f64 = 1.25;
-const SLOWNESS_POWER: i32 = 3;
-/// Limits how much load a fast disk attracts.
+/// The cluster is busy once a quarter of its disks have this many times the delay floor. A queue's delay grows ever faster
+/// with its load, so from there on the same difference in delay stands for a smaller difference in speed.
+const BUSY_DELAY_FACTOR: f64 = 1.4;
+const BUSY_POWER: f64 = 0.75;
+/// A healthy disk's expected delay when it is idle, as a part of that at the typical rate. The rest grows with its rate.
+const IDLE_DELAY: f64 = 0.2;
+/// The first limits how much load a fast disk attracts, and the second how long a sick one is remembered.
 const SLOWNESS_MIN: f64 = 0.5;
-/// A disk's expected delay is capped at this many seconds, as a multiple of the typical delay that is within the range
-/// below. In a busy cluster a little more load makes much more delay, and to empty a disk would overload the rest. So
-/// there a disk sheds its load in steps, each only if it is still slow after the last.
-const EXPECTED_DELAY_MAX: f64 = 0.06;
-const EXPECTED_RATIO_MAX: (f64, f64) = (1.4, 4.5);
+const SLOWNESS_MAX: f64 = 30.0;
 
-/// The time constants, in seconds, with which slowness follows a sample that differs from it by a factor of e.
-const RISE_TIME: f64 = 2.0;
-const FALL_TIME: f64 = 4.0;
-/// Slowness decays towards 1, so a disk that was left is tried again by real appends.
-const FORGET_TIME: f64 = 30.0;
-/// A high rate is remembered for as long as its queue can show in reports.
-const PEAK_RATE_TIME: f64 = 2.0;
+/// The time constants, in seconds, with which slowness follows its samples.
+const RISE_TIME: f64 = 1.5;
+const FALL_TIME: f64 = 3.0;
+/// Slowness decays towards 1, so a disk that was left is tried again by real appends. While a disk is in use the decay is
+/// far slower, or a disk of half the speed would be overloaded again and again.
+const FORGET_TIME: f64 = 35.0;
+const FORGET_TIME_IN_USE: f64 = 200.0;
 
-/// Operators are told of a disk from the first of these values of slowness, until it falls to the second.
-const SLOW_FROM: f64 = 2.0;
-const SLOW_UNTIL: f64 = 1.2;
+/// A disk [is slow](Delays::is_slow) from the first of these values of slowness, until it falls to the second.
+const SLOW_FROM: f64 = 4.5;
+const SLOW_UNTIL: f64 = 3.5;
 
 #[derive(Default)]
 pub struct Delays {
@@ -54,10 +50,10 @@ struct Disk {
     reports: BTreeMap<ServerNumber, (Instant, Observation)>,
     /// What those reports amount to.
     observed: Option<Observation>,
-    peak_rate: f64,
+    rate: f64,
+    lag: f64,
     slowness: f64,
     is_slow: bool,
-    lag: f64,
 }
 
 /// How long some batches waited for one disk.
@@ -68,15 +64,17 @@ pub struct Observation {
     pub delay: f64,
 }
 
-/// The delay and the rate of the median disk that is in use.
+/// What a disk is compared with.
 #[derive(Clone, Copy)]
-struct Typical {
+struct Peers {
+    /// The median delay and the median rate of the disks that are in use, each raised to its floor.
     delay: f64,
-    high: f64,
     rate: f64,
+    delay_floor: f64,
+    /// How much a difference in delay counts. It is 1 unless the cluster is busy.
+    delay_weight: f64,
 }
 
-#[allow(dead_code)]
 impl Observation {
     pub fn merge(self, other: Self) -> Self {
         let sum = |it: Self| f64::from(it.batches) * it.delay.powi(4);
@@ -106,26 +104,25 @@ impl Delays {
         elapsed: Duration,
         now: Instant,
     ) {
-        let elapsed = elapsed.as_secs_f64();
         let mut before = std::mem::take(&mut self.disks);
         self.disks.extend(rates.map(|(number, rate)| {
             let mut disk = before.remove(&number).unwrap_or_default();
-            disk.observe(rate as f64, elapsed, now);
+            disk.observe(rate as f64, now);
             (number, disk)
         }));
 
-        let in_use = || self.disks.values().filter_map(|disk| Some((disk.observed?.delay, disk.peak_rate)));
-        self.typical_delay = median(in_use().map(|(delay, _)| delay).collect()).unwrap_or(0.0);
-        let typical_rate = median(in_use().map(|(_, rate)| rate).collect()).unwrap_or(0.0);
-        let mut v: Vec<_> = in_use().map(|it| it.0).collect(); v.sort_by(f64::total_cmp);
-        let high = v.get((v.len().saturating_sub(1) as f64 * x("HQ", 0.75)) as usize).copied().unwrap_or(0.0);
-        let typical = Typical { high, delay: self.typical_delay, rate: typical_rate.max(config.disk_rate_min()) };
-        for disk in self.disks.values_mut() {
-            disk.learn(typical, config.delay_floor.as_secs_f64().max(1e-6), elapsed);
-        }
-        for (n, d) in &self.disks {
-            crate::x::trace(|| format!("D {:.2} {} {:.2} {:.1} {:.2} {}", (now - Instant::BOOT).as_secs_f64(), n.0, d.peak_rate / 1e6, d.observed.map_or(0.0, |o| o.delay * 1e3), d.slowness, d.reports.values().map(|(_, o)| format!("{}:{:.1}", o.batches, o.delay * 1e3)).collect::<Vec<_>>().join(",")));
-        }
+        let in_use = self.disks.values().filter_map(|disk| Some((disk.observed?.delay, disk.rate)));
+        let (mut delays, mut rates): (Vec<_>, Vec<_>) = in_use.unzip();
+        self.typical_delay = quantile(&mut delays, 0.5).unwrap_or(0.0);
+        let delay_floor = config.delay_floor.as_secs_f64().max(1e-6);
+        let busyness = quantile(&mut delays, 0.75).unwrap_or(0.0) / (BUSY_DELAY_FACTOR * delay_floor);
+        let peers = Peers {
+            delay: self.typical_delay.max(delay_floor),
+            rate: quantile(&mut rates, 0.5).unwrap_or(0.0).max(config.disk_rate_min()),
+            delay_floor,
+            delay_weight: busyness.max(1.0).powf(-BUSY_POWER),
+        };
+        self.disks.values_mut().for_each(|disk| disk.learn(peers, elapsed.as_secs_f64()));
     }
 
     /// The median disk's delay. It is zero while there are no appends.
@@ -141,11 +138,13 @@ impl Delays {
         self.disks.get(&disk).map_or(1.0, |disk| disk.slowness)
     }
 
+    /// The logarithm of the disk's present delay over the median disk's, scaled down in a busy cluster. It is zero for a
+    /// disk that isn't in use.
     pub fn lag(&self, disk: DiskNumber) -> f64 {
         self.disks.get(&disk).map_or(0.0, |disk| disk.lag)
     }
 
-    /// Whether the disk is so much slower than its peers that an operator should know.
+    /// Whether the disk is so much slower than its peers that it gets no new leases, and an operator should know.
     pub fn is_slow(&self, disk: DiskNumber) -> bool {
         self.disks.get(&disk).is_some_and(|disk| disk.is_slow)
     }
@@ -153,62 +152,60 @@ impl Delays {
 
 impl Default for Disk {
     fn default() -> Self {
-        Self { reports: BTreeMap::new(), observed: None, peak_rate: 0.0, slowness: 1.0, is_slow: false, lag: 0.0 }
+        Self { reports: BTreeMap::new(), observed: None, rate: 0.0, lag: 0.0, slowness: 1.0, is_slow: false }
     }
 }
 
 impl Disk {
     /// Takes the median of the primaries' reports, so that one slow or lying primary condemns nobody.
-    fn observe(&mut self, rate: f64, elapsed: f64, now: Instant) {
-        self.peak_rate = rate.max(self.peak_rate * decay(elapsed, x("PK", 0.001)));
+    fn observe(&mut self, rate: f64, now: Instant) {
+        self.rate = rate;
         self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFETIME);
         let reports = || self.reports.values().map(|(_, seen)| seen);
         let batches = reports().map(|seen| seen.batches).fold(0, u32::saturating_add);
-        let mut v: Vec<_> = reports().copied().collect();
-        v.sort_by(|a, b| b.delay.total_cmp(&a.delay));
-        let delay = if v.is_empty() { None } else if x("POOL", 0.0) > 0.0 {
-            if v.len() > 1 { v[0].delay = v[1].delay; }
-            Some(v.iter().map(|o| Observation { batches: o.batches.min(200), ..*o }).reduce(Observation::merge).unwrap().delay)
-        } else { Some(v[((v.len() as f64 * x("Q", 0.5)) as usize).max(1).min(v.len() - 1)].delay) };
+        let delay = quantile(&mut Vec::from_iter(reports().map(|seen| seen.delay)), 0.5);
         self.observed = delay.map(|delay| Observation { batches, delay });
     }
 
-    fn learn(&mut self, typical: Typical, delay_floor: f64, elapsed: f64) {
-        self.lag = 0.0;
-        let room = (delay_floor * x("RF", 1.4) / typical.high.max(1e-9)).min(1.0);
-        let forget = if self.observed.is_some() { x("FO", 200.0) } else { x("F", 35.0) * room.powf(x("FK", 0.0)) };
-        self.slowness = self.slowness.powf(decay(elapsed, forget));
+    fn learn(&mut self, peers: Peers, elapsed: f64) {
         if let Some(Observation { batches, delay }) = self.observed {
-            let typical_delay = typical.delay.max(delay_floor);
-            let load = load_factor(self.peak_rate, typical.rate);
-            let k = x("K", 1.0) * room.powf(x("EL", 0.75));
-            let raw = (delay / typical_delay).ln() * k;
-            let e = (raw + x("CV", 1.0) * raw.max(0.0).powi(2) - x("N", 0.0)).min(x("EC", 99.0) * room.powf(x("EP", 1.5)) + x("E0", 0.3)).exp();
-            self.lag = raw;
-            let least = (delay.max(delay_floor) / typical_delay).powf(x("LP", 2.0)).clamp(x("SMIN", 0.5), 1.0);
-            let sample = (e / load).max(least.min(self.slowness)).min(if e > x("TH", 1.0) { x("SMAX", 30.0) } else { self.slowness });
-            let sample = if e > x("NF", 99.0) { sample.max(self.slowness) } else { sample };
-            let trust = f64::from(batches.min(x("BT", 8.0) as u32)) / x("BT", 8.0);
-            let time = if sample > self.slowness { x("R", 1.5) } else { x("D", 3.0) };
-            let speed = x("B", 1.0) + x("A", 0.0) * (sample / self.slowness).ln().abs().min(x("AM", 9.0));
-            self.slowness = sample * (self.slowness / sample).powf(decay(trust * elapsed * speed, time));
+            self.lag = peers.delay_weight * (delay.max(f64::MIN_POSITIVE) / peers.delay).ln();
+            self.slowness = self.slowness.powf(decay(elapsed, FORGET_TIME_IN_USE));
+            let sample = self.slowness_sample(delay, peers);
+            let trust = f64::from(batches.min(BATCHES_TRUSTED)) / f64::from(BATCHES_TRUSTED);
+            let time = if sample > self.slowness { RISE_TIME } else { FALL_TIME };
+            self.slowness = sample * (self.slowness / sample).powf(decay(trust * elapsed, time));
+        } else {
+            self.lag = 0.0;
+            self.slowness = self.slowness.powf(decay(elapsed, FORGET_TIME));
         }
-        self.is_slow = self.slowness > if self.is_slow { x("SU", 3.5) } else { x("SF", 4.5) };
+        self.is_slow = self.slowness > if self.is_slow { SLOW_UNTIL } else { SLOW_FROM };
+    }
+
+    /// The slowness with which the disk's expected delay, at its present rate, would match the delay that it has. So a
+    /// disk that keeps up only because it has half its peers' rate keeps a slowness of about 2.
+    fn slowness_sample(&self, delay: f64, peers: Peers) -> f64 {
+        // The square makes a disk with three times the typical delay worse when it is idle than the others under load.
+        let ratio = (self.lag + self.lag.max(0.0).powi(2)).exp();
+        // Only a longer delay than its peers' shows that a disk is slower, and only a shorter one that it is faster.
+        let max = if self.lag > 0.0 { SLOWNESS_MAX } else { self.slowness };
+        let min = (delay.max(peers.delay_floor) / peers.delay).powi(2).clamp(SLOWNESS_MIN, 1.0);
+        (ratio / load_factor(self.rate, peers.rate)).max(min.min(self.slowness)).min(max)
     }
 }
 
+/// How a healthy disk's expected delay grows with its rate. It is 1 at the `typical` rate.
 pub fn load_factor(rate: f64, typical: f64) -> f64 {
-    let e = x("E", 0.25);
-    (e + rate / typical) / (e + 1.0)
+    IDLE_DELAY + (1.0 - IDLE_DELAY) * rate / typical
 }
 
 /// The part of a value that is left after `elapsed`, if it decays exponentially.
-fn decay(elapsed: f64, time_constant: f64) -> f64 {
+pub fn decay(elapsed: f64, time_constant: f64) -> f64 {
     (-elapsed / time_constant).exp()
 }
 
-/// Of two middle values this gives the lower, so that two primaries have to agree before a disk counts as slow.
-pub fn median(mut values: Vec<f64>) -> Option<f64> {
-    let middle = values.len().checked_sub(1)? / 2;
-    Some(*values.select_nth_unstable_by(middle, f64::total_cmp).1)
+/// Of two values around the quantile this gives the lower, so that two primaries have to agree that a disk is slow.
+fn quantile(values: &mut [f64], part: f64) -> Option<f64> {
+    let index = (values.len().checked_sub(1)? as f64 * part) as usize;
+    Some(*values.select_nth_unstable_by(index, f64::total_cmp).1)
 }

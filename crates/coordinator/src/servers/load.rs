@@ -9,16 +9,13 @@ use protocol::messages::heartbeat::LeaseReport;
 use protocol::{FileId, LeaseId};
 use runtime::Instant;
 
-use super::delays::{Observation, load_factor, median};
+use super::delays::{Observation, load_factor};
 use super::lease_rates::LeaseRate;
 use super::{Eligibility, ServerRegistry, ServerState};
 use crate::catalog::{Catalog, DiskNumber, ServerNumber, Stage};
 
 /// Bounds the delays that a primary can claim.
 const DELAY_MAX: Duration = Duration::from_secs(60);
-
-/// Above this typical delay, most disks are saturated.
-const SATURATED_DELAY: Duration = Duration::from_millis(100);
 
 /// A link is slow if it takes this many times as long as anything that it can be compared with, in this many reports.
 const SLOW_LINK_FACTOR: u32 = 4;
@@ -30,7 +27,7 @@ pub(super) struct Survey {
     disk_count: usize,
     /// Servers on one machine may share a device, as those of `tallyfs dev` do.
     device_count: u32,
-    acceptable_delay: f64,
+    even_delay: f64,
 }
 
 impl ServerRegistry {
@@ -44,13 +41,14 @@ impl ServerRegistry {
         let mut seen = BTreeMap::<DiskNumber, Observation>::new();
         for report in reports {
             let disks = self.lease_rates.lease(report.lease).map(|lease| lease.disks);
-            let Some(disks) = disks.filter(|disks| self.server_of(disks[0]) == Some(reporter)) else {
+            let Some(disks) = disks.filter(|disks| self.states[&reporter].server.disks.contains(&disks[0]))
+            else {
                 continue;
             };
             self.lease_rates.handle_report(*report);
             let usual = disks.map(|disk| self.delays.delay(disk).unwrap_or_default());
             let is_slow = shows_slow_link(report.delays, usual, self.config.balance.delay_floor);
-            if self.lease_rates.count_slow_link(report.lease, is_slow) >= SLOW_LINK_REPORTS && crate::x::x("SL", 1.0) > 0.0 {
+            if self.lease_rates.count_slow_link(report.lease, is_slow) >= SLOW_LINK_REPORTS {
                 self.on_slow_links.insert(report.lease);
             }
             // A delay that both secondaries show is likelier to be the primary's doing than theirs.
@@ -85,12 +83,8 @@ impl ServerRegistry {
         let disks: Vec<_> = self.usable_disks().collect();
         self.survey.disk_count = disks.len();
         self.survey.device_count = self.count_devices(&disks);
-        let expected = disks.iter().map(|&disk| self.expected_delay(disk, self.disk_rate(disk)));
-        let is_saturated = self.delays.typical_delay() > SATURATED_DELAY && crate::x::x("PULL", 1.0) > 0.0;
-        self.survey.acceptable_delay = acceptable_delay(expected.collect(), is_saturated);
-        if crate::x::x("HM", 1.0) > 0.0 {
-            self.survey.acceptable_delay = disks.len().max(1) as f64 / disks.iter().map(|disk| 1.0 / self.delays.slowness(*disk)).sum::<f64>().max(1e-9);
-        }
+        let speed: f64 = disks.iter().map(|&disk| self.delays.slowness(disk).recip()).sum();
+        self.survey.even_delay = if disks.is_empty() { 1.0 } else { disks.len() as f64 / speed };
     }
 
     fn usable_disks(&self) -> impl Iterator<Item = DiskNumber> {
@@ -119,13 +113,14 @@ impl ServerRegistry {
     }
 
     /// The delay to expect of a disk at this rate, as a multiple of that of a healthy disk at the mean rate.
-    pub fn expected_delay(&self, disk: DiskNumber, rate: u64) -> f64 {
-        self.delays.slowness(disk) * load_factor(rate as f64, self.mean_disk_rate())
+    pub fn expected_delay(&self, disk: DiskNumber, rate: f64) -> f64 {
+        self.delays.slowness(disk) * load_factor(rate, self.mean_disk_rate())
     }
 
-    /// The expected delay that moves aim for, and beside which a disk counts as overloaded.
-    pub fn acceptable_delay(&self) -> f64 {
-        self.survey.acceptable_delay
+    /// The expected delay that every disk would have if the load were shared out perfectly. It is the harmonic mean of
+    /// their slownesses.
+    pub fn even_delay(&self) -> f64 {
+        self.survey.even_delay
     }
 
     /// The mean rate of the disks that can be given leases, but at least a floor. The busiest primary's leases are left
@@ -187,10 +182,6 @@ impl ServerRegistry {
         let is_slow = |disk: &DiskNumber| self.delays.is_slow(*disk) && self.is_up(*disk);
         self.states.values().filter(move |state| state.server.disks.iter().any(is_slow))
     }
-
-    fn server_of(&self, disk: DiskNumber) -> Option<ServerNumber> {
-        Some(self.disk_entries.get(&disk)?.server)
-    }
 }
 
 /// Whether one secondary takes far longer for this primary than the other replicas do, and than it `usual`ly does for
@@ -199,12 +190,4 @@ fn shows_slow_link(delays: [Duration; 3], usual: [Duration; 3], delay_floor: Dur
     [(1, 2), (2, 1)].into_iter().any(|(slot, other)| {
         delays[slot] / SLOW_LINK_FACTOR > delays[0].max(delays[other]).max(usual[slot]).max(delay_floor)
     })
-}
-
-/// That of the median disk, or of a healthy disk at the mean rate if that is higher. But a median disk that is saturated
-/// is no standard, while another disk has room.
-fn acceptable_delay(expected: Vec<f64>, is_saturated: bool) -> f64 {
-    let least = expected.iter().copied().fold(1.0, f64::min);
-    let typical = median(expected).unwrap_or(1.0).max(1.0);
-    if is_saturated { (1.5 * least).clamp(0.8, typical) } else { typical }
 }

@@ -25,6 +25,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use self::copysets::Copysets;
 pub use self::delays::Delays;
+pub(crate) use self::delays::decay;
 use self::lease_rates::LeaseRates;
 use self::load::Survey;
 use self::penalties::FailureHistory;

@@ -1,12 +1,10 @@
 //! Searching for the copyset that suits a new lease best.
-#![allow(dead_code)]
 
 use protocol::LeaseId;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use super::copysets::{RINGS, position};
-use super::delays::load_factor;
 use super::lease_rates::{DiskLoad, ReplicaDisks, links};
 use super::{Machine, PlacementRequest, ServerRegistry};
 use crate::catalog::{DiskNumber, ServerNumber};
@@ -15,7 +13,7 @@ use crate::catalog::{DiskNumber, ServerNumber};
 /// good as a free choice of any three servers, and its cost doesn't grow with the cluster.
 const ANCHOR_COUNT: usize = 3;
 const DRAWS_PER_ANCHOR: usize = 8;
-/// How many trios are tried that step round slow servers and those of the file's other leases, if no copyset is clear.
+/// How many trios are tried that step round the servers of the file's other leases, if no copyset is clear.
 const DETOUR_COUNT: usize = 32;
 
 /// What a lease weighs on top of its rate, in bytes a second, so that idle leases are spread too.
@@ -38,8 +36,6 @@ pub struct Planner<'a> {
     /// The disks whose load differs from the registry's.
     changed: FxHashMap<DiskNumber, DiskLoad>,
     changed_links: FxHashMap<(DiskNumber, DiskNumber), u64>,
-    /// The registry's, which takes a few lookups to compute.
-    mean_disk_rate: f64,
     /// How many replicas of the file's other leases each machine has, and each server.
     siblings_by_machine: FxHashMap<Machine, u32>,
     siblings_by_server: FxHashMap<ServerNumber, u32>,
@@ -65,7 +61,6 @@ impl<'a> Planner<'a> {
             now,
             changed: FxHashMap::default(),
             changed_links: FxHashMap::default(),
-            mean_disk_rate: registry.mean_disk_rate(),
             siblings_by_machine: FxHashMap::default(),
             siblings_by_server: FxHashMap::default(),
         };
@@ -97,47 +92,30 @@ impl<'a> Planner<'a> {
 
     /// The delay to expect of the disk, with the leases that have been placed so far.
     pub fn expected_delay(&self, disk: DiskNumber) -> f64 {
-        self.registry.expected_delay(disk, self.load(disk).rate)
+        self.registry.expected_delay(disk, self.load(disk).rate as f64)
     }
 
     fn search(&self) -> ReplicaDisks {
         let copysets = &self.registry.copysets;
         let anchor = |_| {
-            let drawn = (0..crate::x::x("DR", 8.0) as usize).map(|_| copysets.random_server());
+            let drawn = (0..DRAWS_PER_ANCHOR).map(|_| copysets.random_server());
             cheapest(drawn.map(|server| (self.best_disk(server).0, server))).map(|(_, server)| server)
         };
-        let trios = (0..crate::x::x("AN", 3.0) as usize).filter_map(anchor).flat_map(|server| copysets.around(server, |server| crate::x::x("SK", 1.0) > 0.0 && self.registry.disks_with_space(server).all(|disk| self.registry.delays.is_slow(disk))));
+        // To reject the copysets of a slow server instead would leave its neighbours too few to take their share.
+        let is_slow =
+            |server| self.registry.disks_with_space(server).all(|disk| self.registry.delays.is_slow(disk));
+        let trios = (0..ANCHOR_COUNT).filter_map(anchor).flat_map(|server| copysets.around(server, is_slow));
         let best =
             cheapest(trios.map(|servers| self.arrange(servers))).expect("three servers make a copyset");
 
-        let is_slow =
-            |server| self.registry.disks_with_space(server).all(|disk| self.registry.delays.is_slow(disk));
+        let has_sibling = |server| self.siblings_by_server.contains_key(&server);
         let has_three_left = copysets.len() >= self.siblings_by_server.len() + 3;
-        let has_sibling = |server| has_three_left && self.siblings_by_server.contains_key(&server);
-        let servers = best.1.map(|disk| self.server_of(disk));
-        if servers.into_iter().any(is_slow) {
-            // All of a rack may be slow. Two racks are all that is promised.
-            self.detour(best, is_slow, 2)
-        } else if servers.into_iter().any(has_sibling) {
-            self.detour(best, has_sibling, 3)
-        } else {
-            best.1
+        if !has_three_left || !best.1.into_iter().any(|disk| has_sibling(self.server_of(disk))) {
+            return best.1;
         }
-    }
-
-    /// Tries to do better than `best` with trios that leave out some servers, and are in this many racks if possible.
-    fn detour(
-        &self,
-        best: (Cost, ReplicaDisks),
-        skips: impl Fn(ServerNumber) -> bool + Copy,
-        racks: usize,
-    ) -> ReplicaDisks {
-        let copysets = &self.registry.copysets;
-        let trio = |ring| {
-            let from = position(ring, copysets.random_server());
-            (racks..=3).rev().find_map(|racks| copysets.at(ring, from, skips, racks))
-        };
-        let detours = (0..DETOUR_COUNT).filter_map(|nth| trio(nth % RINGS)).map(|trio| self.arrange(trio));
+        let skips = |server| has_sibling(server) || is_slow(server);
+        let detour = |ring| copysets.at(ring, position(ring, copysets.random_server()), skips, 3);
+        let detours = (0..DETOUR_COUNT).filter_map(|nth| detour(nth % RINGS)).map(|trio| self.arrange(trio));
         cheapest([best].into_iter().chain(detours)).unwrap_or(best).1
     }
 
@@ -151,7 +129,7 @@ impl<'a> Planner<'a> {
     /// The link between two machines fills up as a disk does, so what the primary already sends to a secondary counts
     /// twice on the secondary's disk.
     fn lease_cost(&self, disks: ReplicaDisks) -> Cost {
-        let [first, second] = links(disks).map(|link| self.replica_cost(link.1, self.link_rate(link) * crate::x::x("LINK", 1.0) as u64));
+        let [first, second] = links(disks).map(|link| self.replica_cost(link.1, self.link_rate(link)));
         let costs = [self.replica_cost(disks[0], 0), first, second];
         Cost {
             unreachable_rank: self.unreachable_rank(disks[0]),
@@ -179,14 +157,14 @@ impl<'a> Planner<'a> {
         let lease_count = load.lease_count + 1 + u64::from(failures);
         let weight = lease_count as f64 * LEASE_WEIGHT / registry.space_weight(disk);
         let rate = (load.rate + self.rate + extra_rate) as f64 + weight;
-        let delay = registry.delays.slowness(disk) * load_factor(rate, self.mean_disk_rate);
+        let delay = registry.expected_delay(disk, rate);
 
         let siblings = [self.siblings_by_machine.get(&state.machine), self.siblings_by_server.get(&server)];
         let sibling_count = siblings.into_iter().flatten().sum::<u32>();
         Cost {
             unreachable_rank: None,
             stalled_count: registry.is_stalled(disk).into(),
-            load: delay.powi(crate::x::x("P", 6.0) as i32) * registry.delays.slowness(disk).powf(crate::x::x("MC", 0.0)) + f64::from(sibling_count) * SIBLING_COST,
+            load: delay.powi(DELAY_POWER) + f64::from(sibling_count) * SIBLING_COST,
         }
     }
 
@@ -198,7 +176,7 @@ impl<'a> Planner<'a> {
             .map(|disk| weight(self.load(disk)))
             .collect();
         let weight = (weights.iter().sum::<f64>() + self.rate as f64 + LEASE_WEIGHT) / weights.len() as f64;
-        PRIMARY_COST * self.registry.delays.slowness(disk) * weight / self.mean_disk_rate
+        PRIMARY_COST * self.registry.delays.slowness(disk) * weight / self.registry.mean_disk_rate()
     }
 
     fn unreachable_rank(&self, disk: DiskNumber) -> Option<usize> {

@@ -213,7 +213,6 @@ fn neither_load_nor_a_spent_budget_keeps_leases_on_a_sick_disk() {
 }
 
 #[test]
-#[ignore = "a goal that is missed: slow disks take too much of a sick one's load at first (journal/placing-by-delay.md)"]
 fn unequal_disks_settle_and_are_left_one_after_another_as_they_fall_sick() {
     with_servers(24, 4, |harness| {
         let mut cluster = Cluster::settled(harness, unequal_disks(), 35 * MB);

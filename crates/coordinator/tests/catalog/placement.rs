@@ -24,9 +24,7 @@ pub struct Harness {
 
 /// Placement draws at random, so each test runs on a few fixed seeds.
 pub fn with_servers(servers: u64, racks: u64, test: impl Fn(&mut Harness) + Copy + 'static) {
-    for seed in tallyfs_coordinator::x::x("S0", 0.0) as u64..tallyfs_coordinator::x::x("S1", 5.0) as u64 { with_seed(seed, servers, racks, test); }
-}
-pub fn with_seed(seed: u64, servers: u64, racks: u64, test: impl FnOnce(&mut Harness) + 'static) {
+    for seed in 0..5 {
         sim_runtime::run(seed, move |_| async move {
             let log = Log::new(servers, racks);
             let registry = ServerRegistry::new(&log, Config::default(), Instant::BOOT);
@@ -38,6 +36,7 @@ pub fn with_seed(seed: u64, servers: u64, racks: u64, test: impl FnOnce(&mut Har
                 free_bytes: BTreeMap::new(),
             });
         });
+    }
 }
 
 impl Harness {
