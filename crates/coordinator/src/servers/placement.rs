@@ -1,12 +1,12 @@
 //! Placing new leases: what is asked, what is answered, and which servers and disks will do. [`Planner`] chooses.
 
-use protocol::{FileId, Refusal, ReplicaSlot, Version};
+use protocol::{FileId, Refusal, ReplicaSlot, TokenId, Version};
 use runtime::Instant;
 
 use super::ServerRegistry;
 use super::lease_rates::ReplicaDisks;
 use super::planner::Planner;
-use crate::catalog::{DiskNumber, ServerNumber};
+use crate::catalog::{Catalog, DiskNumber, ServerNumber};
 
 /// About how many excluded servers are compared, when a lease has to use one.
 const SAMPLE_COUNT: usize = 32;
@@ -21,11 +21,14 @@ pub struct PlacementRequest<'a> {
     /// Servers that the file's clients couldn't reach, oldest report first. One of them is a primary only if nobody
     /// else can be.
     pub unreachable_primaries: &'a [ServerNumber],
+    /// The catalog that will grant the leases, and the token that will own them. Together they say which servers have
+    /// [no room](Catalog::lease_room_on) for one. A trial placement leaves that out.
+    pub grantor: Option<(&'a Catalog, Option<TokenId>)>,
 }
 
 impl PlacementRequest<'_> {
     pub fn new(file: FileId, count: u32) -> Self {
-        Self { file, count, predecessors: &[], unreachable_primaries: &[] }
+        Self { file, count, predecessors: &[], unreachable_primaries: &[], grantor: None }
     }
 }
 

@@ -101,10 +101,8 @@ impl<'a> Planner<'a> {
             let drawn = (0..DRAWS_PER_ANCHOR).map(|_| copysets.random_server());
             cheapest(drawn.map(|server| (self.best_disk(server).0, server))).map(|(_, server)| server)
         };
-        // To reject the copysets of a slow server instead would leave its neighbours too few to take their share.
-        let is_slow =
-            |server| self.registry.disks_with_space(server).all(|disk| self.registry.delays.is_slow(disk));
-        let trios = (0..ANCHOR_COUNT).filter_map(anchor).flat_map(|server| copysets.around(server, is_slow));
+        let avoids = |server| self.avoids(server);
+        let trios = (0..ANCHOR_COUNT).filter_map(anchor).flat_map(|server| copysets.around(server, avoids));
         let best =
             cheapest(trios.map(|servers| self.arrange(servers))).expect("three servers make a copyset");
 
@@ -113,10 +111,18 @@ impl<'a> Planner<'a> {
         if !has_three_left || !best.1.into_iter().any(|disk| has_sibling(self.server_of(disk))) {
             return best.1;
         }
-        let skips = |server| has_sibling(server) || is_slow(server);
+        let skips = |server| has_sibling(server) || avoids(server);
         let detour = |ring| copysets.at(ring, position(ring, copysets.random_server()), skips, 3);
         let detours = (0..DETOUR_COUNT).filter_map(|nth| detour(nth % RINGS)).map(|trio| self.arrange(trio));
         cheapest([best].into_iter().chain(detours)).unwrap_or(best).1
+    }
+
+    /// Whether the copysets step round this server. To reject its copysets instead would leave its neighbours in too few
+    /// to take their share of its load.
+    fn avoids(&self, server: ServerNumber) -> bool {
+        let incarnation = self.registry.states[&server].server.incarnation;
+        self.request.grantor.is_some_and(|(catalog, token)| catalog.lease_room_on(incarnation, token) == 0)
+            || self.registry.disks_with_space(server).all(|disk| self.registry.delays.is_slow(disk))
     }
 
     /// Takes each server's best disk, and puts first the one that makes the cheapest primary.

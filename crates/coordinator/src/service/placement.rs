@@ -21,7 +21,7 @@ pub fn successor_terms(leader: &Leader, lease: LeaseId) -> Vec<LeaseTerms> {
         return Vec::new();
     };
     let count = leader.leases.manager().leases_to_grant(token, needed, wanted, runtime::now());
-    place(leader, lease.file, &group, count).unwrap_or_default()
+    place(leader, lease.file, token, &group, count).unwrap_or_default()
 }
 
 /// The leases to grant for a writer that has none to go to.
@@ -32,7 +32,7 @@ pub fn grant_terms(
 ) -> Result<Vec<LeaseTerms>, Refusal> {
     let wanted = leader.read(|catalog| catalog.grant_count(file));
     let count = leader.leases.manager().leases_to_grant(token, 1, wanted, runtime::now());
-    place(leader, file, &[], count)
+    place(leader, file, token, &[], count)
 }
 
 /// The share of arriving writers that a lease should get, relative to the others that are offered with it. It falls with
@@ -45,6 +45,7 @@ pub fn offer_weight(leader: &Leader, grant: &Grant) -> u32 {
 fn place(
     leader: &Leader,
     file: FileId,
+    token: Option<TokenId>,
     predecessors: &[Version],
     count: u32,
 ) -> Result<Vec<LeaseTerms>, Refusal> {
@@ -54,8 +55,11 @@ fn place(
         let staying = catalog.current_leases(file).filter(|it| !predecessors.contains(&it.lease.id.version));
         Ok::<_, Refusal>((catalog.chunk_size(), catalog.settings().lease_duration, staying.count() as u32))
     })?;
-    let request = PlacementRequest { file, count, predecessors, unreachable_primaries };
-    let placement = leader.registry.write().place(request, runtime::now())?;
+    let placement = leader.read(|catalog| {
+        let grantor = Some((catalog, token));
+        let request = PlacementRequest { file, count, predecessors, unreachable_primaries, grantor };
+        leader.registry.write().place(request, runtime::now())
+    })?;
     let mean_disk_rate = leader.registry.read().mean_disk_rate();
     let chunk_allowance = if staying + count > 1 {
         ranges::chunks_for(placement.rate, mean_disk_rate, lease_duration, chunk_size, &leader.config)

@@ -3,7 +3,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, LeaseReport};
 use runtime::Instant;
 use tallyfs_coordinator::Config;
-use tallyfs_coordinator::catalog::ServerNumber;
+use tallyfs_coordinator::catalog::{MAX_LEASES_PER_SERVER, ServerNumber};
 use tallyfs_coordinator::servers::{PlacementRequest, ServerRegistry};
 
 use super::*;
@@ -97,7 +97,9 @@ impl Harness {
         let file = self.log.resolve(&path(&name)).unwrap_or_else(|_| self.log.create(&name));
         let leases: Vec<_> = self.log.current_leases(file).map(|grant| grant.lease.clone()).collect();
         let predecessors: Vec<_> = leases.iter().map(|lease| lease.id.version).collect();
-        let request = PlacementRequest { predecessors: &predecessors, ..PlacementRequest::new(file, count) };
+        let grantor = Some((&*self.log, None));
+        let request =
+            PlacementRequest { predecessors: &predecessors, grantor, ..PlacementRequest::new(file, count) };
         let placed = self.registry.place(request, self.now).unwrap().replicas;
         let terms: Vec<_> =
             placed.iter().cloned().map(|replicas| LeaseTerms { replicas, chunk_allowance: 10 }).collect();
@@ -327,6 +329,21 @@ fn an_empty_server_gets_more_than_a_full_one_but_not_everything() {
         });
         let replicas = tally((0..300).flat_map(|file| harness.place(file)));
         assert!((replicas[&3] * 3 / 2..replicas[&3] * 4).contains(&replicas[&0]), "{replicas:?}");
+    });
+}
+
+#[test]
+fn leases_keep_off_servers_that_are_at_their_limit_of_leases() {
+    with_servers(8, 3, |harness| {
+        // Servers 2 and 5 are all of one rack, so every copyset has one of them.
+        for nth in 0..MAX_LEASES_PER_SERVER {
+            let file = harness.log.create(&format!("/idle/{nth}"));
+            harness
+                .log
+                .apply(Command::Grant { file, past: Version(0), terms: vec![terms([0, 2, 5])] })
+                .unwrap();
+        }
+        assert!(tally((0..20).flat_map(|file| harness.place(file))).keys().eq(&[1, 3, 4, 6, 7]));
     });
 }
 
