@@ -11,9 +11,12 @@ use crate::servers::{PlacementRequest, ServerRegistry, decay};
 
 /// A disk is overloaded while it has over this many times the median disk's delay. A high rate alone moves nothing.
 const DELAY_RATIO_MAX: f64 = 1.3;
-/// It loses leases once its [lag](crate::servers::Delays::lag) beyond that has added up to this many seconds. So a sick
-/// disk is left at once, and a burst is over before anything moves.
+/// It loses leases once its [lag](crate::servers::Delays::lag) beyond that has added up to this many seconds.
 const EXCESS_TOLERATED: f64 = 0.3;
+/// The excess is capped, so that it takes over a second to add up, and one stall, which shows in a second's reports, moves
+/// nothing. But a disk with this many times the median delay is left at once, since all that it is sent has to drain.
+const EXCESS_MAX: f64 = 0.25;
+const DELAY_RATIO_URGENT: f64 = 7.0;
 /// It then loses them until its expected delay is at most this many times the [even one](ServerRegistry::even_delay).
 const IMBALANCE_TARGET: f64 = 1.05;
 /// A move has to promise a delay that is shorter by this factor, and by more as the budget is spent.
@@ -49,7 +52,9 @@ impl Mover {
     pub fn poll(&mut self, registry: &mut ServerRegistry, elapsed: Duration, now: Instant) -> Vec<LeaseId> {
         self.spent *= decay(elapsed.as_secs_f64(), BUDGET_MEMORY);
         let add_excess = |disk| {
-            let excess = registry.delays().lag(disk) - DELAY_RATIO_MAX.ln();
+            let lag = registry.delays().lag(disk);
+            let excess = lag - DELAY_RATIO_MAX.ln();
+            let excess = if lag > DELAY_RATIO_URGENT.ln() { excess } else { excess.min(EXCESS_MAX) };
             let sum = self.excesses.get(&disk).unwrap_or(&0.0) + excess * elapsed.as_secs_f64();
             (sum > 0.0).then_some((disk, sum))
         };

@@ -152,6 +152,18 @@ fn a_sick_disk_is_left_within_three_seconds_and_is_named() {
 }
 
 #[test]
+fn a_disk_that_is_slow_for_one_second_keeps_its_leases() {
+    with_servers(12, 4, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
+        cluster.disks[5] = SLOW_SYNCS;
+        let moves = cluster.run(1);
+        cluster.disks[5] = HEALTHY;
+        assert_eq!(moves + cluster.run(10), 0);
+        assert_eq!(cluster.slow_servers(), BTreeSet::new());
+    });
+}
+
+#[test]
 fn leases_leave_a_link_that_is_slow_for_one_primary_alone() {
     with_servers(12, 4, |harness| {
         let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
