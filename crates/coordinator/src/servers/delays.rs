@@ -32,10 +32,10 @@ const RISE_TIME: f64 = 1.5;
 const FALL_TIME: f64 = 3.0;
 /// Slowness decays towards 1, so a disk that was left is tried again by real appends. While a disk is in use the decay is
 /// far slower, or a disk of half the speed would be overloaded again and again.
-const FORGET_TIME: f64 = 35.0;
+const FORGET_TIME: f64 = 45.0;
 const FORGET_TIME_IN_USE: f64 = 200.0;
 
-/// A disk [is slow](Delays::is_slow) from the first of these values of slowness, until it falls to the second.
+/// Operators are told of a disk from the first of these values of slowness, until it falls to the second.
 const SLOW_FROM: f64 = 4.5;
 const SLOW_UNTIL: f64 = 3.5;
 
@@ -144,7 +144,7 @@ impl Delays {
         self.disks.get(&disk).map_or(0.0, |disk| disk.lag)
     }
 
-    /// Whether the disk is so much slower than its peers that it gets no new leases, and an operator should know.
+    /// Whether the disk is so much slower than its peers that an operator should know.
     pub fn is_slow(&self, disk: DiskNumber) -> bool {
         self.disks.get(&disk).is_some_and(|disk| disk.is_slow)
     }

@@ -120,9 +120,12 @@ impl<'a> Planner<'a> {
     /// Whether the copysets step round this server. To reject its copysets instead would leave its neighbours in too few
     /// to take their share of its load.
     fn avoids(&self, server: ServerNumber) -> bool {
-        let incarnation = self.registry.states[&server].server.incarnation;
+        let registry = self.registry;
+        let incarnation = registry.states[&server].server.incarnation;
+        // As a sick disk's slowness is forgotten, it first has room for a light lease, so that is what tries it again.
+        let is_too_slow = |disk| registry.expected_delay(disk, 0.0) > registry.even_delay();
         self.request.grantor.is_some_and(|(catalog, token)| catalog.lease_room_on(incarnation, token) == 0)
-            || self.registry.disks_with_space(server).all(|disk| self.registry.delays.is_slow(disk))
+            || registry.disks_with_space(server).all(is_too_slow)
     }
 
     /// Takes each server's best disk, and puts first the one that makes the cheapest primary.
