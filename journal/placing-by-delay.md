@@ -6,10 +6,10 @@ What was chosen: **rates decide how wide a file is, and delay, judged against pe
 | | The rule |
 |---|---|
 | Measure | A primary times each replica's sync of each batch, and reports the fourth root of the mean fourth power for each lease. It reports at once when a batch has waited 100 ms, and again each time that the wait triples. A disk's *delay* is the median of the primaries' reports of the last 1.5 s |
-| Learn | A disk's *slowness* follows the cube of its delay over the median disk's, less what its load explains and less a quarter for noise. The further off a sample is, the faster it is followed. Without samples, slowness returns to 1 in about half a minute, so real appends try the disk again |
-| Expect | A disk's *expected delay* is its slowness times (1 + its rate over the mean disk's) / 2. Its rate is the leader's own account, which is charged as each lease is placed |
-| Place | A lease goes to the copyset with the least sum of sixth powers of expected delay. What the primary already sends to a secondary counts twice, since links fill too. Slowness also orders a reader's replicas, and weights the leases that a writer is offered |
-| Move | A disk loses its busiest leases once its expected delay has been over 1.3 times the median's for long enough. A trial placement must promise a gain, and the gain that is needed rises with recent moves. A lease also moves if one link has been slow for it alone in five reports |
+| Learn | A disk's *slowness* follows the value with which its expected delay would match the delay that it has, beside the median disk's. So a disk that keeps up only at half its peers' rate keeps a slowness of about 2. In a busy cluster a difference in delay counts for less. Without samples, slowness returns towards 1, and after about half a minute the disk has room for a light lease, which tries it again |
+| Expect | A disk's *expected delay* is its slowness times (0.2 + 0.8 × its rate over the mean disk's). Its rate is the leader's own account, which is charged as each lease is placed. The *even delay* is what every disk would have if the load were shared out perfectly |
+| Place | A lease goes to the copyset with the least sum of sixth powers of expected delay. The copysets step round a server that is above the even delay when idle, or is at its limit of leases. What the primary already sends to a secondary counts twice, since links fill too. Slowness also orders a reader's replicas, and weights the leases that a writer is offered |
+| Move | A disk loses its busiest leases once its *measured* delay has been over 1.3 times the median's for more than a second, or at once at seven times. It loses them until its expected delay is about the even one. A trial placement must promise a gain, and the gain that is needed rises with recent moves. A lease also moves if one link has been slow for it alone in five reports |
 | Widen | A lease is split if it takes over half of the mean disk's rate, and over 8 MB/s. That floor falls for a lease whose batches take over 30 ms. A backlog doubles the number of successors |
 
 A round looks at each disk, and at 32 leases at most. A server can report only on leases that it is the primary of, it is one voice in a median, and the busiest primary's
@@ -28,7 +28,7 @@ The leader's table of capacities, with its snapping to the median and its cap on
 the lists of relieved disks and restless files; and the setting `busy_share`. `settle_delay`, which served as six times, is now only the interval between splits.
 [The failure detector's entry](failure-detector.md) lists the detectors and dampers that went with it. The store keeps its own estimate only to size the flushes of a copy.
 
-## The options
+## The first version's options
 
 Commit `26d16b1` has every variant below behind an environment variable, and `be5d51b` removes the losers. Unless a row says otherwise, figures are p99 in ms from the lab, with data in memory, on VMs of eight cores that ran
 one scenario each. Some of those VMs were starved, which is most of the spread.
@@ -36,7 +36,7 @@ one scenario each. Some of those VMs were starved, which is most of the spread.
 ### How much a busy disk is blamed
 
 My first version (`42affef`) let slowness rise to 9 at any load. It left sick disks well. But at 70% of capacity it took a disk that was merely full for a sick one, emptied it, and so overloaded the next.
-In one run on a busy machine, p99 was 975 and 92 leases moved in 14 s. Now the expected delay is capped at 60 ms over the typical delay, and at least at 1.4. So a busy cluster sheds load in steps.
+In one run on a busy machine, p99 was 975 and 92 leases moved in 14 s. So the expected delay was capped at 60 ms over the typical delay, and at least at 1.4. A busy cluster then shed load in steps. The second version has no cap.
 
 | At 70% of capacity | p99 | Moves in 14 s |
 |---|---|---|
@@ -84,7 +84,72 @@ The store gives such a disk about 4 MiB at a time, so it drains at about 6 MB/s.
 The prototype had a quota of moves, which churn could use up just before a disk fell sick. Here the budget is a price. The gain that a move must promise doubles for each time that every lease has lately moved, and a move that promised much counts for little.
 I didn't build the quota again to compare.
 
-## Where it stands
+## The second version
+
+The first version failed its own test of unequal disks in 64 seeds of 100, and 24 combinations of its constants didn't help. A trace of every disk's rate, delay and slowness showed three causes.
+
+1. **It forgot what it had learned.** Slowness followed the delay alone. Once a disk of half the speed had shed enough to keep up, it looked normal, was given more, fell behind, and was emptied. Each such move overloaded the next slow disk.
+2. **Fast disks couldn't be reached.** With four sick servers of 24, about four copysets in ten had one of them and were rejected. Fast disks that were mostly in those copysets stayed at half the load of others. I had blamed the model of delay for this, and the rings were the cause.
+3. **A prediction moved leases.** A disk whose expected delay was high lost leases even if its real delay was fine.
+
+Commit `d8c3771` has most of the variants behind environment variables, and the model that compared them: Poisson appends, disks that sync in batches, and the real registry and balancer. Its traces look like the lab's, and a run takes a fraction of a second.
+It has no links, no CPU and no drain after a hand-over. **The second version has not been run on separate machines.**
+
+| In that model, over 24 seeds | First version: median p99 (worst), and mean moves | Second version |
+|---|---|---|
+| Steady load on twelve equal disks, for 32 s | 17 (17), 1.2 | 17 (19), 0 |
+| The same, with stalls of about 15 ms, once a second on a quarter of the servers | 22 (36), 46 | 23 (36), 16 |
+| Unequal disks, from 50 s to 150 | 31 (32), 49 | 26 (26), 7 |
+| Equal disks at 66% of their bandwidth, for 24 s | 79 (319), 44 | 57 (106), 9 |
+| The same at 85% | 2,294 (5,821), 51 | 858 (6,612), 24 |
+| Unequal disks at 65%, from 20 s to 40 | 112 (634), 39 | 82 (501), 17 |
+| Three reshuffles in 15 s | 34 (42), 15 | 35 (43), 21 |
+| 28 shared machines that stall four times as often, for 17 s | 42 (52), 95 | 43 (60), 86 |
+| The test of unequal disks: seeds of 100 that fail | 64 | 3, each for a move between 30 s and 60 |
+
+Each of these was compared at the point where it came up, so the rows don't share one baseline.
+
+| Option | Result | |
+|---|---|---|
+| Copysets step round slow servers | p99 after the fourth fault was too high in no seed of 36, against about a third of them | Kept. It replaced the separate search for a way round a slow server |
+| Slowness jumps to its sample when a smoothed delay passes a limit, as TCP's window does | 92 moves at 66%, against 12. It isn't in the commit | Went |
+| Slowness follows a sample faster the further off it is | 155 moves on shared machines, against 102 with plain and somewhat longer time constants | Went |
+| A cap on the expected delay, and a memory of each disk's peak rate | The cap gained nothing once a busy cluster scaled delays down. The memory saved about a tenth of the moves, and left sick disks later | Went |
+| The pull under saturation, and the median as the standard | Unequal disks at 65% had a p99 of 461 in their first 20 s and 77 after, against 263 and 70 with the even delay | The even delay replaced both |
+| Holding slowness under light load | It is now what every sample does | Went as a rule |
+| Busyness from the median disk, and not the upper quartile | An overloaded cluster emptied some disk in 11 seeds of 24, against 1 | The quartile was kept |
+| A move needs more than a second of overload | 18 moves with stalls, against 40. Leaving a mildly sick disk takes up to a second longer | Kept |
+| A left disk is tried again once it has room for any lease, and not once it is no longer named | With four lasting faults, 0 of 360 periods of 10 s missed 1.5 times the healthy p99, against 7 | Kept. The first lease to fit is a light one |
+| The upper quartile of the primaries' reports, and not their median | A lossy server was named 60% of the time, against 20%, but shared machines moved a third more. Pooling all but the worst report was alike | The median was kept |
+| The cost of links, and the rule for a slow link | The model has no links, so it can't judge them. Each has a test, and each answers something seen on VMs | Kept, on thin evidence |
+
+### In the lab
+
+These ran on ten cores of a machine that was very busy, with the policy of `6ca89f1`. There was no time for three runs of each, so **every run of that policy is listed, and most figures rest on one.** None had a failover, and only the overloaded slow disks stored anything twice (0.01%, as with the first version).
+
+| | Healthy p99 | p99 from 3 s after | |
+|---|---|---|---|
+| Syncs of 25 ms; of 100 ms | 22; 22 | 23; 22 | Met |
+| A tenth of its bandwidth, twice | 23, 22 | 23, 22 | Met. The longest stall was 954 ms, and then 1,075 |
+| 20 ms further away, twice | 22, 21 | 23, 23 | Met |
+| Starved; freezes | 22; 22 | 22; 23 | Met |
+| 1% loss | 23 | 24 | Met, but it **wasn't left** |
+| Three slow servers of 24 | 29 | 33 | Met, but two leases moved before the fault, where the scenario allows none |
+| Overload, closed loop | | | 161 MB/s of 168, and 48 of 50 on slow disks |
+
+The longer scenarios got worse on the same day, with either version, and I first blamed the policy. The trace showed single disks stalling for one or two seconds, from about 35 s on. The lab had begun to charge for cold reads,
+and the stalls went when I turned scrubbing off in a build. So **a scrub holds up appends enough to have a disk left.** That is for the disk's queue to mend, and these scenarios miss their limits until it does.
+
+| | First version, with scrubs | Second, with scrubs | Second, without |
+|---|---|---|---|
+| Equal disks: leases ended from 10 s to 42 | 0 | **22**, and 0 | 0 |
+| Unequal disks: p99, and leases ended from 30 s to 42 | 78, 58 | **56, 39** | 40, **10**; and 41, **6** |
+| Four faults in turn: the healthy p99, and p99 from 5 s after each | 30: 32, 31, 44, 72 | 27: 31, 34, **94, 50** | 27: 27, 29, 29, 29 |
+| Two other seeds of that | | | 27: 32, 30, 29, 31; and 28: 34, 33, 30, 30 |
+
+Before the lab charged for reads, the first version had a p99 of 41 and ended 6 leases on unequal disks, and met the limit after all eight faults of two seeds, on the same machine. So **the lab hasn't shown the gain that the model does.**
+
+## Where the first version stood
 
 These are the scenarios of `testing/lab/scenarios/placement/` at `541baef`, three runs each on those VMs, as the median and then the worst.
 
@@ -123,10 +188,10 @@ On [56 VMs](../docs/many-machines.md#placement-by-delay-on-56-vms), p99 at 2,000
 
 ## What is still weak
 
-- **Unequal disks.** When a fast disk is left, slow ones get too much of its load for some seconds, since nothing knows how near they are to their limit. In a model of disks that queue, p99 is still up to 1.7 times its healthy figure after 5 s, in about half of the seeds.
-  Of 24 combinations of constants, the best failed 3 seeds of 12, and unsettled an overloaded cluster. The test `unequal_disks_settle_and_are_left_one_after_another_as_they_fall_sick` fails for this, and is marked as ignored until it is mended.
-- **A disk that is still sick is tried again with real appends**, and several leases may land on it before the first report. That probably explains the misses that came 45 s or more into a run, when leases begin to rotate.
-- **Shared machines churn.** With a quarter of 56 VMs starved, about ten leases moved each second.
-- **Bursts.** One file that takes 70 MB/s for one second in four moved 56 to 164 leases in two minutes of that model.
+- **A server that loses 1% of its packets** sheds some leases, but is seldom left or named. Its p99 stays within the limit.
+- **A disk that stalls for two seconds is left for half a minute**, as if it were sick. Shared machines therefore still churn, and so does a store whose scrubs hold up appends.
+- **Unequal disks still end a few leases after 30 s**, 6 to 10 in 12 s in the lab. In the model that happens when a disk's delay stays close to the limit and noise takes it over.
+- **Near saturation, a cold start can build queues of seconds** before the slow disks are known.
+- **Bursts.** In the first version, one file that took 70 MB/s for one second in four moved 56 to 164 leases in two minutes of a model. That wasn't measured again.
 - **A cold start widens more files than it needs to**, since the mean rate is low until every primary has reported. They narrow after a minute.
-- Free space now steers placement only in a quiet cluster. In a busy one, rebalancing has to even it out.
+- Free space steers placement only in a quiet cluster. In a busy one, rebalancing has to even it out.

@@ -619,3 +619,16 @@ No limit, timing or seed changed. Three things in the lab did, for the scenarios
   The reads of the final check are free, as they were when they hit the cache.
 - The lab now empties the trash after it removes a generation. `rotation`, `late-producers`, `speed/long-overload` and the random mixes say `keep_trash = true`, and so run as before.
 - `refuses_whatever_it_cannot_honour` had `seek_ms` and `stored_pct` as its unknown key and metric. It has two others now.
+
+## Three limits in `moves.rs` that were loosened before they were first committed
+
+The reader wrote none of these tests, but did write the second version of [the policy](placing-by-delay.md#the-second-version), which they now check.
+
+| Test | The draft, and what was committed | Verdict |
+|---|---|---|
+| `a_cluster_that_is_slow_or_overloaded_everywhere_goes_on_using_every_disk` | Every disk keeps 20 MB/s of its 30, and then 15 | **The draft was right, and is restored.** A disk that is half idle in an overloaded cluster is a defect. It passes in 100 seeds |
+| `a_sick_disk_is_left_even_if_it_is_the_only_one_in_its_rack` | It is left within 5 s, and then within 10 | **The draft was right, and is restored.** It passes in 100 seeds |
+| The delay that the tests compare | The worst disk's, and then the p99 of the bytes | **The draft was wrong, and p99 stays.** The aim is stated as a p99. The worst disk may be a sick one with no leases, and a disk that was left is tried again with a light lease by design, so the worst delay would forbid what `a_disk_that_has_recovered_is_used_again…` requires |
+
+`unequal_disks_settle_and_are_left_one_after_another_as_they_fall_sick` is no longer ignored, and is unchanged. Its five seeds pass. Of 100 seeds, three fail for a move after the 30 s that it allows,
+and one fails `a_sick_disk_is_left_within_three_seconds_and_is_named`. So an unrelated change in how placement draws random numbers can make either fail.
