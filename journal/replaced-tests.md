@@ -694,3 +694,15 @@ so either sync is enough there, and no test can miss the first.
 |---|---|---|
 | The mutant `drain-behind-a-closing-replica` | Its code is gone. It now has the drain wait until no replica is locked | The same test catches it |
 | `deleting_frees_a_replica_and_quarantine_keeps_it_aside` | It no longer calls `delete_if` | That call has been removed, since only this test used it |
+## Three limits in `moves.rs` that were loosened before they were first committed
+
+The reader wrote none of these tests, but did write the second version of [the policy](placing-by-delay.md#the-second-version), which they now check.
+
+| Test | The draft, and what was committed | Verdict |
+|---|---|---|
+| `a_cluster_that_is_slow_or_overloaded_everywhere_goes_on_using_every_disk` | Every disk keeps 20 MB/s of its 30, and then 15 | **The draft was right, and is restored.** A disk that is half idle in an overloaded cluster is a defect. It passes in 100 seeds |
+| `a_sick_disk_is_left_even_if_it_is_the_only_one_in_its_rack` | It is left within 5 s, and then within 10 | **The draft was right, and is restored.** It passes in 100 seeds |
+| The delay that the tests compare | The worst disk's, and then the p99 of the bytes | **The draft was wrong, and p99 stays.** The aim is stated as a p99. The worst disk may be a sick one with no leases, and a disk that was left is tried again with a light lease by design, so the worst delay would forbid what `a_disk_that_has_recovered_is_used_again…` requires |
+
+`unequal_disks_settle_and_are_left_one_after_another_as_they_fall_sick` is no longer ignored, and is unchanged. Its five seeds pass. Of 100 seeds, three fail for a move after the 30 s that it allows,
+and one fails `a_sick_disk_is_left_within_three_seconds_and_is_named`. So an unrelated change in how placement draws random numbers can make either fail.

@@ -10,6 +10,7 @@
 
 mod log;
 mod machines;
+pub mod order;
 mod promises;
 mod state;
 mod steps;

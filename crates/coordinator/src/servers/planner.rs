@@ -5,7 +5,6 @@ use runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use super::copysets::{RINGS, position};
-use super::delays::load_factor;
 use super::lease_rates::{DiskLoad, ReplicaDisks, links};
 use super::{Machine, PlacementRequest, ServerRegistry};
 use crate::catalog::{DiskNumber, ServerNumber};
@@ -14,7 +13,7 @@ use crate::catalog::{DiskNumber, ServerNumber};
 /// good as a free choice of any three servers, and its cost doesn't grow with the cluster.
 const ANCHOR_COUNT: usize = 3;
 const DRAWS_PER_ANCHOR: usize = 8;
-/// How many trios are tried that step round slow servers and those of the file's other leases, if no copyset is clear.
+/// How many trios are tried that step round the servers of the file's other leases, if no copyset is clear.
 const DETOUR_COUNT: usize = 32;
 
 /// What a lease weighs on top of its rate, in bytes a second, so that idle leases are spread too.
@@ -37,8 +36,6 @@ pub struct Planner<'a> {
     /// The disks whose load differs from the registry's.
     changed: FxHashMap<DiskNumber, DiskLoad>,
     changed_links: FxHashMap<(DiskNumber, DiskNumber), u64>,
-    /// The registry's, which takes a few lookups to compute.
-    mean_disk_rate: f64,
     /// How many replicas of the file's other leases each machine has, and each server.
     siblings_by_machine: FxHashMap<Machine, u32>,
     siblings_by_server: FxHashMap<ServerNumber, u32>,
@@ -64,7 +61,6 @@ impl<'a> Planner<'a> {
             now,
             changed: FxHashMap::default(),
             changed_links: FxHashMap::default(),
-            mean_disk_rate: registry.mean_disk_rate(),
             siblings_by_machine: FxHashMap::default(),
             siblings_by_server: FxHashMap::default(),
         };
@@ -96,7 +92,7 @@ impl<'a> Planner<'a> {
 
     /// The delay to expect of the disk, with the leases that have been placed so far.
     pub fn expected_delay(&self, disk: DiskNumber) -> f64 {
-        self.registry.expected_delay(disk, self.load(disk).rate)
+        self.registry.expected_delay(disk, self.load(disk).rate as f64)
     }
 
     fn search(&self) -> ReplicaDisks {
@@ -105,39 +101,31 @@ impl<'a> Planner<'a> {
             let drawn = (0..DRAWS_PER_ANCHOR).map(|_| copysets.random_server());
             cheapest(drawn.map(|server| (self.best_disk(server).0, server))).map(|(_, server)| server)
         };
-        let trios = (0..ANCHOR_COUNT).filter_map(anchor).flat_map(|server| copysets.around(server));
+        let avoids = |server| self.avoids(server);
+        let trios = (0..ANCHOR_COUNT).filter_map(anchor).flat_map(|server| copysets.around(server, avoids));
         let best =
             cheapest(trios.map(|servers| self.arrange(servers))).expect("three servers make a copyset");
 
-        let is_slow =
-            |server| self.registry.disks_with_space(server).all(|disk| self.registry.delays.is_slow(disk));
+        let has_sibling = |server| self.siblings_by_server.contains_key(&server);
         let has_three_left = copysets.len() >= self.siblings_by_server.len() + 3;
-        let has_sibling = |server| has_three_left && self.siblings_by_server.contains_key(&server);
-        let servers = best.1.map(|disk| self.server_of(disk));
-        if servers.into_iter().any(is_slow) {
-            // All of a rack may be slow. Two racks are all that is promised.
-            self.detour(best, is_slow, 2)
-        } else if servers.into_iter().any(has_sibling) {
-            self.detour(best, has_sibling, 3)
-        } else {
-            best.1
+        if !has_three_left || !best.1.into_iter().any(|disk| has_sibling(self.server_of(disk))) {
+            return best.1;
         }
+        let skips = |server| has_sibling(server) || avoids(server);
+        let detour = |ring| copysets.at(ring, position(ring, copysets.random_server()), skips, 3);
+        let detours = (0..DETOUR_COUNT).filter_map(|nth| detour(nth % RINGS)).map(|trio| self.arrange(trio));
+        cheapest([best].into_iter().chain(detours)).unwrap_or(best).1
     }
 
-    /// Tries to do better than `best` with trios that leave out some servers, and are in this many racks if possible.
-    fn detour(
-        &self,
-        best: (Cost, ReplicaDisks),
-        skips: impl Fn(ServerNumber) -> bool + Copy,
-        racks: usize,
-    ) -> ReplicaDisks {
-        let copysets = &self.registry.copysets;
-        let trio = |ring| {
-            let from = position(ring, copysets.random_server());
-            (racks..=3).rev().find_map(|racks| copysets.at(ring, from, skips, racks))
-        };
-        let detours = (0..DETOUR_COUNT).filter_map(|nth| trio(nth % RINGS)).map(|trio| self.arrange(trio));
-        cheapest([best].into_iter().chain(detours)).unwrap_or(best).1
+    /// Whether the copysets step round this server. To reject its copysets instead would leave its neighbours in too few
+    /// to take their share of its load.
+    fn avoids(&self, server: ServerNumber) -> bool {
+        let registry = self.registry;
+        let incarnation = registry.states[&server].server.incarnation;
+        // As a sick disk's slowness is forgotten, it first has room for a light lease, so that is what tries it again.
+        let is_too_slow = |disk| registry.expected_delay(disk, 0.0) > registry.even_delay();
+        self.request.grantor.is_some_and(|(catalog, token)| catalog.lease_room_on(incarnation, token) == 0)
+            || registry.disks_with_space(server).all(is_too_slow)
     }
 
     /// Takes each server's best disk, and puts first the one that makes the cheapest primary.
@@ -178,7 +166,7 @@ impl<'a> Planner<'a> {
         let lease_count = load.lease_count + 1 + u64::from(failures);
         let weight = lease_count as f64 * LEASE_WEIGHT / registry.space_weight(disk);
         let rate = (load.rate + self.rate + extra_rate) as f64 + weight;
-        let delay = registry.delays.slowness(disk) * load_factor(rate, self.mean_disk_rate);
+        let delay = registry.expected_delay(disk, rate);
 
         let siblings = [self.siblings_by_machine.get(&state.machine), self.siblings_by_server.get(&server)];
         let sibling_count = siblings.into_iter().flatten().sum::<u32>();
@@ -197,7 +185,7 @@ impl<'a> Planner<'a> {
             .map(|disk| weight(self.load(disk)))
             .collect();
         let weight = (weights.iter().sum::<f64>() + self.rate as f64 + LEASE_WEIGHT) / weights.len() as f64;
-        PRIMARY_COST * self.registry.delays.slowness(disk) * weight / self.mean_disk_rate
+        PRIMARY_COST * self.registry.delays.slowness(disk) * weight / self.registry.mean_disk_rate()
     }
 
     fn unreachable_rank(&self, disk: DiskNumber) -> Option<usize> {

@@ -152,6 +152,18 @@ fn a_sick_disk_is_left_within_three_seconds_and_is_named() {
 }
 
 #[test]
+fn a_disk_that_is_slow_for_one_second_keeps_its_leases() {
+    with_servers(12, 4, |harness| {
+        let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
+        cluster.disks[5] = SLOW_SYNCS;
+        let moves = cluster.run(1);
+        cluster.disks[5] = HEALTHY;
+        assert_eq!(moves + cluster.run(10), 0);
+        assert_eq!(cluster.slow_servers(), BTreeSet::new());
+    });
+}
+
+#[test]
 fn leases_leave_a_link_that_is_slow_for_one_primary_alone() {
     with_servers(12, 4, |harness| {
         let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
@@ -188,7 +200,7 @@ fn a_sick_disk_is_left_even_if_it_is_the_only_one_in_its_rack() {
     with_servers(5, 3, |harness| {
         let mut cluster = Cluster::settled(harness, vec![HEALTHY; 5], 20 * MB);
         cluster.disks[2] = SLOW_SYNCS;
-        cluster.run(10);
+        cluster.run(5);
         assert_eq!(cluster.loads()[2], 0);
     });
 }
@@ -213,7 +225,6 @@ fn neither_load_nor_a_spent_budget_keeps_leases_on_a_sick_disk() {
 }
 
 #[test]
-#[ignore = "a goal that is missed: slow disks take too much of a sick one's load at first (journal/placing-by-delay.md)"]
 fn unequal_disks_settle_and_are_left_one_after_another_as_they_fall_sick() {
     with_servers(24, 4, |harness| {
         let mut cluster = Cluster::settled(harness, unequal_disks(), 35 * MB);
@@ -235,7 +246,7 @@ fn a_cluster_that_is_slow_or_overloaded_everywhere_goes_on_using_every_disk() {
             let mut cluster = Cluster::settled(harness, vec![HEALTHY; 12], 30 * MB);
             cluster.disks.fill(disk);
             assert!(cluster.run(60) < cluster.rates.len());
-            assert!(cluster.loads().iter().all(|load| *load > 15 * MB), "{:?}", cluster.loads());
+            assert!(cluster.loads().iter().all(|load| *load > 20 * MB), "{:?}", cluster.loads());
         });
     }
 }
