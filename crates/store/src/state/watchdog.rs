@@ -1,7 +1,8 @@
 //! Noticing a disk that has stopped answering.
 //!
 //! A slow or overloaded disk finishes some call now and then, so the sign of a hung one is that calls are pending and
-//! none finishes. Reads and writes are judged apart, since the page cache answers reads while the drive answers nothing.
+//! none finishes. A read that returns says nothing for the writes, since the page cache answers reads while the drive
+//! answers nothing. A write that returns does speak for the reads, which may be waiting behind it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -61,9 +62,10 @@ impl Watchdog {
 
     /// A call whose caller has given up on it shows nothing about the disk.
     pub fn end(&mut self, access: Access, number: u64, has_returned: bool) {
-        let calls = &mut self.calls[access as usize];
-        calls.pending.remove(&number);
-        calls.finished_count += u64::from(has_returned);
+        self.calls[access as usize].pending.remove(&number);
+        self.calls[Access::Read as usize].finished_count += u64::from(has_returned);
+        self.calls[Access::Write as usize].finished_count +=
+            u64::from(has_returned && access == Access::Write);
     }
 
     pub fn is_idle(&self) -> bool {
