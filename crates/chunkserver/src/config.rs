@@ -37,7 +37,7 @@ impl Default for Config {
         Self {
             replication: replication::Config::default(),
             primary_queue_bytes: 32 << 20,
-            secondary_queue_bytes: 256 << 20,
+            secondary_queue_bytes: 448 << 20,
             server_writer_table_entries: 1 << 22,
             keepalive_interval: Duration::from_millis(100),
             silence_timeout: Duration::from_millis(150),

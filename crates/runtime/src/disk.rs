@@ -43,7 +43,8 @@ pub trait File: Send + Sync {
 
     fn set_length(&self, length: u64) -> Io<()>;
 
-    /// Lengthens the file with zeros to at least `length`, and sets space aside for them without writing it.
+    /// Lengthens the file with zeros to at least `length`, and sets space aside for them without writing it. Under
+    /// [`Mode::WriteDirect`] it may do nothing, if that wouldn't make the writes faster.
     fn allocate(&self, length: u64) -> Io<()>;
 
     /// Drops the file's clean pages from memory, so that the next read shows what the disk really holds.

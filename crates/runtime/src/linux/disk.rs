@@ -201,7 +201,14 @@ impl File for OpenFile {
     }
 
     fn allocate(&self, length: u64) -> Io<()> {
-        self.call(move |file| Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, length)?))
+        let is_for_speed = self.0.mode == Mode::WriteDirect;
+        self.call(move |file| {
+            // In memory it spares a write nothing, and would stall the file's writes while it gathers every page.
+            if is_for_speed && rustix::fs::fstatfs(file)?.f_type == libc::TMPFS_MAGIC {
+                return Ok(());
+            }
+            Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, length)?)
+        })
     }
 
     fn evict(&self) -> Io<()> {

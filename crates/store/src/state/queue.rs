@@ -14,10 +14,13 @@ use runtime::Instant;
 use crate::log::GROUPS_IN_FLIGHT_MAX;
 
 /// A full commit group takes this many times as long as its sync, so that a flood gets most of the drive's bandwidth.
-const SYNCS_PER_GROUP: u32 = 8;
-/// The bounds on that time. A quiet file's append waits for one group, and then for its own.
+const SYNCS_PER_GROUP: u32 = 14;
+/// The bounds on that time.
 const GROUP_TIME_MIN: Duration = Duration::from_millis(10);
-const GROUP_TIME_MAX: Duration = Duration::from_millis(40);
+const GROUP_TIME_MAX: Duration = Duration::from_millis(70);
+/// A quiet file's append would wait for one full group, and then for its own. So after a group of this long or more, the
+/// next is short if such an append is waiting.
+const LONG_GROUP_TIME: Duration = Duration::from_millis(25);
 /// A second group is started this long before the first should end. That leaves the drive no gap, and yet its appends are
 /// chosen as late as possible.
 const OVERLAP: Duration = Duration::from_millis(5);
@@ -104,7 +107,7 @@ impl SyncTime {
     fn record(&mut self, sample: Duration, now: Instant) {
         self.samples = [self.samples[1], sample];
         // A surprise is measured again at once.
-        self.measured = (sample <= GROUP_TIME_MAX.max(2 * self.estimate())).then_some(now);
+        self.measured = (sample <= LONG_GROUP_TIME.max(2 * self.estimate())).then_some(now);
     }
 
     fn is_stale(&self, now: Instant) -> bool {
@@ -118,6 +121,7 @@ pub struct Queue<W> {
     groups: VecDeque<usize>,
     /// When the drive began on the first of those.
     group_began: Instant,
+    was_last_group_full: bool,
     group_rate: Rate,
     sync_time: SyncTime,
     last_group: Option<Instant>,
@@ -144,6 +148,7 @@ impl<W> Queue<W> {
             floor_bytes,
             groups: VecDeque::new(),
             group_began: Instant::BOOT,
+            was_last_group_full: false,
             group_rate: Rate(first_guess),
             sync_time: SyncTime::default(),
             last_group: None,
@@ -173,7 +178,7 @@ impl<W> Queue<W> {
     }
 
     /// The size at which a commit group is full, if one should be written now.
-    pub fn group_limit(&self, waiting_bytes: usize, now: Instant) -> Option<usize> {
+    pub fn group_limit(&self, waiting_bytes: usize, is_next_quiet: bool, now: Instant) -> Option<usize> {
         if waiting_bytes == 0 || self.allowance.is_some_and(|bytes| bytes <= 0) {
             return None;
         }
@@ -182,9 +187,15 @@ impl<W> Queue<W> {
         }
         // Nagle's rule: while a group is in flight, a few bytes wait to share the next one.
         let may_overlap = waiting_bytes >= self.floor_bytes && self.overlap_at().is_some_and(|at| at <= now);
+        if !self.groups.is_empty() && !may_overlap {
+            return None;
+        }
+        let is_long = self.group_time() >= LONG_GROUP_TIME.max(4 * self.sync_time.estimate());
+        if is_next_quiet && is_long && self.was_last_group_full {
+            return Some(self.floor_bytes.div_ceil(2));
+        }
         let limit = self.group_rate.bytes_in(self.group_time());
-        (self.groups.is_empty() || may_overlap)
-            .then(|| limit.clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes))
+        Some(limit.clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes))
     }
 
     pub fn start_group(&mut self, bytes: usize, limit_bytes: usize, now: Instant) -> Grant {
@@ -194,7 +205,8 @@ impl<W> Queue<W> {
         self.groups.push_back(bytes);
         self.allowance = self.allowance.map(|allowance| allowance - bytes as i64);
         self.last_group = Some(now);
-        let is_limited = bytes >= limit_bytes && limit_bytes != PROBE_LIMIT_BYTES;
+        let is_limited = bytes >= limit_bytes && limit_bytes >= self.floor_bytes;
+        self.was_last_group_full = is_limited;
         if is_limited {
             self.last_limited_group = Some(now);
         }
