@@ -10,6 +10,7 @@ use runtime::Instant;
 use super::appends::{Append, Appends};
 use super::queue::{Class, Queue};
 use super::segments::{Log, Segment, Stage};
+use super::watchdog::{Access, Liveness, TICK_INTERVAL, Watchdog};
 use crate::log::Extent;
 use crate::{Config, SegmentId};
 
@@ -177,5 +178,27 @@ fn a_flood_gets_most_of_a_drive_in_commit_groups_that_keep_a_quiet_files_wait_sh
         }
         let percent = written_bytes / (megabytes_per_second * 100_000);
         assert!(percent >= 75, "{drive}: {percent}%");
+    }
+}
+
+#[test]
+fn a_read_may_wait_as_long_as_a_write_only_while_one_is_pending() {
+    use Access::{Read, Write};
+    // The last write took 500 ms. Then these calls begin, in this order, and never return.
+    for (calls, silent_milliseconds) in
+        [(&[Write][..], 1400), (&[Write, Read], 1400), (&[Read], 650), (&[Read, Write], 1400)]
+    {
+        let config = Config::default();
+        let (mut watchdog, mut now) = (Watchdog::new(&config), START);
+        let mut is_silent_at_next_tick = |watchdog: &mut Watchdog| {
+            now = now + TICK_INTERVAL;
+            watchdog.tick(Liveness::Answering, &config, now) == Liveness::Silent
+        };
+        let write = watchdog.begin(Write);
+        (0..10).for_each(|_| assert!(!is_silent_at_next_tick(&mut watchdog)));
+        watchdog.end(Write, write, true);
+        calls.iter().for_each(|access| _ = watchdog.begin(*access));
+        let ticks = (0..).find(|_| is_silent_at_next_tick(&mut watchdog)).unwrap();
+        assert_eq!(TICK_INTERVAL * ticks, Duration::from_millis(silent_milliseconds), "{calls:?}");
     }
 }

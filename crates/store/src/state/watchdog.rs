@@ -73,15 +73,20 @@ impl Watchdog {
     }
 
     pub fn tick(&mut self, before: Liveness, config: &Config, now: Instant) -> Liveness {
-        let (mut is_silent, mut silence) = (false, Duration::ZERO);
-        for Calls { pending, finished_count, detector } in &mut self.calls {
-            is_silent |= detector.tick(*finished_count, !pending.is_empty(), now).is_some();
-            silence = silence.max(detector.silence());
-        }
+        let [are_reads_overdue, are_writes_overdue] = self
+            .calls
+            .each_mut()
+            .map(|calls| calls.detector.tick(calls.finished_count, !calls.pending.is_empty(), now).is_some());
+        let [reads, writes] = &self.calls;
+        let silence = reads.detector.silence().max(writes.detector.silence());
         // One sync can be lost while the others go on. Only the end of the oldest counts as a reply here.
-        let oldest = self.calls[Access::Write as usize].pending.first().copied();
+        let oldest = writes.pending.first().copied();
         self.oldest_write.tick(oldest.unwrap_or(u64::MAX), oldest.is_some(), now);
-        is_silent |= self.oldest_write.silence() >= config.hang_timeout;
+        // Reads may be waiting behind a pending write, and only the writes' timeout has learnt how long a sync takes.
+        let are_reads_excused = oldest.is_some() && before < Liveness::Silent;
+        let is_silent = are_writes_overdue
+            || (are_reads_overdue && !are_reads_excused)
+            || self.oldest_write.silence() >= config.hang_timeout;
         match before {
             Liveness::Hung if !self.is_idle() => Liveness::Hung,
             _ if silence >= config.hang_timeout => Liveness::Hung,
