@@ -93,7 +93,9 @@ impl Cursor {
         let fields = [self.file.0, self.offset.0, self.is_boundary.into()];
         let wide_count = self.version.map(|_| self.leases.len() as u64);
         let numbers = fields.into_iter().chain(wide_count).chain(self.wide_state()).chain(self.dedup_state());
-        let bytes: Vec<_> = numbers.chain(self.debt()).flat_map(u64::to_le_bytes).collect();
+        let mut bytes: Vec<_> = numbers.chain(self.debt()).flat_map(u64::to_le_bytes).collect();
+        // The count of numbers tells the other fields apart, but a debt alone would pass for an origin.
+        bytes.extend(self.debt().map(|_| b'l'));
         protocol::frame::crc(&bytes)
     }
 }
@@ -154,4 +156,22 @@ fn parse_lease(&[version, offset, is_boundary, end]: &[u64; 4]) -> Option<LeaseP
     let next = Place { offset: Offset(offset), is_boundary: is_boundary == 1 };
     let lease = LeasePosition { version: Version(version.try_into().ok()?), next, end: Offset(end) };
     (is_boundary <= 1).then_some(lease)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_checksum_covers_which_field_a_number_is_in() {
+        let plain = Cursor::new(FileId(1), Position::before(Offset(9)));
+        let with_the_same_numbers = [
+            Cursor { look_back_debt_bytes: 5, ..plain.clone() },
+            Cursor { origin: Some(Offset(5)), ..plain.clone() },
+            Cursor { origin: Some(Offset(0)), look_back_debt_bytes: 5, ..plain.clone() },
+            Cursor { version: Some(Version(5)), ..plain },
+        ];
+        let checksums = std::collections::BTreeSet::from(with_the_same_numbers.map(|it| it.checksum()));
+        assert_eq!(checksums.len(), 4);
+    }
 }

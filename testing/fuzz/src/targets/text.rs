@@ -75,8 +75,9 @@ pub fn run(input: &[u8]) {
                 return assert_ne!(leases.as_array().unwrap().len(), 0, "{text} was refused");
             };
             assert_eq!(same.to_string(), text);
-            let damaged = edited(&text).parse::<Cursor>();
-            assert!(damaged.ok().is_none_or(|same| same.to_string() == text), "an edited cursor was taken");
+            if let Ok(taken) = edited(&text).parse::<Cursor>() {
+                assert_eq!(taken.to_string(), text, "an edited cursor was taken");
+            }
         }
         Subject::Split(split) => parse(&edited(&serde_json::to_string(&split).unwrap())),
         Subject::Rights(rights) => parse(&edited(&rights.to_string())),
