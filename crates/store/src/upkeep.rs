@@ -108,6 +108,10 @@ async fn check(disk: &Disk) -> io::Result<()> {
         state.log.segment_bytes = disk.config.segment_bytes_on(space);
     });
     if !needs_probe(disk) {
+        // No write would find out that this disk is full, and its drain would wait for the reserve for ever.
+        if disk.state().log.lacks_room_to_drain(&disk.config, space.free_bytes, runtime::now()) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         return resize_reserve(disk).await;
     }
     let resume_bytes = disk.config.resume_free_bytes.min(space.total_bytes / 50);
@@ -188,7 +192,9 @@ pub async fn fill_reserve(disk: &Disk) -> io::Result<()> {
         release_reserve(disk).await;
     }
     filled?;
-    file.sync().await
+    file.sync().await?;
+    // A reserve that went with the power would leave its room to whichever program starts first.
+    disk::sync_dir(&disk.dir).await
 }
 
 async fn resize_reserve(disk: &Disk) -> io::Result<()> {
@@ -198,10 +204,11 @@ async fn resize_reserve(disk: &Disk) -> io::Result<()> {
     if length > wanted_bytes {
         file.set_length(wanted_bytes).await?;
     } else if length < wanted_bytes {
-        return file
-            .allocate(wanted_bytes)
-            .await
-            .or_else(|it| if is_out_of_space(&it) { Err(it) } else { Ok(()) });
+        return match file.allocate(wanted_bytes).await {
+            Ok(()) => disk.watch(Access::Write, file.sync()).await,
+            Err(error) if is_out_of_space(&error) => Err(error),
+            Err(_) => Ok(()),
+        };
     }
     Ok(())
 }

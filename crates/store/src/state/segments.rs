@@ -341,6 +341,12 @@ impl Log {
         self.segments.remove(&number)
     }
 
+    /// Whether the log is idle and has segments to drain, none of which would fit.
+    pub fn lacks_room_to_drain(&self, config: &Config, free_bytes: u64, now: Instant) -> bool {
+        let live = self.all().filter(|segment| segment.is_settled() && segment.live_extents > 0);
+        self.is_idle(config, now) && live.map(|segment| segment.live_bytes).min() > Some(free_bytes)
+    }
+
     /// The segment to drain next. `age_min` is how old one must be if the log is within its limits, or `None` if the disk
     /// has no time to spare.
     pub fn next_to_drain(

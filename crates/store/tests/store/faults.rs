@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::messages::heartbeat::DiskHealth;
-use sim_runtime::Hang;
+use protocol::{LeaderEpoch, LogIndex, LogPosition};
+use sim_runtime::{DiskLatency, Hang};
 use tallyfs_store::{Config, StoreError};
 
 use crate::sample::{LEASED, SEALED, Sample, until};
@@ -195,6 +196,28 @@ fn an_idle_disk_that_hangs_is_noticed() {
         until_health_is(&store, DiskHealth::Failed).await;
         disk.end_hang();
         until_health_is(&store, DiskHealth::Healthy).await;
+    });
+}
+
+#[test]
+fn one_commit_group_that_does_not_return_makes_a_disk_silent_though_it_finishes_other_syncs() {
+    in_a_process(async |disk| {
+        let (store, sample) = (open().await, Sample::small(0));
+        sample.append(&store, 0).await.unwrap();
+        let_upkeep_finish().await;
+        let stuck = Duration::from_secs(100);
+        disk.set_latency(DiskLatency { sync: stuck..=stuck, ..DiskLatency::default() });
+        let (began, _appending) = (runtime::now(), sample.append(&store, 1));
+        runtime::sleep(Duration::from_millis(20)).await;
+        disk.set_latency(DiskLatency::default());
+        let mut position = LogPosition { index: LogIndex(1), epoch: LeaderEpoch(1) };
+        while !store.is_silent() {
+            assert!(began.elapsed() < Duration::from_secs(9));
+            position.index.0 += 1;
+            store.save_log_position(position).await.unwrap();
+            runtime::sleep(Duration::from_millis(100)).await;
+        }
+        assert!(began.elapsed() > Duration::from_secs(7), "the other syncs didn't finish");
     });
 }
 

@@ -47,6 +47,25 @@ fn a_full_disk_serves_reads_seals_and_deletes_and_recovers_once_there_is_room() 
     });
 }
 
+#[test]
+fn a_full_disk_stays_full_though_the_reserve_that_it_gave_up_leaves_room_for_a_probe() {
+    in_a_process(async |disk| {
+        disk.set_capacity(Some(CAPACITY_BYTES));
+        let store = open().await;
+        Sample::new(0, [36_000; 100]).append_each(&store).await;
+        until_the_log_is_empty(&disk).await;
+        runtime::sleep(Duration::from_secs(10)).await;
+        let capacity_bytes = disk.used_bytes() + 10_000;
+        disk.set_capacity(Some(capacity_bytes));
+        assert_eq!(Sample::new(1, [40_000]).append(&store, 0).await, Err(StoreError::Full));
+        for _ in 0..100 {
+            runtime::sleep(Duration::from_millis(100)).await;
+            assert_eq!(store.report().health, DiskHealth::Full);
+        }
+        assert!(capacity_bytes - disk.used_bytes() > CAPACITY_BYTES / 100);
+    });
+}
+
 /// Fills the disk with replicas that share every segment, with a pause after each round of appends.
 async fn fill(store: &TestStore, pause: Duration) -> Vec<Sample> {
     let samples = Vec::from_iter((0..8).map(|index| Sample::new(index, [2440; 250])));
@@ -119,6 +138,31 @@ fn the_reserve_is_given_up_for_a_drain_when_another_program_has_filled_the_disk(
         assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()));
         until_health_is(&store, DiskHealth::Healthy).await;
         assert!(disk.read("/disk/reserve").is_some_and(|reserve| !reserve.is_empty()));
+    });
+}
+
+#[test]
+fn the_reserve_is_given_up_for_a_drain_after_a_start_on_a_full_disk() {
+    let config = || Config { segment_bytes: 40_000, reserve_bytes: 5000, ..Config::default() };
+    let sample = || Sample::new(0, [1000; 1000]);
+    with_a_machine(async move |machine| {
+        on(&machine, async move |_| {
+            let store = open_with(config()).await;
+            sample().append_each(&store).await;
+            runtime::sleep(Duration::from_secs(2)).await;
+        })
+        .await;
+        machine.cut_power();
+        machine.disk().set_capacity(Some(machine.disk().used_bytes()));
+        on(&machine, async move |disk| {
+            assert!(log_bytes(&disk) > 1_000_000);
+            let store = open_with(config()).await;
+            until_the_log_is_empty(&disk).await;
+            assert_eq!(store.verify(sample().handle).await, Ok(sample().whole()));
+            until("the reserve is back", || disk.read("/disk/reserve").is_some_and(|it| !it.is_empty()))
+                .await;
+        })
+        .await;
     });
 }
 
