@@ -706,3 +706,31 @@ The reader wrote none of these tests, but did write the second version of [the p
 
 `unequal_disks_settle_and_are_left_one_after_another_as_they_fall_sick` is no longer ignored, and is unchanged. Its five seeds pass. Of 100 seeds, three fail for a move after the 30 s that it allows,
 and one fails `a_sick_disk_is_left_within_three_seconds_and_is_named`. So an unrelated change in how placement draws random numbers can make either fail.
+
+## An independent reading of the tests that the log changed
+
+The reader wrote neither the log nor its tests. It read the diffs from 4e1534b to 967a227, and didn't run the mutants. Putting one old test back found two bugs.
+
+| Test or change | Verdict |
+|---|---|
+| `the_reserve_is_given_up_for_a_drain_…` | **Weaker, and restored.** The old test started on a full disk after a power cut, and the port never restarted. `…after_a_start_on_a_full_disk` does, and failed twice. The log had dropped the sync of the reserve's name, so the reserve went with the power. And an idle disk with no room to drain never found out that it was full, so it kept its reserve and its log until an append failed. Both are mended |
+| `one_sync_that_does_not_return_…` | **Weaker, and restored in the store**, though its text hardly changed. Commit groups are confirmed in order, so its disk no longer finishes other syncs, and is found silent in 0.71 s. It would pass without the limit of 8 s on one sync. `one_commit_group_that_does_not_return_…` checks that limit |
+| `rot.toml` | **Weaker, and restored** with `cache_mib = 0`. Its servers had most of their bytes in memory. Its seed, load and limit are unchanged. The random mixes keep the cache, so there a flip in the last 10 s of appends still reaches no reader |
+| `a_full_disk_serves_reads_seals_and_deletes_…` | **Weaker, and restored** by `a_full_disk_stays_full_…`. A disk that is made smaller than its contents can't help staying full, where the old one had to stay so with its reserve's room free. Two drafts that left such room in the same test were wrong, since a drain freed enough more for the disk to recover rightly |
+| `rereading_after_a_restart_…` | **Weaker, and restored.** The drain that was added after it failed left seals from the log with no limit. It now runs both ways, and with the chunks in the log looks 10 s after the server first answers |
+| The black box's last read | **Weaker, and restored.** It waited for the drain first, for up to a minute. Now only the comparison of files waits. This change hasn't been run |
+| A failed drain no longer fails the disk | **The rule changed**, and S6 now says so. That is sound, since the bytes stay in the log. The two tests check the rewrite, and the failure of a disk whose syncs go on failing |
+| The lab's count of replicas during a run | **Weaker, and left so.** A partial replica that a bug had shortened would make `repair_s` too small. The count at the end and the final check read every length |
+| The liveness phase's operator | **Weaker, and left so.** It gives up on any frame of a disk that has a bad sector in any segment, so a seal that waits there needlessly is no longer noticed. A loss still is |
+| `rot_reaches_no_reader_…`, `the_scrubber_mends_a_chunk_…` and the black box's `rot_everywhere`, which now restart first | As strict for finished chunks. The first no longer rots an open one, since the restart seals it. `rot.toml` and `rot-in-open-chunks.toml` do |
+| The other tests that now drain first | As strict. The fault falls on the same file as before, and most have a twin in the log. Those that turn the cache off need that to meet their faults at all |
+| `a_discard_that_is_refused_…` | Slightly weaker, since the replica may be in quarantine. It must be whole there |
+| The skipped sync of the log's directory, moved to `power-loss-while-draining` | The test is new, and its draft was wrong: the lab begins to skip syncs once the first segment has its name. It demands the same lost record, and the two older tests keep their scenario |
+| Sparse simulated files | Right. A full disk still refuses every byte that needs space. Nothing now tests a file system without holes |
+| The simulator's settings for `replication`, which weren't recorded | As strict. `backlog_bytes` has the range that an eighth of `lease_queue_bytes` had, and that setting and `own_queue_bytes` have gone with their code. Every seed now means another run, and no test depends on one seed of the sweep |
+| The mark "a drain failed", dropped from the sweep | It was new, and the store's random crashes still require it |
+| The mutants that moved | Each makes the same breach, and names the same test. One was renamed with its test |
+| The deleted `append/tests.rs`, which wasn't recorded | Most of it went with the window of syncs. **Its random test that every append completes once and in order has no successor.** The store's assertions and the random crashes cover part of that |
+| A hand-over's drain has 30 s and not 60, which wasn't recorded | The system changed. The test still checks the limit to the millisecond |
+| `moves.rs` and `placement.rs` | Stricter: two limits are tighter, and an ignored test runs. The policy misses those tests' aims in 4 seeds of 100 |
+| The model of one order, after walk 46,005 | **The rule and its check were narrowed, and nothing was mended.** O12 says so. The exception is only for frames that a seal had cut off and an accepted loss brought back, and every other frame is still checked. It applies to every reader in the model, where O12 names those that carry on across the loss, and no case shows that the exception for order is needed, as one does for repeats |

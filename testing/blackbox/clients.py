@@ -223,9 +223,10 @@ class Load:
 
     def read_back(self):
         """The last word on each file: its records, its frames, and its replicas' files."""
+        reads = {path: [self.cluster.run("cat", path, "--format", "json", *more) for more in ([], ["--frames"])]
+                 for path in FILES}
         self.cluster.await_drained()
-        for path in FILES:
-            records, frames = (self.cluster.run("cat", path, "--format", "json", *more) for more in ([], ["--frames"]))
+        for path, (records, frames) in reads.items():
             chunks = (self.cluster.query("locate", path) or {"chunks": []})["chunks"]
             every_frame = parse_all(frames.stdout)
             self.note("final", path=path, code=records.returncode or frames.returncode, error=records.stderr.decode(),

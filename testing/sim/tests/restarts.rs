@@ -7,6 +7,7 @@ use client::{Client, ReadOptions};
 use futures::future::join_all;
 use protocol::Lease;
 use protocol::messages::admin::Status;
+use protocol::messages::data::Ping;
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use runtime::disk::BLOCK_BYTES;
 use runtime::{now, sleep};
@@ -177,23 +178,30 @@ fn restart_slowly(cluster: &Cluster) {
 
 #[test]
 fn rereading_after_a_restart_queues_one_piece_at_a_time() {
-    tell_on(small_pieces, async |cluster, client| {
-        fill(cluster, &client, 30, 10).await;
-        // A start reads the log in pieces of its own, before there is any append to delay.
-        wait_for_drain().await;
-        restart_slowly(cluster);
-        sleep(10 * SECOND).await;
-        let (server, slow) = (&cluster.servers[0], disk(&cluster.servers[0]));
-        let (before, identity) = (slow.bytes_read(), store::identity_path(&server.disks[0].0));
-        let read_a_byte = async move {
-            let file = runtime::disk::open(&identity, runtime::disk::Mode::Read).await.unwrap();
-            file.read_at(0, 1).await.unwrap();
-        };
-        server.machine.run(read_a_byte).await;
-        let pieces_ahead = (slow.bytes_read() - before).div_ceil(PIECE_BYTES);
-        assert!(pieces_ahead <= 3, "a read waited behind {pieces_ahead} pieces");
-        assert!(client.call(&Status).await.unwrap().unsealed_leases > 0);
-    });
+    for is_drained in [true, false] {
+        tell_on(small_pieces, async move |cluster, client| {
+            fill(cluster, &client, 30, 10).await;
+            if is_drained {
+                wait_for_drain().await;
+            }
+            restart_slowly(cluster);
+            // A start reads the log in pieces of its own, before there is any append to delay.
+            while !is_drained && client.call_server(&cluster.servers[0].addr, &Ping, SECOND).await.is_err() {
+                sleep(SECOND / 10).await;
+            }
+            sleep(10 * SECOND).await;
+            let (server, slow) = (&cluster.servers[0], disk(&cluster.servers[0]));
+            let (before, identity) = (slow.bytes_read(), store::identity_path(&server.disks[0].0));
+            let read_a_byte = async move {
+                let file = runtime::disk::open(&identity, runtime::disk::Mode::Read).await.unwrap();
+                file.read_at(0, 1).await.unwrap();
+            };
+            server.machine.run(read_a_byte).await;
+            let pieces_ahead = (slow.bytes_read() - before).div_ceil(PIECE_BYTES);
+            assert!(pieces_ahead <= 3, "a read waited behind {pieces_ahead} pieces");
+            assert!(client.call(&Status).await.unwrap().unsealed_leases > 0);
+        });
+    }
 }
 
 #[test]

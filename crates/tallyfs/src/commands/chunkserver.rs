@@ -26,6 +26,9 @@ pub struct Chunkserver {
     /// How much each disk's log may hold before appends wait for it to be drained [default: 1TiB]
     #[arg(long, value_name = "SIZE", value_parser = units::bytes_with_unit)]
     log_size: Option<u64>,
+    /// How much memory may hold recent appends, for readers that follow a file [default: 64MiB]
+    #[arg(long, value_name = "SIZE", value_parser = units::bytes_with_unit)]
+    cache_size: Option<u64>,
     /// How long a peer may take to answer before it is late, at the least. Raise it on machines that often freeze
     /// [default: 150ms]
     #[arg(long, value_name = "TIME", value_parser = units::timeout)]
@@ -51,6 +54,7 @@ impl Chunkserver {
         config.silence_timeout = self.silence_timeout.unwrap_or(config.silence_timeout);
         config.connection_timeout = self.connection_timeout.unwrap_or(config.connection_timeout);
         config.store.log_bytes = self.log_size.unwrap_or(config.store.log_bytes);
+        config.store.cache_bytes = self.cache_size.map_or(config.store.cache_bytes, |bytes| bytes as usize);
         config.store.silence_timeout = self.disk_silence_timeout.unwrap_or(config.store.silence_timeout);
         config.store.hang_timeout = self.disk_hang_timeout.unwrap_or(config.store.hang_timeout);
         let options = chunkserver::StartOptions {

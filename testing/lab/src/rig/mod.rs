@@ -151,6 +151,7 @@ impl Rig {
         let mut plan = Plan::new(binary, &space.data.join("cluster"), shape)?;
         for server in &mut plan.nodes[given.coordinators..] {
             server.flags.extend(given.log_mib.map(|mib| format!("--log-size={mib}MiB")));
+            server.flags.extend(given.cache_mib.map(|mib| format!("--cache-size={mib}MiB")));
         }
         let library = shim::install(&space.data)?;
         let bare = |id: NodeId, name: String| -> Result<Node> {

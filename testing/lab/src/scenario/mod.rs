@@ -94,6 +94,7 @@ pub struct Cluster {
     pub sync_ms: Option<f64>,
     pub seek_ms: Option<f64>,
     pub log_mib: Option<u64>,
+    pub cache_mib: Option<u64>,
     /// Multipliers of `disk_mib_s`, dealt round the servers of each rack.
     disk_speeds: Vec<f64>,
     pub servers_per_vm: Option<u32>,
@@ -116,6 +117,7 @@ impl Default for Cluster {
             sync_ms: None,
             seek_ms: None,
             log_mib: None,
+            cache_mib: None,
             disk_speeds: Vec::new(),
             servers_per_vm: None,
             cores_per_vm: None,
