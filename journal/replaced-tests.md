@@ -734,3 +734,6 @@ The reader wrote neither the log nor its tests. It read the diffs from 4e1534b t
 | A hand-over's drain has 30 s and not 60, which wasn't recorded | The system changed. The test still checks the limit to the millisecond |
 | `moves.rs` and `placement.rs` | Stricter: two limits are tighter, and an ignored test runs. The policy misses those tests' aims in 4 seeds of 100 |
 | The model of one order, after walk 46,005 | **The rule and its check were narrowed, and nothing was mended.** O12 says so. The exception is only for frames that a seal had cut off and an accepted loss brought back, and every other frame is still checked. It applies to every reader in the model, where O12 names those that carry on across the loss, and no case shows that the exception for order is needed, as one does for repeats |
+
+The reader changed one test itself, **which nobody else has yet read**. The sync of the reserve's name moved every seed's draws, and in seed 3 of `a_look_back_does_not_take_an_unread_record…`
+a lease was still handing over when the story took it for granted that the file had two. It now waits up to a second for that. Its seeds and checks are the same, and a run that finds two leases at once is unchanged.

@@ -186,8 +186,14 @@ fn resend_to_overlapping_leases(writer_count: usize) {
         join_all(appended.into_iter().map(Result::unwrap)).await;
         network.heal();
 
+        // One of the leases may be handing over.
+        let (mut leases, began) = (unsealed_leases(cluster).await, runtime::now());
+        while leases.len() > 2 && began.elapsed() < SECOND {
+            leases = unsealed_leases(cluster).await;
+        }
+
         // The follower can't learn the lower lease's commit mark until it has read the upper.
-        let [lower, _] = unsealed_leases(cluster).await.try_into().unwrap();
+        let [lower, _] = leases.try_into().unwrap();
         let [slow, ..] = cluster.replicas(&lower);
         network.set_delay(&slow.machine, SECOND / 20);
         let mut follower = ScriptedReader::open(cluster, following()).await;
