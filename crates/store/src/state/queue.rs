@@ -174,7 +174,7 @@ impl<W> Queue<W> {
     pub fn overlap_at(&self) -> Option<Instant> {
         let bytes = self.groups.front().filter(|_| self.groups.len() < GROUPS_IN_FLIGHT_MAX)?;
         let time = self.group_rate.time_of(*bytes).max(self.sync_time.estimate());
-        Some(self.group_began + time.saturating_sub(OVERLAP))
+        Some(self.group_began + time.saturating_sub(OVERLAP.max(time * knob("OV") / 12)))
     }
 
     /// The size at which a commit group is full, if one should be written now.
@@ -191,7 +191,7 @@ impl<W> Queue<W> {
             return None;
         }
         let is_long = self.group_time() >= LONG_GROUP_TIME.max(4 * self.sync_time.estimate());
-        if is_next_quiet && is_long && self.was_last_group_full {
+        if knob("SHORT") == 1 && is_next_quiet && is_long && self.was_last_group_full {
             return Some(self.floor_bytes.div_ceil(2));
         }
         let limit = self.group_rate.bytes_in(self.group_time());
@@ -302,4 +302,9 @@ impl<W> Queue<W> {
             self.window_rate.record(grant.in_flight_bytes, now - grant.at, self.window_time(now));
         }
     }
+}
+
+fn knob(name: &str) -> u32 {
+    static KNOBS: std::sync::LazyLock<Vec<(String, u32)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("X_")?.to_owned(), v.parse().ok()?))).collect());
+    KNOBS.iter().find(|it| it.0 == name).map_or(0, |it| it.1)
 }
