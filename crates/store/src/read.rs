@@ -109,6 +109,10 @@ pub async fn read_shares(
         }
     }
     while !spans.is_empty() {
+        if class == Class::Drain {
+            // After a restart the drain may begin before the seals do, and readers wait for those.
+            disk.until(|state| state.locked.is_empty().then_some(())).await;
+        }
         let (mut taken, read) = read_one_turn(disk, &mut spans, class, Source::Drive).await;
         taken.split_off(read.pieces.len()).into_iter().rev().for_each(|unread| spans.push_front(unread));
         if let Some(error) = read.error {

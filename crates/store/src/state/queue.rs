@@ -29,11 +29,12 @@ const PROBE_LIMIT_BYTES: usize = 1;
 const WINDOW_TIME: Duration = Duration::from_millis(16);
 /// The same while there are no appends to delay. A spinning disk needs long reads.
 const IDLE_WINDOW_TIME: Duration = Duration::from_millis(100);
-/// For how long after the last commit group appends count as arriving, or as queueing.
+/// For how long after the last commit group appends count as arriving, or as queueing, and likewise for repair.
 const MEMORY: Duration = Duration::from_secs(1);
-/// Beside appends, a scrub pauses for this many times as long as it ran, within a limit.
+/// A scrub or a drain that gives way pauses for this many times as long as its read took, within a limit.
 const SCRUB_PAUSE_FACTOR: u32 = 30;
-const SCRUB_PAUSE_MAX: Duration = Duration::from_secs(2);
+const DRAIN_PAUSE_FACTOR: u32 = 2;
+const PAUSE_MAX: Duration = Duration::from_secs(2);
 
 /// The limits on a commit group and on the window, as multiples of their floor. The window's is low, since reads that
 /// the page cache answers make a drive seem faster than it is.
@@ -130,6 +131,7 @@ pub struct Queue<W> {
     /// The time of a sync that waited for nothing in the window, and when the window was last in use.
     bare_sync_time: SyncTime,
     last_turn: Instant,
+    last_repair: Option<Instant>,
     /// For each class, its waiters with the bytes that each wants.
     waiting: [VecDeque<(W, usize)>; 5],
     /// The cost of what each class has had. The class that has had least goes next.
@@ -153,6 +155,7 @@ impl<W> Queue<W> {
             window_bytes_in_flight: 0,
             bare_sync_time: SyncTime::default(),
             last_turn: Instant::BOOT,
+            last_repair: None,
             waiting: Default::default(),
             served: [0; 5],
             virtual_time: 0,
@@ -238,9 +241,17 @@ impl<W> Queue<W> {
 
     /// How long a class should pause after a turn that took `turn_time`. A routine scrub can wait, and even the window's floor
     /// would cost appends too much, above all on a spinning disk.
+    ///
+    /// Both a scrub and the drain give way to repair. A copy asks for its next turn only once the last has ended, so
+    /// whatever the shares, they would otherwise get every other turn.
     pub fn pause_after(&self, class: Class, turn_time: Duration, now: Instant) -> Duration {
-        let gives_way = class == Class::Scrub && self.is_taking_appends(now);
-        if gives_way { (SCRUB_PAUSE_FACTOR * turn_time).min(SCRUB_PAUSE_MAX) } else { Duration::ZERO }
+        let is_repairing = self.last_repair.is_some_and(|last| now - last < MEMORY);
+        let factor = match class {
+            Class::Scrub if is_repairing || self.is_taking_appends(now) => SCRUB_PAUSE_FACTOR,
+            Class::Drain if is_repairing => DRAIN_PAUSE_FACTOR,
+            _ => 0,
+        };
+        (factor * turn_time).min(PAUSE_MAX)
     }
 
     pub fn push(&mut self, class: Class, wanted_bytes: usize, waiter: W) {
@@ -273,6 +284,9 @@ impl<W> Queue<W> {
             return None;
         }
         let (waiter, _) = self.waiting[class as usize].pop_front()?;
+        if class == Class::Repair {
+            self.last_repair = Some(now);
+        }
         self.window_bytes_in_flight += bytes;
         self.virtual_time = self.served[class as usize];
         self.served[class as usize] += class.cost(bytes);

@@ -129,6 +129,32 @@ fn each_class_gets_twice_the_bytes_of_the_next_and_nothing_for_having_been_idle(
 }
 
 #[test]
+fn a_copy_that_asks_for_one_turn_at_a_time_gets_twice_as_many_as_the_drain() {
+    const TURN_TIME: Duration = Duration::from_millis(200);
+    let (mut queue, mut now) = (Queue::new(FLOOR_BYTES), START);
+    let (mut drain_asks_at, mut turns) = (Some(now), [0; 5]);
+    queue.push(Class::Repair, usize::MAX, Class::Repair);
+    let mut next = queue.poll_turn(now);
+    for _ in 0..90 {
+        let (class, grant) = next.expect("the copy always has more to do");
+        if drain_asks_at.take_if(|at| *at <= now).is_some() {
+            queue.push(Class::Drain, usize::MAX, Class::Drain);
+        }
+        now = now + TURN_TIME;
+        turns[class as usize] += 1;
+        queue.finish_turn(grant, false, now);
+        next = queue.poll_turn(now);
+        match class {
+            Class::Drain => drain_asks_at = Some(now + queue.pause_after(class, TURN_TIME, now)),
+            _ => queue.push(class, usize::MAX, class),
+        }
+        next = next.or_else(|| queue.poll_turn(now));
+    }
+    let [.., repair, drain, _] = turns;
+    assert!(drain > 0 && repair >= 2 * drain, "{turns:?}");
+}
+
+#[test]
 fn held_appends_go_only_as_far_as_the_drain_has_and_owe_what_they_overdraw() {
     let mut queue = Queue::<()>::new(FLOOR_BYTES);
     let may_append = |queue: &Queue<()>| queue.group_limit(1, START).is_some();
