@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 
 use crate::host;
+pub use crate::linux::release_buffers;
 
 /// A write under [`Mode::WriteDirect`] begins and ends at multiples of this.
 pub const BLOCK_BYTES: usize = 4096;

@@ -111,14 +111,25 @@ pub fn connection_limits(usual: rpc::Limits, max_connections: Option<NonZero<usi
 /// hung disks would leave none for the others.
 const DISK_THREADS_MAX: usize = 1 << 16;
 
-/// Runs `work` to its end, without waiting for any task or thread that it leaves behind.
-pub fn block_on(threads: Option<NonZero<usize>>, work: impl Future<Output = Result<()>>) -> Result<()> {
+pub fn runtime_builder(threads: Option<NonZero<usize>>) -> tokio::runtime::Builder {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     if let Some(threads) = threads {
         builder.worker_threads(threads.get());
     }
-    builder.max_blocking_threads(DISK_THREADS_MAX);
-    let tokio = builder.enable_all().build().context("can't start threads")?;
+    builder.max_blocking_threads(DISK_THREADS_MAX).enable_all();
+    builder
+}
+
+pub fn block_on(threads: Option<NonZero<usize>>, work: impl Future<Output = Result<()>>) -> Result<()> {
+    block_on_with(runtime_builder(threads), work)
+}
+
+/// Runs `work` to its end, without waiting for any task or thread that it leaves behind.
+pub fn block_on_with(
+    mut builder: tokio::runtime::Builder,
+    work: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let tokio = builder.build().context("can't start threads")?;
     let result = tokio.block_on(work);
     // Tasks that saw their runtime being torn down would take it for a fault, so it lasts until the exit.
     std::mem::forget(tokio);

@@ -75,6 +75,11 @@ pub fn write(file: &fs::File, position: u64, pieces: &[Bytes]) -> io::Result<()>
     written
 }
 
+/// Unmaps the buffers that no write is using. The next long write maps a new one.
+pub fn release_buffers() {
+    let _unmapped = std::mem::take(&mut *BUFFERS.lock().expect("no holder panics"));
+}
+
 /// Gathers the pieces in `buffer`, and writes it each time that it fills.
 fn write_through(buffer: &mut [u8], file: &fs::File, mut position: u64, pieces: &[Bytes]) -> io::Result<()> {
     let mut filled = 0;

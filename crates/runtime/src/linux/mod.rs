@@ -14,6 +14,7 @@ use futures::future::BoxFuture;
 use rand::TryRng;
 use rustix::time::{ClockId, clock_gettime};
 
+pub use self::direct::release_buffers;
 use crate::{Clock, Host, Instant};
 
 pub(crate) struct Linux;

@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -5,12 +6,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use protocol::{Addr, Role};
+use runtime::Instant;
 
 use crate::exit::Exit;
 use crate::{Global, node, signals, units};
 
 /// Enough for a gigabyte a second. More would mostly be busy waking each other.
 const THREADS_MAX: NonZero<usize> = NonZero::new(4).unwrap();
+/// How often free memory goes back to the kernel. The allocator does that about as often by itself, while it is busy.
+const PURGE_INTERVAL: Duration = Duration::from_secs(4);
+/// How often a network thread frees its heap's unused pages. A disk thread does so by exiting, once it has been idle
+/// for this long, so this must be less than the time between an idle disk's pings.
+const HEAP_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Run a storage server, which joins the cluster by itself
 #[derive(clap::Args)]
@@ -75,7 +82,9 @@ impl Chunkserver {
         // One thread alone holds a hot file back, and each further one costs CPU in waking the others.
         let wanted = NonZero::<usize>::MIN.saturating_add(options.disks.len()).min(THREADS_MAX);
         let usual = std::thread::available_parallelism().map(|cores| cores.min(wanted));
-        node::block_on(self.node.threads.or(usual.ok()), serve(options))
+        let mut builder = node::runtime_builder(self.node.threads.or(usual.ok()));
+        builder.thread_keep_alive(HEAP_INTERVAL).on_thread_park(collect_own_heap);
+        node::block_on_with(builder, serve(options))
     }
 }
 
@@ -96,7 +105,20 @@ async fn serve(options: chunkserver::StartOptions) -> Result<()> {
 /// keep all that it needed at its busiest.
 async fn return_spare_memory() -> Infallible {
     loop {
-        runtime::sleep(Duration::from_secs(10)).await;
+        runtime::sleep(PURGE_INTERVAL).await;
+        runtime::disk::release_buffers();
+        mimalloc::collect(true);
+    }
+}
+
+/// Each thread has a heap of its own, whose free pages no other thread can give back.
+fn collect_own_heap() {
+    thread_local! {
+        static DUE: Cell<Instant> = const { Cell::new(Instant::BOOT) };
+    }
+    let now = runtime::now();
+    if now >= DUE.get() {
+        DUE.set(now + HEAP_INTERVAL);
         mimalloc::collect(false);
     }
 }

@@ -119,3 +119,23 @@ fn the_demo_kills_a_primary_and_verifies_every_record() {
         "{story}"
     );
 }
+
+#[test]
+fn a_server_that_falls_idle_gives_back_the_memory_that_it_needed() {
+    const SLACK_KIB: u64 = 4 << 10;
+    let own_kib = |pid: u32| -> u64 {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let field = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+        field.trim_end_matches("kB").trim().parse().unwrap()
+    };
+    let dir = tempfile::tempdir().unwrap();
+    let (dev, manifest) = start_dev(dir.path(), "--servers 3 --coordinators 1");
+    let servers = manifest.nodes.iter().filter(|node| node.role == Role::Chunkserver);
+    let fresh: Vec<_> = servers.map(|node| (node.pid, own_kib(node.pid))).collect();
+    let load = "--writers 64 --files 4 --rate 10 --seconds 2 --warmup 0";
+    tallyfs(&format!("bench {load} --cluster {}", manifest.cluster)).run().ok();
+    for (pid, fresh_kib) in fresh {
+        eventually("the memory is given back", || (own_kib(pid) < fresh_kib + SLACK_KIB).then_some(()));
+    }
+    dev.signal(Signal::TERM).ok();
+}
