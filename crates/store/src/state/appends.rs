@@ -104,12 +104,6 @@ impl Appends {
         self.waiting.bytes
     }
 
-    /// Whether the append that is next in order is the only one that its file has waiting.
-    pub fn is_next_quiet(&self) -> bool {
-        let next = self.waiting.by_rank.keys().next();
-        next.is_some_and(|(rank, handle)| self.waiting.last_ranks.get(&handle.lease.file) == Some(rank))
-    }
-
     /// Takes an append only where the last one ended, and returns whether it did.
     pub fn push(&mut self, handle: Handle, append: Append) -> bool {
         let Some(replica) = self.open.get_mut(&handle) else { return false };

@@ -273,7 +273,7 @@ impl<W> State<W> {
 
     /// The next commit group, if one should be written now. This is the one place where appends are batched and ordered.
     pub fn poll_write(&mut self, now: Instant) -> Option<(GroupId, u64, GroupWrite)> {
-        let limit_bytes = self.queue.group_limit(self.appends.waiting_bytes(), self.appends.is_next_quiet(), now)?;
+        let limit_bytes = self.queue.group_limit(self.appends.waiting_bytes(), now)?;
         // After a failed write, the next group must go to a new segment, which it does once that failure is confirmed.
         if self.groups.iter().any(|group| group.is_exclusive || group.result.is_some()) {
             return None;

@@ -14,16 +14,10 @@ use runtime::Instant;
 use crate::log::GROUPS_IN_FLIGHT_MAX;
 
 /// A full commit group takes this many times as long as its sync, so that a flood gets most of the drive's bandwidth.
-const SYNCS_PER_GROUP: u32 = 14;
-/// The bounds on that time.
+const SYNCS_PER_GROUP: u32 = 10;
+/// The bounds on that time. In a flood, a quiet file's append waits for two groups, and then for its own.
 const GROUP_TIME_MIN: Duration = Duration::from_millis(10);
-const GROUP_TIME_MAX: Duration = Duration::from_millis(70);
-/// A quiet file's append would wait for one full group, and then for its own. So after a group of this long or more, the
-/// next is short if such an append is waiting.
-const LONG_GROUP_TIME: Duration = Duration::from_millis(25);
-/// A second group is started this long before the first should end. That leaves the drive no gap, and yet its appends are
-/// chosen as late as possible.
-const OVERLAP: Duration = Duration::from_millis(5);
+const GROUP_TIME_MAX: Duration = Duration::from_millis(50);
 /// A flood has no short groups, which alone show the time of a sync. So this often, a group takes only one append.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_LIMIT_BYTES: usize = 1;
@@ -108,7 +102,7 @@ impl SyncTime {
     fn record(&mut self, sample: Duration, now: Instant) {
         self.samples = [self.samples[1], sample];
         // A surprise is measured again at once.
-        self.measured = (sample <= LONG_GROUP_TIME.max(2 * self.estimate())).then_some(now);
+        self.measured = (sample <= GROUP_TIME_MAX.max(2 * self.estimate())).then_some(now);
     }
 
     fn is_stale(&self, now: Instant) -> bool {
@@ -122,7 +116,6 @@ pub struct Queue<W> {
     groups: VecDeque<usize>,
     /// When the drive began on the first of those.
     group_began: Instant,
-    was_last_group_full: bool,
     group_rate: Rate,
     sync_time: SyncTime,
     last_group: Option<Instant>,
@@ -150,7 +143,6 @@ impl<W> Queue<W> {
             floor_bytes,
             groups: VecDeque::new(),
             group_began: Instant::BOOT,
-            was_last_group_full: false,
             group_rate: Rate(first_guess),
             sync_time: SyncTime::default(),
             last_group: None,
@@ -173,15 +165,8 @@ impl<W> Queue<W> {
         (SYNCS_PER_GROUP * sync_time).clamp(GROUP_TIME_MIN, GROUP_TIME_MAX.max(2 * sync_time))
     }
 
-    /// When a second commit group may start, if just one is in flight.
-    pub fn overlap_at(&self) -> Option<Instant> {
-        let bytes = self.groups.front().filter(|_| self.groups.len() < GROUPS_IN_FLIGHT_MAX)?;
-        let time = self.group_rate.time_of(*bytes).max(self.sync_time.estimate());
-        Some(self.group_began + time.saturating_sub(OVERLAP.max(time * knob("OV") / 12)))
-    }
-
     /// The size at which a commit group is full, if one should be written now.
-    pub fn group_limit(&self, waiting_bytes: usize, is_next_quiet: bool, now: Instant) -> Option<usize> {
+    pub fn group_limit(&self, waiting_bytes: usize, now: Instant) -> Option<usize> {
         if waiting_bytes == 0 || self.allowance.is_some_and(|bytes| bytes <= 0) {
             return None;
         }
@@ -189,16 +174,10 @@ impl<W> Queue<W> {
             return self.groups.is_empty().then_some(PROBE_LIMIT_BYTES);
         }
         // Nagle's rule: while a group is in flight, a few bytes wait to share the next one.
-        let may_overlap = waiting_bytes >= self.floor_bytes && self.overlap_at().is_some_and(|at| at <= now);
-        if !self.groups.is_empty() && !may_overlap {
-            return None;
-        }
-        let is_long = self.group_time() >= LONG_GROUP_TIME.max(4 * self.sync_time.estimate());
-        if knob("SHORT") == 1 && is_next_quiet && is_long && self.was_last_group_full {
-            return Some(self.floor_bytes.div_ceil(2));
-        }
+        let count_max = if waiting_bytes >= self.floor_bytes { GROUPS_IN_FLIGHT_MAX } else { 1 };
         let limit = self.group_rate.bytes_in(self.group_time());
-        Some(limit.clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes))
+        (self.groups.len() < count_max)
+            .then(|| limit.clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes))
     }
 
     pub fn start_group(&mut self, bytes: usize, limit_bytes: usize, now: Instant) -> Grant {
@@ -208,8 +187,7 @@ impl<W> Queue<W> {
         self.groups.push_back(bytes);
         self.allowance = self.allowance.map(|allowance| allowance - bytes as i64);
         self.last_group = Some(now);
-        let is_limited = bytes >= limit_bytes && limit_bytes >= self.floor_bytes;
-        self.was_last_group_full = is_limited;
+        let is_limited = bytes >= limit_bytes && limit_bytes != PROBE_LIMIT_BYTES;
         if is_limited {
             self.last_limited_group = Some(now);
         }
@@ -316,9 +294,4 @@ impl<W> Queue<W> {
             self.window_rate.record(grant.in_flight_bytes, now - grant.at, self.window_time(now));
         }
     }
-}
-
-fn knob(name: &str) -> u32 {
-    static KNOBS: std::sync::LazyLock<Vec<(String, u32)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("X_")?.to_owned(), v.parse().ok()?))).collect());
-    KNOBS.iter().find(|it| it.0 == name).map_or(0, |it| it.1)
 }

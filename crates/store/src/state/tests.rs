@@ -157,7 +157,7 @@ fn a_copy_that_asks_for_one_turn_at_a_time_gets_twice_as_many_as_the_drain() {
 #[test]
 fn held_appends_go_only_as_far_as_the_drain_has_and_owe_what_they_overdraw() {
     let mut queue = Queue::<()>::new(FLOOR_BYTES);
-    let may_append = |queue: &Queue<()>| queue.group_limit(1, false, START).is_some();
+    let may_append = |queue: &Queue<()>| queue.group_limit(1, START).is_some();
     queue.hold_appends_to_drain(true);
     assert!(!may_append(&queue));
     queue.note_drained(100);
@@ -185,7 +185,7 @@ fn a_flood_gets_most_of_a_drive_in_commit_groups_that_keep_a_quiet_files_wait_sh
         let (mut queue, mut in_flight) = (Queue::<()>::new(FLOOR_BYTES), VecDeque::new());
         let (mut now, mut written_bytes) = (START, 0);
         while now < end {
-            while let Some(limit) = queue.group_limit(usize::MAX, false, now) {
+            while let Some(limit) = queue.group_limit(usize::MAX, now) {
                 let bytes = limit.next_multiple_of(APPEND_BYTES);
                 let time = Duration::from_micros(sync_microseconds + bytes as u64 / megabytes_per_second);
                 let ends = in_flight.back().map_or(now, |(ends, _)| *ends) + time;
