@@ -16,6 +16,7 @@ pub fn submit(disk: &Arc<Disk>) {
     while let Some(first) = disk.step(|state| state.poll_write(runtime::now())) {
         disk.call_begun.notify_one();
         runtime::spawn_on_disk_thread(write_groups(disk.clone(), first));
+        submit_later(disk);
     }
 }
 
@@ -33,6 +34,22 @@ async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
         });
         drop(evicted);
         submit(&disk);
+        submit_later(&disk);
+    }
+}
+
+/// In a flood, has a second commit group start when the one in flight has nearly ended.
+fn submit_later(disk: &Arc<Disk>) {
+    let overlap_at = {
+        let (queue, now) = (&disk.state().queue, runtime::now());
+        queue.overlap_at().filter(|at| now < *at && queue.has_backlog(now))
+    };
+    if let Some(overlap_at) = overlap_at {
+        let disk = Arc::downgrade(disk);
+        runtime::spawn(async move {
+            runtime::sleep_until(overlap_at).await;
+            disk.upgrade().inspect(submit);
+        });
     }
 }
 

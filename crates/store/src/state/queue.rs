@@ -14,10 +14,13 @@ use runtime::Instant;
 use crate::log::GROUPS_IN_FLIGHT_MAX;
 
 /// A full commit group takes this many times as long as its sync, so that a flood gets most of the drive's bandwidth.
-const SYNCS_PER_GROUP: u32 = 10;
-/// The bounds on that time. In a flood, a quiet file's append waits for two groups, and then for its own.
+const SYNCS_PER_GROUP: u32 = 8;
+/// The bounds on that time. A quiet file's append waits for one group, and then for its own.
 const GROUP_TIME_MIN: Duration = Duration::from_millis(10);
-const GROUP_TIME_MAX: Duration = Duration::from_millis(50);
+const GROUP_TIME_MAX: Duration = Duration::from_millis(40);
+/// A second group is started this long before the first should end. That leaves the drive no gap, and yet its appends are
+/// chosen as late as possible.
+const OVERLAP: Duration = Duration::from_millis(10);
 /// A flood has no short groups, which alone show the time of a sync. So this often, a group takes only one append.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_LIMIT_BYTES: usize = 1;
@@ -165,6 +168,13 @@ impl<W> Queue<W> {
         (SYNCS_PER_GROUP * sync_time).clamp(GROUP_TIME_MIN, GROUP_TIME_MAX.max(2 * sync_time))
     }
 
+    /// When a second commit group may start, if just one is in flight.
+    pub fn overlap_at(&self) -> Option<Instant> {
+        let bytes = self.groups.front().filter(|_| self.groups.len() < GROUPS_IN_FLIGHT_MAX)?;
+        let time = self.group_rate.time_of(*bytes).max(self.sync_time.estimate());
+        Some(self.group_began + time.saturating_sub(OVERLAP))
+    }
+
     /// The size at which a commit group is full, if one should be written now.
     pub fn group_limit(&self, waiting_bytes: usize, now: Instant) -> Option<usize> {
         if waiting_bytes == 0 || self.allowance.is_some_and(|bytes| bytes <= 0) {
@@ -174,9 +184,9 @@ impl<W> Queue<W> {
             return self.groups.is_empty().then_some(PROBE_LIMIT_BYTES);
         }
         // Nagle's rule: while a group is in flight, a few bytes wait to share the next one.
-        let count_max = if waiting_bytes >= self.floor_bytes { GROUPS_IN_FLIGHT_MAX } else { 1 };
+        let may_overlap = waiting_bytes >= self.floor_bytes && self.overlap_at().is_some_and(|at| at <= now);
         let limit = self.group_rate.bytes_in(self.group_time());
-        (self.groups.len() < count_max)
+        (self.groups.is_empty() || may_overlap)
             .then(|| limit.clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes))
     }
 
