@@ -1,4 +1,5 @@
 //! Writing a whole replica under a temporary name, and putting it in place: a copy from other disks (S21), or of our own.
+//! A replica that only lacks its last frames is given those in place.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -12,7 +13,7 @@ use crate::StoreError;
 use crate::disk::{Disk, ReplicaGuard, remove_leftover, run_to_completion};
 use crate::layout::{CHUNKS, INCOMING, ReplicaName};
 use crate::read::{Source, read};
-use crate::state::{Access, Class, Damage};
+use crate::state::{Access, Class, Damage, Verified};
 use crate::verifier::Verifier;
 
 /// A file that nobody sees until it is given its real name. Dropping it discards it.
@@ -187,6 +188,49 @@ impl Incoming {
         })
         .await
     }
+}
+
+/// What a seal's scan has found in a replica, if that is all that the replica has, and nothing is known against it.
+pub(crate) fn extendable_prefix(disk: &Disk, handle: Handle) -> Option<Verified> {
+    let state = disk.state();
+    let replica = state.replicas.get(handle).filter(|it| it.name == ReplicaName::first(handle))?;
+    let is_sound = !replica.may_be_short() && !state.replicas.is_damaged(handle);
+    // What is kept in memory has to reach to a replica's end.
+    let is_at_rest = !state.is_open(handle) && !replica.is_being_removed && !replica.has_recent_bytes();
+    replica.verified.filter(|it| {
+        let is_current = it.scanned_bytes.is_some() && runtime::now() < it.expires;
+        is_sound && is_at_rest && is_current && it.digest.length == replica.length
+    })
+}
+
+/// The frames go straight to the replica's file, beyond all of its extents. So a crash can tear only them.
+pub(crate) async fn extend(
+    disk: Arc<Disk>,
+    handle: Handle,
+    frames: Bytes,
+    sealed: ChunkDigest,
+) -> Result<(), StoreError> {
+    let guard = disk.lock_closed(handle).await.ok_or(StoreError::NoReplica)?;
+    disk.state().check_writable()?;
+    let prefix = extendable_prefix(&disk, handle).ok_or(StoreError::BadCopy(handle))?;
+    let mut verifier = Verifier::new(handle, prefix.digest);
+    let fits = prefix.digest.length as usize + frames.len() == sealed.length as usize;
+    if !fits || verifier.feed(&frames, |_, _, _| ()).is_err() || verifier.digest != sealed {
+        return Err(StoreError::BadCopy(handle));
+    }
+    // The file may have a bad sector, so if this fails, the next try makes a whole copy.
+    disk.state().locked_replica(handle).0.verified = None;
+    let (name, length) = guard.name_and_length();
+    let file = disk::open(&name.path(&disk.dir), Mode::Update).await;
+    let file = file.map_err(|error| disk.write_failed(&error))?;
+    let (class, written_bytes) = (Class::Repair, length.into());
+    Draft { disk: disk.clone(), class, path: None, file, written_bytes }.write(frames).await?;
+    disk.change(|state| {
+        let (replica, _) = state.locked_replica(handle);
+        replica.length = sealed.length;
+        replica.verified = Some(Verified { digest: sealed, scanned_bytes: None, ..prefix });
+    });
+    Ok(())
 }
 
 fn check_not_superseded(disk: &Disk, handle: Handle, version: Version) -> Result<(), StoreError> {

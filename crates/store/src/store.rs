@@ -224,6 +224,16 @@ impl Store {
         self.run(seal::adopt(self.disk.clone(), handle, version, sealed)).await
     }
 
+    /// All the frames of an unsealed replica, if a seal has lately verified them and it can be [extended](Self::extend).
+    pub fn extendable_prefix(&self, handle: Handle) -> Option<ChunkDigest> {
+        crate::receive::extendable_prefix(&self.disk, handle).map(|it| it.digest)
+    }
+
+    /// Adds the frames that lead from that prefix to exactly `sealed`, so that the replica can [adopt](Self::adopt) the seal.
+    pub async fn extend(&self, handle: Handle, frames: Bytes, sealed: ChunkDigest) -> Result<(), StoreError> {
+        self.run(crate::receive::extend(self.disk.clone(), handle, frames, sealed)).await
+    }
+
     /// Starts a copy of a chunk, which must add up to `digest` (S21).
     pub async fn receive(
         &self,

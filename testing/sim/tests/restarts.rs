@@ -152,6 +152,30 @@ fn a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption() {
     }
 }
 
+#[test]
+fn replicas_that_lack_only_their_last_frame_keep_the_others() {
+    let settings = || {
+        let mut settings = Settings { disks_by_server: vec![1; 3], ..Settings::plain(1 << 20) };
+        settings.chunkserver.store.idle_timeout = 60 * SECOND;
+        settings
+    };
+    tell_on(settings, async |cluster, client| {
+        let (lease, servers) = append(cluster, &client, "abcdef").await;
+        // In the log's last group, rot looks like a torn write.
+        while_down(&servers, || {
+            servers[1..].iter().for_each(|it| replica(it, &lease).rot(5 * FRAME_BYTES + 600))
+        });
+        assert!(is_sealed_within(&client, 10 * SECOND).await);
+        sleep(5 * SECOND).await;
+        for server in &servers {
+            let replica = replica(server, &lease);
+            assert_eq!(replica.length, 6 * FRAME_BYTES);
+            assert!(store::SegmentId::at(&replica.places(0)[0].0).is_some(), "the whole chunk was copied");
+        }
+        assert_eq!(read(&client).await, "abcdef");
+    });
+}
+
 const PIECE_BYTES: u64 = 10_000;
 
 /// Three servers, whose disks will read five pieces a second after [`restart_slowly`].

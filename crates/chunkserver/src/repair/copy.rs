@@ -47,6 +47,12 @@ async fn copy(server: &Server, request: &MakeCopy) -> Result<(), Refusal> {
         if request.is_urgent { &server.repair.urgent_copy_permits } else { &server.repair.copy_permits };
     let _permit =
         runtime::timeout_at(deadline, permits.acquire()).await.map_err(busy)?.expect("it is never closed");
+    if fetch_missing_end(server, request).await.is_some()
+        && adopt_locked(server, chunk, &guard).await == Ok(true)
+    {
+        runtime::cover("a copy's target lacked only the chunk's end");
+        return Ok(());
+    }
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.digest).await?;
     let mut fetcher = FrameFetcher::new(server, request);
     let mut next = fetcher.next_frames().await?;
@@ -59,6 +65,23 @@ async fn copy(server: &Server, request: &MakeCopy) -> Result<(), Refusal> {
         next = fetched?;
     }
     Ok(incoming.finish().await?)
+}
+
+/// Extends the target's own replica, if it lacks only a little of the chunk. After a power cut most replicas of a busy disk
+/// do, and a whole copy of each would cost its source a seek for every extent in the log.
+async fn fetch_missing_end(server: &Server, request: &MakeCopy) -> Option<()> {
+    let Adopt { disk, handle, digest, .. } = request.adopt;
+    let store = server.disk(disk).ok()?;
+    let is_close = |prefix: &ChunkDigest| {
+        (1..=server.config.copy_piece_bytes).contains(&digest.length.saturating_sub(prefix.length))
+    };
+    let verified = store.extendable_prefix(handle).filter(is_close)?;
+    let (mut fetcher, mut end) =
+        (FrameFetcher { verified, ..FrameFetcher::new(server, request) }, Vec::new());
+    while let Some(frames) = fetcher.next_frames().await.ok()? {
+        end.push(frames);
+    }
+    store.extend(handle, end.concat().into(), digest).await.ok()
 }
 
 /// Takes each frame from whichever source has it whole, so a chunk survives rot in every one of its replicas,

@@ -67,6 +67,10 @@ impl Replica {
         &self.extents
     }
 
+    pub fn has_recent_bytes(&self) -> bool {
+        !self.recent.is_empty()
+    }
+
     pub fn may_be_short(&self) -> bool {
         self.hidden_end > 0
     }

@@ -175,6 +175,42 @@ fn a_change_is_never_half_made_and_once_confirmed_outlasts_a_power_cut() {
 }
 
 #[test]
+fn an_extension_that_is_cut_off_at_any_step_keeps_the_frames_before_it() {
+    for drained_frames in [0, 2] {
+        for_each_step(8, async move |world, steps| {
+            let (machine, longer) = (world.machine("a"), || Sample::new(0, [2000; FRAMES + 2]));
+            machine.run(Change::Delete.prepare(drained_frames)).await;
+            machine.cut_power();
+            let store = machine.run(open_with(config())).await;
+            let extending = async move {
+                let sample = longer();
+                let (handle, end) = (sample.handle, bytes::Bytes::from(sample.frames[FRAMES..].concat()));
+                assert_eq!(store.extendable_prefix(handle), None, "nothing has been verified");
+                store.examine_for_seal(handle, u32::MAX).await.unwrap();
+                assert_eq!(store.extendable_prefix(handle), Some(sample.prefixes[FRAMES]));
+                let other =
+                    Sample::new(0, [2000, 1000, 3000, 2000, 2000, 2000, 2000, 2000, 2000, 2000]).whole();
+                assert_eq!(store.extend(handle, end.clone(), other).await, Err(StoreError::BadCopy(handle)));
+                store.extend(handle, end, sample.whole()).await.unwrap();
+                assert_eq!(store.adopt(handle, SEALED, sample.whole()).await, Ok(true));
+            };
+            let has_ended = run_for(&machine, steps, extending).await;
+            stop(&world, &machine);
+            on(&machine, async move |_| {
+                let (store, sample) = (open().await, longer());
+                store.drain().await.unwrap();
+                let digest = store.examine(sample.handle, u32::MAX).await.unwrap();
+                assert!(sample.prefixes[FRAMES..].contains(&digest));
+                let is_sealed = store.replica(sample.handle).unwrap().version == SEALED;
+                assert!(if is_sealed { digest == sample.whole() } else { !has_ended });
+            })
+            .await;
+            has_ended
+        });
+    }
+}
+
+#[test]
 fn a_second_seal_frees_no_segment_before_its_cut_is_durable() {
     for_each_step(20, async |world, steps| {
         let (machine, [sample, bystander]) = (world.machine("a"), samples());
