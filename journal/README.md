@@ -41,9 +41,11 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Limiting the catalog](limiting-the-catalog.md): paths after a move, and quotas on names and leases.
 - [The cost of a request](cost-of-a-request.md): indexes in place of walks, and bounds on what a limit on width can cost.
 - [Replica files](replica-files.md): one plain file for each, with its version in its name.
-- [The write path](write-path.md): small appends share a sync in a journal, and large ones sync their own files.
+- [One log for each disk](one-log.md): the log holds only bytes, and lies over the replicas' files until it is drained.
+- [One queue for each disk](disk-queue.md): commit groups and a window, each sized by time.
+- [The write path](write-path.md) before the log: small appends shared a sync in a journal, and large ones synced their own files.
 - [Replication as one state machine](replication-state-machine.md): a shard for each disk with no IO, its driver, and one rule for memory.
-- [Syncs at once](syncs-at-once.md): a few, since waiting in memory is cheaper than waiting in the kernel.
+- [Syncs at once](syncs-at-once.md), before the log: a few, since waiting in memory is cheaper than waiting in the kernel.
 - [Fan-out or a chain](fan-out-or-chain.md): both were built, and fan-out stayed.
 - [The cost of a record](cost-of-a-record.md): wake-ups and allocation, once the disk is out of the picture.
 - [Floods](floods.md): they wait in the store's memory, where a quiet file can pass. Holding them at the door cost a quarter of the disk.
