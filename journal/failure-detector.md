@@ -97,7 +97,10 @@ A draft of those two offered slower disks nearly all that they could carry, and 
 
 ## What is still weak
 
-- **A disk whose syncs turn slow drains slowly.** The store gives it only 4 MiB and a few syncs at once. With syncs of 500 ms, what piles up before the hand-over takes 5 to 7 s to drain, where a fence used to cut it short.
-  If every disk is like that, twelve of them carry 12 MB/s, so `all-disks-slow.toml` misses its limit on the longest append. Its clients also replace connections that have been silent for 8 s, which stored 4% twice.
+- **A disk whose syncs turn slow drains slowly.** With syncs of 500 ms, what piles up before the hand-over takes 2 to 4 s to drain, since each commit group waits for another file's sync too.
+  `all-disks-slow.toml` had 114 failovers, because reads that waited behind writes were judged by a timeout of their own, and none once they had the writes'. Its longest append was then 10.8 to 12.5 s, all of it at hand-overs.
+  Three changes together brought that to 7.4 to 10.5 s in five runs on a busy machine, against a limit of 10, and fewer of them met it in one run of eleven. Where syncs are slow, the group that times a sync takes more than one append,
+  and no file is created ahead. A successor reports no rate while the appends that were held back for it are stuck.
+- **The watchdog sees only the second of the identity file's two syncs, or of an index's.** The first, with a large commit group behind it, once outlasted the timeout on a starved machine with syncs of 500 ms.
 - **One call that never returns,** on a disk that finishes others, holds its lease for 8 s, unless the disk falls silent meanwhile. Such a replica used to be fenced after 0.7 s. At first it took a minute, by when writers had given up, so the watchdog now knows its oldest sync.
 - **A black-holed connection** takes 2 s to notice, where it used to take 0.7.

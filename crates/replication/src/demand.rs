@@ -33,6 +33,7 @@ pub struct DemandMeter {
     /// The least size of a backlog or a surge. A smaller queue that waits long shows a slow disk, and a smaller burst is
     /// chance.
     significant_bytes: usize,
+    began: Instant,
     current: Window,
     previous: Window,
     /// `None` while a lease's writers may still be catching up after a hand-over.
@@ -70,6 +71,7 @@ impl DemandMeter {
     pub fn new(significant_bytes: usize, follows_hand_over: bool, now: Instant) -> Self {
         Self {
             significant_bytes,
+            began: now,
             current: Window::new(now),
             previous: Window::new(now),
             reported_bytes_per_second: (!follows_hand_over).then_some(0),
@@ -93,7 +95,7 @@ impl DemandMeter {
         self.roll(now);
         let elapsed = now - self.previous.began;
         let surge = self.surge.take();
-        if elapsed < WINDOW && surge.is_none() {
+        if (elapsed < WINDOW && surge.is_none()) || self.is_catching_up(queue, now) {
             return None;
         }
         let by_writer: [u64; WRITER_BUCKETS] =
@@ -108,6 +110,14 @@ impl DemandMeter {
             divisible_into: effective_writers(&by_writer),
             is_backlogged: self.is_backlog(queue),
         })
+    }
+
+    /// Whether appends that a hand-over held back have waited a whole window here too. They came in a burst that says nothing
+    /// of the demand, and a split for it would hold their writers back for a second drain.
+    fn is_catching_up(&self, queue: Queue, now: Instant) -> bool {
+        self.reported_bytes_per_second.is_none()
+            && queue.delay >= WINDOW
+            && now - self.began < queue.delay + WINDOW
     }
 
     /// Whether the demand has surged, so that the coordinator should be told at once.

@@ -56,6 +56,18 @@ fn a_new_lease_has_a_rate_only_if_it_surges() {
 }
 
 #[test]
+fn a_successor_has_no_rate_while_the_appends_that_were_held_back_are_stuck() {
+    // Whether it follows a hand-over, how long its oldest append has waited after 2 s, and whether it has a rate.
+    for (follows_hand_over, waited_ms, has_rate) in
+        [(true, 1900, false), (true, 1000, true), (true, 10, true), (false, 1900, true)]
+    {
+        let mut meter = DemandMeter::new(2 * MB, follows_hand_over, at(0));
+        meter.handle_append(WriterId(1), 4 * MB, at(100));
+        assert_eq!(meter.report(queue(4 * MB, waited_ms), at(2000)).is_some(), has_rate, "{waited_ms} ms");
+    }
+}
+
+#[test]
 fn a_surge_is_news_once_and_the_sooner_the_steeper_it_is() {
     // After 10 MB/s: the new rate, the queue, and after how many milliseconds there is news.
     let table: [(usize, Queue, &[u64]); 5] = [

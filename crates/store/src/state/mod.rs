@@ -204,8 +204,10 @@ impl<W> State<W> {
     }
 
     /// A new file for a replica that has been removed would make its extents count again, so only a new chunk gets one.
+    /// Where syncs are slow, the files that appends are waiting for would queue behind it.
     fn create_file_ahead(&mut self, handle: Handle) {
-        if self.replicas.get(handle).is_none() && !self.log.may_have_removed(handle) {
+        let is_new = self.replicas.get(handle).is_none() && !self.log.may_have_removed(handle);
+        if is_new && !self.queue.has_slow_syncs() {
             runtime::cover("a replica's file is created ahead");
             self.files_to_create.insert(handle);
             self.has_news = true;

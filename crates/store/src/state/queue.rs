@@ -21,9 +21,10 @@ const GROUP_TIME_MAX: Duration = Duration::from_millis(40);
 /// A second group is started this long before the first should end. That leaves the drive no gap, and yet its appends are
 /// chosen as late as possible.
 const OVERLAP: Duration = Duration::from_millis(10);
-/// A flood has no short groups, which alone show the time of a sync. So this often, a group takes only one append.
+/// A flood has no short groups, which alone show the time of a sync. So this often, a group is kept short.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const PROBE_LIMIT_BYTES: usize = 1;
+/// No healthy drive takes this long to sync. One that does is spared the syncs that only make a healthy one faster.
+const SLOW_SYNC_TIME: Duration = Duration::from_millis(200);
 
 /// How long a request in the window should take, with the commit group that it waits for.
 const WINDOW_TIME: Duration = Duration::from_millis(16);
@@ -168,6 +169,10 @@ impl<W> Queue<W> {
         (SYNCS_PER_GROUP * sync_time).clamp(GROUP_TIME_MIN, GROUP_TIME_MAX.max(2 * sync_time))
     }
 
+    pub fn has_slow_syncs(&self) -> bool {
+        self.sync_time.estimate() >= SLOW_SYNC_TIME
+    }
+
     /// When a second commit group may start, if just one is in flight.
     pub fn overlap_at(&self) -> Option<Instant> {
         let bytes = self.groups.front().filter(|_| self.groups.len() < GROUPS_IN_FLIGHT_MAX)?;
@@ -181,7 +186,10 @@ impl<W> Queue<W> {
             return None;
         }
         if self.sync_time.is_stale(now) {
-            return self.groups.is_empty().then_some(PROBE_LIMIT_BYTES);
+            // Where syncs are slow, a group of one append would cost the others a whole sync, and more barely lengthen it.
+            let time = if self.has_slow_syncs() { self.sync_time.estimate() / 4 } else { Duration::ZERO };
+            let bytes = self.group_rate.bytes_in(time);
+            return self.groups.is_empty().then(|| bytes.clamp(1, GROUP_FACTOR_MAX * self.floor_bytes));
         }
         // Nagle's rule: while a group is in flight, a few bytes wait to share the next one.
         let may_overlap = waiting_bytes >= self.floor_bytes && self.overlap_at().is_some_and(|at| at <= now);
@@ -197,7 +205,7 @@ impl<W> Queue<W> {
         self.groups.push_back(bytes);
         self.allowance = self.allowance.map(|allowance| allowance - bytes as i64);
         self.last_group = Some(now);
-        let is_limited = bytes >= limit_bytes && limit_bytes != PROBE_LIMIT_BYTES;
+        let is_limited = bytes >= limit_bytes && !self.sync_time.is_stale(now);
         if is_limited {
             self.last_limited_group = Some(now);
         }

@@ -228,3 +228,17 @@ fn a_read_may_wait_as_long_as_a_write_only_while_one_is_pending() {
         assert_eq!(TICK_INTERVAL * ticks, Duration::from_millis(silent_milliseconds), "{calls:?}");
     }
 }
+
+#[test]
+fn the_group_that_times_a_sync_takes_one_append_unless_syncs_are_slow() {
+    for (sync_milliseconds, takes_many) in [(2, false), (100, false), (500, true)] {
+        let (mut queue, mut now) = (Queue::<()>::new(FLOOR_BYTES), START);
+        for _ in 0..2 {
+            let grant = queue.start_group(1, FLOOR_BYTES, now);
+            now = now + Duration::from_millis(sync_milliseconds);
+            queue.finish_group(grant, now);
+        }
+        let limit_bytes = queue.group_limit(usize::MAX, now + Duration::from_secs(60)).unwrap();
+        assert_eq!(limit_bytes > 1, takes_many, "{sync_milliseconds} ms");
+    }
+}
