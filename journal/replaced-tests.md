@@ -737,3 +737,16 @@ The reader wrote neither the log nor its tests. It read the diffs from 4e1534b t
 
 The reader changed one test itself, **which nobody else has yet read**. The sync of the reserve's name moved every seed's draws, and in seed 3 of `a_look_back_does_not_take_an_unread_record…`
 a lease was still handing over when the story took it for granted that the file had two. It now waits up to a second for that. Its seeds and checks are the same, and a run that finds two leases at once is unchanged.
+
+## A final check that froze a hand-over
+
+**The lab's check was wrong. Nobody else has yet read this change.** Two of six runs of `unequal` and `sick-in-turn` found one chunk "whole only on {}", though every record read back.
+A lease is rotated 45 to 75 s after its grant, with or without load, and those scenarios are checked at 47 and 59 s. A rotated lease is closed until its padding commits, and meanwhile
+`Locate` calls it unsealed and names no replica. The lab froze the servers in that interval, and so counted none. The count at the end of `settle_s` had the same race, and said "repaired too late".
+
+The two runs kept no logs, so **their cause is inferred**. A scenario made for the purpose (150 files, chunks of 1 MiB, syncs of 100 ms, no faults, checked at 53 s) gave one message in each of its first two runs, with no failover.
+
+Now an unsealed lease is judged as an open one if the lab saw it open just before: a second before the end of `settle_s`, or before the freeze. Its three replicas must still hold every acknowledged record
+at the lease's own version. Any other unsealed lease fails as it did. Before the freeze the lab also waits up to 5 s for seals, which gives nothing more time, since the count at the end of `settle_s` has been taken.
+The one thing that is newly excused is a lease that ends, for any reason, between the two looks. No limit, load or seed changed. A hand-over that takes more than a second can still be called late.
+With the change, that scenario passed six runs of six, and a lease whose three replicas are paused for good still fails with the first message.

@@ -32,6 +32,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long after the end a leader is waited for, to give its counts.
 const ELECTION_TIMEOUT_S: f64 = 5.0;
 const STRANDED_LEAD_S: f64 = 1.0;
+/// A lease that is open this long before the end of `settle_s` isn't late if it is unsealed at the end.
+const HAND_OVER_LEAD_S: f64 = 1.0;
 const EDGE_LEAD_S: f64 = 0.05;
 const REPLICATION_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -192,12 +194,20 @@ impl Run<'_> {
                     widths::sample(replication.inspector, replication.sets, clock, scenario.end_s());
                 scope.spawn(|| self.tokio.block_on(sampling))
             });
+            let earlier = scope.spawn(|| {
+                clock.block_until(scenario.duration_s.max(scenario.end_s() - HAND_OVER_LEAD_S));
+                let placements = replication.inspector.placements(replication.sets, Duration::from_secs(1));
+                let limit = Duration::from_secs_f64(HAND_OVER_LEAD_S);
+                self.tokio.block_on(async { runtime::timeout(limit, placements).await.ok()?.ok() })
+            });
             let sampled = self.sample_nodes(clock);
             let servers = &replication.rig.nodes[replication.rig.servers.clone()];
             let stored_bytes = self
                 .expects(Metric::StoredPct)
                 .then(|| servers.iter().map(|server| disks::allocated_bytes(&server.dir)).sum());
-            let lacking_in_time = self.tokio.block_on(replication.lacking_at_end()).unwrap_or_default();
+            let earlier = earlier.join().expect("no panic").unwrap_or_default();
+            let lacking_in_time =
+                self.tokio.block_on(replication.lacking_at_end(earlier)).unwrap_or_default();
             let (faults, mut skipped) = faults.join().expect("no panic");
             skipped.extend(width_steps.join().expect("no panic"));
             let mut lacking = lacking.join().expect("no panic");

@@ -26,6 +26,8 @@ use crate::history::{HistoryFile, Recorder};
 use crate::rig::Rig;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a hand-over that is under way at the final check has to finish.
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_BACK_TASKS: usize = 16;
 
 pub type ListedReplica = (Holder, Handle, Version);
@@ -61,6 +63,9 @@ pub async fn read_back(
 
 /// Stops the cluster for good, and reads the servers' disks. They freeze before the table is asked for, so that
 /// the two describe the same moment.
+///
+/// Leases are rotated even in a quiet cluster, and one that is frozen in its hand-over is never sealed. So a lease that
+/// was open just before the freeze is judged as an open one. Any other unsealed lease has no current replicas.
 pub async fn from_disks(
     rig: &Rig,
     injector: &FaultInjector<'_>,
@@ -69,11 +74,13 @@ pub async fn from_disks(
     payloads: &Payloads,
 ) -> Replicas {
     let servers = Vec::from_iter(rig.servers.clone());
+    let earlier = inspector.sealed_placements(sets, TIMEOUT, HAND_OVER_TIMEOUT).await.unwrap_or_default();
     servers.iter().for_each(|&server| injector.throttle.set_share(server, 0.0));
     let states: BTreeMap<_, _> =
         servers.iter().map(|&server| (server, injector.final_state(server))).collect();
-    let placements = inspector.placements(sets, TIMEOUT).await.unwrap_or_default();
+    let mut placements = inspector.placements(sets, TIMEOUT).await.unwrap_or_default();
     rig.kill(&Vec::from_iter(0..rig.servers.end));
+    Placement::keep_open(&mut placements, earlier);
     let files = servers.par_iter().flat_map_iter(|&server| {
         let dir = &rig.nodes[server].dir;
         let in_place = replica_files::list(dir).into_iter().map(move |file| (server, file, true));

@@ -1,6 +1,6 @@
 //! Asks the coordinators where things are, to resolve faults' targets and to find replicas.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use protocol::messages::admin::Status;
 use protocol::messages::layout::{LayoutTail, ListLeases};
 use protocol::messages::namespace::{FileInfo, List, Open, Stat};
-use protocol::{Addr, Chunk, ChunkIndex, FileId, FilePath, Handle, Lease, Request, Version};
+use protocol::{Addr, Chunk, ChunkIndex, FileId, FilePath, Handle, Lease, LeaseId, Request, Version};
 
 use crate::clients::{ClusterAccess, FileNames};
 use crate::metrics::LeaseEnds;
@@ -27,16 +27,29 @@ pub struct Inspector {
     leases: Mutex<BTreeMap<String, Vec<Lease>>>,
 }
 
+pub type Placements = BTreeMap<FileId, Placement>;
+
 /// Where the coordinator sends a file's readers.
 #[derive(Clone, Default)]
 pub struct Placement {
     pub chunks: BTreeMap<ChunkIndex, Chunk>,
     pub open: Vec<Lease>,
-    /// The first chunk of each lease whose end isn't known.
-    pub unsealed: BTreeSet<ChunkIndex>,
+    /// The leases that have ended and aren't sealed, each with its first chunk that isn't in the table.
+    pub unsealed: BTreeMap<LeaseId, ChunkIndex>,
 }
 
 impl Placement {
+    /// Counts as open each unsealed lease that was still open in `earlier`.
+    pub fn keep_open(placements: &mut Placements, earlier: Placements) {
+        for lease in earlier.into_values().flat_map(|placement| placement.open) {
+            if let Some(placement) = placements.get_mut(&lease.id.file)
+                && placement.unsealed.remove(&lease.id).is_some()
+            {
+                placement.open.push(lease);
+            }
+        }
+    }
+
     pub fn is_current(&self, server: &Addr, handle: Handle, version: Version) -> bool {
         if let Some(chunk) = self.chunks.get(&handle.index) {
             let listed = chunk.holders.iter().any(|holder| holder.addr == *server);
@@ -124,13 +137,27 @@ impl Inspector {
         }
     }
 
-    pub async fn placements(
+    pub async fn placements(&self, sets: &[FileNames], limit: Duration) -> Result<Placements> {
+        let files = futures::stream::iter(self.files(sets, limit).await?);
+        files.map(|(_, file)| self.placement(file, limit)).buffer_unordered(16).try_collect().await
+    }
+
+    /// The same, but waits for each file to have no unsealed lease, for up to `wait` in all.
+    pub async fn sealed_placements(
         &self,
         sets: &[FileNames],
         limit: Duration,
-    ) -> Result<BTreeMap<FileId, Placement>> {
-        let files = futures::stream::iter(self.files(sets, limit).await?);
-        files.map(|(_, file)| self.placement(file, limit)).buffer_unordered(16).try_collect().await
+        wait: Duration,
+    ) -> Result<Placements> {
+        let mut placements = self.placements(sets, limit).await?;
+        let deadline = runtime::now() + wait;
+        for (&file, placement) in &mut placements {
+            while !placement.unsealed.is_empty() && runtime::now() < deadline {
+                runtime::sleep(Duration::from_millis(20)).await;
+                *placement = self.placement(file, limit).await?.1;
+            }
+        }
+        Ok(placements)
     }
 
     async fn placement(&self, file: FileId, limit: Duration) -> Result<(FileId, Placement)> {
@@ -140,7 +167,9 @@ impl Inspector {
             placement.chunks.extend(layout.chunks.into_iter().map(|chunk| (chunk.handle.index, chunk)));
             match layout.tail {
                 LayoutTail::Open(lease) => placement.open.push(lease),
-                LayoutTail::Unsealed { indices, .. } => _ = placement.unsealed.insert(indices.start),
+                LayoutTail::Unsealed { lease, indices, .. } => {
+                    _ = placement.unsealed.insert(lease, indices.start)
+                }
                 LayoutTail::More | LayoutTail::End { .. } => {}
             }
         }

@@ -8,7 +8,7 @@ mod replication;
 mod resources;
 pub mod widths;
 
-pub use inspector::{Inspector, Placement};
+pub use inspector::{Inspector, Placement, Placements};
 pub use repair_traffic::RepairTraffic;
 pub use replication::ReplicationCheck;
 pub use resources::{ResourceMonitor, Usage};

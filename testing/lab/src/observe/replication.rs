@@ -8,7 +8,7 @@ use anyhow::Result;
 use protocol::{Chunk, ChunkIndex, FileId, Handle};
 use store::ReplicaName;
 
-use super::{Inspector, replica_files};
+use super::{Inspector, Placement, Placements, replica_files};
 use crate::check::ServerState;
 use crate::clients::FileNames;
 use crate::faults::FaultInjector;
@@ -31,35 +31,41 @@ impl ReplicationCheck<'_> {
     /// Reading a log would be a load of its own. So where only the log has a replica's length, that is checked only
     /// on a disk that was restored.
     pub async fn lacking(&self) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
-        self.count(|server| !self.injector.is_away(server), |server| self.injector.may_be_restored(server))
-            .await
+        let is_here = |server| !self.injector.is_away(server);
+        Ok(self.count(&self.placements().await?, is_here, |server| self.injector.may_be_restored(server)))
     }
 
     /// The same at the end of `settle_s`, when a server that is rightly still being waited for counts too.
-    /// Every length is checked.
-    pub async fn lacking_at_end(&self) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
-        self.count(|server| self.injector.final_state(server) == ServerState::Here, |_| true).await
+    /// Every length is checked. A lease that was still open in `earlier` isn't late for being in its hand-over now.
+    pub async fn lacking_at_end(&self, earlier: Placements) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
+        let mut placements = self.placements().await?;
+        Placement::keep_open(&mut placements, earlier);
+        Ok(self.count(&placements, |server| self.injector.final_state(server) == ServerState::Here, |_| true))
     }
 
-    async fn count(
-        &self,
-        counts: impl Fn(NodeId) -> bool,
-        reads_log: impl Fn(NodeId) -> bool,
-    ) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
+    async fn placements(&self) -> Result<Placements> {
         let deadline = runtime::now() + TIMEOUT;
-        let placements = loop {
+        loop {
             match self.inspector.placements(self.sets, Duration::from_secs(1)).await {
                 Err(_) if runtime::now() < deadline => runtime::sleep(Duration::from_millis(50)).await,
-                outcome => break outcome?,
+                outcome => return outcome,
             }
-        };
+        }
+    }
+
+    fn count(
+        &self,
+        placements: &Placements,
+        counts: impl Fn(NodeId) -> bool,
+        reads_log: impl Fn(NodeId) -> bool,
+    ) -> BTreeSet<(FileId, ChunkIndex)> {
         let by_addr = |server: NodeId| {
             (self.rig.nodes[server].addr.as_ref(), (server, reads_log(server).then(OnceCell::new)))
         };
         let by_addr: BTreeMap<_, _> =
             self.rig.servers.clone().filter(|it| counts(*it)).map(by_addr).collect();
         let mut lacking = BTreeSet::new();
-        for (&file, placement) in &placements {
+        for (&file, placement) in placements {
             for (&index, chunk) in &placement.chunks {
                 let servers = chunk.holders.iter().filter_map(|holder| by_addr.get(&Some(&holder.addr)));
                 if servers
@@ -72,9 +78,9 @@ impl ReplicationCheck<'_> {
                     lacking.insert((file, index));
                 }
             }
-            lacking.extend(placement.unsealed.iter().map(|&index| (file, index)));
+            lacking.extend(placement.unsealed.values().map(|&index| (file, index)));
         }
-        Ok(lacking)
+        lacking
     }
 
     /// `lengths` are those of the server's replicas, once its log has been read.
