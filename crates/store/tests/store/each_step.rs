@@ -174,6 +174,19 @@ fn a_change_is_never_half_made_and_once_confirmed_outlasts_a_power_cut() {
     });
 }
 
+/// The power has to fail between two calls, and then keep the removal and lose the copy's name. That takes many tries.
+#[test]
+fn a_partial_replica_is_removed_only_once_its_copy_in_quarantine_is_durable() {
+    for_each_step(64, async move |world, steps| {
+        let (machine, change) = (world.machine("a"), Change::Quarantine);
+        let store = machine.run(change.prepare(0)).await;
+        let has_ended = run_for(&machine, steps, async move { change.make(&store).await.unwrap() }).await;
+        machine.cut_power();
+        on(&machine, async move |disk| change.check(&disk, has_ended).await).await;
+        has_ended
+    });
+}
+
 #[test]
 fn an_extension_that_is_cut_off_at_any_step_keeps_the_frames_before_it() {
     for drained_frames in [0, 2] {

@@ -378,3 +378,17 @@ fn nothing_from_a_segments_earlier_use_counts_or_can_be_read_wherever_a_write_is
     }
     assert!(torn_count > 20, "only {torn_count} writes were torn");
 }
+
+#[test]
+fn the_first_append_to_a_segment_outlasts_a_power_cut() {
+    across_a_power_cut(
+        async |_| {
+            let store = open().await;
+            Sample::small(0).append(&store, 0).await.unwrap();
+        },
+        async |_| {
+            let (store, sample) = (open().await, Sample::small(0));
+            assert_eq!(sample.read(&store, LEASED).await.unwrap(), sample.bytes(1));
+        },
+    );
+}
