@@ -735,12 +735,12 @@ The reader wrote neither the log nor its tests. It read the diffs from 4e1534b t
 | `moves.rs` and `placement.rs` | Stricter: two limits are tighter, and an ignored test runs. The policy misses those tests' aims in 4 seeds of 100 |
 | The model of one order, after walk 46,005 | **The rule and its check were narrowed, and nothing was mended.** O12 says so. The exception is only for frames that a seal had cut off and an accepted loss brought back, and every other frame is still checked. It applies to every reader in the model, where O12 names those that carry on across the loss, and no case shows that the exception for order is needed, as one does for repeats |
 
-The reader changed one test itself, **which nobody else has yet read**. The sync of the reserve's name moved every seed's draws, and in seed 3 of `a_look_back_does_not_take_an_unread_record…`
+The reader changed one test itself, which the next reading covers. The sync of the reserve's name moved every seed's draws, and in seed 3 of `a_look_back_does_not_take_an_unread_record…`
 a lease was still handing over when the story took it for granted that the file had two. It now waits up to a second for that. Its seeds and checks are the same, and a run that finds two leases at once is unchanged.
 
 ## A final check that froze a hand-over
 
-**The lab's check was wrong. Nobody else has yet read this change.** Two of six runs of `unequal` and `sick-in-turn` found one chunk "whole only on {}", though every record read back.
+**The lab's check was wrong.** Two of six runs of `unequal` and `sick-in-turn` found one chunk "whole only on {}", though every record read back.
 A lease is rotated 45 to 75 s after its grant, with or without load, and those scenarios are checked at 47 and 59 s. A rotated lease is closed until its padding commits, and meanwhile
 `Locate` calls it unsealed and names no replica. The lab froze the servers in that interval, and so counted none. The count at the end of `settle_s` had the same race, and said "repaired too late".
 
@@ -750,3 +750,14 @@ Now an unsealed lease is judged as an open one if the lab saw it open just befor
 at the lease's own version. Any other unsealed lease fails as it did. Before the freeze the lab also waits up to 5 s for seals, which gives nothing more time, since the count at the end of `settle_s` has been taken.
 The one thing that is newly excused is a lease that ends, for any reason, between the two looks. No limit, load or seed changed. A hand-over that takes more than a second can still be called late.
 With the change, that scenario passed six runs of six, and a lease whose three replicas are paused for good still fails with the first message.
+
+## An independent reading of four late changes
+
+The reader wrote none of these. It read the diffs and the code around them, and ran nothing.
+
+| Test or change | Verdict |
+|---|---|
+| The lab's last checks and a rotated lease (3b92bdc) | **Slightly weaker, and left so.** The old check did fail a correct system. A lease that is already unsealed a second before the end of `settle_s` still fails, and an excused lease's replicas must still hold every acknowledged record. But the excuse covers a failover between the two looks as well as a rotation. And the wait of up to 5 s does give something more time: the earlier count reads only lengths, so rot that is mended during the wait is no longer seen. No committed test shows that the excuse is as narrow as it is meant to be |
+| The wait in `a_look_back_does_not_take_an_unread_record…` (211bcdd) | As strict. It changes only the story's preparation, in runs that would have panicked before any check, and it still demands exactly two leases. In a run that waits, nothing shows that the lower lease is still one that took resent records |
+| The tests of `skip-segment-name-sync` and `skip-quarantine-sync` (1ce595d) | As strict. Both mutants make the same breach, both older tests are unchanged, and each new test demands the bytes that the skipped sync would lose. The new tests still depend on what a power cut happens to keep, under 20 fixed seeds and 64 fixed rounds |
+| The limit in `restart-spinning-many-files.toml` (b381ec8) | Stricter, since the stall had no limit. Its seed, load and faults are unchanged. At 25 s against a measured 9 s, it catches only a large regression |
