@@ -79,8 +79,24 @@ shuffled together over 7 MB. A function that returns a box keeps its code at hom
 program's pages with `madvise` after the start was rejected on paper: it would change the figure, and free nothing.
 
 A server that had been busy also kept its peak for good: the largest had 41 MiB at the end of a load, and 100 s later. With `MIMALLOC_PURGE_DELAY=0` it had 18, so that
-is the allocator, which returns memory only while it is being asked for more. That setting would cost a busy server a page fault for every buffer. A server now prompts
-the allocator every 10 s, which helps less than we hoped: 30 MiB became 27 in half a minute. What other threads' heaps hold seems to be out of its reach.
+is the allocator, which returns memory only while it is being asked for more. That setting would cost a busy server a page fault for every buffer. Prompting
+the allocator every 10 s, from the main thread, helped less than we hoped: 30 MiB became 27 in half a minute.
+
+The log made it worse, and we suspected its cache and its huge-page buffers. But the cache empties in 10 s, and the buffers held 2 MiB. The rest was free pages in the threads' own heaps. In a debugger, calling `mi_collect`
+on the main thread took an idle server's own memory from 23.2 MiB to 19.8, and calling it on every thread to 3.3. The disk threads never exited, because an idle disk's pings went round them all.
+
+Now a network thread collects its own heap every 2 s, as it parks, and a disk thread exits after 2 s without work. Every 4 s the main thread returns the free pages and the write buffers to the kernel.
+We didn't choose to force a purge from every thread, since a busy server would pay for that in page faults, on threads that appends wait for.
+
+| 20 servers that have taken 9 MB each, on a busy machine, one run each | The median server's own memory, in MiB, from 20 s after the load |
+|---|---|
+| Before | 14 to 19 |
+| Before, with `MIMALLOC_PURGE_DELAY=0` | 8.3 |
+| Every thread forces a purge every 2 s | 3.2 to 5.0 |
+| **As chosen** | 3.2 to 8.3 |
+
+A fresh server has 2.3 to 2.7. The higher samples seem to be of servers that had just scrubbed, which so small a cluster does every few seconds, in pieces of 4 MiB.
+The price is that each ping starts a thread. In one comparison on a busy machine, 40 empty servers used 1.23 thousandths of a core each, and 0.92 before. Keeping one disk thread, and having it collect its own heap, should win that back.
 
 ## Unused leases kept three cores busy
 
@@ -99,6 +115,25 @@ other three slow down after a second, and the first append or read sends a ping 
 
 The primary's own tick now slows down too while nothing is in flight. That saved 0.4 on the 8-core VM, and came after the table's last row. Having the client prod a secondary would let the last ping slow down too, but puts one more party
 in every failover.
+
+## A stall that didn't come back
+
+In two runs of three of `large/47-million-chunks.toml`, with every node on one disk, all appends stalled after the coordinators had restarted together: for 4 s, and for so long that the generator gave up. That disk takes about 14 GB and then
+falls to 450 MB/s, so we suspected it. We ran the scenario again with a log on each disk, and sampled `/proc/diskstats` and every node's blocked threads twice a second.
+
+The machine had no core to spare, and five attempts failed while the table was being filled. In the one whose logs we read, the fake chunkservers missed their heartbeats and the leader changed. So these two runs have 400 of them, and not 4,000.
+
+| | First run | Second run |
+|---|---|---|
+| From the kill until the members are started | 1.6 s | 1.5 s |
+| Until the first has loaded its table, and listens | 4.7 s | 4.3 s |
+| Until one leads | 6.3 s | 5.4 s |
+| The disk's mean time for a write, in the worst half second of the 16 s after the kill | 3.0 ms | 1.8 ms |
+| The longest stall of the whole run | 1,372 ms | 350 ms |
+
+The disk was never throttled, and the restart stalled nothing, so nothing was changed. The runs do show how little room there is. A lease lasts 10 s from its last renewal, so all appends stop if a restart takes about 4 s longer. Five members
+that must read their 767 MB snapshots from one disk at 450 MB/s need 8.5 s for that alone, and [cold restarts on a crowded disk](#loading-the-table) did take 12 s. That would explain the stall of 4 s, but it is an inference, and it doesn't explain the longer one.
+The next thing to try is the whole scenario on a quiet machine, with the disk's allowance used up just before the kill.
 
 ## Smaller things
 

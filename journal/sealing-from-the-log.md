@@ -33,3 +33,16 @@ So a replica that a seal has just verified, and that lacks at most one fetch's w
 Three more runs, one with whole copies and two without, shared their cores with compilers, so that the load generator was late for half of the time. Writers stalled for 40 to 50 s, and all three failed. That hasn't been traced.
 
 Two costs remain. A whole copy of an undrained chunk still seeks for every extent, as after the loss of a disk. And a pass seeks over every gap of more than 32 KiB, so by our estimate one for a tenth of these replicas takes longer than one for all.
+
+## The drain gives way
+
+A seal's pass and a copy each ask for their next turn only once the last has ended. A drain that was under way therefore got every other turn, whatever the classes' shares: 45 of 90, in a test of the queue.
+It now stops reading while a seal has a replica locked, and beside repair it pauses for twice as long as each read took.
+
+| `restart-with-open-chunks.toml`, in seconds until every chunk has three replicas. The limit is 39 | Before | After |
+|---|---|---|
+| Load average 40 to 100 | 30.9 to 35.3 in 8 runs, and over 46 in one, which left three chunks a replica short | 31.3 to 32.0 in 4 runs |
+| Load average 190, side by side | 45.2, 45.5, and twice over 46 | 37.5, 40.3, 43.7, and once over 46 |
+
+That is too few runs to show that the drain caused the one early miss. On a starved machine the scenario fails either way, and at a load average above 250, where a server took up to 27 s to start, it failed in all six runs.
+A pass has one read in flight, so the drive probably idles whenever a thread waits for a core.
