@@ -110,8 +110,10 @@ pub async fn read_shares(
     }
     while !spans.is_empty() {
         if class == Class::Drain {
-            // After a restart the drain may begin before the seals do, and readers wait for those.
-            disk.until(|state| state.locked.is_empty().then_some(())).await;
+            // After a restart the drain may begin before the seals do, and readers wait for those. It doesn't stop
+            // altogether, since a forced drain can begin only when this one has ended.
+            let unlocked = disk.until(|state| state.locked.is_empty().then_some(()));
+            let _ = runtime::timeout(disk.config.check_interval, unlocked).await;
         }
         let (mut taken, read) = read_one_turn(disk, &mut spans, class, Source::Drive).await;
         taken.split_off(read.pieces.len()).into_iter().rev().for_each(|unread| spans.push_front(unread));

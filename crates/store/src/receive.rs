@@ -226,9 +226,11 @@ pub(crate) async fn extend(
     let (class, written_bytes) = (Class::Repair, length.into());
     Draft { disk: disk.clone(), class, path: None, file, written_bytes }.write(frames).await?;
     disk.change(|state| {
+        // A scrub takes no lock, so it may have found rot in the prefix meanwhile (S21).
+        let is_sound = !state.replicas.is_damaged(handle);
         let (replica, _) = state.locked_replica(handle);
         replica.length = sealed.length;
-        replica.verified = Some(Verified { digest: sealed, scanned_bytes: None, ..prefix });
+        replica.verified = is_sound.then_some(Verified { digest: sealed, scanned_bytes: None, ..prefix });
     });
     Ok(())
 }
