@@ -37,7 +37,7 @@ Commit `a4847b2` has the three policies behind switches. These are three rounds 
 Those bursts end before the lazy drain begins. So they show what a burst gains, and the first row is nearer to what a load costs that lasts for minutes and is never removed.
 
 *Never draining long runs* differs from the lazy policy only in what an idle disk does, and we didn't measure it apart. What we took from it is that **the log's size forces nothing**. With a log of 512 MiB and three times that much data kept, every byte is written twice
-and read once, and slow disks took 29 to 55 MB/s where the old store took 91 to 109. So the limit on bytes is 1 TiB, and what forces a drain is the index: 4 million extents, which the drain then takes from the segments with the shortest runs.
+and read once. Slow disks then take [61 to 63 MB/s](#on-shared-vms) to four files, where the old store took 109. With the first queue they took 55, and 29 to 300 files, where the old store took 91. We haven't measured 300 files again. So the limit on bytes is 1 TiB, and what forces a drain is the index: 4 million extents, which the drain then takes from the segments with the shortest runs.
 Data that retention removes before it is drained is written once.
 
 **What this leaves.** A load above about a third of a disk's bandwidth, which is never removed and never lets up, fills the index after some 350 GB if it is spread over hundreds of files. From then on the disk takes a third of its bandwidth, which is less than the old store did.
@@ -50,6 +50,42 @@ The cure would be to write long runs straight to their files while the log is fu
 - **The index.** With 35,000 replicas, 16,100 segments and 4 million extents, the store opens in 2.8 to 3.0 s and takes 230 MiB, on a busy machine with a fast disk. A spinning disk would take far longer, and `--log-size` bounds that.
 - **A seal trusts the digest** of what this process appended in the last 30 s. The old store verified those bytes too, but in the page cache, so it learned no more about the disk.
 - **Size.** The store didn't shrink. The overlay is small, but recovery, the drain and their rare cases take what the journal's replays did.
+
+## On shared VMs
+
+These are three runs of each of ten scenarios in `testing/lab/scenarios/disk`, at `b381ec8`. Each run had a VM of eight cores to itself, on a host with other tenants, and used the lab's modelled disks over tmpfs. Every history was clean.
+The old store's figures (`15503e8`) are **single runs on another machine, which was busy**, so only large differences mean anything. A figure in bold misses its scenario's limit.
+
+| Scenario | Measure | Limit | The log | The old store |
+|---|---|---|---|---|
+| `scans-beside-appends` | p99 of appends during the scans, ms | 50 | 41, **54**, **54** | **9,762** |
+| | Scans, MB/s | At least 332 | **329**, 346, 347 | 607 |
+| | Longest append, ms | 1,000 | 73, 70, 69 | **11,747** |
+| `repair-beside-appends` | p99 in the repair's first 5 s, ms | 50 | **62**, **60**, 45 | **155** |
+| | p99 after that, ms | 50 | **52**, 46, 42 | **120** |
+| | Repair, s | 11.5 | **14.1**, **12.6**, **14.5** | **13.9** |
+| | Longest append, ms | 1,000 | 133, 181, 147 | **1,005** |
+| `cold-file-spinning-drained` | Scan of the large file, MB/s | At least 88 | **76**, **73**, **72** | **66** |
+| | Scans of the small files, MB/s | | 56, 58, 55 | 49 |
+| | Appends, MB/s | | 79, 85, 66 | 20 |
+| `space-after-removal` | Space used, % of what is kept | 125 | 100, 100, 100 | 100 |
+| `memory-with-small-records` | Peak memory, MiB | 512 | 284, 414, 267 | 143 |
+| | Appends, MB/s. The generator was a limit in the log's runs | | 40, 50, 47 | 5 |
+| `forced-drain` | Appends, MB/s | | 63, 62, 61 | It has no drain |
+| | p99, ms | | 1,684, 1,751, 1,552 | |
+| `sustained-slow-few-files` | Appends, MB/s | | 103, 101, 102 | 109 |
+| | p99, ms | | 514, 495, 501 | 409 |
+| `sustained-slow-many-files` | Appends, MB/s | | 89, 86, 91 | 91 |
+| | p99, ms | | 1,156, 1,188, 1,160 | 645 |
+| `sustained-spinning-few-files` | Appends, MB/s | | 94, 94, 93 | 85 |
+| | p99, ms | | 540, 531, 596 | 537 |
+| `sustained-spinning-many-files` | Appends, MB/s | | 70, 74, 75 | 13 |
+| | p99, ms | | 1,566, 1,316, 1,509 | 5,095 |
+
+The log takes over five times as much when a spinning disk has many files, and scans no longer stall appends. On slow disks that don't seek it gains nothing, and its p99 under overload is higher. It also uses more memory.
+The scans, the repair and the cold file each missed a limit in every run.
+
+The four sustained scenarios were cut from 130 s to 25 s for these runs, so they end before any segment is a minute old. The disks allow 126 MB/s. The servers' peak memory in them was 199 to 380 MiB, and none had a failover.
 
 ## Wrong guesses, and what the checks found
 
