@@ -148,6 +148,9 @@ impl Store {
     }
 
     /// Unverified bytes of the replica at exactly `version` (S14). They stop short only where the replica does.
+    ///
+    /// It fails if the first byte is missing and may be in an unreadable part of the log. A reader would otherwise take
+    /// the frame for damaged, and so for gone for good (S16).
     pub async fn read(
         &self,
         handle: Handle,
@@ -158,7 +161,18 @@ impl Store {
         let replica = self.replica(handle).filter(|it| it.version == version).ok_or(StoreError::NoReplica)?;
         let class = if replica.open { Class::Tail } else { Class::Scan };
         let positions = position..position.saturating_add(length);
-        let reading = async { Ok(read(&self.disk, handle, positions, class, Source::Cache).await) };
+        let is_missing = self
+            .disk
+            .state()
+            .replicas
+            .get(handle)
+            .is_some_and(|it| position >= it.length || it.gap == Some(position));
+        let reading = async {
+            if is_missing {
+                scan::reread_log_for(&self.disk, handle, position).await?;
+            }
+            Ok(read(&self.disk, handle, positions, class, Source::Cache).await)
+        };
         let read = self.unless_hung::<_, StoreError>(reading).await?;
         read.error.clone().map_or_else(|| Ok(self.count_read(read.joined())), Err)
     }

@@ -11,7 +11,7 @@ use runtime::sleep;
 use sim_runtime::DiskLatency;
 use tallyfs_store::{CHUNKS, Config};
 
-use crate::sample::{SEALED, Sample, until};
+use crate::sample::{LEASED, SEALED, Sample, until};
 use crate::simulated::{
     DIR, across_a_power_cut, files_in, in_a_process, never_draining, on, open, open_with, segments,
     until_health_is, whole_path, with_a_machine,
@@ -58,6 +58,31 @@ fn an_unreadable_table_is_silence_though_the_one_before_it_is_rotten() {
             assert_eq!(rest, Ok(sample.whole()));
         },
     );
+}
+
+/// A reader would take no bytes, or zeros, for damage, and its look-back would pass over a copy that isn't gone (S16).
+#[test]
+fn a_read_of_a_frame_whose_table_is_unreadable_fails_until_the_table_reads_again() {
+    // The last frame is missing, and then one in the middle.
+    for blocks in [&[4][..], &[2, 3]] {
+        across_a_power_cut(
+            async |_| Sample::small(0).append_each(&open().await).await,
+            async move |disk| {
+                let (sample, segment) = (Sample::small(0), segments(&disk)[0].path(Path::new(DIR)));
+                let position = sample.prefixes[blocks[0]].length;
+                assert!(blocks.iter().all(|block| disk.make_bad_sector(&segment, block * BLOCK_BYTES)));
+                let store = open().await;
+                let read_from = async |position| store.read(sample.handle, LEASED, position, 1).await;
+                assert_eq!(read_from(0).await.unwrap().len(), 1);
+                read_from(position).await.unwrap_err();
+
+                disk.clear_bad_sectors();
+                sleep(2 * SECOND).await;
+                assert_eq!(read_from(position).await.unwrap().len(), 1);
+                assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()));
+            },
+        );
+    }
 }
 
 #[test]
