@@ -12,6 +12,7 @@ use protocol::inventory::Item;
 
 use super::budget::Transfer;
 use super::chunkserver_calls::AdoptRequest;
+use super::disk_status::Liveness;
 use super::priority::ChunkHealth;
 use super::{gc, propose};
 use crate::catalog::{Catalog, DiskNumber, HolderChange, Housekeeping, ReplicaState, Row};
@@ -115,8 +116,7 @@ async fn resolve_replica(leader: &Arc<Leader>, disk: DiskNumber, item: &Item) ->
         }
         _ if leader.repair.scheduler.lock().is_copying(handle) => Resolution::RetryLater,
         ReplicaState::Counted(row) => verify_holder(leader, disk, handle, &row).await,
-        ReplicaState::Excess(row) if item.length < row.digest().length => Resolution::Discard,
-        ReplicaState::Excess(row) => try_reuse_excess(leader, disk, handle, &row).await,
+        ReplicaState::Excess(row) => try_reuse_excess(leader, disk, item, &row).await,
     }
 }
 
@@ -144,14 +144,17 @@ async fn verify_holder(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle, r
 
 /// Makes the disk a holder if its excess replica improves the chunk. Verifying it costs one read, where a copy would
 /// cost a read, a transfer and a write.
-async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, handle: Handle, row: &Row) -> Resolution {
-    let (_, status_table) = leader.repair.cached_disk_status(leader);
+async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, item: &Item, row: &Row) -> Resolution {
+    let (handle, (_, status_table)) = (item.handle, leader.repair.cached_disk_status(leader));
     let health = ChunkHealth { status_table: &status_table, handle, holders: row.holders };
     let same_server = health
         .remaining_holders(None)
         .find(|it| status_table.status(*it).location.server == status_table.status(disk).location.server);
     let replaces = same_server.or(health.holder_to_replace());
-    if !health.is_improved_by(disk, replaces) {
+    // A replica is listed as short or damaged while some of it is in a part of the log that can't be read, and only a
+    // request has the disk read that again. So the listing isn't believed if the chunk has no good holder to copy from.
+    let has_good_holder = health.holder_liveness()[0] < Liveness::Lost;
+    if has_good_holder && (item.length < row.digest().length || !health.is_improved_by(disk, replaces)) {
         return Resolution::Discard;
     }
     if health.holder_liveness()[1].is_up() {
