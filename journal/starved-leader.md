@@ -19,5 +19,8 @@ Only the last option was built. The others fail by reasoning.
 [`starved_coordinators.rs`](../testing/sim/tests/starved_coordinators.rs) has both sides. 2,000 look-ups through a starved leader now finish within the test's 120 s. Three members
 that all get 7.5% of a core keep their leader through 90 s of look-ups, though it makes the comparison.
 
+The first version transferred leadership only to a follower that had answered a heartbeat sent in the last 250 ms, as other transfers do. A starved leader reads replies later than that,
+so in three seeds of 113,000 (2310326, 2902217 and 3108295) it passed over every successor for two minutes. A member's answer to the comparison now shows that it is up.
+
 The cost is at most 250 ms of CPU time in each 25 s, and only on a leader whose timers are late. The simulator counts a step as 50 µs of CPU time for this, and for nothing else.
 It doesn't see a member whose CPU is merely slow, or one that is short of memory.

@@ -19,7 +19,7 @@ use crate::membership::{MemberIds, Membership};
 use crate::messages::RequestVote;
 use crate::peers::Peers;
 use crate::raft::{Command, Raft};
-use crate::raft_types::{Ballot, LoggedMembership, Vote};
+use crate::raft_types::{Ballot, LoggedMembership, RaftId, Vote};
 use crate::{MAX_COMMAND_BYTES, StateMachine};
 
 /// Entries are replicated in batches, so one can't be timed alone. This is 100 MB/s.
@@ -194,6 +194,12 @@ impl<M: StateMachine> Term<M> {
         }
     }
 
+    /// Asks `successor` to take over, and gives it time to end this term.
+    async fn transfer_to(&self, successor: RaftId) {
+        drop(self.raft.trigger().transfer_leader(successor).await);
+        let _ = runtime::timeout(self.peers.config.check_quorum_timeout, self.lost.wait()).await;
+    }
+
     /// Ends the term, by voting for a higher ballot that has no candidate.
     async fn step_down(&self) {
         let (vote, transfer_from) =
@@ -285,7 +291,15 @@ impl<M: StateMachine> Member<M> {
                 && follower.answered.is_some_and(|at| at.elapsed() < self.config().election_timeout_min)
         });
         let Some((successor, _)) = followers.max_by_key(|(_, follower)| follower.matched) else { return };
-        drop(term.raft.trigger().transfer_leader(successor).await);
-        let _ = runtime::timeout(self.config().check_quorum_timeout, term.lost.wait()).await;
+        term.transfer_to(successor).await;
+    }
+
+    /// Transfers leadership to a voter that the caller has just heard from, however old its last heartbeat is.
+    pub async fn step_down_for(&self, successor: &Addr) {
+        let Some(Leadership(term)) = self.leadership() else { return };
+        let Some(LoggedMembership { membership, .. }) = self.peers.log.membership() else { return };
+        if let Some(successor) = membership.id_at(successor).filter(|id| membership.is_voter(*id)) {
+            term.transfer_to(successor).await;
+        }
     }
 }

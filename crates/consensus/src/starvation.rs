@@ -40,7 +40,8 @@ impl<M: StateMachine> Member<M> {
             for successor in successors(own, others) {
                 runtime::cover("a starved leader transfers leadership");
                 tracing::warn!(%successor, "this coordinator is starved of CPU, so it is transferring leadership");
-                self.step_down(Some(&successor)).await;
+                // A starved leader reads replies late, so none of its followers need seem to be answering heartbeats.
+                self.step_down_for(&successor).await;
             }
             runtime::sleep(MEASUREMENT_INTERVAL).await;
         }

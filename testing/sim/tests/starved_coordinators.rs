@@ -58,3 +58,21 @@ fn coordinators_that_are_all_short_of_cpu_keep_their_leader() {
         flooding.await;
     });
 }
+
+/// Such a leader reads its followers' replies too late to count any of them as a recent heartbeat.
+#[test]
+fn a_leader_that_is_too_starved_to_hear_heartbeats_in_time_transfers_leadership() {
+    for (seed, steps) in (0..).zip(16..32) {
+        sim_runtime::run(seed, move |world| async move {
+            let settings = Settings { coordinators: 5, ..Settings::plain(1 << 20) };
+            let cluster = Cluster::start(&world, settings).await;
+            runtime::sleep(Duration::from_secs(3)).await;
+            let starved = cluster.leader().addr.clone();
+            let quota = CpuQuota { steps, period: Duration::from_millis(100) };
+            cluster.leader().machine.set_cpu_quota(Some(quota));
+            // This is time for one comparison, and not for a second.
+            runtime::sleep(Duration::from_secs(24)).await;
+            assert_ne!(cluster.leader().addr, starved, "with {steps} steps");
+        });
+    }
+}
