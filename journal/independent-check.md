@@ -129,3 +129,17 @@ Two full runs at 16434c3 were clean. More fixes followed, so two further checker
 At commit 5a665a4 the whole harness ran once, and was clean: 227 faults, 944 power cuts of a node, and 1,331,725 acknowledged records. That run checks 57 of the 72 promises listed.
 Scale, speed, clocks, long timers and systemd are among those that it doesn't. One checker couldn't see [the hand-over from an overworked disk](floods.md) happen, since nothing logs it,
 and found duplicates in most of its flooded files, in runs that had other faults too.
+
+## After the store got its log
+
+Another check was written from the documents and the binaries alone, and aimed at the log. It ran on `967a227`, and again on `b381ec8`: 24 runs under load, with 360 faults, 1,944 power cuts of disks on loop devices,
+and 3.1 million acknowledged records. It covered promises 1 to 8, 13, 14, 25, 28, 29 and 36, and parts of a dozen more. It had no unreadable sectors or torn writes.
+
+**Within the tolerance of two lost replicas, no acknowledged record was lost, torn, misplaced or reordered.** It found two other faults, neither of which is mended.
+
+- After all three servers are killed, one flipped bit in the table of each disk's last commit group loses that group's records, with no error. No frame is damaged, so this broke promise 29 as it was written. The promise now names the exception.
+  A second copy of each table within its own group would remove it.
+- In 5 of 13 runs that filled the disks, `status` said that leases keep failing, and not that the cluster was out of space.
+
+Its harness changed three times. It stopped mounting with `discard`, under which a program without Tallyfs also lost a synced file, and an independent reading accepted that. It also came to allow the repeats that `tail` announces,
+and a `tail` that fails before its first output. Those two changes have had no independent reading.

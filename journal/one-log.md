@@ -93,3 +93,12 @@ The four sustained scenarios were cut from 130 s to 25 s for these runs, so they
 - `fallocate` ahead of the log is nearly free on ext4. On tmpfs it gathers every page while holding the file's lock, and p99 under steady load was about 50 ms in two runs of three. Without it, four runs gave 15 to 22.
 - The first version had some thirty faults, none of which lost a record in a run on real processes. The store's tests of random crashes found ten, the simulator eleven, a hostile reading ten, and a reading of the changed tests two.
   The worst were a cut that let go of its extents before it was durable, a start that trusted an unsynced cut, and an unreadable table after a torn one, which made a replica say that it had no next frame (S10).
+
+## What 112,960 seeds found
+
+Six failed at `b381ec8`, for four reasons.
+
+- **A reader got a record twice** (seed 2368613). Two replicas of the first copy were rotten, and the third answered with no bytes, since a bad sector hid its extent. Such a read now fails. A read that begins inside a hidden stretch can still look like damage.
+- **A chunk stayed unreadable** (2058020), since its only sound replica had looked short, and repair believed the listing. A chunk with no good holder now has every excess replica verified. That has no scripted test: two drafts passed without the change.
+- **A starved leader never found a successor** (2310326, 2902217, 3108295), since it read the replies to its heartbeats too late. That fault is older than the log.
+- **A starved server never discards a stale replica** (3106207), probably because an audit discards only after a whole batch, and the server goes missing first. It costs only space, and **it still fails**.
