@@ -761,3 +761,8 @@ The reader wrote none of these. It read the diffs and the code around them, and 
 | The wait in `a_look_back_does_not_take_an_unread_record…` (211bcdd) | As strict. It changes only the story's preparation, in runs that would have panicked before any check, and it still demands exactly two leases. In a run that waits, nothing shows that the lower lease is still one that took resent records |
 | The tests of `skip-segment-name-sync` and `skip-quarantine-sync` (1ce595d) | As strict. Both mutants make the same breach, both older tests are unchanged, and each new test demands the bytes that the skipped sync would lose. The new tests still depend on what a power cut happens to keep, under 20 fixed seeds and 64 fixed rounds |
 | The limit in `restart-spinning-many-files.toml` (b381ec8) | Stricter, since the stall had no limit. Its seed, load and faults are unchanged. At 25 s against a measured 9 s, it catches only a large regression |
+
+## A mutant that repair came to survive
+
+`adopt-without-rereading-the-log` was caught by `a_finished_chunk_whose_end_is_in_three_unreadable_logs_is_not_lost`, until that story began to pass with the mutant in. The likely reason is that repair now verifies every excess replica of
+a chunk that has no good holder. The story is unchanged, and the mutant has a test of its own in the store, which checks the holder's answer directly. This has had no independent reading.

@@ -199,3 +199,21 @@ fn a_forced_drain_does_not_hold_up_appends_for_a_replica_that_is_being_quarantin
         assert!(matches!(select(quarantining, appending).await, Either::Right(_)));
     });
 }
+
+/// A holder that said that it lacks its chunk would stop being a holder (S10).
+#[test]
+fn a_replica_whose_end_may_be_in_an_unreadable_table_neither_adopts_nor_refuses_a_seal() {
+    across_a_power_cut(
+        async |_| Sample::small(0).append_each(&open().await).await,
+        async |disk| {
+            let (sample, segment) = (Sample::small(0), segments(&disk)[0].path(Path::new(DIR)));
+            assert!(disk.make_bad_sector(&segment, 4 * BLOCK_BYTES));
+            let store = open().await;
+            store.adopt(sample.handle, SEALED, sample.whole()).await.unwrap_err();
+
+            disk.clear_bad_sectors();
+            sleep(2 * SECOND).await;
+            assert_eq!(store.adopt(sample.handle, SEALED, sample.whole()).await, Ok(true));
+        },
+    );
+}
