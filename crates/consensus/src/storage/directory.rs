@@ -15,7 +15,7 @@ use crate::StartError;
 use crate::raft_types::RaftId;
 
 /// The format version, which covers every file in the directory.
-pub const FORMAT_VERSION: u16 = 4;
+pub const FORMAT_VERSION: u16 = 5;
 const MAGIC: [u8; 8] = *b"TLFSRAFT";
 
 const LOCK: &str = "lock";
