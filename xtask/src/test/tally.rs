@@ -18,14 +18,16 @@ impl Outcome {
         Self { failed: vec![what], ..Self::default() }
     }
 
-    /// A Rust test can't skip itself, so it prints `SKIPPED: ` and its reason, and passes.
+    /// A Rust test can't skip itself, so it prints `SKIPPED: ` and its reason, and passes. A test of a known bug
+    /// passes when it fails as expected, though pytest reports that as a kind of skip.
     pub fn from_junit(report: &str) -> Result<Self> {
         let (report, mut outcome) = (Document::parse(report)?, Self::default());
         for case in report.descendants().filter(|node| node.has_tag_name("testcase")) {
             let name = ["classname", "name"].map(|part| case.attribute(part).unwrap_or_default()).join(" ");
             let child = |tag: &str| case.children().find(|node| node.has_tag_name(tag));
             let stderr = child("system-err").and_then(|node| node.text()).unwrap_or_default();
-            let skipped = child("skipped").map(|node| node.attribute("message").unwrap_or_default());
+            let skipped = child("skipped").filter(|node| node.attribute("type") != Some("pytest.xfail"));
+            let skipped = skipped.map(|node| node.attribute("message").unwrap_or_default());
             if child("failure").or(child("error")).is_some() {
                 outcome.failed.push(name);
             } else if let Some(why) =
@@ -107,10 +109,11 @@ fn a_test_that_fails_or_is_skipped_is_not_counted_as_passed() {
         <testcase classname="a" name="fails"><failure/></testcase>
         <testcase classname="a" name="breaks"><error/></testcase>
         <testcase classname="b" name="python"><skipped message="no curl"/></testcase>
+        <testcase classname="b" name="known"><skipped type="pytest.xfail" message="known bug"/></testcase>
         <testcase classname="b" name="rust"><system-err>chatter&#10;SKIPPED: no root</system-err></testcase>
     </testsuite></testsuites>"#;
     let outcome = Outcome::from_junit(report).unwrap();
-    assert_eq!(outcome.summary(), "1 passed, 2 failed, 2 skipped");
+    assert_eq!(outcome.summary(), "2 passed, 2 failed, 2 skipped");
     assert_eq!(outcome.failed, ["a fails", "a breaks"]);
     assert_eq!(outcome.skipped, ["b python: no curl", "b rust: no root"]);
 }
