@@ -766,3 +766,10 @@ The reader wrote none of these. It read the diffs and the code around them, and 
 
 `adopt-without-rereading-the-log` was caught by `a_finished_chunk_whose_end_is_in_three_unreadable_logs_is_not_lost`, until that story began to pass with the mutant in. The likely reason is that repair now verifies every excess replica of
 a chunk that has no good holder. The story is unchanged, and the mutant has a test of its own in the store, which checks the holder's answer directly. This has had no independent reading.
+
+## Changes that look before they are sent
+
+A change to a setting now asks for a revision first, and a trim for an offset ([L3](bug-L03-late-changes.md)). Three tests cut a client off from the leader so that a change's first attempt is held up, and as they stood they
+would have held up only that question: `a_retention_rule_that_was_taken_back_does_not_return…` and `a_trim_that_has_returned_does_not_drop_later_records…` in the client's `late_copies.rs`, and
+`a_late_copy_of_a_request_does_not_bring_back_a_retention_rule` in the simulator's `operators.rs`. Each now asks before the cut, so it is still the change that arrives late. Their timing and assertions are unchanged.
+The hostile client's extreme numbers and the lab's floods send the new forms of the same requests.

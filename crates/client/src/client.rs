@@ -216,7 +216,7 @@ impl Client {
 
     /// Like [`call`](Self::call), for a request that changes the cluster. If it fails but may have taken effect, the
     /// error is [`Error::Unknown`].
-    pub async fn change<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
+    pub(crate) async fn send_change<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
         match self.shared.coordinators.call(request, self.config().timeout).await {
             Err(error @ CallError::Refused(_)) if error.is_in_doubt() => {
                 Err(Error::Unknown(error.to_string()))

@@ -64,6 +64,7 @@
 #![deny(missing_docs)]
 
 mod append;
+mod change;
 mod client;
 mod config;
 mod error;
@@ -75,6 +76,7 @@ mod width;
 
 pub use append::{Ack, AppendOptions, Appender};
 pub use bytes::Bytes;
+pub use change::Change;
 pub use client::Client;
 pub use config::Config;
 pub use error::{AppendError, Error, ErrorKind};

@@ -118,7 +118,7 @@ impl Bench {
         let open = Open { path: "/wide".parse().unwrap(), create: Some(Nonce(u64::MAX)) };
         let file = self.client.call(&open).await.unwrap().file;
         let limits = Some(WidthLimits { min: 16, max: 16 });
-        self.client.call(&SetWidth { path: open.path, limits }).await.unwrap();
+        self.client.change(&SetWidth { path: open.path, limits }).await.unwrap();
         let began = self.leader_cpu();
         let request = AwaitLease { file, past: Version(0) };
         let replies = join_all((0..WRITERS).map(|_| self.client.call(&request))).await;

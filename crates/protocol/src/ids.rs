@@ -97,7 +97,7 @@ random_id! {
     LeaderEpoch
 }
 random_id! {
-    /// An idempotency key, drawn for each change to the namespace so that a retry gets the first try's answer.
+    /// An idempotency key, drawn for each change so that a retry gets the first try's answer.
     Nonce
 }
 random_id! {

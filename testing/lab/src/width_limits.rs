@@ -47,5 +47,5 @@ pub async fn take_steps(sets: &[FileNames], client: &Client, clock: Clock, end_s
 }
 
 async fn set(names: &FileNames, limits: WidthLimits, client: &Client) -> Result<(), Error> {
-    client.call(&SetWidth { path: names.dir.parse()?, limits: Some(limits) }).await
+    client.change(&SetWidth { path: names.dir.parse()?, limits: Some(limits) }).await
 }

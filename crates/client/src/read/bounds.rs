@@ -58,7 +58,7 @@ impl Client {
         self.change(&self.prepare_trim(path, before).await?).await
     }
 
-    /// The request that [`trim`](Self::trim) would send. It names the file that `before` was checked against (S20), and
+    /// The change that [`trim`](Self::trim) would make. It names the file that `before` was checked against (S20), and
     /// for a cursor it keeps the file from the lowest position (W8).
     ///
     /// # Errors

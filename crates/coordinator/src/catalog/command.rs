@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use protocol::messages::admin::Reason;
+use protocol::messages::changes::Revision;
 use protocol::messages::chunkserver_control::Discard;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::namespace::{Remove, Rename};
@@ -14,7 +15,7 @@ use protocol::messages::quotas::SetQuota;
 use protocol::messages::tokens::CreateToken;
 use protocol::messages::width::SetWidth;
 use protocol::{
-    Addr, ChunkIndex, FileId, FilePath, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce, Refusal,
+    Addr, ChunkIndex, FileId, FilePath, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce, Offset, Refusal,
     ReplicaSlot, Secret, TokenId, Version,
 };
 use serde::{Deserialize, Serialize};
@@ -113,6 +114,13 @@ pub enum Command {
     /// Registers a server that has a directory which hasn't opened.
     RegisterPartial(Register),
     SetWidth(SetWidth),
+    /// An operator's change, which is made once, and only over the setting as it was at `seen` (S22). If the leader has
+    /// refused the change, this only remembers that.
+    Once {
+        nonce: Nonce,
+        seen: Revision,
+        command: Result<Box<Command>, Refusal>,
+    },
 }
 
 impl Command {
@@ -148,6 +156,8 @@ pub enum Answer {
     File(FileId),
     /// Commands for the leader to send to chunkservers (S20).
     Discard(Vec<(Addr, Discard)>),
+    /// The file may be trimmed to this offset, whatever its path is by then.
+    TrimTo(FileId, Offset),
 }
 
 /// What the leader has to look at again.
@@ -222,7 +232,11 @@ impl Catalog {
                 return self.execute(*command, previous);
             }
             Command::SetWidth(SetWidth { path, limits }) => self.set_width(&path, limits)?,
-            Command::SetQuota(request) => self.set_quota(request),
+            Command::SetQuota(request) => self.quotas = self.quotas.with(&request),
+            Command::Once { nonce, seen, command } => {
+                let execute = |catalog: &mut Self, command| catalog.execute(command, previous);
+                return self.apply_once(nonce, |catalog| catalog.apply_over(seen, *command?, execute));
+            }
             Command::SetWriterKey(key) => _ = self.writer_key.get_or_insert(key),
         }
         Ok(Answer::Done)

@@ -21,6 +21,7 @@ mod path_index;
 mod path_limits;
 mod quotas;
 mod request_dedup;
+mod revisions;
 mod servers;
 mod snapshot;
 mod tokens;
@@ -99,7 +100,7 @@ pub struct Catalog {
     down_since: OrdMap<ServerNumber, Uptime>,
     disks: OrdMap<DiskNumber, Disk>,
     nodes: OrdMap<FileId, Arc<Node>>,
-    /// The answers to the latest changes to the namespace, so that a retry gets the same answer.
+    /// The answers to the latest changes, so that a retry gets the same answer.
     answers: OrdMap<LogIndex, (Nonce, Result<Answer, Refusal>)>,
     /// Every lease that isn't sealed.
     leases: OrdMap<LeaseId, Arc<Grant>>,
@@ -110,6 +111,8 @@ pub struct Catalog {
     last_discards: OrdMap<DiskNumber, LogIndex>,
     retentions: OrdMap<FileId, Retention>,
     width_rules: OrdMap<FileId, WidthLimits>,
+    /// The entry that last set each setting (S22).
+    revisions: OrdMap<revisions::Setting, LogIndex>,
     tokens: OrdMap<TokenId, Arc<tokens::IssuedToken>>,
     /// Leases that ended with no fault: by a hand-over, or with their file's removal.
     planned_move_count: u64,

@@ -30,6 +30,19 @@ pub(super) struct Quotas {
     chunks: Quota,
 }
 
+impl Quotas {
+    pub fn with(mut self, &SetQuota { resource, cluster, per_token }: &SetQuota) -> Self {
+        let quota = match resource {
+            Resource::Names => &mut self.names,
+            Resource::Leases => &mut self.leases,
+            Resource::Chunks => &mut self.chunks,
+        };
+        quota.cluster = cluster.unwrap_or(quota.cluster);
+        quota.per_token = per_token.unwrap_or(quota.per_token);
+        self
+    }
+}
+
 impl Default for Quotas {
     fn default() -> Self {
         Self {
@@ -165,16 +178,6 @@ impl Catalog {
 
     pub fn lease_owner(&self, grant: &Grant) -> Option<TokenId> {
         self.ledgers.leases.owner(&grant.lease.id)
-    }
-
-    pub(super) fn set_quota(&mut self, SetQuota { resource, cluster, per_token }: SetQuota) {
-        let quota = match resource {
-            Resource::Names => &mut self.quotas.names,
-            Resource::Leases => &mut self.quotas.leases,
-            Resource::Chunks => &mut self.quotas.chunks,
-        };
-        quota.cluster = cluster.unwrap_or(quota.cluster);
-        quota.per_token = per_token.unwrap_or(quota.per_token);
     }
 
     pub(super) fn check_name_quota(&self, more: u64) -> Result<(), Refusal> {

@@ -10,6 +10,7 @@ use protocol::messages::housekeeping::Mode;
 use protocol::{Addr, DiskId, Holder, Incarnation, Refusal};
 use serde::{Deserialize, Serialize};
 
+use super::revisions::Setting;
 use super::{Catalog, Change, Uptime};
 
 const MAX_DISKS_PER_SERVER: usize = 256;
@@ -137,6 +138,11 @@ impl Catalog {
         });
         self.down_since.remove(&number);
         let before = self.take_server(number);
+        self.revise(Setting::Registration(number));
+        if before.is_none() {
+            // A late change may have been meant for an earlier server at this address.
+            self.revise(Setting::Mode(number));
+        }
         let had = before.as_ref().map_or(&[][..], |server| &server.disks);
         let is_moved = |id: &&DiskId| self.disk_number(**id).is_some_and(|it| self.disk(it).server != number);
         let moved = disks.iter().filter(is_moved).count();

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 
 use super::chunk_table::PageId;
 use super::request_dedup::answer_quota_units;
+use super::revisions::Setting;
 use super::{Catalog, Disk, DiskNumber, Indices, Outcome, Proposal, Row, ServerNumber, page_format};
 
 const HEAD: u8 = 0;
@@ -33,6 +34,7 @@ const ANSWER_OWNER: u8 = 17;
 const DOWN_SINCE: u8 = 18;
 const CONCURRENT_LEASE: u8 = 19;
 const WIDTH_RULE: u8 = 20;
+const REVISION: u8 = 21;
 
 impl StateMachine for Catalog {
     type Command = Proposal;
@@ -85,6 +87,12 @@ impl StateMachine for Catalog {
                 |(file, end)| PartId(CONCURRENT_LEASE, file.0, end.0.into()),
             ))
             .chain(changed(self, earlier, |it| &it.width_rules, |id| PartId(WIDTH_RULE, id.0, 0)))
+            .chain(changed(
+                self,
+                earlier,
+                |it| &it.revisions,
+                |it| PartId(REVISION, it.to_key().0, it.to_key().1),
+            ))
     }
 
     fn restore_part(&mut self, PartId(kind, major, minor): PartId, bytes: &[u8]) -> Result<(), BadPart> {
@@ -116,6 +124,12 @@ impl StateMachine for Catalog {
                 _ = self.concurrent.insert((FileId(major), ChunkIndex(minor as u32)), decode(bytes)?)
             }
             WIDTH_RULE => _ = self.width_rules.insert(FileId(major), decode(bytes)?),
+            REVISION => {
+                let setting = Setting::from_key((major, minor));
+                let setting =
+                    setting.ok_or_else(|| BadPart("a revision is of no known setting".to_owned()))?;
+                self.revisions.insert(setting, decode(bytes)?);
+            }
             _ => return Err(BadPart(format!("parts of kind {kind} are from a newer version of Tallyfs"))),
         }
         Ok(())

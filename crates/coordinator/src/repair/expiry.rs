@@ -18,9 +18,13 @@ const PURGE_SPLIT: u32 = 8;
 pub async fn expiry_loop(leader: Arc<Leader>) {
     loop {
         let (catalog, now, began) = (leader.read(Catalog::clone), leader.clock.uptime(), runtime::now());
-        let is_over = |mode| matches!(mode, Mode::Maintenance { until } if until <= runtime::wall_time());
-        let resumed: Vec<_> =
-            catalog.servers().filter(|(_, it)| is_over(it.mode)).map(|(_, it)| it.addr.clone()).collect();
+        let ending = catalog.servers().filter_map(|(_, server)| match server.mode {
+            Mode::Maintenance { until } if until <= runtime::wall_time() => {
+                Some(Housekeeping::EndMaintenance { addr: server.addr.clone(), until })
+            }
+            _ => None,
+        });
+        let ending: Vec<_> = ending.collect();
         let (past_retention, expired): (_, Vec<_>) = runtime::on_disk_thread(async move {
             let entries = catalog.recoverable();
             (catalog.files_past_retention(now), entries.take_while(|(expires, _)| *expires <= now).collect())
@@ -29,8 +33,8 @@ pub async fn expiry_loop(leader: Arc<Leader>) {
         let pause = began.elapsed() * SCAN_PAUSE_FACTOR;
 
         // Whatever is refused now is found again in the next cycle.
-        for addr in resumed {
-            let _ = propose(&leader, Housekeeping::SetMode { addr, mode: Mode::InService }).await;
+        for command in ending {
+            let _ = propose(&leader, command).await;
         }
         let _ = tokio::join!(trim(&leader, past_retention), purge(&leader, &expired));
         runtime::sleep(pause.max(leader.config.repair.tick_interval * TICKS_PER_CYCLE)).await;

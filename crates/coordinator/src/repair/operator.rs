@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use protocol::messages::changes::Once;
 use protocol::messages::housekeeping::{
     DiskInfo, DropPreview, EmptyTrash, Forget, GetRepairInfo, GetRetention, Keep, ListServers, ListTrash,
     Mode, PreviewDrop, Rebalance, RepairInfo, ReplicationStats, RetentionInfo, ServerInfo, SetLimits,
-    SetMode, SetRetention, TrashPage, Trim, Undelete,
+    SetMode, SetRetention, TrashPage, Trim, TrimTo, Undelete,
 };
 use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
 
-use super::{chunkserver_calls, expiry, propose, replication_stats};
-use crate::catalog::{Catalog, Command, DiskNumber, Housekeeping, Uptime};
+use super::{chunkserver_calls, expiry, replication_stats};
+use crate::catalog::{Answer, Catalog, Command, DiskNumber, Housekeeping, Uptime};
 use crate::service::Leader;
+use crate::service::changes::nonce_reused;
 
 async fn current_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
     leader.confirm().await?;
@@ -50,8 +52,16 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
     Ok(info.collect())
 }
 
-pub async fn set_mode(leader: Arc<Leader>, SetMode { addr, mode }: SetMode) -> Result<(), Refusal> {
-    let catalog = current_catalog(&leader).await?;
+pub async fn set_mode(
+    leader: Arc<Leader>,
+    request: Once<SetMode>,
+    token: Option<TokenId>,
+) -> Result<(), Refusal> {
+    leader.change_once(request, token, |change| check_mode(&leader, change)).await.map(drop)
+}
+
+async fn check_mode(leader: &Leader, SetMode { addr, mode }: SetMode) -> Result<Command, Refusal> {
+    let catalog = current_catalog(leader).await?;
     let number = catalog.find_server(&addr)?;
     let is_working = |disk: &DiskNumber| leader.registry.read().is_up(*disk);
     let others = catalog.servers().filter(|(other, it)| *other != number && it.mode == Mode::InService);
@@ -61,11 +71,19 @@ pub async fn set_mode(leader: Arc<Leader>, SetMode { addr, mode }: SetMode) -> R
             "without {addr}, only {working} servers would be up and in service, and three are needed; add one first"
         )));
     }
-    propose(&leader, Housekeeping::SetMode { addr, mode }).await.map(drop)
+    Ok(Command::Housekeeping(Housekeeping::SetMode { addr, mode }))
 }
 
-pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Result<(), Refusal> {
-    let catalog = current_catalog(&leader).await?;
+pub async fn forget(
+    leader: Arc<Leader>,
+    request: Once<Forget>,
+    token: Option<TokenId>,
+) -> Result<(), Refusal> {
+    leader.change_once(request, token, |change| check_forget(&leader, change)).await.map(drop)
+}
+
+async fn check_forget(leader: &Leader, Forget { addr, disk }: Forget) -> Result<Command, Refusal> {
+    let catalog = current_catalog(leader).await?;
     let server = catalog.server(catalog.find_server(&addr)?).expect("it was just found");
     let is_named = |number: &DiskNumber| disk.is_none_or(|id| catalog.disk(*number).id == id);
     let disks: Vec<_> = server.disks.iter().copied().filter(is_named).collect();
@@ -85,9 +103,7 @@ pub async fn forget(leader: Arc<Leader>, Forget { addr, disk }: Forget) -> Resul
         }
         runtime::sleep(config.repair.tick_interval).await;
     }
-    propose(&leader, Housekeeping::Forget(disks.iter().map(|disk| catalog.disk(*disk).id).collect()))
-        .await
-        .map(drop)
+    Ok(Command::Housekeeping(Housekeeping::Forget(disks.iter().map(|disk| catalog.disk(*disk).id).collect())))
 }
 
 pub async fn get_repair_info(
@@ -140,12 +156,22 @@ pub fn stuck_reasons(leader: &Leader, replication: &ReplicationStats) -> BTreeMa
     stuck
 }
 
-pub async fn set_limits(leader: Arc<Leader>, SetLimits(limits): SetLimits) -> Result<(), Refusal> {
-    propose(&leader, Housekeeping::SetLimits(limits)).await.map(drop)
+pub async fn set_limits(
+    leader: Arc<Leader>,
+    request: Once<SetLimits>,
+    token: Option<TokenId>,
+) -> Result<(), Refusal> {
+    let command = |SetLimits(limits)| Command::Housekeeping(Housekeeping::SetLimits(limits));
+    leader.set_once(request, token, command).await.map(drop)
 }
 
-pub async fn rebalance(leader: Arc<Leader>, Rebalance: Rebalance) -> Result<(), Refusal> {
-    propose(&leader, Housekeeping::SetRebalancedThrough(None)).await.map(drop)
+pub async fn rebalance(
+    leader: Arc<Leader>,
+    request: Once<Rebalance>,
+    token: Option<TokenId>,
+) -> Result<(), Refusal> {
+    let command = |Rebalance| Command::Housekeeping(Housekeeping::SetRebalancedThrough(None));
+    leader.set_once(request, token, command).await.map(drop)
 }
 
 /// Chunks that were finished a moment ago reach the table with their primary's next heartbeat.
@@ -170,15 +196,23 @@ pub async fn preview_drop(leader: Arc<Leader>, change: PreviewDrop) -> Result<Dr
     leader.confirm().await?;
     let now = leader.clock.uptime();
     let preview = move |catalog: Catalog| match catalog.drop_target(&change)? {
+        (top, Some(keep)) if matches!(change, PreviewDrop::Trim(_)) => {
+            let start = catalog.clone().start_after_trim(top, keep, now)?;
+            Ok(DropPreview { start, ..catalog.count_drops(top, keep, now) })
+        }
         (top, Some(keep)) => Ok(catalog.count_drops(top, keep, now)),
         (top, None) => Ok(DropPreview { node: top, ..DropPreview::default() }),
     };
     leader.query(preview).await?
 }
 
-pub async fn trim(leader: Arc<Leader>, Trim { path, file, keep }: Trim) -> Result<Offset, Refusal> {
-    current_catalog(&leader).await?.check_node_at(&path, file)?;
-    await_finished_chunks(&leader, file, keep).await;
+pub async fn trim(leader: Arc<Leader>, request: TrimTo, token: Option<TokenId>) -> Result<Offset, Refusal> {
+    let nonce = request.nonce;
+    let begin = Command::Housekeeping(Housekeeping::BeginTrim(request)).by(token);
+    let Answer::TrimTo(file, start) = leader.propose_once(nonce, begin).await? else {
+        return Err(nonce_reused());
+    };
+    let keep = Keep::From(start);
     let chunks_max = leader.config.repair.chunks_per_entry;
     let count =
         |it: &Catalog| it.live_file(file).map(|live| live.totals.chunks + it.leases_of(file).count() as u64);
@@ -190,8 +224,13 @@ pub async fn trim(leader: Arc<Leader>, Trim { path, file, keep }: Trim) -> Resul
     leader.read(|catalog| Ok(catalog.live_file(file)?.start))
 }
 
-pub async fn set_retention(leader: Arc<Leader>, request: SetRetention) -> Result<(), Refusal> {
-    propose(&leader, Housekeeping::SetRetention(request)).await.map(drop)
+pub async fn set_retention(
+    leader: Arc<Leader>,
+    request: Once<SetRetention>,
+    token: Option<TokenId>,
+) -> Result<(), Refusal> {
+    let command = |change| Command::Housekeeping(Housekeeping::SetRetention(change));
+    leader.set_once(request, token, command).await.map(drop)
 }
 
 pub async fn get_retention(

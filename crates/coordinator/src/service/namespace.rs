@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Page, Remove, Rename, Stat};
-use protocol::{FilePath, Nonce, Refusal, TokenId};
+use protocol::{FilePath, Refusal, TokenId};
 
 use super::Leader;
+use super::changes::nonce_reused;
 use crate::catalog::{Answer, Catalog, Command};
 
 impl Leader {
@@ -18,7 +19,7 @@ impl Leader {
         let file = match create {
             Some(nonce) => match self.propose_once(nonce, Command::Create(nonce, path).by(token)).await? {
                 Answer::File(file) => file,
-                _ => return Err(Refusal::Invalid("the nonce was used for another change".to_owned())),
+                _ => return Err(nonce_reused()),
             },
             None => {
                 self.confirm().await?;
@@ -63,15 +64,6 @@ impl Leader {
             self.until_removed_leases_end(&path).await?;
         }
         outcome.map(drop)
-    }
-
-    /// A repeat needs no entry in the log. A first try does, even if it changes nothing: its nonce has to be remembered,
-    /// or a copy that was held up on the way could undo a later change.
-    async fn propose_once(self: &Arc<Self>, nonce: Nonce, command: Command) -> Result<Answer, Refusal> {
-        match self.read(|catalog| catalog.answer_to(nonce).cloned()) {
-            Some(answer) => answer,
-            None => self.propose(command).await,
-        }
     }
 
     /// Succeeds only once no file that was removed from `path`, or from beneath it, can take another append (S3).

@@ -70,6 +70,7 @@ impl CoordinatorService {
         self.route(router, Leader::get_loss);
         self.route(router, Leader::accept_loss);
 
+        self.route(router, Leader::get_revision);
         self.route(router, width::get_width);
         self.route_with_token(router, width::set_width);
 
@@ -79,19 +80,19 @@ impl CoordinatorService {
         self.route(router, Leader::grant_file_token);
         self.route_with_token(router, Leader::get_writer_id);
         self.route(router, Leader::get_quotas);
-        self.route(router, Leader::set_quota);
-        self.route(router, Leader::rotate_signing_key);
+        self.route_with_token(router, Leader::set_quota);
+        self.route_with_token(router, Leader::rotate_signing_key);
 
         self.route(router, operator::list_servers);
-        self.route(router, operator::set_mode);
-        self.route(router, operator::forget);
+        self.route_with_token(router, operator::set_mode);
+        self.route_with_token(router, operator::forget);
         self.route(router, unreadable_frames::give_up);
         self.route(router, operator::get_repair_info);
-        self.route(router, operator::set_limits);
-        self.route(router, operator::rebalance);
+        self.route_with_token(router, operator::set_limits);
+        self.route_with_token(router, operator::rebalance);
         self.route(router, operator::preview_drop);
-        self.route(router, operator::trim);
-        self.route(router, operator::set_retention);
+        self.route_with_token(router, operator::trim);
+        self.route_with_token(router, operator::set_retention);
         self.route(router, operator::get_retention);
         self.route(router, operator::list_trash);
         self.route_with_token(router, operator::undelete);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use protocol::messages::changes::Once;
 use protocol::messages::quotas::{GetQuotas, QuotaReport, SetQuota};
 use protocol::messages::tokens::{
     CreateToken, GetFileToken, GetWriterId, GrantedFileToken, ListTokens, RevokeToken, RotateSigningKey,
@@ -27,9 +28,15 @@ impl Leader {
         self.propose(Command::RevokeToken(id)).await.map(drop)
     }
 
-    pub async fn rotate_signing_key(self: Arc<Self>, _: RotateSigningKey) -> Result<(), Refusal> {
+    pub async fn rotate_signing_key(
+        self: Arc<Self>,
+        request: Once<RotateSigningKey>,
+        token: Option<TokenId>,
+    ) -> Result<(), Refusal> {
         self.check_secured()?;
-        self.propose(Command::SetSigningKey(Secret::draw(runtime::random))).await.map(drop)
+        self.set_once(request, token, |_| Command::SetSigningKey(Secret::draw(runtime::random)))
+            .await
+            .map(drop)
     }
 
     pub async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenInfo>, Refusal> {
@@ -65,8 +72,12 @@ impl Leader {
         Ok(self.read(Catalog::quota_report))
     }
 
-    pub async fn set_quota(self: Arc<Self>, request: SetQuota) -> Result<(), Refusal> {
-        self.propose(Command::SetQuota(request)).await.map(drop)
+    pub async fn set_quota(
+        self: Arc<Self>,
+        request: Once<SetQuota>,
+        token: Option<TokenId>,
+    ) -> Result<(), Refusal> {
+        self.set_once(request, token, Command::SetQuota).await.map(drop)
     }
 
     /// Refuses in a cluster without credentials, where anyone could otherwise create a token that works once it is secured.

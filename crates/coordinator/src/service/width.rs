@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
+use protocol::messages::changes::Once;
 use protocol::messages::width::{GetWidth, SetWidth, WidthInfo};
-use protocol::{FileId, FilePath, Refusal, TokenId};
+use protocol::{FileId, Refusal, TokenId};
 
+use super::changes::nonce_reused;
 use super::{Leader, leases};
-use crate::catalog::{Catalog, Command};
+use crate::catalog::{Answer, Catalog, Command};
 
 /// One request has the leases of no more files than this handed over at once.
 const FILES_PER_ROUND: usize = 256;
@@ -20,15 +22,16 @@ pub async fn get_width(leader: Arc<Leader>, GetWidth { path }: GetWidth) -> Resu
 /// Whichever member leads narrows the files that are too wide. This only starts that at once, and waits for it.
 pub async fn set_width(
     leader: Arc<Leader>,
-    request: SetWidth,
+    request: Once<SetWidth>,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
     let deadline = runtime::now() + LONG_POLL;
-    leader.propose(Command::SetWidth(request.clone()).by(token)).await?;
+    let Answer::File(top) = leader.set_once(request, token, Command::SetWidth).await? else {
+        return Err(nonce_reused());
+    };
     loop {
-        let path = request.path.clone();
-        let Misfits { too_wide, too_narrow } =
-            leader.query(move |catalog| misfits(&catalog, &path)).await??;
+        let misfits = leader.query(move |catalog| misfits(&catalog, top)).await;
+        let Misfits { too_wide, too_narrow } = misfits.map_err(|_| Refusal::InDoubt)?;
         for file in too_wide.iter().chain(&too_narrow) {
             leases::step(&leader, |manager, cx| manager.fit_width(*file, cx));
         }
@@ -49,8 +52,7 @@ struct Misfits {
     too_narrow: Vec<FileId>,
 }
 
-fn misfits(catalog: &Catalog, path: &FilePath) -> Result<Misfits, Refusal> {
-    let top = catalog.resolve(path)?;
+fn misfits(catalog: &Catalog, top: FileId) -> Misfits {
     let first_few = |is_misfit: fn(&Catalog, FileId) -> bool| {
         catalog
             .leased_files_under(top)
@@ -58,7 +60,7 @@ fn misfits(catalog: &Catalog, path: &FilePath) -> Result<Misfits, Refusal> {
             .take(FILES_PER_ROUND)
             .collect()
     };
-    Ok(Misfits { too_wide: first_few(Catalog::is_too_wide), too_narrow: first_few(Catalog::is_too_narrow) })
+    Misfits { too_wide: first_few(Catalog::is_too_wide), too_narrow: first_few(Catalog::is_too_narrow) }
 }
 
 async fn until_narrow_enough(leader: &Leader, file: FileId) {

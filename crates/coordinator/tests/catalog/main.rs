@@ -9,6 +9,7 @@ mod moves;
 mod namespace;
 mod placement;
 mod retention;
+mod revisions;
 mod servers;
 mod snapshots;
 mod wide_histories;

@@ -12,6 +12,9 @@ use super::leases::seal;
 use super::width::plenty_of_terms;
 use super::*;
 
+/// The kind of part that holds rows of the chunk table.
+const PAGE: u8 = 8;
+
 #[derive(Default)]
 pub struct Snapshot {
     parts: BTreeMap<PartId, Vec<u8>>,
@@ -132,7 +135,8 @@ fn a_page_that_is_cut_short_anywhere_is_refused() {
     let file = log.create("/file");
     let lease = log.grant(file);
     log.report(progress(lease, 0, 5 * CHUNK));
-    let (id, page) = log.parts(None).last().and_then(|(id, bytes)| Some((id, bytes?))).unwrap();
+    let (id, page) =
+        log.parts(None).find(|(id, _)| id.0 == PAGE).and_then(|(id, bytes)| Some((id, bytes?))).unwrap();
     let restore = |bytes| {
         let mut catalog = Log::new(3, 3).catalog;
         catalog.restore_part(id, bytes).ok().map(|()| catalog.table().total().chunks)
@@ -148,7 +152,7 @@ fn a_snapshot_that_names_a_disk_that_never_registered_is_refused() {
     let file = log.create("/file");
     let lease = log.grant(file);
     log.report(progress(lease, 0, CHUNK));
-    let (page, rows) = log.parts(None).last().unwrap();
+    let (page, rows) = log.parts(None).find(|(id, _)| id.0 == PAGE).unwrap();
     assert!(Log::new(2, 2).catalog.restore_part(page, &rows.unwrap()).is_err());
 
     let (PartId(kind, ..), disk) = log.parts(None).find(|(id, _)| id.0 == 3).unwrap();

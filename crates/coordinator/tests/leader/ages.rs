@@ -16,7 +16,7 @@ impl Cluster {
     pub async fn retain_for(&self, age: Duration) {
         let (path, retention) = (FilePath::root(), Some(Retention { age: Some(age), bytes: None }));
         self.with_client(|client| async move {
-            client.call(&SetRetention { path, node: ROOT, retention }).await.unwrap()
+            client.change(&SetRetention { path, node: ROOT, retention }).await.unwrap()
         })
         .await;
     }

@@ -24,7 +24,7 @@ impl Cluster {
 
     async fn set_mode(&self, server: &Machine, mode: Mode) {
         let request = SetMode { addr: addr(server), mode };
-        self.with_client(|client| async move { client.call(&request).await.unwrap() }).await;
+        self.with_client(|client| async move { client.change(&request).await.unwrap() }).await;
     }
 }
 
@@ -115,7 +115,7 @@ fn it_is_unhealthy_while_a_quota_has_everybodys_new_files_refused() {
         for (resource, word) in [(Resource::Names, "names"), (Resource::Leases, "leases")] {
             for most in [1, 100] {
                 let quota = SetQuota { resource, cluster: Some(most), per_token: None };
-                cluster.with_client(async move |client| client.call(&quota).await.unwrap()).await;
+                cluster.with_client(async move |client| client.change(&quota).await.unwrap()).await;
                 assert_eq!(cluster.has_alarm(&format!("quota of {most} {word}")).await, most == 1);
             }
         }
@@ -126,7 +126,7 @@ fn it_is_unhealthy_while_a_quota_has_everybodys_new_files_refused() {
 fn it_says_when_repair_is_stuck() {
     scripted(6, |cluster| async move {
         let limits = SetLimits(Limits { cluster: Some(0), ..Limits::default() });
-        cluster.with_client(|client| async move { client.call(&limits).await.unwrap() }).await;
+        cluster.with_client(|client| async move { client.change(&limits).await.unwrap() }).await;
         cluster.set_mode(&cluster.lease().await.1[0], Mode::Draining).await;
         runtime::sleep(10 * SECOND).await;
         assert!(cluster.has_alarm("a limit is zero").await);

@@ -17,7 +17,7 @@ use crate::cluster::{Cluster, FILE, scripted};
 impl Cluster {
     async fn set_width(&self, min: u32, max: u32) {
         let request = SetWidth { path: FILE.parse().unwrap(), limits: Some(WidthLimits { min, max }) };
-        self.with_client(async move |client| while client.call(&request).await.is_err() {}).await;
+        self.with_client(async move |client| while client.change(&request).await.is_err() {}).await;
     }
 
     /// Splits the file, and returns its leases.
@@ -112,7 +112,7 @@ fn a_merge_partner_that_is_cut_off_from_the_coordinators_causes_no_churn() {
 fn a_file_that_its_quota_keeps_narrow_is_not_handed_over_again_and_again() {
     scripted(9, |cluster| async move {
         let quota = |most| SetQuota { resource: Resource::Leases, cluster: Some(most), per_token: None };
-        cluster.with_client(async move |client| client.call(&quota(2)).await.unwrap()).await;
+        cluster.with_client(async move |client| client.change(&quota(2)).await.unwrap()).await;
         cluster.set_width(4, 64).await;
         cluster.start_writers(12);
         runtime::sleep(Duration::from_secs(5)).await;
@@ -120,7 +120,7 @@ fn a_file_that_its_quota_keeps_narrow_is_not_handed_over_again_and_again() {
         runtime::sleep(Duration::from_secs(20)).await;
         assert_eq!(cluster.status().await.lease_move_count, before);
 
-        cluster.with_client(async move |client| client.call(&quota(4)).await.unwrap()).await;
+        cluster.with_client(async move |client| client.change(&quota(4)).await.unwrap()).await;
         cluster.until_catalog(|catalog| catalog.leases().count() == 4).await;
     });
 }

@@ -10,7 +10,7 @@ use crate::{Addr, ChunkSize, ClusterId, LeaseId};
 
 requests! {
     700: Status => ClusterStatus, |_| Observer, reads super::REPORT_BYTES;
-    706: FailOver => (), |_| Admin;
+    706: FailOver => (), |_| Admin, repeatable "a lease ends only once";
 }
 
 /// Asks for the cluster's health at a glance.

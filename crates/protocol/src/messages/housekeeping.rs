@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
+use super::changes::Once;
 use super::heartbeat::DiskHealth;
 use crate::{Addr, DiskId, FileId, FilePath, Handle, Nonce, Offset, Rights};
 
@@ -13,23 +14,23 @@ pub const GIVE_UP_WAIT_MAX: Duration = Duration::from_secs(60);
 
 requests! {
     720: ListServers => Vec<ServerInfo>, |_| Observer, reads super::REPORT_BYTES;
-    721: SetMode => (), |_| Admin;
-    722: Forget => (), |_| Admin, waits HEARTBEAT_WAIT_MAX;
+    721: Once<SetMode> => (), |_| Admin, once nonce;
+    722: Once<Forget> => (), |_| Admin, waits HEARTBEAT_WAIT_MAX, once nonce;
     723: GetRepairInfo => RepairInfo, |_| Observer, reads super::REPORT_BYTES;
-    724: SetLimits => (), |_| Admin;
-    725: Rebalance => (), |_| Admin;
-    726: Trim => Offset, |it| Path(Rights::ADMIN, &it.path), waits HEARTBEAT_WAIT_MAX;
-    727: SetRetention => (), |it| Path(Rights::ADMIN, &it.path);
+    724: Once<SetLimits> => (), |_| Admin, once nonce;
+    725: Once<Rebalance> => (), |_| Admin, once nonce;
+    726: TrimTo => Offset, |it| Path(Rights::ADMIN, &it.path), waits HEARTBEAT_WAIT_MAX, once nonce;
+    727: Once<SetRetention> => (), |it| Path(Rights::ADMIN, &it.change.path), once nonce;
     728: GetRetention => Option<RetentionInfo>, |it| Path(Rights::READ, &it.path), reads 0;
     729: ListTrash => TrashPage, |it| Path(Rights::ADMIN, &it.within), reads super::TRASH_BYTES;
-    730: Undelete => (), |it| Move(&it.path, &it.to);
-    731: EmptyTrash => (), |it| Path(Rights::ADMIN, &it.within);
+    730: Undelete => (), |it| Move(&it.path, &it.to), once nonce;
+    731: EmptyTrash => (), |it| Path(Rights::ADMIN, &it.within), repeatable "each key names one removal";
     732: PreviewDrop => DropPreview, |it| match it {
         PreviewDrop::Trim(Trim { path, .. }) => Path(Rights::ADMIN, path),
         PreviewDrop::SetRetention { path, .. } => Path(Rights::ADMIN, path),
         PreviewDrop::Rename { from, to } | PreviewDrop::Undelete { from, to } => Move(from, to),
     }, waits HEARTBEAT_WAIT_MAX, reads 0;
-    733: GiveUp => (), |_| Admin, waits GIVE_UP_WAIT_MAX;
+    733: GiveUp => (), |_| Admin, waits GIVE_UP_WAIT_MAX, repeatable "it names the replica, and is refused unless a seal waits for it";
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -187,7 +188,8 @@ pub struct SetLimits(pub Limits);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rebalance;
 
-/// Drops a file's oldest chunks for good, and answers with where it now starts.
+/// How much of a file a caller wants to keep. It is no request, since what it would drop grows with the file. A
+/// [`PreviewDrop`] works out an offset for it, and a [`TrimTo`] drops what is below that (S22).
 ///
 /// Only whole chunks go, and none above an open lease, so more is kept than was asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -196,6 +198,24 @@ pub struct Trim {
     /// The id of the file that the caller found at `path`. No other file is trimmed (S20).
     pub file: FileId,
     pub keep: Keep,
+}
+
+impl Trim {
+    /// The request that drops what `preview` counted for this trim, and nothing else.
+    pub fn as_previewed(&self, preview: &DropPreview, nonce: Nonce) -> TrimTo {
+        TrimTo { nonce, path: self.path.clone(), file: self.file, start: preview.start }
+    }
+}
+
+/// Drops a file's chunks below `start` for good, and answers with where the file now starts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrimTo {
+    pub nonce: Nonce,
+    pub path: FilePath,
+    /// The id of the file that the caller found at `path`. No other file is trimmed (S20).
+    pub file: FileId,
+    /// The [`DropPreview::start`] of a [`Trim`]. No later append can have an offset below it.
+    pub start: Offset,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -301,6 +321,8 @@ pub enum PreviewDrop {
 pub struct DropPreview {
     /// The id of the file or directory that was examined, for the change itself to name.
     pub node: FileId,
+    /// For a trim, where the file would start.
+    pub start: Offset,
     /// The rule that would apply from then on, if it has a limit.
     pub retention: Option<Retention>,
     pub files: u64,

@@ -13,6 +13,7 @@
 //! | [`recovery`] | operator | coordinator | 702… |
 //! | [`housekeeping`] | operator | coordinator | 720… |
 //! | [`width`] | operator | coordinator | 740… |
+//! | [`changes`] | operator | coordinator | 750 |
 //! | [`tokens`] | operator, client | coordinator | 760… |
 //! | [`quotas`] | operator | coordinator | 780… |
 //! | [`members`] | operator | coordinator | 800… |
@@ -20,8 +21,20 @@
 
 /// Gives each request its method number, its reply and its [`Access`](crate::Access), and a long poll its `MAX_WAIT`.
 /// One that `reads` is read-only, and its reply takes up to that many bytes.
+///
+/// A request to a coordinator may arrive twice, or late (S22). So unless it only reads, it has to name the field with its
+/// nonce, after `once`, or say why it needs none, after `repeatable`. Methods 200 to 699 go by leases and log positions.
 macro_rules! requests {
-    ($($method:literal: $request:ty => $reply:ty, |$it:pat_param| $access:expr $(, waits $hold:expr)? $(, reads $bytes:expr)?;)*) => {$(
+    ($($method:literal: $request:ty => $reply:ty, |$it:pat_param| $access:expr $(, waits $hold:expr)? $(, reads $bytes:expr)? $(, once $nonce:ident)? $(, repeatable $why:literal)?;)*) => {$(
+        const _: () = {
+            $(let _: fn(&$request) -> Option<$crate::Nonce> = |request| request.$nonce.into();)?
+            let choices: &[&str] = &[$(stringify!($bytes),)? $(stringify!($nonce),)? $($why,)?];
+            assert!(
+                choices.len() == 1 || matches!($method, 200..700),
+                concat!("say whether ", stringify!($request), " `reads`, is made `once`, or is `repeatable`")
+            );
+        };
+
         impl $crate::Request for $request {
             type Reply = $reply;
             const METHOD: u16 = $method;
@@ -50,6 +63,7 @@ macro_rules! requests {
 }
 
 pub mod admin;
+pub mod changes;
 pub mod chunkserver_control;
 pub mod data;
 pub mod heartbeat;
@@ -84,6 +98,7 @@ pub trait Visitor {
 
 pub fn visit_requests(visitor: &mut impl Visitor) {
     admin::visit(visitor);
+    changes::visit(visitor);
     data::visit(visitor);
     visitor.visit::<data::Read>();
     visitor.visit::<data::Tail>();

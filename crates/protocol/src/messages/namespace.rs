@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use crate::{ChunkSize, FileId, FilePath, Nonce, Offset, Rights};
 
 requests! {
-    100: Open => Opened, |it| Path(it.create.map_or(Rights::ANY, |_| Rights::APPEND), &it.path);
+    100: Open => Opened, |it| Path(it.create.map_or(Rights::ANY, |_| Rights::APPEND), &it.path), once create;
     101: Stat => Entry, |it| Path(Rights::ANY, &it.path), reads 0;
     102: List => Page, |it| Path(Rights::READ, &it.path), reads super::PAGE_BYTES;
-    103: MakeDirectory => (), |it| Path(Rights::APPEND, &it.path);
-    104: Rename => (), |it| Move(&it.from, &it.to);
-    105: Remove => (), |it| Path(Rights::ADMIN, &it.path);
+    103: MakeDirectory => (), |it| Path(Rights::APPEND, &it.path), once nonce;
+    104: Rename => (), |it| Move(&it.from, &it.to), once nonce;
+    105: Remove => (), |it| Path(Rights::ADMIN, &it.path), once nonce;
 }
 
 /// Finds a file's id, which is all that appenders and readers use from then on.

@@ -2,14 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::changes::Once;
 use crate::TokenId;
 
 requests! {
-    780: GetQuotas => QuotaReport, |_| Admin;
-    781: SetQuota => (), |_| Admin;
+    780: GetQuotas => QuotaReport, |_| Admin, repeatable "it changes nothing";
+    781: Once<SetQuota> => (), |_| Admin, once nonce;
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Resource {
     /// Files and directories, with those in the trash.
     Names,

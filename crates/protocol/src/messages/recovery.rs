@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Addr, LogIndex, Nonce};
 
 requests! {
-    702: BeginBackup => CatalogInfo, |_| Operator;
-    703: ReadBackup => Option<Bytes>, |_| Operator, waits Duration::from_secs(5);
-    704: GetLoss => Option<Loss>, |_| Observer;
-    705: AcceptLoss => (), |_| Operator, waits Duration::from_secs(15);
+    702: BeginBackup => CatalogInfo, |_| Operator, once nonce;
+    703: ReadBackup => Option<Bytes>, |_| Operator, waits Duration::from_secs(5), repeatable "it changes nothing in the catalog";
+    704: GetLoss => Option<Loss>, |_| Observer, repeatable "it changes nothing";
+    705: AcceptLoss => (), |_| Operator, waits Duration::from_secs(15), repeatable "it does nothing unless the leader has stopped for a loss";
 }
 
 /// Accepting a loss raises each file's version by at least this much, which is how a reader notices it (S19).

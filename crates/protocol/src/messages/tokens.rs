@@ -4,15 +4,16 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
+use super::changes::Once;
 use crate::{FileId, FilePath, FileToken, Fingerprint, Rights, TokenId, TokenKey, WriterId};
 
 requests! {
-    760: CreateToken => (), |_| Admin;
-    761: RevokeToken => (), |_| Admin;
+    760: CreateToken => (), |_| Admin, repeatable "the caller draws the id, which stays taken when the token is revoked";
+    761: RevokeToken => (), |_| Admin, repeatable "nothing undoes a revocation";
     762: ListTokens => Vec<TokenInfo>, |_| Admin, reads super::REPORT_BYTES;
-    763: GetFileToken => GrantedFileToken, |it| File(Rights::ANY, it.file);
-    764: RotateSigningKey => (), |_| Admin;
-    770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file);
+    763: GetFileToken => GrantedFileToken, |it| File(Rights::ANY, it.file), repeatable "it changes nothing";
+    764: Once<RotateSigningKey> => (), |_| Admin, once nonce;
+    770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file), repeatable "it changes nothing";
 }
 
 /// Creates a token. The caller draws the id and the secret, so this is safe to repeat, and the secret is in no log.

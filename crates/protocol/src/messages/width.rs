@@ -3,10 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
+use super::changes::Once;
 use crate::{FilePath, Rights};
 
 requests! {
-    740: SetWidth => (), |it| Path(Rights::ADMIN, &it.path), waits LONG_POLL;
+    740: Once<SetWidth> => (), |it| Path(Rights::ADMIN, &it.change.path), waits LONG_POLL, once nonce;
     741: GetWidth => WidthInfo, |it| Path(Rights::ANY, &it.path), reads 0;
 }
 

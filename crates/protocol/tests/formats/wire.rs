@@ -3,6 +3,7 @@
 use bytes::BytesMut;
 use proptest::collection::vec;
 use proptest::prelude::*;
+use tallyfs_protocol::messages::changes::{self, Once};
 use tallyfs_protocol::messages::{
     admin, chunkserver_control, data, heartbeat, housekeeping, layout, namespace, replication, tokens, width,
 };
@@ -129,17 +130,23 @@ proptest! {
         for decode in decoders! {
             namespace: Open Stat List MakeDirectory Rename Remove;
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence;
-            width: SetWidth GetWidth;
+            width: GetWidth;
+            changes: GetRevision;
             data: Append Read Tail Ping ReportDamage Check;
             replication: Replicate Confirm Fetch Probe;
             heartbeat: Register Heartbeat ReportFailure Release RegisterPartial Close;
             chunkserver_control: NotifyLease Fence Adopt MakeCopy Examine ExamineRest SetAside Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens GetFileToken;
             admin: Status FailOver;
-            housekeeping: ListServers SetMode Forget GiveUp GetRepairInfo SetLimits Trim SetRetention GetRetention ListTrash Undelete
+            housekeeping: ListServers GiveUp GetRepairInfo TrimTo GetRetention ListTrash Undelete
                 PreviewDrop;
         } {
             decode(&bytes);
         }
+        decode_both_ways::<Once<width::SetWidth>>(&bytes);
+        decode_both_ways::<Once<housekeeping::SetMode>>(&bytes);
+        decode_both_ways::<Once<housekeeping::Forget>>(&bytes);
+        decode_both_ways::<Once<housekeeping::SetLimits>>(&bytes);
+        decode_both_ways::<Once<housekeeping::SetRetention>>(&bytes);
     }
 }

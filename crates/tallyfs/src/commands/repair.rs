@@ -127,6 +127,8 @@ fn show_frame(UnreadableFrame { path, handle, offset, addr, disk, .. }: &Unreada
 
 impl Limit {
     async fn run(self, client: &Client, as_json: bool) -> Result<()> {
+        let is_change = self.off || self.reset || self.total.or(self.server).or(self.rack).is_some();
+        let seen = if is_change { Some(client.revision(None).await?) } else { None };
         let before = client.call(&GetRepairInfo).await?.limits;
         let base = match (self.off, self.reset) {
             (true, _) => Limits::NONE,
@@ -138,8 +140,9 @@ impl Limit {
             rack: self.rack.map_or(base.rack, |rate| rate.0),
             cluster: self.total.map_or(base.cluster, |rate| rate.0),
         };
-        if limits != before {
-            client.change(&SetLimits(limits)).await?;
+        // Limits that are in force already are set too, which shuts out an earlier change that is still on its way.
+        if let Some(seen) = seen {
+            client.change_over(seen, SetLimits(limits)).await?;
         }
         if as_json { output::json(&limits) } else { output::line(&show_limits(&limits)) }
     }

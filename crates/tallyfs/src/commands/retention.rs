@@ -39,13 +39,15 @@ impl Retention {
         if self.age.is_some() || self.size.is_some() || self.forever || self.clear {
             let retention =
                 (!self.clear).then_some(housekeeping::Retention { age: self.age, bytes: self.size });
+            let seen = client.revision(Some(&self.path)).await?;
             let preview =
                 client.call(&PreviewDrop::SetRetention { path: self.path.clone(), retention }).await?;
             if let Some(rule) = preview.retention.map(show_retention) {
                 let drop = show_drop(&preview);
                 self.consent.ask(&format!("From now on, {} would keep only {rule}. {drop}", self.path))?;
             }
-            client.change(&SetRetention { path: self.path.clone(), node: preview.node, retention }).await?;
+            let change = SetRetention { path: self.path.clone(), node: preview.node, retention };
+            client.change_over(seen, change).await?;
         }
         let info = client.call(&GetRetention { path: self.path.clone() }).await?;
         let housekeeping::Retention { age, bytes } = info.as_ref().map(|it| it.retention).unwrap_or_default();

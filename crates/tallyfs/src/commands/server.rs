@@ -70,8 +70,9 @@ impl Server {
             Self::Maintain { addr, time } => maintain(&client, &addr, SystemTime::now() + time).await,
             Self::Resume { addr } => Ok(client.change(&SetMode { addr, mode: Mode::InService }).await?),
             Self::Forget { addr, disk, consent } => {
+                let seen = client.revision(None).await?;
                 consent.ask(&forget_warning(&find(&client, &addr).await?, disk))?;
-                Ok(client.change(&Forget { addr, disk }).await?)
+                Ok(client.change_over(seen, Forget { addr, disk }).await?)
             }
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 use anyhow::Result;
 use client::Stop;
 use protocol::messages::housekeeping::{self, Keep, PreviewDrop, Retention};
-use protocol::{FilePath, Offset};
+use protocol::{FilePath, Nonce, Offset};
 use serde_json::json;
 
 use crate::bounds::{Seek, advise};
@@ -62,7 +62,7 @@ impl Trim {
             Keep::Within(retention) => show_retention(retention),
         };
         self.consent.ask(&format!("{} would keep at least {kept}. {}", self.path, show_drop(&preview)))?;
-        let start = client.change(&trim).await?;
+        let start = client.change(&trim.as_previewed(&preview, Nonce(runtime::random()))).await?;
         if global.json {
             output::json(&json!({ "path": self.path, "start": start }))
         } else {

@@ -1,7 +1,7 @@
 use anyhow::Result;
 use client::{WidthInfo, WidthLimits};
 use protocol::FilePath;
-use protocol::messages::width::{MAX_SUCCESSORS, MAX_WIDTH};
+use protocol::messages::width::{MAX_SUCCESSORS, MAX_WIDTH, SetWidth};
 use serde_json::json;
 
 use crate::Global;
@@ -31,8 +31,10 @@ impl Width {
         if self.clear {
             client.set_width_limits(path, None).await?;
         } else if self.max.is_some() || self.min.is_some() {
+            let seen = client.revision(Some(&self.path)).await?;
             let before = client.width_limits(path).await?.limits;
-            client.set_width_limits(path, Some(before.with(self.min, self.max))).await?;
+            let limits = Some(before.with(self.min, self.max));
+            client.change_over(seen, SetWidth { path: self.path.clone(), limits }).await?;
         }
         let WidthInfo { limits, set_on } = client.width_limits(path).await?;
         let width = client.stat(path).await?.file.map(|file| file.width);

@@ -27,7 +27,7 @@ impl WideFile {
             let client = cluster.client();
             client.open("/f", true).await.unwrap();
             let limits = Some(WidthLimits { min: 2, max: 2 });
-            client.call(&SetWidth { path: "/f".parse().unwrap(), limits }).await.unwrap();
+            client.change(&SetWidth { path: "/f".parse().unwrap(), limits }).await.unwrap();
             let mut writers = Vec::<(Offset, Appender)>::new();
             // Each writer draws its lease at random.
             while writers.last().is_none_or(|last| last.0.0.abs_diff(writers[0].0.0) < CHUNK_BYTES / 2) {
@@ -55,7 +55,7 @@ impl WideFile {
 
     fn narrow(&self) {
         let request = SetWidth { path: "/f".parse().unwrap(), limits: Some(WidthLimits { min: 1, max: 1 }) };
-        self.tokio.block_on(async { self.cluster.client().call(&request).await.unwrap() });
+        self.tokio.block_on(async { self.cluster.client().change(&request).await.unwrap() });
     }
 
     /// Runs a command, with `$D` for a directory to keep cursors in.

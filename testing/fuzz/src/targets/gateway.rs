@@ -58,7 +58,7 @@ static RUNNING: LazyLock<Running> = LazyLock::new(|| {
         let client = cluster::init_cluster(addr.clone(), CHUNK_BYTES, servers.len()).await;
         let retention = Some(Retention { age: None, bytes: Some(1 << 20) });
         client
-            .call(&SetRetention {
+            .change(&SetRetention {
                 path: protocol::FilePath::root(),
                 node: coordinator::catalog::ROOT,
                 retention,

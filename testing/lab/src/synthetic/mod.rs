@@ -186,6 +186,6 @@ pub async fn put_in_maintenance(client: &Client, servers: &[Addr]) -> Result<()>
 }
 
 pub async fn set_mode(client: &Client, servers: &[Addr], mode: Mode) -> Result<()> {
-    let set = |addr| async move { client.call(&SetMode { addr, mode }).await };
+    let set = |addr| async move { client.change(&SetMode { addr, mode }).await };
     Ok(stream::iter(servers.to_vec()).map(set).buffer_unordered(FILES_AT_ONCE).try_collect().await?)
 }

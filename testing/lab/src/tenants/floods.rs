@@ -9,9 +9,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::BoxFuture;
 use protocol::frame::Header;
+use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail};
 use protocol::messages::housekeeping::{
-    EmptyTrash, GetRetention, Keep, ListTrash, PreviewDrop, Retention, SetRetention, Trim, Undelete,
+    self, EmptyTrash, GetRetention, ListTrash, PreviewDrop, Retention, TrimTo, Undelete,
 };
 use protocol::messages::layout::{
     AwaitFence, AwaitLease, CannotReach, ListLeases, Locate, TailViaLeader, Watch,
@@ -19,7 +20,7 @@ use protocol::messages::layout::{
 use protocol::messages::members::FindLeader;
 use protocol::messages::namespace::{List, MakeDirectory, Open, Remove, Rename, Stat};
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
-use protocol::messages::width::{GetWidth, SetWidth, WidthLimits};
+use protocol::messages::width::{self, GetWidth, WidthLimits};
 use protocol::messages::{Visitor, visit_requests};
 use protocol::{Access, ChunkIndex, FileId, FilePath, Nonce, Offset, Request, Sequence, Version, WriterId};
 
@@ -27,6 +28,11 @@ use self::draw::{Input, KnownValues};
 use super::attacker::{DIRECTORY, FULL_PAGE, Sender};
 
 const RETENTION: Option<Retention> = Some(Retention { age: Some(Duration::from_secs(3600)), bytes: None });
+
+// The floods are named for what they change, and not for the requests that carry it.
+type SetRetention = Once<housekeeping::SetRetention>;
+type SetWidth = Once<width::SetWidth>;
+type Trim = TrimTo;
 
 #[derive(Clone)]
 pub struct Flood {
@@ -83,21 +89,24 @@ pub fn all() -> Result<Vec<Flood>> {
         GetFileToken => it.call(GetFileToken { token: it.attacker.key, file: any_file(it) }).await;
         GetWriterId => it.call(GetWriterId { file: any_file(it), writer: WriterId(1) }).await;
 
+        GetRevision => it.call(GetRevision { path: Some(path(FULL_PAGE)) }).await;
         GetWidth => it.call(GetWidth { path: path(FULL_PAGE) }).await;
         SetWidth => {
             let width = 1 + runtime::random_below(16) as u32;
-            it.call(SetWidth { path: it.path("data"), limits: Some(WidthLimits { min: width, max: width }) }).await
+            set_width(it, it.path("data"), Some(WidthLimits { min: width, max: width })).await
         };
-        SetWidth "directory" => it.call(SetWidth { path: path(DIRECTORY), limits: None }).await;
+        SetWidth "directory" => set_width(it, path(DIRECTORY), None).await;
         GetRetention => it.call(GetRetention { path: path(FULL_PAGE) }).await;
         SetRetention => {
             let (path, node) = create(it).await?;
-            it.call(SetRetention { path, node, retention: RETENTION }).await
+            let seen = it.call(GetRevision { path: Some(path.clone()) }).await?;
+            let change = housekeeping::SetRetention { path, node, retention: RETENTION };
+            it.call(Once { nonce: nonce(), seen, change }).await
         };
         PreviewDrop => it.call(PreviewDrop::SetRetention { path: path(DIRECTORY), retention: RETENTION }).await;
         Trim => {
             let (path, file) = (it.attacker.data.0.clone(), data_file(it));
-            it.call(Trim { path, file, keep: Keep::From(Offset(0)) }).await
+            it.call(Trim { nonce: nonce(), path, file, start: Offset(0) }).await
         };
         ListTrash => {
             remove(it, create(it).await?).await;
@@ -169,6 +178,8 @@ impl Visitor for Missing<'_> {
             | Access::Chunkserver
             | Access::Coordinator => false,
         };
+        // Zeros make a `GetRevision` for the cluster, but one for a path is allowed.
+        let is_allowed = is_allowed || R::METHOD == GetRevision::METHOD;
         if is_allowed && self.floods.iter().all(|flood| flood.method != R::METHOD) {
             self.names.push(std::any::type_name::<R>());
         }
@@ -200,6 +211,11 @@ fn any_replica(sender: &Sender) -> (&protocol::Addr, Check) {
     let lease = &sender.attacker.data.1;
     let replica = &lease.replicas[runtime::random_below(3) as usize];
     (&replica.addr, Check { disk: replica.disk, handle: lease.id.handle(lease.first) })
+}
+
+async fn set_width(sender: &Sender, path: FilePath, limits: Option<WidthLimits>) -> Option<()> {
+    let seen = sender.call(GetRevision { path: Some(path.clone()) }).await?;
+    sender.call(Once { nonce: nonce(), seen, change: width::SetWidth { path, limits } }).await
 }
 
 async fn create(sender: &Sender) -> Option<(FilePath, FileId)> {

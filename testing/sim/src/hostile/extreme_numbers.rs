@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use client::Error;
 use protocol::frame::{Header, Kind};
+use protocol::messages::changes::Once;
 use protocol::messages::data::{Append, Check, Read, ReportDamage, Tail};
-use protocol::messages::housekeeping::{Keep, PreviewDrop, Retention, SetRetention, Trim};
+use protocol::messages::housekeeping::{Keep, PreviewDrop, Retention, SetRetention, Trim, TrimTo};
 use protocol::messages::layout::{AwaitLease, CannotReach, ListLeases, Locate, TailViaLeader, Watch};
 use protocol::messages::namespace::{MakeDirectory, Open};
 use protocol::messages::width::{SetWidth, WidthLimits};
@@ -34,6 +35,7 @@ impl Attacker {
         let mut leader = self.to_coordinator(&self.cluster.leader().addr).await?.discarding_replies();
         let mut primary =
             self.to_chunkserver(&self.home, &lease.primary().addr, file).await?.discarding_replies();
+        let seen = self.home.client.revision(Some(&path)).await?;
         let mut sequence = Sequence(1);
         runtime::cover("a hostile client sends extreme numbers");
         for _ in 0..100 {
@@ -45,15 +47,14 @@ impl Attacker {
                 3 => send_mutated(random, &mut leader, Locate { file, from: ChunkIndex(0), limit: 1 }).await,
                 4 => send_mutated(random, &mut leader, Watch { file, past }).await,
                 5 => send_mutated(random, &mut leader, CannotReach { lease: id }).await,
-                6 => send_mutated(random, &mut leader, Trim { path, file, keep: Keep::From(from) }).await,
-                7 => send_mutated(random, &mut leader, Trim { path, file, keep }).await,
+                6 => send_mutated(random, &mut leader, TrimTo { nonce, path, file, start: from }).await,
+                7 => {
+                    let trim = Trim { path, file, keep: Keep::From(from) };
+                    send_mutated(random, &mut leader, PreviewDrop::Trim(trim)).await
+                }
                 8 => {
-                    send_mutated(
-                        random,
-                        &mut leader,
-                        SetRetention { path, node: file, retention: Some(retention) },
-                    )
-                    .await
+                    let change = SetRetention { path, node: file, retention: Some(retention) };
+                    send_mutated(random, &mut leader, Once { nonce, seen, change }).await
                 }
                 9 => send_mutated(random, &mut leader, PreviewDrop::Trim(Trim { path, file, keep })).await,
                 10 => send_mutated(random, &mut leader, TailViaLeader { lease: id, from, wait: true }).await,
@@ -65,7 +66,10 @@ impl Attacker {
                 13 => send_mutated(random, &mut primary, ReportDamage { disk, handle }).await,
                 14 => send_mutated(random, &mut primary, Check { disk, handle }).await,
                 15 => send_mutated(random, &mut leader, ListLeases { file }).await,
-                16 => send_mutated(random, &mut leader, SetWidth { path, limits }).await,
+                16 => {
+                    send_mutated(random, &mut leader, Once { nonce, seen, change: SetWidth { path, limits } })
+                        .await
+                }
                 _ => {
                     let next = Sequence(sequence.0.wrapping_add(1));
                     sequence = *random.pick(&[next, Sequence(extreme(random))]);

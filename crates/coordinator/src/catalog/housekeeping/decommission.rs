@@ -1,5 +1,7 @@
 //! Taking servers out of service, for a while or for good.
 
+use std::time::SystemTime;
+
 use protocol::messages::admin::Reason;
 use protocol::messages::housekeeping::Mode;
 use protocol::{Addr, DiskId, Refusal};
@@ -26,6 +28,13 @@ impl Catalog {
         server.mode = mode;
         self.put_server(number, server);
         Ok(())
+    }
+
+    pub(super) fn end_maintenance(&mut self, addr: &Addr, until: SystemTime) -> Result<(), Refusal> {
+        if self.servers[&self.find_server(addr)?].mode != (Mode::Maintenance { until }) {
+            return Err(super::stale_command("the server's mode has been set since"));
+        }
+        self.set_mode(addr, Mode::InService)
     }
 
     /// Marks a disk as destroyed. Rows go on naming it, but it doesn't count as a holder unless it turns up again.

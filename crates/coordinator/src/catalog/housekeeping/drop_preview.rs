@@ -1,7 +1,7 @@
 //! Dry runs of the changes that drop records.
 
 use protocol::messages::housekeeping::{DropPreview, Keep, PreviewDrop, Retention, Trim};
-use protocol::{FileId, FilePath, Refusal};
+use protocol::{FileId, FilePath, Offset, Refusal};
 
 use super::retention::DroppedChunks;
 use crate::catalog::{Catalog, ROOT, Uptime};
@@ -45,6 +45,16 @@ impl Catalog {
         let before = self.retention_of(id);
         let is_unchanged = |after| before.is_some_and(|(set_on, before)| set_on == id || before == after);
         self.inherited_retention(to).filter(|after| !is_unchanged(*after))
+    }
+
+    /// Where a file would start after a trim, however many chunks that drops from this copy of the catalog.
+    pub fn start_after_trim(mut self, file: FileId, keep: Keep, now: Uptime) -> Result<Offset, Refusal> {
+        self.head.uptime = self.head.uptime.max(now);
+        self.live_file(file)?;
+        while self.can_trim(file, keep, self.uptime()) {
+            self.drop_oldest(file, keep, &mut DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX));
+        }
+        Ok(self.live_file(file)?.start)
     }
 
     /// Drops the chunks from this copy of the catalog, by the code that would drop them from the real one, and

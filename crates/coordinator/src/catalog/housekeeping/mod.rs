@@ -7,7 +7,9 @@ mod provisional_seals;
 mod retention;
 mod trash;
 
-use protocol::messages::housekeeping::{Keep, Limits, Mode, SetRetention};
+use std::time::SystemTime;
+
+use protocol::messages::housekeeping::{Keep, Limits, Mode, SetRetention, TrimTo};
 use protocol::{Addr, DiskId, FileId, FilePath, Handle, LeaseId, Nonce, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +69,13 @@ pub enum Housekeeping {
     SetLimits(Limits),
     /// The disks after this one are to be filled from the others. `None` means all of them.
     SetRebalancedThrough(Option<DiskNumber>),
+    /// Remembers that a trim has found its file at its path. It drops nothing, which is left to `Trim`.
+    BeginTrim(TrimTo),
+    /// Puts a server back in service, if it is still under the maintenance that was to end at `until`.
+    EndMaintenance {
+        addr: Addr,
+        until: SystemTime,
+    },
 }
 
 impl Catalog {
@@ -91,6 +100,12 @@ impl Catalog {
             Housekeeping::Forget(disks) => disks.into_iter().for_each(|disk| self.forget(disk)),
             Housekeeping::SetLimits(limits) => self.head.limits = limits,
             Housekeeping::SetRebalancedThrough(disk) => self.head.rebalanced_through = disk,
+            Housekeeping::BeginTrim(TrimTo { nonce, path, file, start }) => {
+                return self.apply_once(nonce, |it| {
+                    it.check_node_at(&path, file).map(|()| Answer::TrimTo(file, start))
+                });
+            }
+            Housekeeping::EndMaintenance { addr, until } => self.end_maintenance(&addr, until)?,
         }
         Ok(Answer::Done)
     }

@@ -7,6 +7,7 @@ use protocol::messages::housekeeping::{Keep, TrashEntry, TrashKey};
 use protocol::{ChunkIndex, FileId, FilePath, Offset, Refusal};
 
 use super::retention::DroppedChunks;
+use crate::catalog::revisions::Setting;
 use crate::catalog::{Answer, Catalog, Change, NodeLocation, Uptime};
 
 /// The expiry that marks an entry as being purged. It can no longer be restored, and is freed a little at a time.
@@ -144,6 +145,8 @@ impl Catalog {
             self.ledgers.names.refund(&id, node.location.quota_units());
             self.retentions.remove(&id);
             self.width_rules.remove(&id);
+            self.revisions.remove(&Setting::Retention(id));
+            self.revisions.remove(&Setting::Width(id));
             self.forget_concurrent_leases(id, ChunkIndex(u32::MAX));
         }
     }

@@ -9,6 +9,7 @@ mod draw;
 use std::process::Command;
 
 use protocol::messages::Visitor;
+use protocol::messages::changes::GetRevision;
 use protocol::messages::housekeeping::{EmptyTrash, ListTrash, PreviewDrop, Undelete};
 use protocol::messages::namespace::{List, Open, Rename};
 use protocol::messages::relay::{Hop, Relayed};
@@ -45,7 +46,7 @@ fn needs(method: u16) -> Needs {
         103 | 200 | 206 | 300 | 770 => Needs::AppendTarget,
         104 | 105 | 726 | 727 | 729..=732 | 740 => Needs::AdminTarget,
         700 | 701 | 704 | 720 | 723 | 800 => Needs::Observer,
-        706 | 721 | 722 | 724 | 725 | 733 | 760..=762 | 764 | 780 | 781 | 801 | 802 => Needs::AdminRoot,
+        706 | 721 | 722 | 724 | 725 | 733 | 750 | 760..=762 | 764 | 780 | 781 | 801 | 802 => Needs::AdminRoot,
         702 | 703 | 705 | 803 | 900 | 901 => Needs::Operator,
         400..=403 | 500..=505 => Needs::Chunkserver,
         600..=609 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
@@ -93,6 +94,7 @@ impl Sweep<'_> {
         self.check(List { path: path("/ab"), after: None }, Needs::ReadTarget);
         for (within, needs) in [("/", Needs::AdminRoot), ("/ab", Needs::AdminTarget)] {
             self.check(ListTrash { within: path(within), after: None }, needs);
+            self.check(GetRevision { path: Some(path(within)) }, needs);
             self.check(EmptyTrash { within: path(within), entries: Vec::new() }, needs);
             self.check(PreviewDrop::SetRetention { path: path(within), retention: None }, needs);
         }

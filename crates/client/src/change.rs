@@ -1,0 +1,103 @@
+//! Changing the cluster so that a request which is resent, or held up on its way, does no harm (S22).
+
+use protocol::messages::admin::FailOver;
+use protocol::messages::changes::{GetRevision, Once, Revision};
+use protocol::messages::housekeeping::{
+    EmptyTrash, Forget, GiveUp, PreviewDrop, Rebalance, SetLimits, SetMode, SetRetention, Trim, TrimTo,
+    Undelete,
+};
+use protocol::messages::members::{AddMember, ForgetMember, RemoveMember};
+use protocol::messages::namespace::{MakeDirectory, Remove, Rename};
+use protocol::messages::quotas::SetQuota;
+use protocol::messages::recovery::AcceptLoss;
+use protocol::messages::tokens::{CreateToken, RevokeToken, RotateSigningKey};
+use protocol::messages::width::SetWidth;
+use protocol::{FilePath, Nonce, Request};
+
+use crate::{Client, Error};
+
+/// A message of the `protocol` crate that changes the cluster. [`Client::change`] takes one.
+pub trait Change {
+    /// The request that is sent, as often as it takes to get an answer.
+    type Request: Request;
+
+    /// Looks up what the request has to be bound to. This changes nothing.
+    fn prepare(&self, client: &Client) -> impl Future<Output = Result<Self::Request, Error>> + Send;
+}
+
+/// The changes that are requests as they stand: each has a nonce of its own, or is safe to repeat.
+macro_rules! sent_as_they_are {
+    ($($request:ty),*) => {$(
+        impl Change for $request {
+            type Request = Self;
+
+            async fn prepare(&self, _: &Client) -> Result<Self, Error> {
+                Ok(self.clone())
+            }
+        }
+    )*};
+}
+
+/// The changes that are bound to the present revision, each with the path whose setting it changes.
+macro_rules! sent_once {
+    ($($change:ty: |$it:pat_param| $path:expr;)*) => {$(
+        impl Change for $change {
+            type Request = Once<Self>;
+
+            async fn prepare(&self, client: &Client) -> Result<Once<Self>, Error> {
+                let $it = self;
+                let seen = client.revision($path).await?;
+                Ok(Once { nonce: Nonce(runtime::random()), seen, change: self.clone() })
+            }
+        }
+    )*};
+}
+
+sent_as_they_are!(MakeDirectory, Rename, Remove, Undelete, EmptyTrash, TrimTo, GiveUp, FailOver);
+sent_as_they_are!(CreateToken, RevokeToken, AcceptLoss, AddMember, RemoveMember, ForgetMember);
+
+sent_once! {
+    SetRetention: |it| Some(&it.path);
+    SetWidth: |it| Some(&it.path);
+    SetQuota: |_| None;
+    SetLimits: |_| None;
+    SetMode: |_| None;
+    Forget: |_| None;
+    Rebalance: |_| None;
+    RotateSigningKey: |_| None;
+}
+
+impl Change for Trim {
+    type Request = TrimTo;
+
+    async fn prepare(&self, client: &Client) -> Result<TrimTo, Error> {
+        let preview = client.call(&PreviewDrop::Trim(self.clone())).await?;
+        Ok(self.as_previewed(&preview, Nonce(runtime::random())))
+    }
+}
+
+impl Client {
+    /// Like [`call`](Self::call), for a message that changes the cluster.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unknown`] if it fails but may have taken effect, and [`Error::Invalid`] if somebody else changes the
+    /// same setting during the call.
+    pub async fn change<C: Change>(&self, change: &C) -> Result<<C::Request as Request>::Reply, Error> {
+        self.send_change(&change.prepare(self).await?).await
+    }
+
+    /// The present revision, for a [change](Self::change_over) to a setting of `path`, or with `None` of the cluster.
+    /// Get it before reading whatever the change is decided on.
+    pub async fn revision(&self, path: Option<&FilePath>) -> Result<Revision, Error> {
+        self.call(&GetRevision { path: path.cloned() }).await
+    }
+
+    /// Like [`change`](Self::change), but it is refused if the setting has been set since the revision `seen`.
+    pub async fn change_over<C>(&self, seen: Revision, change: C) -> Result<(), Error>
+    where
+        Once<C>: Request<Reply = ()>,
+    {
+        self.send_change(&Once { nonce: Nonce(runtime::random()), seen, change }).await
+    }
+}

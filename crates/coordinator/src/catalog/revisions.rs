@@ -1,0 +1,148 @@
+//! Applying an operator's change only over the setting that its caller saw (S22).
+//!
+//! The catalog keeps the index of the entry that last set each setting, and goes on keeping it when the setting is
+//! cleared. Comparing values would let a late change through once the old value had been put back.
+
+use protocol::messages::changes::Revision;
+use protocol::messages::housekeeping::SetRetention;
+use protocol::messages::quotas::{Resource, SetQuota};
+use protocol::messages::width::SetWidth;
+use protocol::{FileId, FilePath, Refusal};
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Catalog, Command, Housekeeping, ServerNumber};
+
+/// Something that an operator's change replaces, or is decided on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Setting {
+    Retention(FileId),
+    Width(FileId),
+    Quota(Resource),
+    RepairLimits,
+    Mode(ServerNumber),
+    /// The process and the disks with which a server last registered.
+    Registration(ServerNumber),
+}
+
+impl Setting {
+    /// The two numbers that name its part of a snapshot.
+    pub fn to_key(self) -> (u64, u64) {
+        match self {
+            Self::Retention(node) => (0, node.0),
+            Self::Width(node) => (1, node.0),
+            Self::Quota(Resource::Names) => (2, 0),
+            Self::Quota(Resource::Leases) => (2, 1),
+            Self::Quota(Resource::Chunks) => (2, 2),
+            Self::RepairLimits => (3, 0),
+            Self::Mode(server) => (4, server.0.into()),
+            Self::Registration(server) => (5, server.0.into()),
+        }
+    }
+
+    pub fn from_key(key: (u64, u64)) -> Option<Self> {
+        Some(match key {
+            (0, node) => Self::Retention(FileId(node)),
+            (1, node) => Self::Width(FileId(node)),
+            (2, 0) => Self::Quota(Resource::Names),
+            (2, 1) => Self::Quota(Resource::Leases),
+            (2, 2) => Self::Quota(Resource::Chunks),
+            (3, 0) => Self::RepairLimits,
+            (4, server) => Self::Mode(ServerNumber(server.try_into().ok()?)),
+            (5, server) => Self::Registration(ServerNumber(server.try_into().ok()?)),
+            _ => return None,
+        })
+    }
+
+    fn conflict(self) -> Refusal {
+        let what = match self {
+            Self::Retention(_) => "the retention rule has been set",
+            Self::Width(_) => "the limits on width have been set",
+            Self::Quota(_) => "the quota has been set",
+            Self::RepairLimits => "the limits on repair have been set",
+            Self::Mode(_) => "the server's mode has been set",
+            Self::Registration(_) => "the server has registered again",
+        };
+        Refusal::Invalid(format!("{what} since this change looked, so it was not made; look, and try again"))
+    }
+}
+
+impl Catalog {
+    pub fn revision(&self, path: Option<&FilePath>) -> Result<Revision, Refusal> {
+        Ok(Revision { position: self.log_position(), node: path.map(|path| self.resolve(path)).transpose()? })
+    }
+
+    /// Notes that the entry being applied has set `setting`.
+    pub(super) fn revise(&mut self, setting: Setting) {
+        self.revisions.insert(setting, self.head.applied);
+    }
+
+    /// Has `execute` apply the command, unless its setting has been set since `seen`. The answer names the node that
+    /// the caller saw, if any.
+    pub(super) fn apply_over(
+        &mut self,
+        seen: Revision,
+        command: Command,
+        execute: impl FnOnce(&mut Self, Command) -> Result<Answer, Refusal>,
+    ) -> Result<Answer, Refusal> {
+        // A history that was given up may have had any change in it (S19).
+        if seen.position.index < self.head.lost_history.abandoned_through
+            || !self.is_in_history(seen.position)
+        {
+            let reason = "the coordinators have lost history since this change looked, so it was not made";
+            return Err(Refusal::Invalid(format!("{reason}; look, and try again")));
+        }
+        let is_stale = |setting| self.revisions.get(&setting).is_some_and(|set| *set > seen.position.index);
+        match self.setting_of(&command, seen)? {
+            Some((setting, false)) if is_stale(setting) => return Err(setting.conflict()),
+            // Several callers may ask for the same at once, as producers do that each limit their file's width.
+            Some((setting, true)) if is_stale(setting) => {}
+            setting => {
+                execute(self, command)?;
+                // A disk that is forgotten leaves its server's others as they were.
+                if let Some((setting, _)) = setting.filter(|it| !matches!(it.0, Setting::Registration(_))) {
+                    self.revise(setting);
+                }
+            }
+        }
+        Ok(seen.node.map_or(Answer::Done, Answer::File))
+    }
+
+    /// The setting that a command depends on, and whether it already has the value that the command asks for.
+    fn setting_of(&self, command: &Command, seen: Revision) -> Result<Option<(Setting, bool)>, Refusal> {
+        let seen_at = |path: &FilePath| {
+            let node = seen.node.ok_or_else(|| Refusal::Replaced(path.clone()))?;
+            self.check_node_at(path, node).map(|()| node)
+        };
+        Ok(Some(match command {
+            Command::Housekeeping(Housekeeping::SetRetention(SetRetention { path, node, retention })) => {
+                self.check_node_at(path, *node)?;
+                (Setting::Retention(seen_at(path)?), self.retentions.get(node) == retention.as_ref())
+            }
+            Command::SetWidth(SetWidth { path, limits }) => {
+                let node = seen_at(path)?;
+                (Setting::Width(node), self.width_rules.get(&node) == limits.as_ref())
+            }
+            Command::SetQuota(request @ SetQuota { resource, .. }) => {
+                (Setting::Quota(*resource), self.quotas.with(request) == self.quotas)
+            }
+            Command::Housekeeping(Housekeeping::SetLimits(limits)) => {
+                (Setting::RepairLimits, self.limits() == *limits)
+            }
+            Command::Housekeeping(Housekeeping::SetMode { addr, mode }) => {
+                let number = self.find_server(addr)?;
+                (Setting::Mode(number), self.servers[&number].mode == *mode)
+            }
+            Command::Housekeeping(Housekeeping::Forget(disks)) => {
+                // A disk that has moved since is on a server that has registered since.
+                let servers = disks.iter().filter_map(|id| Some(self.disk(self.disk_number(*id)?).server));
+                let latest = servers.map(Setting::Registration).max_by_key(|it| self.revisions.get(it));
+                return Ok(latest.map(|setting| (setting, false)));
+            }
+            // These two undo nothing, however late they come.
+            Command::Housekeeping(Housekeeping::SetRebalancedThrough(_)) | Command::SetSigningKey(_) => {
+                return Ok(None);
+            }
+            _ => return Err(Refusal::Invalid("that command changes no setting".to_owned())),
+        }))
+    }
+}

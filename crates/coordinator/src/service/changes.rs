@@ -1,0 +1,66 @@
+//! Making each change once, however often and however late its request arrives (S22).
+
+use std::sync::Arc;
+
+use protocol::messages::changes::{GetRevision, Once, Revision};
+use protocol::{Nonce, Refusal, TokenId};
+
+use super::Leader;
+use crate::catalog::{Answer, Command};
+
+impl Leader {
+    pub async fn get_revision(
+        self: Arc<Self>,
+        GetRevision { path }: GetRevision,
+    ) -> Result<Revision, Refusal> {
+        self.confirm().await?;
+        self.read(|catalog| catalog.revision(path.as_ref()))
+    }
+
+    /// A repeat needs no entry in the log. A first try does, even if it changes nothing: its nonce has to be remembered,
+    /// or a copy that was held up on the way could undo a later change.
+    pub async fn propose_once(self: &Arc<Self>, nonce: Nonce, command: Command) -> Result<Answer, Refusal> {
+        match self.answer_to(nonce) {
+            Some(answer) => answer,
+            None => self.propose(command).await,
+        }
+    }
+
+    /// Commits the command that `decide` makes of a change. If `decide` finds the change invalid, that is committed
+    /// instead, so that a copy which arrives when things are different is refused too.
+    pub async fn change_once<C, F: Future<Output = Result<Command, Refusal>>>(
+        self: &Arc<Self>,
+        Once { nonce, seen, change }: Once<C>,
+        token: Option<TokenId>,
+        decide: impl FnOnce(C) -> F,
+    ) -> Result<Answer, Refusal> {
+        if let Some(answer) = self.answer_to(nonce) {
+            return answer;
+        }
+        let command = match decide(change).await {
+            decided @ (Ok(_) | Err(Refusal::Invalid(_))) => decided.map(Box::new),
+            Err(refusal) => return Err(refusal),
+        };
+        self.propose(Command::Once { nonce, seen, command }.by(token)).await
+    }
+
+    /// Like [`change_once`](Self::change_once), for a change that the leader has nothing to check in.
+    pub async fn set_once<C>(
+        self: &Arc<Self>,
+        Once { nonce, seen, change }: Once<C>,
+        token: Option<TokenId>,
+        command: impl FnOnce(C) -> Command,
+    ) -> Result<Answer, Refusal> {
+        let command = Ok(Box::new(command(change)));
+        self.propose_once(nonce, Command::Once { nonce, seen, command }.by(token)).await
+    }
+
+    fn answer_to(&self, nonce: Nonce) -> Option<Result<Answer, Refusal>> {
+        self.read(|catalog| catalog.answer_to(nonce).cloned())
+    }
+}
+
+/// The refusal of a request whose nonce has an answer of the wrong kind.
+pub fn nonce_reused() -> Refusal {
+    Refusal::Invalid("the nonce was used for another change".to_owned())
+}
