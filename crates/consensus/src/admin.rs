@@ -68,8 +68,10 @@ async fn add<M: StateMachine>(member: Arc<Member<M>>, AddMember { addr }: AddMem
         .map_err(|error| Refusal::Unavailable(format!("{error}; start a coordinator at {addr} first")))?;
     let reason = if found.addr != addr {
         format!("the coordinator at {addr} calls itself {}; use that address", found.addr)
-    } else if found.cluster.is_some_and(|theirs| Some(&theirs) != member.cluster.get()) {
-        format!("{addr} belongs to another cluster; empty its directory first")
+    } else if !member.may_admit(&found) {
+        format!(
+            "{addr} belongs to another cluster, or is across a restore from this one; empty its directory first"
+        )
     } else if current.membership.members.len() >= MAX_MEMBERS {
         format!("a cluster has at most {MAX_MEMBERS} coordinators; remove one first")
     } else {

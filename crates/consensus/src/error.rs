@@ -25,6 +25,27 @@ pub enum StartError {
          peers, or empty the directory to join them"
     )]
     OtherCluster { dir: PathBuf, ours: ClusterId, theirs: ClusterId },
+    #[error(
+        "{dir} was restored from a backup, but the coordinator at {other} still has its data, which may be newer; \
+         to keep that, empty this directory; to go on with the restore, stop every other coordinator and move its \
+         directory away"
+    )]
+    RestoredBesideData { dir: PathBuf, other: Addr },
+    #[error(
+        "{dir} was restored for a group without {peer}, which this coordinator was started with; restore again \
+         into an empty directory, with every coordinator in --cluster"
+    )]
+    RestoredWithout { dir: PathBuf, peer: Addr },
+    #[error(
+        "{dir} is from before the restore that the coordinator at {other} belongs to, and is unchanged; to join \
+         the restored group, move it away; to give the restore up, stop that group and move its directories away"
+    )]
+    Superseded { dir: PathBuf, other: Addr },
+    #[error(
+        "{dir} holds committed changes that the leader lacks, and has been left as it was; if it is the newer, stop \
+         every coordinator, put all the newer directories back, and then start them; if not, move it away"
+    )]
+    Diverged { dir: PathBuf },
     #[error("the coordinator's timing is impossible: {0}")]
     Config(String),
     #[error("the coordinator in {dir} has stopped: {reason}; check the disk, and start it again")]

@@ -47,6 +47,7 @@ pub async fn init<M: StateMachine>(
     }
     let pool = Pool::new(Identity::default().with(credentials).to_coordinators());
     let blanks = find_blanks(&pool, &addrs).await?;
+    check_nobody_is_left_out(&pool, &blanks).await?;
     let first_member = &blanks[0];
     let membership = Membership {
         voter_sets: vec![MemberIds::from([first_member.id])],
@@ -99,6 +100,25 @@ async fn find_blanks(pool: &Pool, addrs: &BTreeSet<&Addr>) -> Result<Vec<MemberS
             blank.addr
         ))),
         None => Ok(blanks),
+    }
+}
+
+/// Fails if one of the `blanks` was started with a peer that isn't among them. That peer may hold the cluster that a
+/// wiped member belonged to, and would otherwise stay blank for ever.
+async fn check_nobody_is_left_out(pool: &Pool, blanks: &[MemberStatus]) -> Result<(), InitError> {
+    let is_named = |addr: &&Addr| blanks.iter().any(|blank| blank.addr == **addr);
+    let unnamed = blanks.iter().flat_map(|blank| &blank.peers).filter(|addr| !is_named(addr)).collect();
+    let statuses = poll_statuses(pool, &unnamed).await;
+    if let Some(cluster) = statuses.iter().flatten().find_map(|member| member.cluster) {
+        return Err(InitError::AlreadyInitialised(cluster));
+    }
+    let is_alias = |status: &MemberStatus| blanks.iter().any(|blank| blank.id == status.id);
+    match unnamed.iter().zip(&statuses).find(|(_, status)| !status.as_ref().is_ok_and(is_alias)) {
+        Some((addr, _)) => Err(InitError::Invalid(format!(
+            "these coordinators were started with {addr} as a peer, and --cluster leaves it out; for a new cluster, \
+             name every coordinator; if the cluster was formed before, start its other coordinators instead"
+        ))),
+        None => Ok(()),
     }
 }
 

@@ -17,7 +17,7 @@ use tokio::sync::{SetOnce, oneshot, watch};
 use crate::messages::MemberStatus;
 use crate::peers::Peers;
 use crate::raft::{self, Applier, LiveState, LogStore, Network, Raft, SnapshotReceiver};
-use crate::raft_types::Entry;
+use crate::raft_types::{Entry, Generation};
 use crate::status::{MemberStatuses, StatusClient};
 use crate::storage::{self, Directory, MemberIdentity, Snapshots, Storage};
 use crate::{Config, Leadership, StartError, StartOptions, StateMachine};
@@ -31,6 +31,8 @@ pub struct Member<M: StateMachine> {
     incarnation: Incarnation,
     /// Unset while the member is blank.
     pub cluster: SetOnce<ClusterId>,
+    /// Set before `cluster` is.
+    generation: Mutex<Generation>,
     pub state: Arc<LiveState<M>>,
     pub peers: Arc<Peers>,
     pub status_client: StatusClient,
@@ -82,6 +84,7 @@ impl<M: StateMachine> Member<M> {
             started,
             incarnation: Incarnation(runtime::random()),
             cluster: SetOnce::new_with(identity.as_ref().map(|identity| identity.cluster)),
+            generation: Mutex::new(identity.as_ref().map(|identity| identity.generation).unwrap_or_default()),
             state,
             peers: Arc::new(Peers::new(id, log, &options.identity, options.config.clone())),
             status_client: StatusClient::new(&options.identity, options.config.status_timeout),
@@ -165,6 +168,8 @@ impl<M: StateMachine> Member<M> {
     /// Reports a hung disk, and transfers leadership away from it. The others make a quorum without this disk, so a
     /// leader could carry on. But it would take no snapshots, its log would grow in memory, and nobody would know that
     /// the cluster was a member short.
+    ///
+    /// Its syncs also save the commit index of an idle log.
     async fn watch_for_hangs(&self) -> Infallible {
         let timeout = self.config().log_stall_timeout;
         loop {
@@ -260,6 +265,7 @@ impl<M: StateMachine> Member<M> {
     pub async fn join(
         &self,
         cluster: ClusterId,
+        generation: Generation,
         peers: Vec<Addr>,
         entries: Vec<Entry>,
     ) -> Result<(), Refusal> {
@@ -267,9 +273,11 @@ impl<M: StateMachine> Member<M> {
         let mut saved = disk.identity.lock().await;
         if let Some(ours) = self.cluster.get().copied().or(self.options.identity.cluster()) {
             let taken = || Refusal::Invalid(format!("{} is already in cluster {ours}", self.options.addr));
-            return if ours == cluster && self.cluster.initialized() { Ok(()) } else { Err(taken()) };
+            let is_repeat = ours == cluster && self.cluster.initialized() && self.generation() == generation;
+            return if is_repeat { Ok(()) } else { Err(taken()) };
         }
-        let identity = MemberIdentity { cluster, id: self.peers.me, addr: self.options.addr.clone(), peers };
+        let identity =
+            MemberIdentity { cluster, generation, id: self.peers.me, addr: self.options.addr.clone(), peers };
         let joining = async {
             self.peers.log.append(entries, drop).await;
             self.peers.log.sync().await?;
@@ -281,6 +289,7 @@ impl<M: StateMachine> Member<M> {
             return Err(Refusal::DiskFailed(error.to_string()));
         }
         *self.peer_hints.lock() = identity.peers.clone();
+        *self.generation.lock() = generation;
         *saved = Some(identity);
         self.cluster.set(cluster).expect("it is set only under the lock");
         Ok(())
@@ -294,6 +303,7 @@ impl<M: StateMachine> Member<M> {
         }
         addrs.remove(&self.options.addr);
         let mut statuses = self.status_client.ask(addrs).await;
+        statuses.disregard_logs_outside(self.generation());
         statuses.0.insert(self.options.addr.clone(), self.status());
         if let Some(newest) = self.cluster.get().and_then(|cluster| statuses.newest_membership(*cluster)) {
             let members = &newest.membership.members;
@@ -317,6 +327,9 @@ impl<M: StateMachine> Member<M> {
             incarnation: self.incarnation,
             addr: self.options.addr.clone(),
             cluster: self.cluster.get().copied(),
+            generation: self.generation(),
+            is_pending_restore: self.is_pending_restore(),
+            peers: self.options.peers.clone(),
             active: self.raft.get().is_some(),
             is_recovered: self.raft.get().is_some() && *self.peers.log_bound.lock() <= log.last(),
             leads: self.leadership().is_some(),
@@ -325,6 +338,21 @@ impl<M: StateMachine> Member<M> {
             membership: log.membership(),
             is_disk_hung: self.is_disk_hung.load(Ordering::Relaxed),
         }
+    }
+
+    pub fn generation(&self) -> Generation {
+        *self.generation.lock()
+    }
+
+    pub fn is_pending_restore(&self) -> bool {
+        let first = self.generation().first_entry();
+        first.is_some_and(|first| first.ballot.candidate == self.peers.me) && self.peers.log.last() == first
+    }
+
+    /// Whether the member that gave this status is blank, or in this one's Raft group.
+    pub fn may_admit(&self, status: &MemberStatus) -> bool {
+        status.cluster.is_none()
+            || (status.cluster.as_ref() == self.cluster.get() && status.generation == self.generation())
     }
 
     pub fn addrs(&self) -> Vec<Addr> {

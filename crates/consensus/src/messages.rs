@@ -6,7 +6,7 @@ use protocol::{Access, Addr, ClusterId, Incarnation, Request};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::Membership;
-use crate::raft_types::{Entry, EntryId, LoggedMembership, RaftId, SnapshotMeta, Vote};
+use crate::raft_types::{Entry, EntryId, Generation, LoggedMembership, RaftId, SnapshotMeta, Vote};
 
 macro_rules! requests {
     ($($method:literal: $request:ty => $reply:ty, $access:ident;)*) => {$(
@@ -99,6 +99,11 @@ pub struct MemberStatus {
     pub addr: Addr,
     /// `None` from a blank member.
     pub cluster: Option<ClusterId>,
+    pub generation: Generation,
+    /// `restore` wrote this member's directory, and it has yet to lead.
+    pub is_pending_restore: bool,
+    /// The members that it was started with.
+    pub peers: Vec<Addr>,
     /// The member is running Raft, having finished its restart recovery (S18).
     pub active: bool,
     /// The member's log has reached its recovery bound, so it is no older than anything that the member has
@@ -132,6 +137,7 @@ pub struct Bootstrap {
 pub struct JoinCluster {
     pub member: RaftId,
     pub cluster: ClusterId,
+    pub generation: Generation,
     pub peers: Vec<Addr>,
 }
 

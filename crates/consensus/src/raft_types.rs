@@ -41,6 +41,18 @@ impl Ballot {
     }
 }
 
+/// Tells apart the Raft groups that one cluster has had. `init` forms the first, and each `restore` begins a later one,
+/// which is named by its first ballot. Their logs have nothing in common, so a member takes part only in its own (S17).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub Option<Ballot>);
+
+impl Generation {
+    /// Where the log of a restored member ends until it first leads.
+    pub fn first_entry(self) -> Option<EntryId> {
+        self.0.map(|ballot| EntryId { ballot, index: 1 })
+    }
+}
+
 /// The highest ballot that a member has voted for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Vote {

@@ -106,7 +106,8 @@ impl<M: StateMachine> Member<M> {
             .iter()
             .filter(|(addr, found)| found.cluster.is_none() && logged.membership.id_at(addr).is_some());
         join_all(blanks.map(async |(addr, blank)| {
-            let join_cluster = JoinCluster { member: blank.id, cluster, peers: self.addrs() };
+            let join_cluster =
+                JoinCluster { member: blank.id, cluster, generation: self.generation(), peers: self.addrs() };
             self.peers.control.call(addr, &join_cluster, self.peers.call_timeout()).await
         }))
         .await;
@@ -134,10 +135,7 @@ impl<M: StateMachine> Member<M> {
                 liveness.caught_up.insert(id);
             }
         }
-        let ours = statuses
-            .0
-            .iter()
-            .filter(|(_, found)| found.cluster.is_none_or(|theirs| Some(&theirs) == self.cluster.get()));
+        let ours = statuses.0.iter().filter(|(_, found)| self.may_admit(found));
         liveness.occupants = ours.map(|(addr, found)| (addr.clone(), found.id)).collect();
         liveness
     }

@@ -7,7 +7,7 @@ mod tests;
 
 use std::time::Duration;
 
-use protocol::ClusterId;
+use protocol::{Addr, ClusterId};
 
 use crate::member::Member;
 use crate::membership::{MemberIds, min_quorum_overlap};
@@ -86,6 +86,7 @@ impl<M: StateMachine> Member<M> {
             if last_warning.elapsed() > WARN_INTERVAL {
                 last_warning = runtime::now();
                 let (statuses, mut silent) = (self.poll_statuses().await, self.addrs());
+                silent.extend(self.peers_outside_restore());
                 silent.retain(|addr| !statuses.0.contains_key(addr));
                 tracing::warn!(
                     "this coordinator has restarted, and is waiting to hear from more of {silent:?}; start them, or \
@@ -104,6 +105,10 @@ impl<M: StateMachine> Member<M> {
         let old_images = self.config().old_images_tolerated;
         let first = self.poll_statuses().await;
         self.check_peers(cluster, &first)?;
+        self.check_generation(cluster, &first)?;
+        if self.peers_outside_restore().iter().any(|addr| !first.0.contains_key(addr)) {
+            return Ok(None);
+        }
         let gone = self.peers.gone.lock().clone();
         if recovery_bound(self.peers.me, cluster, &first, &gone, expired, old_images).is_none() {
             return Ok(None);
@@ -113,6 +118,35 @@ impl<M: StateMachine> Member<M> {
             .0
             .retain(|addr, now| first.0.get(addr).is_some_and(|then| then.incarnation == now.incarnation));
         Ok(recovery_bound(self.peers.me, cluster, &second, &gone, expired, old_images))
+    }
+
+    /// The addresses that a member was started with, and that its pending restore didn't name. Each must prove to be
+    /// another name for a member.
+    fn peers_outside_restore(&self) -> Vec<Addr> {
+        let members = self.addrs();
+        let is_outside = |addr: &&Addr| self.is_pending_restore() && !members.contains(addr);
+        self.options.peers.iter().filter(is_outside).cloned().collect()
+    }
+
+    /// When two generations meet, one of them stops with its directory unchanged (S17). A restore gives way until its
+    /// member has seen all its peers blank, and so has led. After that the older generation does.
+    fn check_generation(&self, cluster: ClusterId, statuses: &MemberStatuses) -> Result<(), StartError> {
+        let (dir, ours) = (self.options.dir.clone(), self.generation());
+        for other in statuses.within(cluster).filter(|other| other.generation != ours) {
+            if self.is_pending_restore() {
+                return Err(StartError::RestoredBesideData { dir, other: other.addr.clone() });
+            }
+            if other.generation > ours && !other.is_pending_restore {
+                return Err(StartError::Superseded { dir, other: other.addr.clone() });
+            }
+        }
+        let members = self.addrs();
+        let is_left_out =
+            |addr: &Addr| statuses.0.get(addr).is_some_and(|peer| !members.contains(&peer.addr));
+        match self.peers_outside_restore().into_iter().find(is_left_out) {
+            Some(peer) => Err(StartError::RestoredWithout { dir, peer }),
+            None => Ok(()),
+        }
     }
 
     /// Fails if most of the peers that this member was started with are in another cluster.

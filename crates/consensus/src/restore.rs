@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use protocol::Addr;
-use rpc::{Identity, Pool};
+use rpc::{CallError, Identity, Pool};
 use runtime::disk;
 
 use crate::admin::MAX_MEMBERS;
 use crate::messages::GetStatus;
-use crate::storage::{Backup, Directory, StorageError};
+use crate::storage::{Backup, BackupHeader, Directory, StorageError};
 use crate::{StartError, StateMachine};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,6 +25,11 @@ pub enum RestoreError {
     Members(Addr),
     #[error("the coordinator at {0} is running with its old data; stop it, and move its directory away")]
     StillRunning(Addr),
+    #[error(
+        "something is running at {0}, and may be a coordinator with its old data ({1}); stop it, or give the \
+         operator's --credentials if the cluster is secured"
+    )]
+    MayBeRunning(Addr, CallError),
 }
 
 impl<M: StateMachine> Backup<M> {
@@ -35,6 +40,10 @@ impl<M: StateMachine> Backup<M> {
             Err(_) => Self::read_file(path).await,
         };
         backup.map_err(unusable(path))
+    }
+
+    pub async fn read_header(path: &Path) -> Result<BackupHeader, RestoreError> {
+        BackupHeader::read_file(path).await.map_err(unusable(path))
     }
 
     /// Writes the data directory of the member at `addr`. The other `members` are to be started blank.
@@ -54,12 +63,20 @@ impl<M: StateMachine> Backup<M> {
         }
         let pool = Pool::new(identity);
         for member in &members {
-            if pool.call(member, &GetStatus, STATUS_TIMEOUT).await.is_ok_and(|found| found.cluster.is_some())
-            {
-                return Err(RestoreError::StillRunning(member.clone()));
-            }
+            check_stopped_or_blank(&pool, member).await?;
         }
         self.write_directory(&Directory::lock(dir).await?, addr, &members).await.map_err(unusable(dir))
+    }
+}
+
+async fn check_stopped_or_blank(pool: &Pool, addr: &Addr) -> Result<(), RestoreError> {
+    match pool.call(addr, &GetStatus, STATUS_TIMEOUT).await {
+        Ok(found) if found.cluster.is_some() => Err(RestoreError::StillRunning(addr.clone())),
+        Ok(_) => Ok(()),
+        Err(error) => match runtime::timeout(STATUS_TIMEOUT, runtime::net::connect(addr)).await {
+            Ok(Ok(_)) => Err(RestoreError::MayBeRunning(addr.clone(), error)),
+            _ => Ok(()),
+        },
     }
 }
 

@@ -13,8 +13,8 @@ use crate::messages::{
     TransferLeader, VoteReply,
 };
 use crate::raft::Raft;
-use crate::raft_types::{Ballot, Content, Entry, EntryId, Vote};
-use crate::{StateMachine, starvation};
+use crate::raft_types::{Ballot, Content, Entry, EntryId, Generation, Vote};
+use crate::{StartError, StateMachine, starvation};
 
 pub fn add<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
     router
@@ -56,6 +56,8 @@ async fn append_entries<M: StateMachine>(
     raft: Raft<M>,
     append: AppendEntries,
 ) -> Result<AppendEntriesReply, Refusal> {
+    let theirs = append.entries.iter().map(|entry| entry.id).chain(append.previous).chain(append.committed);
+    check_same_history(&member, append.vote, theirs)?;
     if !append.entries.is_empty() && member.peers.is_log_full() {
         runtime::cover("a follower's log is full");
         return Err(Refusal::Unavailable(
@@ -103,7 +105,20 @@ async fn install_snapshot_end<M: StateMachine>(
     raft: Raft<M>,
     end: InstallSnapshotEnd,
 ) -> Result<Vote, Refusal> {
+    check_same_history(&member, end.vote, end.meta.last)?;
     member.disk()?.receiver.end(&raft, end).await
+}
+
+/// Stops the member rather than let a leader replace entries that were committed (S17).
+fn check_same_history<M: StateMachine>(
+    member: &Member<M>,
+    leader: Vote,
+    theirs: impl IntoIterator<Item = EntryId>,
+) -> Result<(), Refusal> {
+    if member.peers.log.is_lacked_by(leader, theirs) {
+        drop(member.failure.set(StartError::Diverged { dir: member.options.dir.clone() }));
+    }
+    member.failure.get().map_or(Ok(()), |failure| Err(Refusal::Unavailable(failure.to_string())))
 }
 
 async fn bootstrap<M: StateMachine>(member: Arc<Member<M>>, request: Bootstrap) -> Result<(), Refusal> {
@@ -118,14 +133,15 @@ async fn bootstrap<M: StateMachine>(member: Arc<Member<M>>, request: Bootstrap) 
     let peers = request.membership.members.values().cloned().collect();
     let contents = [Content::Membership(request.membership), Content::Command(request.first_command)];
     let entry = |(content, index)| Entry { id: EntryId { ballot: Ballot::default(), index }, content };
-    member.join(request.cluster, peers, contents.into_iter().zip(0..).map(entry).collect()).await
+    let entries = contents.into_iter().zip(0..).map(entry).collect();
+    member.join(request.cluster, Generation::default(), peers, entries).await
 }
 
 async fn join_cluster<M: StateMachine>(member: Arc<Member<M>>, request: JoinCluster) -> Result<(), Refusal> {
     if request.member != member.peers.me {
         return Err(restarted_meanwhile());
     }
-    member.join(request.cluster, request.peers, Vec::new()).await
+    member.join(request.cluster, request.generation, request.peers, Vec::new()).await
 }
 
 async fn disk_destroyed<M: StateMachine>(

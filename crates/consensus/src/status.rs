@@ -8,7 +8,7 @@ use protocol::{Addr, ClusterId};
 use rpc::{Identity, Pool};
 
 use crate::messages::{GetStatus, MemberStatus};
-use crate::raft_types::{LoggedMembership, RaftId};
+use crate::raft_types::{Generation, LoggedMembership, RaftId};
 
 /// Sends [`GetStatus`]. Its connections name no cluster, so that a node of the wrong one can be told from one that is
 /// down.
@@ -43,6 +43,13 @@ impl MemberStatuses {
     /// Whether something other than `member` answered at its address.
     pub fn is_gone(&self, member: RaftId, addr: &Addr) -> bool {
         self.0.get(addr).is_some_and(|status| status.id != member)
+    }
+
+    /// Forgets what members of other generations said of their logs, which can't be compared with ours.
+    pub fn disregard_logs_outside(&mut self, generation: Generation) {
+        for status in self.0.values_mut().filter(|status| status.generation != generation) {
+            (status.vote, status.last, status.membership) = (None, None, None);
+        }
     }
 
     pub fn within(&self, cluster: ClusterId) -> impl Iterator<Item = &MemberStatus> {

@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use consensus::Consensus;
-pub use consensus::InitError;
+pub use consensus::{BackupHeader, InitError};
 use futures::future::BoxFuture;
 use protocol::stats::{CoordinatorStats, StatsSource};
 use protocol::{Addr, ClusterId};

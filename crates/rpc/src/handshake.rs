@@ -1,14 +1,16 @@
 //! A connection's handshake, which keeps out other versions, other clusters and impostors.
 
 use std::io::{self, Cursor};
+use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use protocol::wire::{Hello, MAGIC};
 use protocol::{Authorization, ClusterId, Refusal, Request, Role};
-use runtime::net::Stream;
+use runtime::net::{ReadHalf, Stream};
 use serde::{Serialize, Serializer};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 
 use crate::peer::PeerAuth;
 use crate::{AuthorizationSource, Credentials};
@@ -76,7 +78,8 @@ impl Identity {
             stream = credentials.transport.connect(stream, callee).await?;
         }
         send(&mut stream, &Hello { cluster: self.cluster() }.encode()).await?;
-        self.check_hello(&receive(&mut stream).await?).map(|()| stream)
+        let theirs = receive(&mut stream).await?;
+        self.check_hello(&theirs, stream)
     }
 
     /// Answers a handshake. The caller speaks first, so one port can serve TLS, plain calls and HTTP.
@@ -105,13 +108,19 @@ impl Identity {
             return Err(io::Error::other("the caller doesn't use TLS"));
         }
         send(&mut stream, &Hello { cluster: self.cluster() }.encode()).await?;
-        self.check_hello(&theirs).map(|()| (stream, auth, Protocol::Tallyfs))
+        Ok((self.check_hello(&theirs, stream)?, auth, Protocol::Tallyfs))
     }
 
-    fn check_hello(&self, theirs: &[u8; Hello::BYTES]) -> io::Result<()> {
+    fn check_hello(&self, theirs: &[u8; Hello::BYTES], stream: Stream) -> io::Result<Stream> {
         match Hello::decode(theirs).map_err(io::Error::other)?.cluster {
-            Some(cluster) if self.learns_cluster || self.cluster().is_some() => self.join(cluster),
-            _ => Ok(()),
+            Some(cluster) if self.learns_cluster || self.cluster().is_some() => {
+                self.join(cluster).map(|()| stream)
+            }
+            Some(theirs) => {
+                let reader = UncheckedReader { reader: stream.reader, ours: self.clone(), theirs };
+                Ok(Stream { reader: Box::new(reader), writer: stream.writer })
+            }
+            None => Ok(stream),
         }
     }
 
@@ -136,6 +145,23 @@ impl Identity {
 impl std::fmt::Debug for Identity {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("Identity").field("cluster", &self.cluster()).finish_non_exhaustive()
+    }
+}
+
+/// Reads a connection that was opened before this node had a cluster. It fails once the node has joined another than
+/// its peer's, as the handshake would have.
+struct UncheckedReader {
+    reader: ReadHalf,
+    ours: Identity,
+    theirs: ClusterId,
+}
+
+impl AsyncRead for UncheckedReader {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if self.ours.cluster().is_some() {
+            self.ours.join(self.theirs)?;
+        }
+        Pin::new(&mut self.reader).poll_read(cx, buffer)
     }
 }
 

@@ -57,8 +57,9 @@ impl RaftLogStorage<Types> for LogStore {
         self.0.save_vote((*vote).into()).await
     }
 
-    /// The commit index is kept in memory only. A restarted member learns it again from the leader.
+    /// Raft is never given this back. A restarted member learns the commit index again from the leader.
     async fn save_committed(&mut self, committed: Option<LogIdOf<Types>>) -> io::Result<()> {
+        self.0.log.note_committed(committed.map(Into::into));
         self.0.quorum_replies.lock().committed = committed.map(|id| id.index);
         Ok(())
     }

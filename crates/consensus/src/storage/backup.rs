@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
-use protocol::{Addr, ClusterId};
+use protocol::{Addr, ClusterId, LogIndex};
 use runtime::disk::{self, File, Mode};
 use serde::de::DeserializeOwned;
 
@@ -14,7 +14,7 @@ use super::{
     Directory, FORMAT_VERSION, MemberIdentity, Part, Snapshot, Storage, StorageError, pieces, slices,
 };
 use crate::membership::{MemberIds, Membership};
-use crate::raft_types::{Ballot, Content, EntryId, LoggedMembership, RaftId, SnapshotMeta, Vote};
+use crate::raft_types::{Ballot, Content, Generation, LoggedMembership, RaftId, SnapshotMeta, Vote};
 use crate::{Config, StateMachine};
 
 const MAGIC: [u8; 8] = *b"TLFSBKUP";
@@ -26,10 +26,35 @@ pub struct Backup<M> {
     pub machine: M,
 }
 
+/// What the start of a backup file says of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BackupHeader {
+    pub cluster: ClusterId,
+    /// How far the cluster's history had come, by a count that a restore never takes back.
+    pub index: LogIndex,
+}
+
+impl BackupHeader {
+    async fn read(file: &dyn File, address: &mut BlockAddress) -> Result<Self, StorageError> {
+        match read_block(file, &mut address.clone()).await {
+            Ok((MAGIC, FORMAT_VERSION)) => {}
+            Ok((MAGIC, version)) => return Err(StorageError::Version(version)),
+            Err(StorageError::Io(error)) => return Err(error.into()),
+            _ => return Err(StorageError::Damaged("it isn't a backup, or its start is damaged".to_owned())),
+        }
+        let (_, _, cluster, index): ([u8; 8], u16, _, _) = read_block(file, address).await?;
+        Ok(Self { cluster, index })
+    }
+
+    pub(crate) async fn read_file(path: &Path) -> Result<Self, StorageError> {
+        Self::read(&*disk::open(path, Mode::Read).await?, &mut BlockAddress::default()).await
+    }
+}
+
 impl<M: StateMachine> Backup<M> {
     /// The file's contents: a header, the machine's parts, and an empty piece to show that there are no more.
-    pub fn blocks(&self) -> impl Iterator<Item = Bytes> + Send {
-        let header = block::encode(BlockAddress::default(), &(MAGIC, FORMAT_VERSION, self.cluster));
+    pub fn blocks(&self, index: LogIndex) -> impl Iterator<Item = Bytes> + Send {
+        let header = block::encode(BlockAddress::default(), &(MAGIC, FORMAT_VERSION, self.cluster, index));
         let mut address = BlockAddress::default().after(header.len());
         let pieces = pieces(self.machine.parts(None), PIECE_BYTES).chain([Vec::new()]);
         std::iter::once(header).chain(pieces.flat_map(move |piece| {
@@ -39,20 +64,9 @@ impl<M: StateMachine> Backup<M> {
         }))
     }
 
-    /// Whether the file begins as a backup does, of any version.
-    pub async fn is_in_file(path: &Path) -> bool {
-        let Ok(file) = disk::open(path, Mode::Read).await else { return false };
-        matches!(read_block(&*file, &mut BlockAddress::default()).await, Ok(MAGIC))
-    }
-
     pub(crate) async fn read_file(path: &Path) -> Result<Self, StorageError> {
         let (file, mut address) = (disk::open(path, Mode::Read).await?, BlockAddress::default());
-        let cluster = match read_block(&*file, &mut address).await {
-            Ok((MAGIC, FORMAT_VERSION, cluster)) => cluster,
-            Ok((MAGIC, version, _)) => return Err(StorageError::Version(version)),
-            Err(StorageError::Io(error)) => return Err(error.into()),
-            _ => return Err(StorageError::Damaged("it isn't a backup, or its start is damaged".to_owned())),
-        };
+        let BackupHeader { cluster, .. } = BackupHeader::read(&*file, &mut address).await?;
         let mut machine = M::default();
         while let piece @ [_, ..] = &read_block::<Vec<Part>>(&*file, &mut address).await?[..] {
             for Part { id, bytes } in piece {
@@ -78,7 +92,7 @@ impl<M: StateMachine> Backup<M> {
                 let index = entry.id.index;
                 let command = postcard::from_bytes(&bytes)
                     .map_err(|_| StorageError::Damaged(format!("can't understand its log entry {index}")))?;
-                machine.apply(protocol::LogIndex(index), command);
+                machine.apply(LogIndex(index), command);
             }
         }
         Ok(Self { cluster: identity.cluster, machine })
@@ -87,8 +101,7 @@ impl<M: StateMachine> Backup<M> {
     /// Writes the backup into a blank directory, as that of a cluster's only voter. It will admit `members` as it would
     /// wiped ones.
     ///
-    /// The term is the time in seconds, far beyond any that elections reach. So members of the old group that hear
-    /// of this one take it for the newer, and elect nobody (S18).
+    /// The term is the time in seconds, so that a later restore has a later [`Generation`].
     pub(crate) async fn write_directory(
         self,
         directory: &Arc<Directory>,
@@ -101,7 +114,8 @@ impl<M: StateMachine> Backup<M> {
             return Err(StorageError::Damaged("it holds a coordinator's data; give an empty one".to_owned()));
         }
         let term = runtime::wall_time().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let first = EntryId { ballot: Ballot { term, candidate: id }, index: 1 };
+        let generation = Generation(Some(Ballot { term, candidate: id }));
+        let first = generation.first_entry().expect("it is a restore's generation");
         let id_at = |member: &Addr| if member == addr { id } else { RaftId::draw() };
         let membership = Membership {
             voter_sets: vec![MemberIds::from([id])],
@@ -113,8 +127,13 @@ impl<M: StateMachine> Backup<M> {
         };
         snapshots.save(Snapshot { meta, machine: self.machine }).await?;
         log.save_vote(Vote { ballot: first.ballot, won: false }).await?;
-        let identity =
-            MemberIdentity { cluster: self.cluster, id, addr: addr.clone(), peers: members.to_vec() };
+        let identity = MemberIdentity {
+            cluster: self.cluster,
+            generation,
+            id,
+            addr: addr.clone(),
+            peers: members.to_vec(),
+        };
         Ok(directory.write_identity(&identity).await?)
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::StorageError;
 use super::block::{self, BlockAddress};
 use crate::StartError;
-use crate::raft_types::RaftId;
+use crate::raft_types::{Generation, RaftId};
 
 /// The format version, which covers every file in the directory.
 pub const FORMAT_VERSION: u16 = 5;
@@ -41,6 +41,7 @@ pub struct MemberIdentity {
     pub addr: Addr,
     /// The members when this one joined, for as long as its log names none.
     pub peers: Vec<Addr>,
+    pub generation: Generation,
 }
 
 /// A data directory, locked for as long as anything that could write to it holds this.

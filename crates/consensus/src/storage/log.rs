@@ -10,8 +10,10 @@ use parking_lot::Mutex;
 use runtime::Task;
 use tokio::sync::{SetOnce, mpsc, oneshot};
 
-use super::segments::{Change, Extents, Segments};
+use super::group::{Change, Group};
+use super::segments::{Extents, Segments};
 use super::{Directory, StorageError};
+use crate::membership::Membership;
 use crate::raft_types::{Content, Entry, EntryId, LoggedMembership, RaftId, SnapshotMeta, Vote};
 
 /// With this many writes waiting, the member stalls rather than grow, and another takes over if it leads.
@@ -32,6 +34,8 @@ struct Write {
     changes: Vec<Change>,
     /// The changes restate the whole log.
     starts_over: bool,
+    /// No other member will hold the changes.
+    is_only_copy: bool,
     when_synced: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
@@ -39,6 +43,9 @@ struct Write {
 struct Contents {
     vote: Option<Vote>,
     purged: Option<EntryId>,
+    /// The newest entry that is known to be committed, and the newest that the disk has been told of.
+    committed: Option<EntryId>,
+    committed_saved: Option<EntryId>,
     entries: BTreeMap<u64, Entry>,
     /// The size of `entries`.
     bytes: u64,
@@ -52,6 +59,7 @@ impl Contents {
     fn apply(&mut self, change: Change) {
         match change {
             Change::Vote(vote) => self.vote = Some(vote),
+            Change::Committed(id) => (self.committed, self.committed_saved) = (Some(id), Some(id)),
             Change::Append(entry) => {
                 if matches!(entry.content, Content::Membership(_)) {
                     self.membership_indices.insert(entry.id.index);
@@ -75,8 +83,32 @@ impl Contents {
         }
     }
 
+    fn membership(&self) -> Option<(EntryId, &Membership)> {
+        let logged = self.membership_indices.last().map(|index| match &self.entries[index] {
+            Entry { id, content: Content::Membership(membership) } => (*id, membership),
+            other => unreachable!("{other:?} is not a membership"),
+        });
+        let in_snapshot = self.snapshot.membership.as_ref().map(|logged| (logged.since, &logged.membership));
+        logged.into_iter().chain(in_snapshot).max_by_key(|(since, _)| *since)
+    }
+
+    fn has_one_member(&self) -> bool {
+        self.membership().is_some_and(|(_, membership)| membership.members.len() == 1)
+    }
+
     fn subtract(&mut self, removed: impl IntoIterator<Item = Entry>) {
         self.bytes -= removed.into_iter().map(|entry| entry.bytes()).sum::<u64>();
+    }
+
+    /// Whether a log that holds `theirs` must lack an entry that is known to be committed.
+    fn contradicts(&self, theirs: EntryId) -> bool {
+        let Some(committed) = self.committed.max(self.snapshot.last) else { return false };
+        let ours = |index| self.entries.get(&index).map(|entry| entry.id);
+        let is_replaced =
+            ours(committed.index) == Some(committed) && ours(theirs.index).is_some_and(|id| id != theirs);
+        // Ballots never fall along a log.
+        (theirs.index <= committed.index && (theirs.ballot > committed.ballot || is_replaced))
+            || (theirs.index >= committed.index && theirs.ballot < committed.ballot)
     }
 
     fn is_unbroken(&self) -> bool {
@@ -130,6 +162,20 @@ impl Log {
         self.contents.lock().snapshot = meta;
     }
 
+    /// This reaches the disk with the next write or [`sync`](Self::sync).
+    pub fn note_committed(&self, id: Option<EntryId>) {
+        let mut contents = self.contents.lock();
+        contents.committed = contents.committed.max(id);
+    }
+
+    /// Whether a leader whose log holds `theirs` lacks a committed entry. Raft rules that out for any leader that this
+    /// member would follow, unless most of the members have gone back to older data (S17).
+    pub fn is_lacked_by(&self, leader: Vote, theirs: impl IntoIterator<Item = EntryId>) -> bool {
+        let contents = self.contents.lock();
+        contents.vote.is_none_or(|ours| ours.ballot <= leader.ballot)
+            && theirs.into_iter().any(|id| contents.contradicts(id))
+    }
+
     pub fn vote(&self) -> Option<Vote> {
         self.contents.lock().vote
     }
@@ -155,13 +201,9 @@ impl Log {
     /// The membership in force, which in Raft is the newest, committed or not.
     pub fn membership(&self) -> Option<LoggedMembership> {
         let contents = self.contents.lock();
-        let logged = contents.membership_indices.last().map(|index| match &contents.entries[index] {
-            Entry { id, content: Content::Membership(membership) } => {
-                LoggedMembership { since: *id, membership: membership.clone() }
-            }
-            other => unreachable!("{other:?} is not a membership"),
-        });
-        logged.into_iter().chain(contents.snapshot.membership.clone()).max_by_key(|logged| logged.since)
+        contents
+            .membership()
+            .map(|(since, membership)| LoggedMembership { since, membership: membership.clone() })
     }
 
     /// Stops after the entry that reaches `enough_bytes`.
@@ -265,19 +307,32 @@ impl Log {
             permit.send(Write {
                 changes,
                 starts_over: true,
+                is_only_copy: contents.has_one_member(),
                 when_synced: Box::new(|outcome| drop(tell.send(outcome))),
             });
         }
         synced.await.map_err(closed)?
     }
 
-    async fn write(&self, changes: Vec<Change>, when_synced: impl FnOnce(io::Result<()>) + Send + 'static) {
+    async fn write(
+        &self,
+        mut changes: Vec<Change>,
+        when_synced: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) {
         let Ok(permit) = self.writes.reserve().await else {
             return when_synced(Err(closed(())));
         };
         let mut contents = self.contents.lock();
+        if contents.committed > contents.committed_saved {
+            changes.extend(contents.committed.map(Change::Committed));
+        }
         changes.iter().for_each(|change| contents.apply(change.clone()));
-        permit.send(Write { changes, starts_over: false, when_synced: Box::new(when_synced) });
+        permit.send(Write {
+            changes,
+            starts_over: false,
+            is_only_copy: contents.has_one_member(),
+            when_synced: Box::new(when_synced),
+        });
     }
 }
 
@@ -293,18 +348,20 @@ async fn write_behind(
     while let Some(first) = queue.recv().await {
         let (mut changes, mut waiting, mut bytes) = (Vec::new(), Vec::new(), 0);
         let (mut next, mut starts_over) = (Some(first), false);
+        let mut is_mirrored = false;
         while let Some(write) = next {
             bytes += write.changes.iter().map(appended_bytes).sum::<u64>();
             changes.extend(write.changes);
             starts_over |= write.starts_over;
+            is_mirrored |= write.is_only_copy;
             waiting.push(write.when_synced);
             next = if bytes < GROUP_BYTES { queue.try_recv().ok() } else { None };
         }
         let writing = health.is_ok() && !changes.is_empty();
         if writing {
             let began = runtime::now();
-            health =
-                if starts_over { segments.start_over(changes).await } else { segments.write(changes).await };
+            let group = Group { changes, is_mirrored };
+            health = if starts_over { segments.start_over(group).await } else { segments.write(group).await };
             let mut average = sync_time.lock();
             *average = (*average * 7 + began.elapsed()) / 8;
         }

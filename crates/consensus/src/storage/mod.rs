@@ -3,6 +3,7 @@
 mod backup;
 mod block;
 mod directory;
+mod group;
 mod layer;
 mod log;
 mod scrub;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 use runtime::Task;
 
-pub use self::backup::Backup;
+pub use self::backup::{Backup, BackupHeader};
 pub use self::directory::{Directory, FORMAT_VERSION, MemberIdentity};
 pub use self::layer::{Layer, LayerWriter, Part, pieces, slices};
 pub use self::log::Log;

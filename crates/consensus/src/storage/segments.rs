@@ -1,4 +1,4 @@
-//! The log on disk: a run of files, in which each group commit is one block.
+//! The log on disk: a run of files, each a sequence of [`Group`]s.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -6,23 +6,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use runtime::disk::{self, File, Mode};
-use serde::{Deserialize, Serialize};
 
 use super::StorageError;
-use super::block::{self, BlockAddress};
+use super::block::BlockAddress;
 use super::directory::{Directory, SEGMENT};
-use crate::raft_types::{Entry, EntryId, RaftId, Vote};
-
-/// One change to the log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Change {
-    Vote(Vote),
-    Append(Entry),
-    /// Drops the entries from this index on.
-    Truncate(u64),
-    /// Drops the entries up to and including this one, which a snapshot covers.
-    Purge(EntryId),
-}
+use super::group::{Change, Group, first_sound_block};
+use crate::raft_types::{EntryId, RaftId, Vote};
 
 struct Segment {
     number: u64,
@@ -43,6 +32,7 @@ pub struct Segments {
     /// Each segment begins by restating these, so that those before it can go.
     vote: Option<Vote>,
     purged: Option<EntryId>,
+    committed: Option<EntryId>,
 }
 
 impl Segments {
@@ -63,6 +53,7 @@ impl Segments {
             open: None,
             vote: None,
             purged: None,
+            committed: None,
         };
         for &number in &numbers {
             this.segments.push_back(Segment { number, highest_index: None });
@@ -74,9 +65,9 @@ impl Segments {
         Ok(this)
     }
 
-    /// A block is written only once the one before it is synced, so only the very last can be torn.
+    /// A group is written only once the one before it is synced, so only the very last can be torn.
     ///
-    /// Rot in that last block looks the same. It leaves the member as an old image would, which S18 allows for.
+    /// Rot in that last group looks the same, unless it is mirrored. It leaves the member as an old image would, which S18 allows for.
     async fn recover(&self, number: u64, is_last: bool) -> Result<Vec<Change>, StorageError> {
         let file = disk::open(&self.directory.numbered(SEGMENT, number), Mode::Update).await?;
         if is_last {
@@ -86,55 +77,60 @@ impl Segments {
         }
         let bytes = file.read_at(0, file.length().await? as usize).await?;
         let start = BlockAddress::start_of(self.member, number);
-        let (mut changes, mut last_block, mut end) = (Vec::new(), 0, 0);
-        while let Some((batch, size)) = block::decode::<Vec<Change>>(start.after(end), &bytes[end..]) {
-            changes.extend(batch);
-            (last_block, end) = (end, end + size);
+        let (mut groups, mut last_group, mut end) = (Vec::new(), 0, 0);
+        while let Some((group, size)) =
+            bytes.get(end..).and_then(|rest| Group::decode(start.after(end), rest))
+        {
+            groups.push(group);
+            (last_group, end) = (end, end + size);
         }
         if end < bytes.len() {
-            if !is_last
-                || (end + 1..bytes.len()).any(|at| block::body(start.after(at), &bytes[at..]).is_some())
-            {
+            if !is_last || first_sound_block(start.after(end), &bytes[end..]).is_some() {
                 return Err(StorageError::Damaged(format!("log segment {number} is damaged at byte {end}")));
             }
             runtime::cover("a coordinator's log has a torn tail");
         }
         if is_last {
-            // After a failed sync, even the file's length may be only in memory. Writing again makes it all dirty.
-            file.write_at(last_block as u64, vec![bytes.slice(last_block..end)]).await?;
+            // After a failed sync, even the file's length may be only in memory. Writing again makes it all dirty, and
+            // mends a mirrored group that has only one sound block.
+            if let Some(group) = groups.last() {
+                file.write_at(last_group as u64, group.encode(start.after(last_group))).await?;
+            }
             file.set_length(end as u64).await?;
             file.sync().await?;
         }
         self.extents.lock().insert(number, end as u64);
-        Ok(changes)
+        Ok(groups.into_iter().flat_map(|group| group.changes).collect())
     }
 
     /// Returns once the changes are durable. After a failure it must not be called again.
-    pub async fn write(&mut self, mut changes: Vec<Change>) -> io::Result<()> {
+    pub async fn write(&mut self, mut group: Group) -> io::Result<()> {
         let (file, address) = match self.open.take() {
             Some((file, address)) if address.position < self.segment_bytes => (file, address),
             _ => {
-                changes.splice(
-                    ..0,
-                    self.vote.map(Change::Vote).into_iter().chain(self.purged.map(Change::Purge)),
-                );
+                let restated = [
+                    self.vote.map(Change::Vote),
+                    self.purged.map(Change::Purge),
+                    self.committed.map(Change::Committed),
+                ];
+                group.changes.splice(..0, restated.into_iter().flatten());
                 self.begin_segment().await?
             }
         };
-        let block = block::encode(address, &changes);
-        let next = address.after(block.len());
-        file.write_at(address.position, vec![block]).await?;
+        let blocks = group.encode(address);
+        let next = address.after(blocks.iter().map(|block| block.len()).sum());
+        file.write_at(address.position, blocks).await?;
         file.sync().await?;
         self.extents.lock().insert(next.file, next.position);
         self.open = Some((file, next));
-        changes.iter().for_each(|change| self.note(change));
+        group.changes.iter().for_each(|change| self.note(change));
         Ok(())
     }
 
-    /// Begins a segment with `changes`, which restate the whole log, and removes all the others.
-    pub async fn start_over(&mut self, changes: Vec<Change>) -> io::Result<()> {
+    /// Begins a segment with `group`, which restates the whole log, and removes all the others.
+    pub async fn start_over(&mut self, group: Group) -> io::Result<()> {
         self.open = None;
-        self.write(changes).await?;
+        self.write(group).await?;
         while self.segments.len() > 1 {
             self.remove_first().await?;
         }
@@ -155,6 +151,7 @@ impl Segments {
             Change::Vote(vote) => self.vote = Some(*vote),
             Change::Append(entry) => segment.highest_index = segment.highest_index.max(Some(entry.id.index)),
             Change::Truncate(_) => {}
+            Change::Committed(id) => self.committed = Some(*id),
             Change::Purge(id) => self.purged = Some(*id),
         }
     }

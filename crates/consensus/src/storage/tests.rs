@@ -65,8 +65,13 @@ async fn open() -> Result<Storage<Slots>, StartError> {
     let config = Config { segment_bytes: 1000, piece_bytes: 3000, ..Config::default() };
     let directory = Directory::lock(Path::new("/data")).await?;
     let storage = Storage::open(&directory, &config).await?;
-    let identity =
-        MemberIdentity { cluster: ClusterId(1), id: storage.id, addr: "a:1".into(), peers: Vec::new() };
+    let identity = MemberIdentity {
+        cluster: ClusterId(1),
+        generation: Default::default(),
+        id: storage.id,
+        addr: "a:1".into(),
+        peers: Vec::new(),
+    };
     directory.write_identity(&identity).await.unwrap();
     Ok(storage)
 }

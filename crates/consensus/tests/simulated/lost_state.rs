@@ -48,7 +48,7 @@ fn a_part_that_is_longer_than_any_message_is_stored_sent_and_backed_up() {
         assert!(wiped.state() == leader.state());
 
         let backup = Backup { cluster: ClusterId(1), machine: leader.state().unwrap() };
-        assert!(backup.blocks().all(|block| block.len() < MAX_MESSAGE_BYTES));
+        assert!(backup.blocks(Default::default()).all(|block| block.len() < MAX_MESSAGE_BYTES));
     });
 }
 
@@ -467,5 +467,25 @@ fn a_failed_sync_stops_the_member() {
         failing.machine.crash();
         cluster.start(&failing);
         cluster.converge().await;
+    });
+}
+
+#[test]
+fn a_lone_member_keeps_its_last_command_through_rot_in_any_byte_of_its_log() {
+    sim_runtime::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 1).await;
+        cluster.commit(2).await;
+        let (machine, segment) = (&cluster.nodes[0].machine, "/data/log-000000000001");
+        let confirmed = cluster.nodes[0].state();
+        machine.cut_power();
+        let (image, files) = (machine.disk().image(), machine.disk().files());
+        let (_, length) = files.iter().find(|(path, _)| path.ends_with(segment)).unwrap();
+        for position in 0..*length {
+            machine.disk().restore(&image);
+            assert!(machine.disk().rot(segment, position));
+            cluster.start_all();
+            assert!(cluster.leader().await.state() == confirmed, "rot at byte {position} of {length}");
+            machine.cut_power();
+        }
     });
 }

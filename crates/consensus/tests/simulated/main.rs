@@ -4,5 +4,6 @@ mod cluster;
 mod elections;
 mod lost_state;
 mod membership;
+mod other_histories;
 mod seeds;
 mod test_machine;

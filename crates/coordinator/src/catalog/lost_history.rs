@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use protocol::messages::recovery::{CatalogInfo, LOST_VERSIONS_MIN};
 use protocol::messages::width::MAX_SUCCESSORS;
-use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, Incarnation, LeaseId, LogIndex, Refusal, Version};
+use protocol::{ChunkIndex, FileId, Handle, Incarnation, LeaseId, LogIndex, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::grants::GRANT_COUNTER_MAX;
@@ -103,9 +103,9 @@ impl Catalog {
     }
 
     /// Has a lease sealed from whatever its disks still hold. Its servers may have seen it sealed and forgotten it,
-    /// so none counts as a live replica (S10), and its chunks may have been trimmed, so no commit mark holds.
+    /// so none counts as a live replica (S10). Its commit mark still holds: disks that fall short of it leave the
+    /// lease unsealed, with an alarm, since nothing says whether its chunks were trimmed or only moved.
     fn abandon_lease(&mut self, id: LeaseId, limit: Option<ChunkIndex>) {
-        let chunk_size = self.chunk_size();
         let grant = Arc::make_mut(&mut self.leases[&id]);
         self.indices.remove_lease(&grant.lease);
         for (placeholder, replica) in (0..).map(Incarnation).zip(&mut grant.lease.replicas) {
@@ -113,8 +113,6 @@ impl Catalog {
         }
         grant.lease.limit = limit.unwrap_or(grant.lease.limit);
         grant.stage = Stage::Skipped;
-        (grant.commit, grant.open_chunk) =
-            (chunk_size.start_of(grant.lease.unrecorded), ChunkDigest::default());
         self.indices.insert_lease(grant);
         self.index_leases_of(id.file);
     }

@@ -27,18 +27,28 @@ pub(super) struct BackupStream {
 impl Leader {
     pub async fn begin_backup(self: Arc<Self>, begin: BeginBackup) -> Result<CatalogInfo, Refusal> {
         self.confirm().await?;
+        self.await_commit_marks().await;
+        self.confirm().await?;
         let backup = Backup { cluster: self.cluster(), machine: self.read(Catalog::clone) };
         let (info, (sender, blocks)) = (backup.machine.info(), mpsc::channel(1));
         *self.backup.lock().await =
             Some(BackupStream { nonce: begin.nonce, blocks, sent_count: 0, last: None });
         self.spawn(async move {
-            for block in backup.blocks().map(Some).chain([None]) {
+            for block in backup.blocks(backup.machine.info().index).map(Some).chain([None]) {
                 if runtime::timeout(READER_TIMEOUT, sender.send(block)).await != Ok(Ok(())) {
                     return;
                 }
             }
         });
         Ok(info)
+    }
+
+    /// Gives each primary time to have its commit mark recorded. The marks are all that can tell a restored catalog
+    /// that a lease's disks no longer hold what was acknowledged before the backup.
+    async fn await_commit_marks(&self) {
+        if self.read(|catalog| catalog.leases().next().is_some()) {
+            runtime::sleep(self.config.heartbeat_interval * 3 / 2 + self.config.progress_interval).await;
+        }
     }
 
     pub async fn read_backup(self: Arc<Self>, read: ReadBackup) -> Result<Option<Bytes>, Refusal> {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Addr, LogIndex, Nonce};
 
 requests! {
-    702: BeginBackup => CatalogInfo, |_| Operator, once nonce;
+    702: BeginBackup => CatalogInfo, |_| Operator, waits Duration::from_secs(2), once nonce;
     703: ReadBackup => Option<Bytes>, |_| Operator, waits Duration::from_secs(5), repeatable "it changes nothing in the catalog";
     704: GetLoss => Option<Loss>, |_| Observer, repeatable "it changes nothing";
     705: AcceptLoss => (), |_| Operator, waits Duration::from_secs(15), repeatable "it does nothing unless the leader has stopped for a loss";

@@ -94,3 +94,22 @@ fn a_caller_that_stalls_in_its_hello_or_its_payload_is_cut_off() {
         world.machine("node").run(stalling).await;
     });
 }
+
+#[test]
+fn a_connection_to_a_blank_node_lasts_only_if_the_node_joins_the_callers_cluster() {
+    for joined in [CLUSTER, ClusterId(2)] {
+        sim_runtime::run(0, async move |world| {
+            let calling = async move {
+                let (identity, mut router) = (Identity::default(), tallyfs_rpc::Router::default());
+                router.call(&std::sync::Arc::new(()), async |_, Echo(number)| Ok(number));
+                let listener = runtime::net::listen("node:1").await.unwrap();
+                runtime::spawn(tallyfs_rpc::serve(listener, identity.clone(), router));
+                let connection = Connection::open("node:1".into(), member_of(CLUSTER));
+                connection.call(&Echo(1), TIMEOUT).await.unwrap();
+                identity.join(joined).unwrap();
+                assert_eq!(connection.call(&Echo(2), TIMEOUT).await.is_ok(), joined == CLUSTER);
+            };
+            world.machine("node").run(calling).await;
+        });
+    }
+}

@@ -61,7 +61,8 @@ static WRITTEN: LazyLock<Written> = LazyLock::new(|| {
         directory.write().await;
         let transcript = Backup::<Transcript>::read(DATA.as_ref()).await.unwrap().machine;
         let backup = Backup::<Catalog>::read(DATA.as_ref()).await.unwrap();
-        let file = Files(vec![(BACKUP.into(), backup.blocks().flatten().collect())]);
+        let file =
+            Files(vec![(BACKUP.into(), backup.blocks(backup.machine.info().index).flatten().collect())]);
         Written { directory, member, transcript, backup: file, catalog: backup.machine }
     })
 });

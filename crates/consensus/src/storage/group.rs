@@ -1,0 +1,62 @@
+//! One group commit of the log, as a block or as two that are copies of each other.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::block::{self, BlockAddress};
+use crate::raft_types::{Entry, EntryId, Vote};
+
+/// One change to the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Vote(Vote),
+    Append(Entry),
+    /// Drops the entries from this index on.
+    Truncate(u64),
+    /// Drops the entries up to and including this one, which a snapshot covers.
+    Purge(EntryId),
+    /// This entry is known to be committed.
+    Committed(EntryId),
+}
+
+pub struct Group {
+    pub changes: Vec<Change>,
+    /// It is written twice. Rot in the log's last block looks like a torn write, and a cluster's only member has nobody
+    /// to bring back what it cuts off.
+    pub is_mirrored: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum BlockKind {
+    Single,
+    Original,
+    /// It follows its original, and is of the same size.
+    Mirror,
+}
+
+impl Group {
+    pub fn encode(&self, address: BlockAddress) -> Vec<Bytes> {
+        if !self.is_mirrored {
+            return vec![block::encode(address, &(BlockKind::Single, &self.changes))];
+        }
+        let original = block::encode(address, &(BlockKind::Original, &self.changes));
+        let mirror = block::encode(address.after(original.len()), &(BlockKind::Mirror, &self.changes));
+        vec![original, mirror]
+    }
+
+    /// The group that `bytes` starts with, if one of its blocks is sound, and the size that it has when whole.
+    pub fn decode(address: BlockAddress, bytes: &[u8]) -> Option<(Self, usize)> {
+        let at = first_sound_block(address, bytes)?;
+        let ((kind, changes), size) = block::decode(address.after(at), &bytes[at..])?;
+        match kind {
+            BlockKind::Single if at == 0 => Some((Self { changes, is_mirrored: false }, size)),
+            BlockKind::Original if at == 0 => Some((Self { changes, is_mirrored: true }, 2 * size)),
+            BlockKind::Mirror if at == size => Some((Self { changes, is_mirrored: true }, 2 * size)),
+            _ => None,
+        }
+    }
+}
+
+pub fn first_sound_block(address: BlockAddress, bytes: &[u8]) -> Option<usize> {
+    (0..bytes.len()).find(|at| block::body(address.after(*at), &bytes[*at..]).is_some())
+}

@@ -1,0 +1,28 @@
+# L11: `backup` replaced another cluster's backup, a link or a device
+
+## How it showed
+
+After every coordinator was wiped and `init` was run again, the timer replaced the only backup with one of an empty cluster. `backup` also replaced a symbolic link or a pipe with a regular file.
+
+## Cause
+
+The command checked only that the file was empty or began with a backup's magic number.
+
+## Fix
+
+The target must be missing, an empty regular file, or a backup of the same cluster in the same format. Its log index must be no higher than the new backup's, since coordinators on old images would otherwise replace a newer backup.
+The check is made again just before the rename.
+
+## Test
+
+```sh
+python -m pytest testing/interop -k "backup_timer or not_a_regular_file or replace_a_newer_one"
+```
+
+## Cost
+
+A backup's header has the log index. A backup through a symbolic link is refused, and so is one over a backup in an older format.
+
+## What is left
+
+Coordinators on old images can replace the newer backup once their own log index has passed it.

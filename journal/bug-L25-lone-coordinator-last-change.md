@@ -1,0 +1,29 @@
+# L25: A lone coordinator dropped its last change after one flipped bit
+
+## How it showed
+
+After a `mkdir`, the only coordinator was killed, and a bit in its log's last block was flipped. It started without the directory, and logged nothing.
+
+## Cause
+
+Rot in the last block looks like a torn write, so the block was cut off. With several members the others bring it back (S18). A lone member has no others.
+
+## Fix
+
+A cluster's only member writes each group twice, in one write and under one sync. A start uses whichever block is sound, anywhere in the log, and the other is written again. Only a group with no sound block counts as torn.
+
+## Test
+
+```sh
+cargo test --workspace --test simulated a_lone_member_keeps
+```
+
+It rots each byte of the log in turn.
+
+## Cost
+
+Each block of the log has one byte more. A lone coordinator's log takes twice the space. Speed was not measured.
+
+## What is left
+
+The two blocks are adjacent. A disk that silently loses a whole sector, or a whole write, can take both, which leaves the member as an old image would (S19).
