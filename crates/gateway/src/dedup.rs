@@ -126,7 +126,7 @@ impl DedupCache {
 
 #[cfg(test)]
 mod tests {
-    use protocol::TokenId;
+    use protocol::Fingerprint;
 
     use super::*;
 
@@ -135,7 +135,7 @@ mod tests {
         let dedup = DedupCache::new(&Config { dedup_bytes: 10 * ENTRY_BYTES, ..Config::default() });
         let outcome = |token, sequence| {
             dedup.outcome(
-                Some(TokenId(token)),
+                Some(Fingerprint::of(&[token])),
                 FileId(1),
                 &Label { producer: vec![1], sequence: Some(sequence) },
                 &[],

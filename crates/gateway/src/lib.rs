@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::StatusCode;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn_with_state, map_response};
 use axum::routing::get;
 use monitor::AllowedHosts;
 use parking_lot::Mutex;
@@ -127,11 +127,13 @@ impl Shared {
 
 fn routes(shared: Arc<Shared>) -> Router {
     let lost = async || Failure::new(StatusCode::NOT_FOUND, "there is nothing here; try /v1/files/PATH");
-    Router::new()
+    let is_encrypted = shared.certificate.is_some();
+    let routes = Router::new()
         .route("/v1/files/{*path}", get(read::handle).post(append::handle))
         .route_layer(from_fn_with_state(shared.clone(), metrics::count))
         .route("/metrics", get(metrics::handle))
         .route("/health", get(async |_: Parameters<NoParameters>| "ok\n"))
         .fallback(lost)
-        .with_state(shared)
+        .with_state(shared);
+    if is_encrypted { routes.layer(map_response(failure::ask_for_token)) } else { routes }
 }

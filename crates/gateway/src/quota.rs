@@ -7,13 +7,15 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use protocol::TokenId;
+use protocol::Fingerprint;
 use rustc_hash::FxHashMap;
 
 use crate::failure::Failure;
 
-/// Whose request it is. Requests without a token can't be told apart, and so have no share but the whole.
-pub type Owner = Option<TokenId>;
+/// Whose request it is: the hash of its whole token. The id wouldn't do, since it is no secret, and a gateway without
+/// credentials takes tokens of any authority. Requests without a token can't be told apart, and so have no share but
+/// the whole.
+pub type Owner = Option<Fingerprint>;
 
 pub struct Quota {
     total: usize,

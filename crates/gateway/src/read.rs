@@ -13,7 +13,8 @@ use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use client::{Offset, ReadOptions, Reader, Record, Start, Stop};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
+use runtime::Task;
 use serde::Deserialize;
 
 use crate::Shared;
@@ -147,7 +148,8 @@ pub async fn handle(
     };
     let (reader, warning) = deadline.run("finding where to start", opening).await?;
 
-    let mut pieces = Pieces { shared, reader, format, cursors, _claims: claims };
+    let token_ended = Task::spawn(session.clone().until_token_ends());
+    let mut pieces = Pieces { shared, reader, token_ended, format, cursors, _claims: claims };
     let first = if follow {
         runtime::timeout(FIRST_RECORD_TIMEOUT, pieces.next()).await.unwrap_or(Ok(None))?
     } else {
@@ -168,6 +170,8 @@ pub async fn handle(
 struct Pieces {
     shared: Arc<Shared>,
     reader: Reader,
+    /// A task, since the token must be watched while the client isn't reading, too.
+    token_ended: Task<Failure>,
     format: Format,
     /// Each piece ends with the cursor after it.
     cursors: bool,
@@ -177,9 +181,13 @@ struct Pieces {
 impl Pieces {
     /// Waits for one record, and adds those that have already arrived. Cancelling this loses nothing.
     async fn next(&mut self) -> Result<Option<Vec<u8>>, Failure> {
+        if let Some(failure) = (&mut self.token_ended).now_or_never() {
+            return Err(failure);
+        }
         let first = match self.reader.next_ready() {
             Some(record) => Some(record),
             None => tokio::select! {
+                failure = &mut self.token_ended => return Err(failure),
                 record = self.reader.next() => record?,
                 () = self.shared.until_leaving() => return Err(Failure::unavailable("the gateway is stopping")),
             },

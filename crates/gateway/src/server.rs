@@ -15,7 +15,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use protocol::TokenId;
-use rpc::{ConnectionLimiter, Principal};
+use rpc::{ConnectionLimiter, Principal, Scheduler};
 use runtime::Task;
 use runtime::net::Stream;
 use rustix::net::sockopt;
@@ -82,17 +82,20 @@ impl ConnectionPermit {
 async fn accept(listener: TcpListener, shared: Arc<Shared>, connections: Arc<watch::Sender<()>>) {
     let (routes, limiter) =
         (crate::routes(shared.clone()), ConnectionLimiter::new(shared.config.connections));
+    let scheduler = Scheduler::for_unauthenticated();
     loop {
         match listener.accept().await {
             Ok((socket, peer)) => {
                 let permit = limiter.admit(peer.ip()).await;
                 let (evicted, open) = (permit.evicted(), connections.subscribe());
+                let (scheduler, share) = (scheduler.clone(), permit.watch_share());
                 let permit = ConnectionPermit { permit: Arc::new(Mutex::new(permit)), peer: peer.ip() };
                 let serving = serve(socket, permit, routes.clone(), shared.clone());
-                runtime::spawn(async {
+                runtime::spawn(async move {
+                    let serving = pin!(serving);
                     tokio::select! {
                         biased;
-                        () = serving => {}
+                        () = scheduler.run(share, serving) => {}
                         () = evicted => {}
                     }
                     drop(open);

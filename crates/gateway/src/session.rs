@@ -28,7 +28,7 @@ const NEW_TOKEN_CHECKS_MAX: usize = 64;
 /// Beyond this many tokens, the one that was used longest ago loses its session.
 const KEPT_SESSIONS: usize = 1024;
 /// The cluster judges every request. A token is also checked this often before a body is read, so that one that
-/// has ended can't use up the gateway's memory.
+/// has ended can't use up the gateway's memory, and during a read, which may have fetched far ahead of its client.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A gateway has no rights of its own. Each token gets a client that shows that token.
@@ -40,19 +40,15 @@ pub struct Sessions {
     writers: Mutex<WriterCache<FileWriters>>,
     new_token_checks: Semaphore,
     anonymous: Arc<Session>,
-    by_token: Mutex<FxHashMap<TokenId, Kept>>,
-}
-
-#[derive(Clone)]
-struct Kept {
-    token: Token,
-    session: Arc<Session>,
-    checked: Instant,
+    by_token: Mutex<FxHashMap<Fingerprint, Arc<Session>>>,
 }
 
 pub struct Session {
     pub client: Client,
     pub owner: Owner,
+    token: Option<TokenId>,
+    /// When the cluster was last asked about the token, and found it good.
+    checked: Mutex<Option<Instant>>,
     /// A token's share of [`Config::unpackers`]. Its other bodies wait here, and not ahead of other tokens'.
     pub unpackers: Arc<Semaphore>,
 }
@@ -96,25 +92,19 @@ impl Sessions {
     }
 
     async fn for_token(&self, token: Token) -> Result<Arc<Session>, Failure> {
-        let kept = self.by_token.lock().get(&token.key.id).filter(|kept| kept.token == token).cloned();
-        let (session, _turn) = match kept {
-            Some(kept) if kept.checked.elapsed() < RECHECK_INTERVAL => return Ok(kept.session),
-            Some(kept) => (kept.session, None),
-            None => {
-                let turn = self.new_token_checks.acquire().await.ok();
-                (Session::new(&self.coordinators, &self.config, Some(&token)), turn)
-            }
-        };
-        match session.client.stat("/").await {
-            Ok(_) | Err(Error::Forbidden(_)) => {}
-            Err(error) => return Err(error.into()),
+        let owner = owner_of(&token);
+        let kept = self.by_token.lock().get(&owner).cloned();
+        if let Some(session) = kept {
+            return Ok(session.check_token().await.map(|()| session)?);
         }
-        let (checked, mut all) = (runtime::now(), self.by_token.lock());
-        let kept = all.entry(token.key.id).or_insert(Kept { token, session, checked });
-        kept.checked = checked;
-        let session = kept.session.clone();
+        let _turn = self.new_token_checks.acquire().await.ok();
+        let session = Session::new(&self.coordinators, &self.config, Some(&token));
+        session.check_token().await?;
+        let mut all = self.by_token.lock();
+        let session = all.entry(owner).or_insert(session).clone();
         if all.len() > KEPT_SESSIONS {
-            let oldest = all.iter().min_by_key(|(_, kept)| kept.checked).map(|(id, _)| *id);
+            let oldest =
+                all.iter().min_by_key(|(_, session)| *session.checked.lock()).map(|(owner, _)| *owner);
             all.remove(&oldest.expect("there are many"));
             self.writers.lock().remove_owner(oldest);
         }
@@ -149,6 +139,10 @@ impl Sessions {
     }
 }
 
+fn owner_of(token: &Token) -> Fingerprint {
+    Fingerprint::of(token.reveal().as_bytes())
+}
+
 fn bearer(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(token)
@@ -164,7 +158,7 @@ impl FromRequestParts<Arc<Shared>> for Admitted {
             .extensions
             .get::<ConnectionPermit>()
             .expect("the server adds it")
-            .authenticated(session.owner)?;
+            .authenticated(session.token)?;
         let request_claim = shared.requests.claim(session.owner, 1)?;
         Ok(Self { session, deadline, request_claim })
     }
@@ -180,8 +174,39 @@ impl Session {
         let unpackers = if token.is_some() { config.unpackers.div_ceil(2) } else { config.unpackers };
         Arc::new(Self {
             client,
-            owner: token.map(|token| token.key.id),
+            owner: token.map(owner_of),
+            token: token.map(|token| token.key.id),
+            checked: Mutex::default(),
             unpackers: Arc::new(Semaphore::new(unpackers)),
         })
+    }
+
+    /// Asks the cluster whether the token is good, unless it has only just said so.
+    async fn check_token(&self) -> Result<(), Error> {
+        let asked = runtime::now();
+        if self.checked.lock().is_some_and(|checked| asked < checked + RECHECK_INTERVAL) {
+            return Ok(());
+        }
+        match self.client.stat("/").await {
+            Ok(_) | Err(Error::Forbidden(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let mut checked = self.checked.lock();
+        *checked = checked.max(Some(asked));
+        Ok(())
+    }
+
+    /// Returns once the cluster says that the token has ended. While the coordinators are out of reach, the life of its
+    /// file tokens bounds what it can fetch.
+    pub async fn until_token_ends(self: Arc<Self>) -> Failure {
+        if self.token.is_none() {
+            return std::future::pending().await;
+        }
+        loop {
+            runtime::sleep(RECHECK_INTERVAL / 2).await;
+            if let Err(error @ Error::Unauthenticated(_)) = self.check_token().await {
+                return error.into();
+            }
+        }
     }
 }

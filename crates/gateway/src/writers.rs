@@ -70,7 +70,7 @@ impl<W: Default> WriterCache<W> {
 
 #[cfg(test)]
 mod tests {
-    use protocol::TokenId;
+    use protocol::Fingerprint;
 
     use super::*;
 
@@ -78,7 +78,7 @@ mod tests {
     type Requests = u32;
 
     fn request(cache: &mut WriterCache<Requests>, token: u64, file: u64, now: Instant) -> Requests {
-        let requests = cache.entry(Some(TokenId(token)), FileId(file), now);
+        let requests = cache.entry(Some(Fingerprint::of(&token.to_le_bytes())), FileId(file), now);
         *requests += 1;
         *requests
     }

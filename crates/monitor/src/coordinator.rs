@@ -2,14 +2,19 @@
 
 use std::sync::Arc;
 
-use axum::middleware::from_fn_with_state;
+use axum::Extension;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use protocol::Addr;
 use protocol::messages::admin::ClusterStatus;
 use protocol::messages::housekeeping::RepairInfo;
 use protocol::messages::members::{Condition, Member};
+use protocol::messages::recovery::GetLoss;
 use protocol::stats::{CoordinatorStats, StatsSource};
-use rpc::Identity;
+use protocol::{Addr, Refusal};
+use rpc::{CallError, Identity, Peer};
 
 use crate::overview::Observer;
 use crate::{AllowedHosts, Scrape, http, page};
@@ -29,8 +34,38 @@ pub fn watch_coordinator(
         let (stats, observer) = scraped.clone();
         async move { http::metrics(scrape(stats(), &observer).await) }
     });
+    let confirming = from_fn_with_state((stats.clone(), observer.clone()), confirm_token);
     let page = page::routes(observer).route_layer(from_fn_with_state(allowed_hosts, http::check_site));
-    http::host(node, move || stats().health, page.route("/metrics", metrics));
+    http::host(node, move || stats().health, page.route("/metrics", metrics).route_layer(confirming));
+}
+
+/// This member has found the token good in its own catalog, which may be behind, or frozen since its removal. So a
+/// token is taken only by a healthy member, and only once the leader agrees. A certificate needs neither.
+async fn confirm_token(
+    State((stats, observer)): State<(StatsSource<CoordinatorStats>, Arc<Observer>)>,
+    Extension(peer): Extension<Peer>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let Some(token) = peer.token(http::token(request.headers()).as_deref()) else {
+        return next.run(request).await;
+    };
+    let trouble = match stats().health {
+        Err(trouble) => trouble.to_owned(),
+        // The leader answers this request cheaply, and even while it has stopped for lost history.
+        Ok(()) => match observer.ask_as(Some(token), GetLoss).await {
+            Ok(_) => return next.run(request).await,
+            Err(CallError::Refused(refusal @ (Refusal::Unauthenticated(_) | Refusal::Forbidden(_)))) => {
+                return http::deny(&peer, refusal);
+            }
+            Err(error) => error.to_string(),
+        },
+    };
+    let reason = format!(
+        "this coordinator can't tell whether the token is still good: {trouble}; ask another coordinator, or use \
+         monitor.pem\n"
+    );
+    (StatusCode::SERVICE_UNAVAILABLE, reason).into_response()
 }
 
 async fn scrape(stats: CoordinatorStats, observer: &Observer) -> Scrape {

@@ -75,20 +75,26 @@ async fn guard(Extension(peer): Extension<Peer>, request: Request, next: Next) -
 
 /// The response that turns a request down, unless its certificate or its token gives `access`.
 pub fn denial(peer: &Peer, headers: &HeaderMap, access: Access) -> Option<Response> {
-    let reason = match peer.check(token(headers).as_deref(), access).err()? {
+    peer.check(token(headers).as_deref(), access).err().map(|refusal| deny(peer, refusal))
+}
+
+pub fn deny(peer: &Peer, refusal: Refusal) -> Response {
+    let reason = match refusal {
         refusal @ Refusal::Forbidden(_) => {
-            return Some((StatusCode::FORBIDDEN, format!("{refusal}\n")).into_response());
+            return (StatusCode::FORBIDDEN, format!("{refusal}\n")).into_response();
         }
         // A follower leaves the last word on a token to the leader.
         Refusal::NotLeader { .. } => "this coordinator doesn't take that token".to_owned(),
         refusal => refusal.to_string(),
     };
+    // A browser that is prompted sends the token over whatever connection it has.
     let prompt = [(header::WWW_AUTHENTICATE, "Basic realm=\"Tallyfs: the password is a token\"")];
-    Some((StatusCode::UNAUTHORIZED, prompt, reason + "\n").into_response())
+    let prompt = peer.is_encrypted().then_some(prompt);
+    (StatusCode::UNAUTHORIZED, prompt, reason + "\n").into_response()
 }
 
 /// A browser can be asked only for a name and a password, so the token may come as the password.
-fn token(headers: &HeaderMap) -> Option<String> {
+pub fn token(headers: &HeaderMap) -> Option<String> {
     let (scheme, value) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     if scheme.eq_ignore_ascii_case("bearer") {
         return Some(value.trim().to_owned());

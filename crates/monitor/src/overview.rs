@@ -8,8 +8,9 @@ use protocol::messages::admin::{ClusterStatus, Status};
 use protocol::messages::housekeeping::{GetRepairInfo, ListServers, RepairInfo, ServerInfo};
 use protocol::messages::members::{ListMembers, Member};
 use protocol::messages::recovery::GetLoss;
+use protocol::messages::relay::{Hop, Relayed};
 use protocol::messages::traffic::{GetTraffic, Traffic};
-use protocol::{Addr, Request};
+use protocol::{Addr, Principal, Request, TokenId};
 use rpc::{CallError, Identity};
 use runtime::Instant;
 use tokio::sync::Mutex;
@@ -39,6 +40,18 @@ impl Observer {
 
     pub async fn ask<R: Request>(&self, request: R) -> Result<R::Reply, CallError> {
         self.coordinators.call(&request, TIMEOUT).await
+    }
+
+    /// Asks in a token's name, so that the leader checks the token's rights against its own catalog.
+    pub async fn ask_as<R: Request>(
+        &self,
+        token: Option<TokenId>,
+        request: R,
+    ) -> Result<R::Reply, CallError> {
+        match token.map(Principal::Token) {
+            Some(principal) => self.ask(Relayed { hop: Hop::ToLeader { principal }, request }).await,
+            None => self.ask(request).await,
+        }
     }
 
     pub async fn overview(&self) -> Arc<Overview> {

@@ -70,7 +70,7 @@ struct ListQuery {
     after: Option<String>,
 }
 
-/// The leader is asked in this coordinator's name, so the caller's own right to list is checked here.
+/// The leader is asked with this coordinator's certificate, so the caller's own right to list is checked here.
 async fn files(
     State(observer): State<Arc<Observer>>,
     Extension(peer): Extension<Peer>,
@@ -86,7 +86,7 @@ async fn files(
     if let Some(denial) = http::denial(&peer, &headers, list.access()) {
         return denial;
     }
-    match observer.ask(list).await {
+    match observer.ask_as(peer.token(http::token(&headers).as_deref()), list).await {
         Ok(page) => {
             let entries = Value::from_iter(page.entries.iter().take(ENTRIES_PER_PAGE).map(describe_entry));
             let more = page.more || page.entries.len() > ENTRIES_PER_PAGE;

@@ -16,8 +16,9 @@ use crate::limiter::ConnectionPermit;
 use crate::memory_budget::{
     ALLOWANCE_BYTES, Account, MemoryBudget, Reservation, STALL_CHECK_INTERVAL, StallTimer,
 };
+use crate::peer::Recheck;
 use crate::replies::{Charge, Replies, WINDOW_BYTES};
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, Share};
 use crate::{Peer, Responder};
 
 /// The most that a request is charged in advance. One that needed the whole window would wait for every long poll in
@@ -94,7 +95,7 @@ impl IncomingConnection {
         envelope: Envelope,
         message: &[u8],
         dispatch: Dispatch,
-    ) -> io::Result<Option<(R, Responder<R>)>> {
+    ) -> io::Result<Option<(R, Recheck, Responder<R>)>> {
         let (request, authorization) = decode_request::<R>(message).map_err(io::Error::other)?;
         let access = request.access();
         let principal = self.peer.principal(authorization.as_ref(), access);
@@ -128,7 +129,14 @@ impl IncomingConnection {
         };
         let charge =
             self.charge(account, message.len() + task_bytes + request.reply_bytes(), work_bytes).await;
-        Ok(Some((request, Responder::new(self.replies.clone(), envelope, principal, charge))))
+        let recheck = self.peer.recheck(authorization, access);
+        Ok(Some((request, recheck, Responder::new(self.replies.clone(), envelope, principal, charge))))
+    }
+
+    /// Whose share of the threads a request is answered in. One that anyone may make goes by its connection.
+    pub fn share_of<R: Request>(&self, request: &R, account: Option<Account>) -> Option<Share> {
+        let client = request.relayed_for().or(account.map(|it| it.principal));
+        client.map(Share::Client).or_else(|| self.permit.share())
     }
 
     pub async fn refuse(&mut self, envelope: Envelope, refusal: Refusal) -> io::Result<()> {

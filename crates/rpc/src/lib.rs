@@ -34,7 +34,7 @@ pub use pool::Pool;
 pub use protocol::Principal;
 pub use replies::{Call, Charge, Responder};
 pub use router::{InOrder, Router};
-pub use scheduler::current_principal;
+pub use scheduler::{Scheduler, Share, current_principal};
 pub use server::{reject_connections_during, serve};
 pub use weak_map::WeakMap;
 

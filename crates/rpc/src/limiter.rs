@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use protocol::Refusal;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::Principal;
+use crate::{Principal, Share};
 
 /// How many evicted connections may have yet to close before accepting waits for them.
 const CLOSING_CONNECTIONS_MAX: usize = 64;
@@ -85,8 +85,8 @@ pub struct ConnectionPermit {
     class: Class,
     eviction: Arc<Notify>,
     descriptor: Option<OwnedSemaphorePermit>,
-    /// A copy of [`principal`](Self::principal), for the scheduler of the task that owns this.
-    shared_principal: Arc<Mutex<Option<Principal>>>,
+    /// For the scheduler of the task that owns this.
+    share: Arc<Mutex<Option<Share>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -123,7 +123,7 @@ impl ConnectionLimiter {
             class: Class::Unauthenticated,
             eviction,
             descriptor,
-            shared_principal: Arc::new(Mutex::new(Some(principal))),
+            share: Arc::new(Mutex::new(Some(Share::Unauthenticated(principal)))),
         }
     }
 }
@@ -201,7 +201,7 @@ impl ConnectionPermit {
         clients.insert(principal, self.number, self.eviction.clone());
         self.principal = principal;
         self.class = Class::Client;
-        *self.shared_principal.lock() = Some(principal);
+        *self.share.lock() = Some(Share::Client(principal));
         Ok(())
     }
 
@@ -214,10 +214,14 @@ impl ConnectionPermit {
         (self.class != Class::Uncounted).then_some(self.principal)
     }
 
-    /// A function that gives the [`principal`](Self::principal) as it then is.
-    pub(crate) fn watch_principal(&self) -> impl Fn() -> Option<Principal> + use<> {
-        let principal = self.shared_principal.clone();
-        move || *principal.lock()
+    pub(crate) fn share(&self) -> Option<Share> {
+        *self.share.lock()
+    }
+
+    /// A function that gives the connection's share of the threads, as it then is.
+    pub fn watch_share(&self) -> impl Fn() -> Option<Share> + use<> {
+        let share = self.share.clone();
+        move || *share.lock()
     }
 
     pub(crate) fn stop_counting(&mut self) {
@@ -229,7 +233,7 @@ impl ConnectionPermit {
             Class::Uncounted => {}
         }
         self.descriptor = None;
-        *self.shared_principal.lock() = None;
+        *self.share.lock() = None;
     }
 }
 

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use protocol::{Access, Authorization, BadToken, Principal, Refusal, Role, Token};
+use protocol::{Access, Authorization, BadToken, Principal, Refusal, Role, Token, TokenId};
 use runtime::net::Stream;
 
 use crate::Authorizer;
@@ -33,6 +33,20 @@ pub(crate) enum PeerAuth {
     Certificate(Role),
 }
 
+/// What a request was allowed by when it arrived. A caller can make its request wait for as long as it likes, and a
+/// token may end meanwhile, so the request is authorized again when it acts.
+pub(crate) struct Recheck(Option<(Arc<dyn Authorizer>, Authorization)>);
+
+impl Recheck {
+    pub fn is_needed(&self) -> bool {
+        self.0.is_some()
+    }
+
+    pub fn check(&self, access: Access) -> Result<(), Refusal> {
+        self.0.as_ref().map_or(Ok(()), |(authorizer, authorization)| authorizer.check(authorization, access))
+    }
+}
+
 impl Peer {
     /// Authorizes a request whose token comes as text, as in HTTP. Only a coordinator knows tokens.
     pub fn check(&self, token: Option<&str>, access: Access) -> Result<(), Refusal> {
@@ -40,6 +54,22 @@ impl Peer {
             Ok(token) => self.authorize(token.map(|token| Authorization::Token(token.key)).as_ref(), access),
             Err(BadToken) => self.authorize(None, access),
         }
+    }
+
+    /// The token that a request's text names, if it is by a token that [`check`](Self::check) lets this caller in.
+    pub fn token(&self, token: Option<&str>) -> Option<TokenId> {
+        let token = token?.parse::<Token>().ok()?;
+        (self.auth == PeerAuth::NoCertificate).then_some(token.key.id)
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        matches!(self.auth, PeerAuth::NoCertificate | PeerAuth::Certificate(_))
+    }
+
+    /// The means to authorize a request again. A certificate's rights never end, so it needs none.
+    pub(crate) fn recheck(&self, authorization: Option<Authorization>, access: Access) -> Recheck {
+        let is_by_token = self.auth == PeerAuth::NoCertificate && access != Access::Anyone;
+        Recheck(authorization.filter(|_| is_by_token).and_then(|it| Some((self.authorizer.clone()?, it))))
     }
 
     pub(crate) fn authorize(

@@ -11,7 +11,7 @@ use protocol::{Principal, Refusal, Request};
 use rustc_hash::FxHashMap;
 
 use crate::incoming::{Dispatch, IncomingConnection};
-use crate::scheduler::Scheduler;
+use crate::peer::Recheck;
 use crate::{Authorizer, Call, HttpConnection, Limits, Responder};
 
 type Route = Box<
@@ -29,7 +29,7 @@ pub struct Router {
     pub(crate) authorizer: Option<Arc<dyn Authorizer>>,
     pub(crate) http_handler: Option<HttpHandler>,
     pub(crate) limits: Limits,
-    pub(crate) scheduler: Scheduler,
+    pub(crate) shares_threads: bool,
 }
 
 /// A handler that takes requests one at a time, in the order in which each connection sent them.
@@ -106,7 +106,7 @@ impl Router {
             Box::new(move |incoming, envelope, message| {
                 let service = service.clone();
                 Box::pin(async move {
-                    let Some((request, responder)) =
+                    let Some((request, recheck, responder)) =
                         incoming.accept_request::<R>(envelope, &message, Dispatch::Task).await?
                     else {
                         return Ok(());
@@ -114,12 +114,15 @@ impl Router {
                     let (payload, reservation) = incoming.payload(envelope, responder.account()).await?;
                     // An empty payload would keep the connection's buffer alive for as long as the task.
                     let payload = if payload.is_empty() { Bytes::new() } else { payload.freeze() };
-                    let principal = request.relayed_for().or(responder.account().map(|it| it.principal));
-                    let answering = answer(service, request, payload, responder.call());
+                    let share = incoming.share_of(&request, responder.account());
+                    let call = responder.call();
+                    let answering = if_authorized(request, recheck, move |request| {
+                        answer(service, request, payload, call)
+                    });
                     let scheduler = incoming.scheduler.clone();
                     runtime::spawn(async move {
                         let _reservation = reservation;
-                        scheduler.run(|| principal, pin!(respond(answering, responder))).await;
+                        scheduler.run(|| share, pin!(respond(answering, responder))).await;
                     });
                     Ok(())
                 })
@@ -134,14 +137,17 @@ impl Router {
             Box::new(move |incoming, envelope, message| {
                 let service = service.clone();
                 Box::pin(async move {
-                    let Some((request, responder)) =
+                    let Some((request, recheck, responder)) =
                         incoming.accept_request::<R>(envelope, &message, Dispatch::InOrder).await?
                     else {
                         return Ok(());
                     };
                     let (payload, _reservation) = incoming.payload(envelope, responder.account()).await?;
                     let admission = service.admit(&request, payload.len()).await;
-                    service.take(request, payload, admission, responder);
+                    match recheck.check(request.access()) {
+                        Ok(()) => service.take(request, payload, admission, responder),
+                        Err(refusal) => responder.reply(Err(refusal)),
+                    }
                     Ok(())
                 })
             }),
@@ -162,7 +168,7 @@ impl Router {
     /// Shares the node's threads fairly between clients, by the time that their connections and requests take. The
     /// work of other nodes and of operators doesn't wait for theirs.
     pub fn share_threads(&mut self) -> &mut Self {
-        self.scheduler = Scheduler::sharing(runtime::worker_count());
+        self.shares_threads = true;
         self
     }
 
@@ -189,6 +195,19 @@ impl Router {
             format!("this node doesn't answer method {}; is it the right kind of node?", envelope.method);
         incoming.refuse(envelope, Refusal::Invalid(reason)).await
     }
+}
+
+/// Answers a request only if it is still authorized. A read may be a long poll, so its token must also outlast it. A
+/// change that has been made is reported as made.
+async fn if_authorized<R: Request, T, F: Future<Output = Result<T, Refusal>>>(
+    request: R,
+    recheck: Recheck,
+    answer: impl FnOnce(R) -> F,
+) -> Result<T, Refusal> {
+    recheck.check(request.access())?;
+    let read = (R::IS_READ_ONLY && recheck.is_needed()).then(|| request.clone());
+    let answer = answer(request).await?;
+    read.map_or(Ok(()), |read| recheck.check(read.access())).map(|()| answer)
 }
 
 async fn respond<R: Request>(

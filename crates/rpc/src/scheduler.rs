@@ -3,6 +3,8 @@
 //! A task that works for a client takes a turn from a [`FairQueue`] each time that it is polled, and is charged for as
 //! long as the poll took. So a request holds nothing while it sleeps, and needs no declared cost. There is one turn for
 //! each thread, and spare ones for light users. Other tasks take none, and so wait behind about one poll of a client's, however many are ready to run.
+//!
+//! Connections that have yet to authenticate have a queue of their own, with half as many turns, on every kind of node.
 
 use std::future::poll_fn;
 use std::mem;
@@ -26,14 +28,26 @@ tokio::task_local! {
     static PRINCIPAL: Principal;
 }
 
-/// The client whose request this task is answering. `None` is the work of a node or an operator, and all work on a
-/// node that doesn't [share its threads](crate::Router::share_threads).
+/// The client whose request this task is answering. `None` is the work of a node or an operator, and all clients'
+/// work on a node that doesn't [share its threads](crate::Router::share_threads).
 pub fn current_principal() -> Option<Principal> {
     PRINCIPAL.try_get().ok()
 }
 
-#[derive(Clone, Default)]
-pub(crate) struct Scheduler(Option<Arc<Threads>>);
+/// Whom a task is working for, unless that is a node or an operator.
+#[derive(Clone, Copy)]
+pub enum Share {
+    /// The address of a connection that has yet to make an authorized request.
+    Unauthenticated(Principal),
+    Client(Principal),
+}
+
+/// Gives out turns on a node's threads.
+#[derive(Clone)]
+pub struct Scheduler {
+    unauthenticated: Arc<Threads>,
+    clients: Option<Arc<Threads>>,
+}
 
 struct Threads {
     queue: Arc<FairQueue>,
@@ -47,20 +61,30 @@ struct TimeSlice {
 }
 
 impl Scheduler {
-    pub fn sharing(thread_count: usize) -> Self {
-        Self(Some(Arc::new(Threads {
-            queue: FairQueue::with_spare_turns(thread_count, SPARE_TURNS_PER_THREAD * thread_count),
-            slice: Mutex::default(),
-        })))
+    /// A scheduler in which only unauthenticated connections wait for turns.
+    pub fn for_unauthenticated() -> Self {
+        Self { unauthenticated: Threads::new((runtime::worker_count() / 2).max(1)), clients: None }
+    }
+
+    /// A scheduler in which clients do too.
+    pub(crate) fn for_clients_too() -> Self {
+        Self { clients: Some(Threads::new(runtime::worker_count())), ..Self::for_unauthenticated() }
+    }
+
+    fn queue_for(&self, share: Share) -> Option<(&Arc<Threads>, Principal)> {
+        match share {
+            Share::Unauthenticated(address) => Some((&self.unauthenticated, address)),
+            Share::Client(principal) => self.clients.as_ref().zip(Some(principal)),
+        }
     }
 
     /// Runs `work` in the share of whichever principal it is working for at each poll.
     pub async fn run<F: Future>(
         &self,
-        principal: impl Fn() -> Option<Principal>,
+        share: impl Fn() -> Option<Share>,
         mut work: Pin<&mut F>,
     ) -> F::Output {
-        while let Some((threads, principal)) = self.0.as_ref().zip(principal()) {
+        while let Some((threads, principal)) = share().and_then(|share| self.queue_for(share)) {
             let turn = threads.queue.turn(principal).await;
             let began = runtime::now();
             let polled =
@@ -76,6 +100,13 @@ impl Scheduler {
 }
 
 impl Threads {
+    fn new(thread_count: usize) -> Arc<Self> {
+        Arc::new(Self {
+            queue: FairQueue::with_spare_turns(thread_count, SPARE_TURNS_PER_THREAD * thread_count),
+            slice: Mutex::default(),
+        })
+    }
+
     fn end_turn(self: &Arc<Self>, mut turn: Turn, cost: Duration) {
         turn.charge(cost);
         let mut slice = self.slice.lock();

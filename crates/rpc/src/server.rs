@@ -16,7 +16,7 @@ use crate::limiter::{ConnectionLimiter, ConnectionPermit};
 use crate::memory_budget::MemoryBudget;
 use crate::peer::PeerAuth;
 use crate::replies::Replies;
-use crate::{HttpConnection, Identity, Peer, Principal, Router};
+use crate::{HttpConnection, Identity, Peer, Principal, Router, Scheduler};
 
 /// Accepting fails when the process is out of file descriptors, which trying again at once won't cure.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -28,6 +28,7 @@ const REQUESTS_PER_YIELD: usize = 128;
 struct Server {
     identity: Identity,
     router: Router,
+    scheduler: Scheduler,
     payloads: Arc<MemoryBudget>,
     replies: Arc<MemoryBudget>,
 }
@@ -39,6 +40,10 @@ pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, router: 
     let server = Arc::new(Server {
         payloads: MemoryBudget::new(router.limits.payload_bytes),
         replies: MemoryBudget::new(router.limits.reply_bytes),
+        scheduler: match router.shares_threads {
+            true => Scheduler::for_clients_too(),
+            false => Scheduler::for_unauthenticated(),
+        },
         identity,
         router,
     });
@@ -98,14 +103,17 @@ async fn serve_connection(
     mut permit: ConnectionPermit,
     server: &Server,
 ) -> io::Result<Infallible> {
-    let Server { identity, router, .. } = server;
+    let Server { identity, router, scheduler, .. } = server;
+    let share = permit.watch_share();
     // Boxed, so that a connection doesn't carry the handshake's state for life.
-    let handshake = runtime::timeout(HANDSHAKE_TIMEOUT, Box::pin(identity.handshake_as_server(stream)));
+    let handshake =
+        Box::pin(async { scheduler.run(&share, pin!(identity.handshake_as_server(stream))).await });
+    let handshake = runtime::timeout(HANDSHAKE_TIMEOUT, handshake);
     let (stream, auth, protocol) = handshake.await.map_err(|_| io::ErrorKind::TimedOut)??;
     let peer = Peer { auth, ip, authorizer: router.authorizer.clone() };
     if protocol == Protocol::Http {
         if let Some(http_handler) = &router.http_handler {
-            http_handler(HttpConnection { stream, peer }).await;
+            scheduler.run(&share, pin!(http_handler(HttpConnection { stream, peer }))).await;
         }
         return Err(io::Error::other(BadWire::NotTallyfs));
     }
@@ -116,10 +124,9 @@ async fn serve_connection(
         let _ = permit.promote_to_client(Principal::at(ip));
     }
     let replies = Replies::new(server.replies.clone());
-    let principal = permit.watch_principal();
-    let (payloads, scheduler) = (server.payloads.clone(), router.scheduler.clone());
+    let payloads = server.payloads.clone();
     let mut incoming =
-        IncomingConnection::new(peer, permit, stream.reader, replies.clone(), payloads, scheduler);
+        IncomingConnection::new(peer, permit, stream.reader, replies.clone(), payloads, scheduler.clone());
     let dispatching = async {
         loop {
             for _ in 0..REQUESTS_PER_YIELD {
@@ -136,5 +143,5 @@ async fn serve_connection(
             _ = replies.closed.wait() => Err(io::Error::other("the caller doesn't read its replies")),
         }
     };
-    router.scheduler.run(principal, pin!(serving)).await
+    scheduler.run(&share, pin!(serving)).await
 }

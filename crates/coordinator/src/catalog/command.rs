@@ -28,12 +28,19 @@ use crate::lease::seal::SealDecision;
 pub struct Proposal {
     since_epoch: Duration,
     uptime: Uptime,
+    /// The token whose request led to it. The command is refused if that token has ended by its place in the log.
+    token: Option<TokenId>,
     command: Command,
 }
 
 impl Proposal {
     pub fn new(at: SystemTime, uptime: Uptime, command: Command) -> Self {
-        Self { since_epoch: at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default(), uptime, command }
+        let since_epoch = at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Self { since_epoch, uptime, token: None, command }
+    }
+
+    pub fn authorised_by(self, token: Option<TokenId>) -> Self {
+        Self { token, ..self }
     }
 }
 
@@ -177,7 +184,8 @@ impl Catalog {
         let previous = std::mem::replace(&mut self.head.applied, index + self.head.lost_history.skipped);
         self.head.clock = proposal.since_epoch;
         self.head.uptime = self.head.uptime.max(proposal.uptime);
-        let answer = self.execute(proposal.command, previous);
+        let authorised = proposal.token.map_or(Ok(()), |token| self.check_not_ended(token));
+        let answer = authorised.and_then(|()| self.execute(proposal.command, previous));
         self.caller = None;
         self.follow_changed_files();
         self.index_changed_grants();

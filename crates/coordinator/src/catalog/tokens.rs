@@ -50,6 +50,10 @@ impl Catalog {
         self.allows(check_valid(id, self.tokens.get(&id), now)?, access)
     }
 
+    pub(super) fn check_not_ended(&self, id: TokenId) -> Result<(), Refusal> {
+        check_valid(id, self.tokens.get(&id), self.now()).map(drop)
+    }
+
     fn allows(&self, TokenInfo { id, rights, scope, .. }: &TokenInfo, access: Access) -> Result<(), Refusal> {
         let covers = |needed, path: &FilePath| rights.cover_one_of(needed) && path.is_within(scope);
         let is_allowed = match access {

@@ -62,7 +62,8 @@ impl Leader {
         };
         let _under_way = self.proposals_under_way.subscribe();
         self.check_history()?;
-        let proposed = self.leadership.propose_with_cost(self.clock.stamp(command)).await;
+        let proposal = self.clock.stamp(command).authorised_by(principal.and_then(|it| it.token()));
+        let proposed = self.leadership.propose_with_cost(proposal).await;
         if matches!(proposed, Err(Refusal::InDoubt)) {
             // It may yet be applied unnoticed, so what is in memory can't be trusted to match the catalog.
             self.step_down();

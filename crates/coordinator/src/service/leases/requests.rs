@@ -33,6 +33,7 @@ pub async fn await_lease(
     let mut writer = WaitingWriter::new(past, runtime::random());
     leader.confirm().await?;
     loop {
+        leader.authorise(token, Access::File(Rights::APPEND, file))?;
         let changed = leader.file_watchers.changed(file);
         let next = leader.read(|catalog| {
             let version = catalog.live_file(file)?.version;

@@ -1,0 +1,27 @@
+# X6: A gateway without credentials gave a token's session to anyone who knew its id
+
+## How it showed
+
+A forged token with a victim's id and another authority's fingerprint read the victim's file. The attacker had to answer at one coordinator's address.
+
+## Cause
+
+The gateway checked the forged token against the authority that the token named, which was the impostor. It then looked the session up by the token's id alone, and found the victim's.
+
+## Fix
+
+Sessions, writers, remembered batches and shares of the quotas are all keyed by a hash of the whole token. Two tokens with one id have nothing in common, whichever comes first.
+
+## Test
+
+```sh
+python -m pytest testing/interop -k only_its_id
+```
+
+## Cost
+
+One more hash for each request. That was not measured.
+
+## What is left
+
+Connections are still counted by the token's id, which matters only once the gateway has reached `--max-connections`.
