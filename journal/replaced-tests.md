@@ -773,3 +773,18 @@ A change to a setting now asks for a revision first, and a trim for an offset ([
 would have held up only that question: `a_retention_rule_that_was_taken_back_does_not_return…` and `a_trim_that_has_returned_does_not_drop_later_records…` in the client's `late_copies.rs`, and
 `a_late_copy_of_a_request_does_not_bring_back_a_retention_rule` in the simulator's `operators.rs`. Each now asks before the cut, so it is still the change that arrives late. Their timing and assertions are unchanged.
 The hostile client's extreme numbers and the lab's floods send the new forms of the same requests.
+## Tests that disk format 3 changed
+
+[The log's new format](bug-L02-rot-in-the-last-group.md) repeats each table within its group, and never uses a segment again. No limit, timing or seed changed. These have yet to have an independent reading.
+
+| Test | Change |
+|---|---|
+| `a_bad_sector_anywhere_in_a_segment…`, `rot_anywhere_in_a_segment…` | Stricter. They no longer excuse the loss of a group whose last table is damaged, or rot that passes for a torn write |
+| Tests that hide a table, in the store's `damage.rs` and `overlaps.rs` and the simulator's `restarts.rs` and `traps/seals.rs` | One bad sector no longer hides a table, so they damage its copy too, or use sectors of 4,096 bytes. Their checks are unchanged |
+| `a_torn_frame_with_a_bad_sector_in_it…` | It planted bytes of an earlier use, which can no longer be there, and now leaves zeros. It demands that nothing past the last whole frame is read, and an error exactly while the bad sector hides the tear |
+| `nothing_from_a_segments_earlier_use…` | It demanded that the segment held the forgery, and now demands that it holds only zeros. A read may no longer have zeros in it |
+| `replicas_that_lack_only_their_last_frame…` | It used rot to stand for a torn write, and now zeroes the same sector |
+| The two tests of a read in a hidden stretch | One test replaces them. It demands an error, for sealed replicas too, and for reads that only touch the stretch |
+| The two tests of deleting half of a full disk's replicas | Their records are 2,376 bytes, where they were 2,440, so that a group still fills five blocks exactly as far as it did |
+| The coverage marks in `crashes.rs` and `slow_seeds.rs` | "A segment is used again" is gone with its code. Torn writes no longer leave gaps, which `crashes.rs` now checks, so the cluster's seeds need not reach that mark. New marks for the copy and for rot are demanded |
+| The simulator's operator and its count of losses | Stricter. The operator gives up only on replicas that were counted as lost, and damage to one copy of a table counts as no loss |

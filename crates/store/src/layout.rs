@@ -54,11 +54,11 @@ impl fmt::Display for ReplicaName {
     }
 }
 
-/// The name of one use of a segment's file.
+/// The name of a segment's file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SegmentId {
     pub number: u32,
-    /// Begins each of its tables. It is random, so neither an earlier use of the file nor a record can forge one.
+    /// Begins each of its tables. It is random, so no record can forge one.
     pub salt: u64,
 }
 

@@ -3,13 +3,13 @@
 //! No replica is read, and none is cut. A tail may be unconfirmed or may be all that is left of acknowledged records, and
 //! only a seal can say which (S11).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use protocol::DiskId;
 use runtime::disk::{self, Entry, File, Mode};
 
@@ -25,7 +25,7 @@ use crate::{Config, OpenError, log, quarantine, upkeep};
 const BLANK_NAMES: [&str; 4] = ["lost+found", LOCK, "identity.draft", RESERVE];
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Enough for a spinning disk to put its seeks in order.
-const CONCURRENT_INDEX_READS: usize = 16;
+const CONCURRENT_CALLS: usize = 16;
 /// A number beyond this is damage, and counting on from it could wrap round to a segment that is still there.
 const SEGMENT_NUMBER_MAX: u32 = u32::MAX / 2;
 
@@ -37,8 +37,8 @@ pub struct Contents {
     /// Files that hold nothing of any replica.
     leftovers: Vec<PathBuf>,
     damaged_indexes: Vec<PathBuf>,
-    /// The partial replicas that a seal has cut short of their extents.
-    cut: BTreeSet<ReplicaName>,
+    /// The ends of segments that were taken for torn writes, each with where it begins.
+    torn: Vec<(SegmentId, usize, Vec<u8>)>,
     /// The older of two files for one chunk, which a crash can leave.
     superseded: Vec<ReplicaName>,
 }
@@ -65,18 +65,15 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
         disk::sync_dir(&dir.join(name)).await.map_err(failed)?;
     }
 
+    sync_partial_files(dir).await.map_err(failed)?;
+
     let space = disk::space(dir).await.map_err(failed)?;
-    let Contents { replicas, mut log, has_rot, leftovers, damaged_indexes, cut, superseded } =
+    let Contents { replicas, mut log, has_rot, leftovers, damaged_indexes, torn, superseded } =
         read_contents(dir).await.map_err(failed)?;
     // An index lacks the appends that were never confirmed. Now that they may be sealed, it must never read again.
     for path in damaged_indexes {
         disk::remove(&path).await.map_err(failed)?;
         disk::sync_dir(&dir.join(LOG)).await.map_err(failed)?;
-    }
-    // The last process may have died before it synced a cut. The log is about to let go of what lay beyond it.
-    for name in cut {
-        let file = disk::open(&name.path(dir), Mode::Update).await.map_err(failed)?;
-        file.sync().await.map_err(failed)?;
     }
     log.segment_bytes = config.segment_bytes_on(space);
     let mut state = State::new(identity, replicas, log, space, &config, runtime::now());
@@ -94,7 +91,26 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     if !has(RESERVE) {
         let _ = disk.write(upkeep::fill_reserve(&disk)).await;
     }
+    for (segment, offset, bytes) in torn {
+        quarantine::keep_torn_groups(&disk, segment, offset, bytes).await;
+    }
     Ok(disk)
+}
+
+/// The last process may have died before it synced a drain, an extension or a cut. A seal is about to rely on what these
+/// files seem to hold, and the log to let go of it. A file has a whole replica's name only once it has been synced.
+async fn sync_partial_files(dir: &Path) -> io::Result<()> {
+    let entries = disk::list(&dir.join(CHUNKS)).await?;
+    let path_to_sync = |entry: &Entry| {
+        let name = ReplicaName::parse(&entry.name).filter(|name| !name.is_whole && !entry.is_dir)?;
+        let is_unwritten = entry.length == 0 && name == ReplicaName::first(name.handle);
+        (!is_unwritten).then(|| name.path(dir))
+    };
+    let paths: Vec<_> = entries.iter().filter_map(path_to_sync).collect();
+    let sync = |path: PathBuf| {
+        runtime::on_disk_thread(async move { disk::open(&path, Mode::Read).await?.sync().await })
+    };
+    stream::iter(paths).map(sync).buffer_unordered(CONCURRENT_CALLS).try_collect().await
 }
 
 /// Lists the replicas' files, and lays the log's extents over them. It changes nothing.
@@ -106,7 +122,7 @@ pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
         has_rot: false,
         leftovers: Vec::new(),
         damaged_indexes: Vec::new(),
-        cut: BTreeSet::new(),
+        torn: Vec::new(),
         superseded: Vec::new(),
     };
     let file_lengths = contents.find_files(dir).await?;
@@ -174,8 +190,7 @@ impl Contents {
             let dir = dir.to_owned();
             runtime::on_disk_thread(async move { ((id, bytes), log::read_index(&dir, id).await) })
         };
-        let mut indexes =
-            stream::iter(segments.into_values()).map(read_index).buffered(CONCURRENT_INDEX_READS);
+        let mut indexes = stream::iter(segments.into_values()).map(read_index).buffered(CONCURRENT_CALLS);
         let mut last_lacking_table = None;
         while let Some(((id, bytes), index)) = indexes.next().await {
             let (stage, recovered) = match index {
@@ -190,13 +205,11 @@ impl Contents {
             };
             self.has_rot |= recovered.has_rot || recovered.is_incomplete();
             last_lacking_table = recovered.lacks_table.then_some(id.number).or(last_lacking_table);
-            self.log.insert(Segment::found(dir, id, stage, bytes, runtime::now()));
+            self.log.insert(Segment::new(dir, id, stage, bytes, runtime::now()));
+            self.torn.extend(recovered.torn.map(|(offset, bytes)| (id, offset, bytes)));
             for (handle, extent) in recovered.extents {
                 if let Some(replica) = self.replicas.get_mut(handle) {
                     replica.recover(extent, &mut self.log);
-                    if !replica.name.is_whole && extent.end() > replica.length {
-                        self.cut.insert(replica.name);
-                    }
                 }
             }
             for (handle, extent) in recovered.unverifiable {

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use protocol::{ChunkDigest, Handle};
-use runtime::disk::{self, Entry};
+use runtime::disk::{self, Entry, Mode};
 
 use crate::StoreError;
 use crate::disk::{Disk, ReplicaGuard, remove_leftover};
-use crate::layout::{QUARANTINE, ReplicaName};
+use crate::layout::{QUARANTINE, ReplicaName, SegmentId};
 use crate::receive::Draft;
 use crate::scan::examine_rest;
 use crate::state::{Class, Stage};
@@ -88,6 +88,28 @@ pub async fn keep_tail(disk: &Arc<Disk>, guard: &ReplicaGuard<'_>, position: u32
             Ok(())
         }
         copied => copied,
+    }
+}
+
+/// Keeps the end of a segment that a start has taken for a torn write, since a confirmed sector that has turned to zeros looks
+/// the same. A disk that has no room for it must still open.
+pub async fn keep_torn_groups(disk: &Disk, segment: SegmentId, offset: usize, bytes: Vec<u8>) {
+    let (path, length) = (expiring_path(disk, format!("{segment}.from{offset}")), bytes.len());
+    let keeping = async {
+        let file = disk::open(&path, Mode::Create).await?;
+        file.write_at(0, vec![bytes.into()]).await?;
+        file.sync().await?;
+        disk::sync_dir(&disk.dir.join(QUARANTINE)).await
+    };
+    disk.state().quarantine_grew = true;
+    match keeping.await {
+        Ok(()) => {
+            tracing::info!(%segment, offset, length, "the log ends in a torn write, which is kept in quarantine")
+        }
+        Err(error) => {
+            tracing::warn!(%segment, offset, %error, "the log ends in a torn write, which can't be kept in quarantine");
+            remove_leftover(&path).await;
+        }
     }
 }
 

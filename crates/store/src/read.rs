@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use protocol::Handle;
+use protocol::frame::HEADER_BYTES;
 use runtime::disk::{File, Mode};
 
 use crate::StoreError;
 use crate::disk::{Disk, State};
+use crate::scan::reread_log_for;
 use crate::span::{self, FailedRead, Place, Span};
 use crate::state::{Access, Class, Replica};
 
@@ -35,11 +37,9 @@ impl PartialRead {
         Self { pieces: Vec::new(), error: Some(error), unreadable_bytes: 0 }
     }
 
+    /// The pieces in a buffer of their own. A slice would keep all of an append's buffer for as long as a reply is unread.
     pub fn joined(&self) -> Bytes {
-        match &self.pieces[..] {
-            [only] => only.clone(),
-            pieces => pieces.concat().into(),
-        }
+        self.pieces.concat().into()
     }
 }
 
@@ -69,12 +69,51 @@ pub async fn read(
         let (taken, read) = read_one_turn(disk, &mut spans, class, source).await;
         let is_short =
             read.pieces.last().is_none_or(|last| last.len() < taken[read.pieces.len() - 1].length as usize);
-        pieces.extend(read.pieces);
+        // Pieces from the log are slices of a buffer that has other replicas' bytes between them.
+        let is_scattered = read.pieces.len() > 1;
+        pieces.extend(if is_scattered { vec![read.joined()] } else { read.pieces });
         if read.error.is_some() || is_short {
-            return PartialRead { pieces, ..read };
+            return PartialRead { pieces, error: read.error, unreadable_bytes: read.unreadable_bytes };
         }
     }
     PartialRead { pieces, error: None, unreadable_bytes: 0 }
+}
+
+/// Reads for a client. Frames that an unreadable part of the log hides are a hole in their replica's file, or lie beyond its
+/// end. For those it reads the log again, and fails if that doesn't help (S14).
+pub async fn read_unless_hidden(
+    disk: &Arc<Disk>,
+    handle: Handle,
+    positions: Range<u32>,
+    class: Class,
+) -> Result<Bytes, StoreError> {
+    let read_all = async || {
+        let read = read(disk, handle, positions.clone(), class, Source::Cache).await;
+        read.error.clone().map_or_else(|| Ok(read.joined()), Err)
+    };
+    let doubtful = {
+        let state = disk.state();
+        let replica = state.replicas.get(handle).filter(|it| positions.start < it.hidden_end);
+        replica.map(|it| it.spans(positions.start..positions.end.min(it.hidden_end), true, &state.log))
+    };
+    let bytes = read_all().await?;
+    let is_hole = |span: &Span| {
+        let start = (span.position - positions.start) as usize;
+        matches!(span.place, Place::File { .. })
+            && bytes.get(start..start + span.length as usize).is_none_or(may_have_a_hole)
+    };
+    if doubtful.is_none_or(|spans| !spans.is_empty() && !spans.iter().any(is_hole)) {
+        return Ok(bytes);
+    }
+    reread_log_for(disk, handle, positions.start).await?;
+    read_all().await
+}
+
+/// A hole is at least a frame's header long, but these bytes may have only one end of it.
+fn may_have_a_hole(bytes: &[u8]) -> bool {
+    bytes.starts_with(&[0])
+        || bytes.ends_with(&[0])
+        || bytes.split(|byte| *byte != 0).any(|zeros| zeros.len() >= HEADER_BYTES)
 }
 
 /// One replica's share of a segment.

@@ -12,7 +12,7 @@ use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 /// Reading across a gap of this size costs about what another read does.
 const GAP_BYTES_MAX: usize = 32 << 10;
 
-/// A segment's file, which is neither removed nor used again while anyone else holds this.
+/// A segment's file, which isn't removed while anyone else holds this.
 pub type PinnedSegment = Arc<PathBuf>;
 
 /// Consecutive bytes of a replica that are all in one place.

@@ -14,7 +14,7 @@ use runtime::Task;
 use crate::disk::{Disk, run_to_completion};
 use crate::identity::Identity;
 use crate::quarantine::{self, Removal};
-use crate::read::{Source, read};
+use crate::read::{Source, read, read_unless_hidden};
 use crate::state::{Append, Class, Liveness};
 use crate::{
     Appended, Config, Incoming, OpenError, ReplicaInfo, StoreError, drain, scan, seal, upkeep, write,
@@ -149,7 +149,7 @@ impl Store {
 
     /// Unverified bytes of the replica at exactly `version` (S14). They stop short only where the replica does.
     ///
-    /// It fails if the first byte is missing and may be in an unreadable part of the log. A reader would otherwise take
+    /// It fails if some of them are missing and may be in an unreadable part of the log. A reader would otherwise take
     /// the frame for damaged, and so for gone for good (S16).
     pub async fn read(
         &self,
@@ -161,20 +161,8 @@ impl Store {
         let replica = self.replica(handle).filter(|it| it.version == version).ok_or(StoreError::NoReplica)?;
         let class = if replica.open { Class::Tail } else { Class::Scan };
         let positions = position..position.saturating_add(length);
-        let is_missing = self
-            .disk
-            .state()
-            .replicas
-            .get(handle)
-            .is_some_and(|it| position >= it.length || it.gap == Some(position));
-        let reading = async {
-            if is_missing {
-                scan::reread_log_for(&self.disk, handle, position).await?;
-            }
-            Ok(read(&self.disk, handle, positions, class, Source::Cache).await)
-        };
-        let read = self.unless_hung::<_, StoreError>(reading).await?;
-        read.error.clone().map_or_else(|| Ok(self.count_read(read.joined())), Err)
+        let bytes = self.unless_hung(read_unless_hidden(&self.disk, handle, positions, class)).await?;
+        Ok(self.count_read(bytes))
     }
 
     /// Like [`read`](Self::read), at whatever version the replica has, but it stops short at a bad sector. It fails only

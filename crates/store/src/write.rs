@@ -58,7 +58,10 @@ async fn write_group(write: GroupWrite) -> io::Result<()> {
         // Not every file system can. If there is really no room, the write says so.
         let _ = write.file.allocate(bytes).await;
     }
-    write.file.write_at(write.offset.into(), write.pieces).await
+    let offset = write.table.offset;
+    let mut pieces = write.table.encode_group(write.segment, write.frames);
+    pieces.push(write.zeros);
+    write.file.write_at(offset.into(), pieces).await
 }
 
 /// Creates the empty files of new replicas, and removes those that were created ahead and never used.
@@ -101,44 +104,31 @@ pub async fn prepare_segments(disk: Arc<Disk>) {
     loop {
         let poll = |state: &mut State| {
             let is_wanted = !state.log.has_spare() && state.write_error.is_none();
-            is_wanted.then(|| {
-                let is_idle = state.log.is_idle(&disk.config, runtime::now());
-                (state.log.take_number(), if is_idle { None } else { state.log.take_for_reuse() })
-            })
+            is_wanted.then(|| state.log.take_number())
         };
-        let (number, dead) = disk.until_work(poll).await;
-        match prepare_segment(&disk, SegmentId { number, salt: runtime::random() }, dead).await {
+        let number = disk.until_work(poll).await;
+        match prepare_segment(&disk, SegmentId { number, salt: runtime::random() }).await {
             Ok(()) => submit(&disk),
             Err(_) => runtime::sleep(disk.config.check_interval).await,
         }
     }
 }
 
-async fn prepare_segment(disk: &Disk, id: SegmentId, dead: Option<Segment>) -> Result<(), StoreError> {
+async fn prepare_segment(disk: &Disk, id: SegmentId) -> Result<(), StoreError> {
     let path = id.path(&disk.dir);
     let preparing = async {
-        if let Some(dead) = &dead {
-            runtime::cover("a segment is used again");
-            remove_leftover(&dead.id.index_path(&disk.dir)).await;
-            disk::rename(&dead.path, &path).await?;
-        }
         let file = disk::open(&path, Mode::WriteDirect).await?;
-        // Under its old name, or under none, what is written to it would be lost with the power.
+        // Without a name, what is written to it would be lost with the power.
         disk::sync_dir(&disk.dir.join(LOG)).await.map(|()| file)
     };
     let file = match disk.write(preparing).await {
         Ok(file) => file,
         Err(error) => {
-            for path in [&path].into_iter().chain(dead.as_ref().map(|dead| &*dead.path)) {
-                remove_leftover(path).await;
-            }
+            remove_leftover(&path).await;
             return Err(error);
         }
     };
-    let segment = match dead {
-        Some(dead) => dead.reused(&disk.dir, id, runtime::now()),
-        None => Segment::new(&disk.dir, id, Stage::Open, 0, runtime::now()),
-    };
+    let segment = Segment::new(&disk.dir, id, Stage::Open, 0, runtime::now());
     disk.state().log.set_spare(segment, file);
     Ok(())
 }
@@ -147,8 +137,7 @@ async fn prepare_segment(disk: &Disk, id: SegmentId, dead: Option<Segment>) -> R
 pub async fn index_and_remove_segments(disk: Arc<Disk>) {
     loop {
         let poll = |state: &mut State| {
-            let is_reuse_likely = !state.log.is_idle(&disk.config, runtime::now()) && !state.is_full();
-            let dead = state.log.take_for_removal(is_reuse_likely);
+            let dead = state.log.take_for_removal();
             let closed = state.log.next_to_index().map(|it| (it.id, it.path.clone(), state.extents_in(it)));
             (dead.is_some() || closed.is_some()).then_some((dead, closed))
         };

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use protocol::Handle;
-use runtime::disk::BLOCK_BYTES;
 use sim_runtime::{SECTOR_BYTES, Volume};
 use store::{Extent, ReplicaName, SegmentId, Table};
 
@@ -82,15 +81,10 @@ impl Node {
     }
 }
 
-/// The sound tables in a segment's bytes.
-pub(crate) fn tables(id: SegmentId, bytes: &[u8]) -> Vec<Table> {
-    (0..bytes.len()).step_by(BLOCK_BYTES).filter_map(|offset| Table::decode(&bytes[offset..], id)).collect()
-}
-
-/// Where a table itself lies in its segment.
-pub(crate) fn offsets_of(table: &Table) -> Range<usize> {
-    let bytes = Table::encoded_bytes(table.extents.len() + table.previous_extents.len());
-    table.offset as usize..table.offset as usize + bytes
+/// The sound tables in a segment's bytes, and the sound copies of them, each with where it lies.
+pub(crate) fn tables(id: SegmentId, bytes: &[u8]) -> Vec<(usize, Table)> {
+    let table_at = |offset| Some((offset, Table::decode(&bytes[offset..], id)?));
+    (0..bytes.len()).step_by(SECTOR_BYTES).filter_map(table_at).collect()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,12 +96,12 @@ pub(crate) enum Damage {
 /// What the format allows damage to one place of a chunkserver's disk to cost.
 pub(crate) enum Loss {
     Replicas(BTreeSet<Handle>),
-    /// Any partial replica may be affected. So it is if a table is unreadable and no other repeats it.
+    /// Any partial replica may be affected. So it is if both copies of a table may be lost.
     Server,
 }
 
 impl Loss {
-    /// An index costs nothing, and neither does a table that the next one repeats.
+    /// An index costs nothing, and neither does one of a table's two copies, nor one sector that holds no data.
     pub fn of(damage: Damage, disk: &Volume, (path, position): &Place) -> Self {
         let Some(id) = SegmentId::at(path) else {
             return Self::Replicas(store::replica_at(path).map(|(handle, _)| handle).into_iter().collect());
@@ -116,34 +110,27 @@ impl Loss {
         let start = position / bytes * bytes;
         let is_hit = |offsets: Range<usize>| offsets.start < start + bytes && start < offsets.end;
 
-        // Until its new name is durable, a segment that is to be used again may come back with its old extents.
-        let Some(durable) = disk.with_durable(path, |bytes| tables(id, bytes)) else { return Self::Server };
-        let is_sound = |offset: u32| {
-            let table = durable.iter().find(|table| table.offset == offset);
-            table.is_some_and(|table| !disk.has_bad_sector_in(path, offsets_of(table)))
+        let durable = disk.with_durable(path, |bytes| tables(id, bytes)).unwrap_or_default();
+        let is_sound = |place: Range<usize>| {
+            durable.iter().any(|(offset, _)| *offset == place.start) && !disk.has_bad_sector_in(path, place)
         };
         // A commit group that is in flight is only in the second of these.
         let written = tables(id, &disk.read(path).unwrap_or_default());
         let mut lost = BTreeSet::new();
-        let mut is_repeated = false;
-        for table in durable.iter().chain(&written) {
+        for (_, table) in durable.iter().chain(&written) {
             let extents = table.extents.iter().chain(&table.previous_extents);
             lost.extend(extents.filter(|(_, extent)| is_hit(extent.offsets())).map(|(handle, _)| *handle));
-            if !is_hit(offsets_of(table)) {
-                continue;
-            }
-            is_repeated = is_sound(table.end) && (table.offset == 0 || is_sound(table.previous_offset));
-            if !is_repeated && (damage == Damage::BadSector || disk.has_bad_sector(path)) {
+            let [first, copy] = table.places();
+            if is_hit(first.clone()) && !is_sound(copy.clone()) || is_hit(copy) && !is_sound(first) {
                 return Self::Server;
-            } else if !is_repeated {
-                lost.extend(table.extents.iter().chain(&table.previous_extents).map(|(handle, _)| *handle));
             }
         }
-        let is_where_a_table_may_be = start.is_multiple_of(BLOCK_BYTES) && !is_repeated && lost.is_empty();
-        if damage == Damage::BadSector && is_where_a_table_may_be {
-            Self::Server
-        } else {
-            Self::Replicas(lost)
-        }
+        // Past the last group, one bad sector where a table would begin and another where its copy would end may hide one.
+        let end = durable.last().map_or(0, |(_, table)| table.end as usize);
+        let unused = disk.with_durable(path, |bytes| bytes.get(end..).unwrap_or_default().to_vec());
+        let unused = unused.unwrap_or_default();
+        let is_second =
+            disk.has_bad_sector_in(path, end..end + unused.len()) || unused.iter().any(|it| *it != 0);
+        if start >= end && is_second { Self::Server } else { Self::Replicas(lost) }
     }
 }

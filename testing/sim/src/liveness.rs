@@ -89,20 +89,13 @@ impl LivenessPhase<'_> {
     }
 
     /// Does as the alarm says for each frame that a seal waits for (S10). Read errors that pass have passed by now, so
-    /// what is given up on was counted as a loss. Or else a segment with a bad sector has been used again, and the sector
-    /// might hide a table. It hides none, so giving up has to lose nothing.
+    /// what is given up on was counted as a loss. A seal that waits for any other frame fails the run.
     async fn give_up_on_bad_sectors(&self) {
         loop {
             runtime::sleep(GIVE_UP_DELAY).await;
             let Ok(info) = self.client.call(&GetRepairInfo).await else { continue };
             for frame in info.unreadable_frames {
-                let server = self.cluster.node(&frame.addr).expect("a frame is on a server");
-                let has_bad_segment = server.disk_named(frame.disk).is_some_and(|(_, disk)| {
-                    disk.files()
-                        .iter()
-                        .any(|(path, _)| SegmentId::at(path).is_some() && disk.has_bad_sector(path))
-                });
-                if has_bad_segment || self.cluster.loss_budget.borrow().has_lost(&frame.addr, frame.handle) {
+                if self.cluster.loss_budget.borrow().has_lost(&frame.addr, frame.handle) {
                     let _ = self.client.change(&GiveUp { handle: frame.handle, disk: frame.disk }).await;
                 }
             }

@@ -78,7 +78,10 @@ fn make_tables_unreadable(server: &Node, lease: &Lease, first_frame: usize) {
     for position in (first_frame * FRAME_BYTES..replica.length).step_by(FRAME_BYTES) {
         let [(segment, offset)] = replica.places(position).try_into().unwrap();
         assert!(store::SegmentId::at(&segment).is_some());
-        assert!(disk(server).make_bad_sector(segment, offset / BLOCK_BYTES * BLOCK_BYTES));
+        let group = offset / BLOCK_BYTES * BLOCK_BYTES;
+        assert!(
+            [0, BLOCK_BYTES - 1].iter().all(|table| disk(server).make_bad_sector(&segment, group + table))
+        );
     }
 }
 
@@ -161,9 +164,12 @@ fn replicas_that_lack_only_their_last_frame_keep_the_others() {
     };
     tell_on(settings, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
-        // In the log's last group, rot looks like a torn write.
+        // In the log's last group, a sector of zeros is a torn write.
         while_down(&servers, || {
-            servers[1..].iter().for_each(|it| replica(it, &lease).rot(5 * FRAME_BYTES + 600))
+            for server in &servers[1..] {
+                let (segment, offset) = replica(server, &lease).places(5 * FRAME_BYTES + 600).remove(0);
+                assert!(disk(server).zero_sector(segment, offset));
+            }
         });
         assert!(is_sealed_within(&client, 10 * SECOND).await);
         sleep(5 * SECOND).await;

@@ -1,16 +1,22 @@
-//! The table that begins each commit group, and that a segment's index consists of.
+//! A commit group, and the table that begins and ends it, and that a segment's index consists of.
 
 use std::ops::Range;
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use protocol::frame::crc;
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
+use runtime::disk::BLOCK_BYTES;
 
 use crate::layout::SegmentId;
 
-const HEADER_BYTES: usize = 32;
+/// Every drive writes at least this much all or not at all.
+pub const SECTOR_BYTES: usize = 512;
+const HEADER_BYTES: usize = 40;
 const EXTENT_BYTES: usize = 28;
 const CHECKSUM: Range<usize> = 8..12;
+const COUNTS: Range<usize> = 24..32;
+const FOLLOWS_CONFIRMED: u32 = 1;
+static PADDING: [u8; BLOCK_BYTES + SECTOR_BYTES] = [0; _];
 
 /// A run of one replica's frames in one segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +55,10 @@ pub struct Table {
     /// The group before it is listed again, so that one damaged table loses nothing.
     pub previous_offset: u32,
     pub previous_extents: Vec<(Handle, Extent)>,
+    /// The group before it had been confirmed when this one began, and so can't be torn.
+    pub follows_confirmed: bool,
+    /// How many of the sectors that hold its frames were written as nothing but zeros. A torn write leaves more.
+    pub zero_sectors: u32,
 }
 
 impl Table {
@@ -56,9 +66,40 @@ impl Table {
         HEADER_BYTES + extent_count * EXTENT_BYTES
     }
 
+    /// How long a commit group is. The copy of its table has the last sectors to itself.
+    pub fn group_bytes(table_bytes: usize, frame_bytes: usize) -> usize {
+        (table_bytes + frame_bytes + table_bytes.next_multiple_of(SECTOR_BYTES)).next_multiple_of(BLOCK_BYTES)
+    }
+
+    fn bytes(&self) -> usize {
+        Self::encoded_bytes(self.extents.len() + self.previous_extents.len())
+    }
+
+    /// Where in the segment the table itself lies, and where its copy does.
+    pub fn places(&self) -> [Range<usize>; 2] {
+        let copy = (self.end as usize).saturating_sub(self.bytes().next_multiple_of(SECTOR_BYTES));
+        [self.offset as usize, copy].map(|start| start..start + self.bytes())
+    }
+
+    /// Where in the segment its group's frames lie.
+    pub fn frame_offsets(&self) -> Range<usize> {
+        let start = self.offset as usize + self.bytes();
+        start..start + self.extents.iter().map(|(_, extent)| extent.length as usize).sum::<usize>()
+    }
+
+    /// The whole commit group that has these frames.
+    pub fn encode_group(mut self, segment: SegmentId, frames: Vec<Bytes>) -> Vec<Bytes> {
+        let ([_, copy], frame_offsets) = (self.places(), self.frame_offsets());
+        self.zero_sectors = count_zero_sectors(frame_offsets.start, frames.iter().map(|it| &it[..]));
+        let table = Bytes::from(self.encode(segment));
+        let padding = |offsets: Range<usize>| Bytes::from_static(&PADDING[..offsets.len()]);
+        let end =
+            [padding(frame_offsets.end..copy.start), table.clone(), padding(copy.end..self.end as usize)];
+        [table].into_iter().chain(frames).chain(end).filter(|piece| !piece.is_empty()).collect()
+    }
+
     pub fn encode(&self, segment: SegmentId) -> Vec<u8> {
-        let mut out =
-            Vec::with_capacity(Self::encoded_bytes(self.extents.len() + self.previous_extents.len()));
+        let mut out = Vec::with_capacity(self.bytes());
         out.put_u64_le(segment.salt);
         out.put_u32_le(0);
         out.put_u32_le(self.offset);
@@ -66,6 +107,8 @@ impl Table {
         out.put_u32_le(self.previous_offset);
         out.put_u32_le(self.extents.len() as u32);
         out.put_u32_le(self.previous_extents.len() as u32);
+        out.put_u32_le(if self.follows_confirmed { FOLLOWS_CONFIRMED } else { 0 });
+        out.put_u32_le(self.zero_sectors);
         for (handle, extent) in self.extents.iter().chain(&self.previous_extents) {
             out.put_u64_le(handle.lease.file.0);
             out.put_u32_le(handle.lease.version.0);
@@ -83,7 +126,7 @@ impl Table {
     pub fn claimed_bytes(bytes: &[u8], segment: SegmentId) -> Option<usize> {
         let header =
             bytes.get(..HEADER_BYTES).filter(|header| header.starts_with(&segment.salt.to_le_bytes()))?;
-        let mut counts = &header[HEADER_BYTES - 8..];
+        let mut counts = &header[COUNTS];
         Some(Self::encoded_bytes(counts.get_u32_le() as usize + counts.get_u32_le() as usize))
     }
 
@@ -94,6 +137,7 @@ impl Table {
         }
         let (offset, end, previous_offset) = (bytes.get_u32_le(), bytes.get_u32_le(), bytes.get_u32_le());
         let (count, previous_count) = (bytes.get_u32_le(), bytes.get_u32_le());
+        let (flags, zero_sectors) = (bytes.get_u32_le(), bytes.get_u32_le());
         let mut take = |count| (0..count).map(|_| decode_extent(&mut bytes, segment)).collect::<Option<_>>();
         Some(Self {
             offset,
@@ -101,8 +145,27 @@ impl Table {
             extents: take(count)?,
             previous_offset,
             previous_extents: take(previous_count)?,
+            follows_confirmed: flags & FOLLOWS_CONFIRMED != 0,
+            zero_sectors,
         })
     }
+}
+
+/// In how many sectors these pieces have nothing but zeros. They follow one another from `offset` on.
+pub fn count_zero_sectors<'a>(offset: usize, pieces: impl IntoIterator<Item = &'a [u8]>) -> u32 {
+    let (mut offset, mut count, mut is_zero) = (offset, 0, None);
+    for mut piece in pieces {
+        while !piece.is_empty() {
+            let part;
+            (part, piece) = piece.split_at(piece.len().min(SECTOR_BYTES - offset % SECTOR_BYTES));
+            is_zero = Some(is_zero != Some(false) && part.iter().all(|byte| *byte == 0));
+            offset += part.len();
+            if offset.is_multiple_of(SECTOR_BYTES) {
+                count += u32::from(is_zero.take() == Some(true));
+            }
+        }
+    }
+    count + u32::from(is_zero == Some(true))
 }
 
 fn decode_extent(bytes: &mut &[u8], segment: SegmentId) -> Option<(Handle, Extent)> {

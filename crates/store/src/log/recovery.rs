@@ -1,14 +1,18 @@
 //! Finding a segment's extents: from its index, or else from its commit groups.
+//!
+//! A segment is zeros until it is written, and no sector of it is given data twice. So a sector that a torn write missed
+//! reads as zeros, and whatever else is wrong with a group is rot.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-use protocol::Handle;
 use protocol::frame::{self, BadFrame, Header};
+use protocol::{Handle, LeaseId};
 use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 
-use super::format::{Extent, Table};
+use super::format::{Extent, SECTOR_BYTES, Table, count_zero_sectors};
 use crate::error::is_resource_exhaustion;
 use crate::identity::Identity;
 use crate::layout::SegmentId;
@@ -19,16 +23,20 @@ pub const GROUPS_IN_FLIGHT_MAX: usize = 2;
 const PIECE_BYTES: usize = 4 << 20;
 /// After a group this long, the next table is read by itself. Shorter groups are quicker to read through than to skip.
 const LONG_GROUP_BYTES: usize = 128 << 10;
+/// A table's first sector has many more bytes than this that aren't zero. So few are rot in a sector that was never written.
+const STRAY_BYTES_MAX: usize = 4;
 
 #[derive(Default)]
 pub struct Recovered {
     pub extents: Vec<(Handle, Extent)>,
     /// A table couldn't be read and no other repeats it, so any replica may have more extents (S10).
     pub lacks_table: bool,
-    /// Extents that may be torn and have a bad sector in them. Only their verified frames are among `extents`.
+    /// Extents that a bad sector keeps from being known as torn or as whole. Only their verified frames are among `extents`.
     pub unverifiable: Vec<(Handle, Extent)>,
-    /// A table was rotten or unreadable, though a later group shows that it had been confirmed.
+    /// A table or a frame is rotten or unreadable, and not torn.
     pub has_rot: bool,
+    /// Where the first group begins that was taken for torn, and all that was written from there on.
+    pub torn: Option<(usize, Vec<u8>)>,
 }
 
 impl Recovered {
@@ -98,7 +106,7 @@ async fn read_tables(file: &dyn File, segment: SegmentId, length: usize) -> Vec<
             }
             continue;
         }
-        let Some(table) = table_at(segment, &bytes, offset) else { break };
+        let Some(table) = table_at(segment, &bytes, offset).filter(|it| it.offset == last.end) else { break };
         let is_long = table.end as usize - offset >= LONG_GROUP_BYTES;
         wanted_bytes = if is_long { BLOCK_BYTES } else { LONG_GROUP_BYTES };
         last = table;
@@ -107,73 +115,198 @@ async fn read_tables(file: &dyn File, segment: SegmentId, length: usize) -> Vec<
     bytes
 }
 
-/// `bytes` has zeros in place of `bad_sectors`.
-fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[Range<usize>]) -> Recovered {
-    let is_unreadable = |offsets: Range<usize>| {
-        bad_sectors.iter().any(|sector| sector.start < offsets.end && offsets.start < sector.end)
-    };
-    let is_table_unreadable = |offset: usize| {
-        let claimed = bytes.get(offset..).and_then(|bytes| Table::claimed_bytes(bytes, segment));
-        is_unreadable(offset..offset + claimed.unwrap_or(1))
-    };
-    // Past a table that is torn or rotten, nothing says where the next one is.
-    let may_hide_a_table = |offsets: Range<usize>| {
-        !bad_sectors.is_empty() && offsets.step_by(BLOCK_BYTES).any(is_table_unreadable)
-    };
-    let mut groups = Vec::new();
-    let (mut expected, mut lacks_table) = (0, false);
-    // How many groups came before the first table that is missing.
-    let mut first_gap = None;
-    while let Some(table) = next_table(segment, bytes, expected) {
-        if table.offset as usize > expected {
-            runtime::cover("a table of the log is taken from the next");
-            first_gap = first_gap.or(Some(groups.len()));
-            lacks_table |= table.previous_offset as usize != expected
-                && may_hide_a_table(expected..table.offset as usize);
-            groups.push(table.previous_extents);
+/// What has been read of a segment. `bytes` has zeros in place of `bad_sectors`.
+struct Image<'a> {
+    segment: SegmentId,
+    bytes: &'a [u8],
+    bad_sectors: &'a [Range<usize>],
+}
+
+/// Whether all of a commit group's frames reached the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Written {
+    /// So it may have been confirmed, and a frame that fails to verify is rotten.
+    Whole,
+    /// So it was never confirmed.
+    Torn,
+    /// What would tell can't be read.
+    Unknown,
+}
+
+struct Group {
+    offsets: Range<usize>,
+    extents: Vec<(Handle, Extent)>,
+    /// `None` if it is known only from the next group's table.
+    table: Option<Table>,
+    /// A later group shows that it was confirmed.
+    is_confirmed: bool,
+}
+
+impl Image<'_> {
+    fn within(&self, offsets: Range<usize>) -> &[u8] {
+        &self.bytes[offsets.start.min(self.bytes.len())..offsets.end.min(self.bytes.len())]
+    }
+
+    fn is_unreadable(&self, offsets: Range<usize>) -> bool {
+        self.bad_sectors.iter().any(|sector| sector.start < offsets.end && offsets.start < sector.end)
+    }
+
+    /// Whether the sector at `offset` can be read, and has at most `stray_bytes` that aren't zero.
+    fn is_blank(&self, offset: usize, stray_bytes: usize) -> bool {
+        let sector = offset..offset + SECTOR_BYTES;
+        !self.is_unreadable(sector.clone())
+            && self.within(sector).iter().filter(|byte| **byte != 0).count() <= stray_bytes
+    }
+
+    /// Whether a write missed some sector of the table that would lie here.
+    fn is_table_torn(&self, place: Range<usize>) -> bool {
+        self.is_blank(place.start, STRAY_BYTES_MAX)
+            || place.step_by(SECTOR_BYTES).any(|sector| self.is_blank(sector, 0))
+    }
+
+    /// Whether `offsets` could begin with a group that was written whole, though no sound table says so. It would have left
+    /// something in every sector of its table, and in the last sector of a block, where the copy ends.
+    fn may_hide_a_group(&self, offsets: Range<usize>) -> bool {
+        let offset = offsets.start;
+        let table_bytes = Table::claimed_bytes(self.within(offset..usize::MAX), self.segment).unwrap_or(0);
+        let mut block_ends = (offset + BLOCK_BYTES..=offsets.end.min(self.bytes.len())).step_by(BLOCK_BYTES);
+        !self.is_table_torn(offset..offset + table_bytes)
+            && block_ends.any(|end| !self.is_blank(end - SECTOR_BYTES, 0))
+    }
+
+    fn judge(&self, group: &Group) -> Written {
+        let table = match &group.table {
+            _ if group.is_confirmed => return Written::Whole,
+            Some(table) => table,
+            None if self.may_hide_a_group(group.offsets.clone()) => return Written::Unknown,
+            None => return Written::Torn,
+        };
+        if table.places().into_iter().any(|place| self.is_table_torn(place)) {
+            return Written::Torn;
         }
-        expected = table.end as usize;
-        groups.push(table.extents);
+        let frames = table.frame_offsets();
+        let zero_sectors_in = |offsets: Range<usize>| {
+            let offsets = offsets.start.max(frames.start)..offsets.end.min(frames.end);
+            count_zero_sectors(offsets.start, self.bytes.get(offsets))
+        };
+        let unreadable: u32 = self.bad_sectors.iter().cloned().map(zero_sectors_in).sum();
+        match zero_sectors_in(frames.clone()).saturating_sub(unreadable) {
+            zero_sectors if zero_sectors > table.zero_sectors => Written::Torn,
+            _ if unreadable > 0 => Written::Unknown,
+            _ => Written::Whole,
+        }
     }
-    lacks_table |= may_hide_a_table(expected..bytes.len());
 
-    let last_groups = groups.split_off(groups.len().saturating_sub(GROUPS_IN_FLIGHT_MAX));
-    let (mut extents, mut unverifiable) = (groups.concat(), Vec::new());
-    for (handle, extent) in last_groups.concat() {
-        extents.extend(
-            verified_parts(handle, extent, bytes, is_unreadable).into_iter().map(|part| (handle, part)),
-        );
-        unverifiable.extend(is_unreadable(extent.offsets()).then_some((handle, extent)));
+    /// The first table, or copy of one, of a group that begins at `from` or later. Returns whether it is the copy.
+    fn next_table(&self, from: usize) -> Option<(Table, bool)> {
+        (from..self.bytes.len()).step_by(SECTOR_BYTES).find_map(|offset| {
+            let table = table_at(self.segment, self.bytes, offset).filter(|it| it.offset as usize >= from)?;
+            let is_copy = table.offset as usize != offset;
+            Some((table, is_copy))
+        })
     }
-    Recovered { extents, lacks_table, unverifiable, has_rot: first_gap.is_some_and(|gap| gap < groups.len()) }
+
+    /// Finds the groups, and where the last one ends.
+    fn find_groups(&self, recovered: &mut Recovered) -> (Vec<Group>, usize) {
+        let (mut groups, mut expected) = (Vec::<Group>::new(), 0);
+        while let Some((table, is_copy)) = self.next_table(expected) {
+            let (offset, previous_offset) = (table.offset as usize, table.previous_offset as usize);
+            if offset > expected {
+                runtime::cover("a table of the log is taken from the next");
+                // Groups that are this far back were confirmed.
+                recovered.lacks_table |= previous_offset != expected;
+                recovered.has_rot |= table.follows_confirmed || self.may_hide_a_group(expected..offset);
+                let extents = table.previous_extents.clone();
+                groups.push(Group {
+                    offsets: previous_offset..offset,
+                    extents,
+                    table: None,
+                    is_confirmed: false,
+                });
+            }
+            if is_copy {
+                runtime::cover("a table of the log is taken from its copy");
+                recovered.has_rot |= self.may_hide_a_group(offset..table.end as usize);
+            }
+            let in_flight = if table.follows_confirmed { 0 } else { GROUPS_IN_FLIGHT_MAX - 1 };
+            let earlier = groups.iter_mut().rev().skip(in_flight);
+            earlier.take_while(|it| !it.is_confirmed).for_each(|it| it.is_confirmed = true);
+            expected = table.end as usize;
+            let extents = table.extents.clone();
+            groups.push(Group {
+                offsets: offset..expected,
+                extents,
+                table: Some(table),
+                is_confirmed: false,
+            });
+        }
+        recovered.lacks_table |= self.may_hide_a_group(expected..usize::MAX);
+        (groups, expected)
+    }
 }
 
-fn next_table(segment: SegmentId, bytes: &[u8], from: usize) -> Option<Table> {
-    (from..bytes.len()).step_by(BLOCK_BYTES).find_map(|offset| table_at(segment, bytes, offset))
+/// Keeps all that may have been confirmed, rotten or not. Of a torn group it keeps each lease's frames up to the first that
+/// is bad, and nothing of that lease after it. So a bad frame within a replica is always rot, and never its end (S10).
+fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[Range<usize>]) -> Recovered {
+    let (image, mut recovered) = (Image { segment, bytes, bad_sectors }, Recovered::default());
+    let (groups, mut accounted_bytes) = image.find_groups(&mut recovered);
+    let mut torn_leases = BTreeSet::<LeaseId>::new();
+    for group in &groups {
+        let written = image.judge(group);
+        for &(handle, extent) in &group.extents {
+            if group.is_confirmed {
+                recovered.extents.push((handle, extent));
+                continue;
+            } else if torn_leases.contains(&handle.lease) {
+                continue;
+            }
+            let mut kept = verified_parts(handle, extent, &image);
+            match written {
+                _ if kept == [extent] => {}
+                Written::Whole => {
+                    runtime::cover("a start found rot in the last commit groups");
+                    recovered.has_rot = true;
+                    kept = vec![extent];
+                }
+                Written::Torn => {
+                    runtime::cover("a commit group was torn");
+                    kept.retain(|part| part.position == extent.position);
+                    torn_leases.insert(handle.lease);
+                    accounted_bytes = accounted_bytes.min(group.offsets.start);
+                }
+                Written::Unknown => recovered.unverifiable.push((handle, extent)),
+            }
+            recovered.extents.extend(kept.into_iter().map(|part| (handle, part)));
+        }
+    }
+    let rest = image.within(accounted_bytes..usize::MAX);
+    let last_written =
+        rest.chunks(SECTOR_BYTES).rposition(|sector| sector != &[0; SECTOR_BYTES][..sector.len()]);
+    recovered.torn = last_written.map(|last| {
+        (accounted_bytes, image.within(accounted_bytes..accounted_bytes + (last + 1) * SECTOR_BYTES).to_vec())
+    });
+    recovered
 }
 
+/// A table that lies in one of its two places.
 fn table_at(segment: SegmentId, bytes: &[u8], offset: usize) -> Option<Table> {
     let table = Table::decode(&bytes[offset..], segment)?;
-    (table.offset as usize == offset && table.end > table.offset).then_some(table)
+    let is_in_place = table.places().iter().any(|place| place.start == offset);
+    (is_in_place && table.end as usize > offset).then_some(table)
 }
 
-/// The parts of an extent that are whole frames. Where a write was torn, the rest is left from the segment's earlier use,
-/// and is no reader's to see. Frames after a bad one are kept, since the bad one may be rot that another disk makes good.
-fn verified_parts(
-    handle: Handle,
-    extent: Extent,
-    segment: &[u8],
-    is_unreadable: impl Fn(Range<usize>) -> bool,
-) -> Vec<Extent> {
-    let frames =
-        segment.get(extent.offset as usize..extent.offsets().end.min(segment.len())).unwrap_or_default();
+/// The parts of an extent that are whole frames.
+fn verified_parts(handle: Handle, extent: Extent, image: &Image) -> Vec<Extent> {
+    let frames = image.within(extent.offsets());
     let mut parts: Vec<Range<u32>> = Vec::new();
     let mut at = 0;
     while at < frames.len() {
         let position = extent.position + at as u32;
         let offset = extent.offset as usize + at;
         match frame::verify(&frames[at..], handle, position) {
-            Ok(header) if is_unreadable(offset..offset + header.frame_bytes()) => at += header.frame_bytes(),
+            Ok(header) if image.is_unreadable(offset..offset + header.frame_bytes()) => {
+                at += header.frame_bytes()
+            }
             Ok(header) => {
                 at += header.frame_bytes();
                 let start = parts.pop_if(|part| part.end == position).map_or(position, |part| part.start);
@@ -184,9 +317,5 @@ fn verified_parts(
             Err(BadFrame::Incomplete) => break,
         }
     }
-    let parts: Vec<_> = parts.into_iter().map(|positions| extent.within(positions)).collect();
-    if parts != [extent] {
-        runtime::cover("a commit group was torn");
-    }
-    parts
+    parts.into_iter().map(|positions| extent.within(positions)).collect()
 }

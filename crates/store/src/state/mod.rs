@@ -280,16 +280,18 @@ impl<W> State<W> {
         if self.groups.iter().any(|group| group.is_exclusive || group.result.is_some()) {
             return None;
         }
-        let has_head = self.log.prepare_head(now);
+        let head = self.log.prepare_head(now);
         self.has_news |= !self.log.has_spare();
-        if !has_head {
+        // A start judges each segment by itself, so a group that follows a torn one has to be in the same segment.
+        if head.is_none_or(|head| self.groups.iter().any(|group| group.segment != head)) {
             return None;
         }
         let (write, extents) = self.log.append(self.appends.take_group(limit_bytes), now);
         let bytes = extents.iter().map(|(_, extent)| extent.length as usize).sum();
         let grant = self.queue.start_group(bytes, limit_bytes, now);
         self.started_group_count += 1;
-        let (id, segment, is_exclusive) = (self.started_group_count, write.segment, write.is_exclusive);
+        let (id, segment, is_exclusive) =
+            (self.started_group_count, write.segment.number, !write.zeros.is_empty());
         self.groups.push_back(Group { id, segment, extents, grant, is_exclusive, result: None });
         self.is_active = true;
         Some((id, self.watchdog.begin(Access::Write), write))

@@ -17,8 +17,6 @@ use crate::layout::SegmentId;
 use crate::log::{Extent, Table};
 use crate::span::PinnedSegment;
 
-/// How many segments with no live bytes are kept to be used again, while appends go on.
-const DEAD_SEGMENTS_MAX: usize = 4;
 /// A commit group this short shows that the disk has time to spare.
 const SHORT_GROUP_BYTES: usize = 16 << 10;
 static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
@@ -46,8 +44,6 @@ pub struct Segment {
     pub runs: Vec<(Handle, u32)>,
     pub closed: Instant,
     pub has_read_error: bool,
-    /// A read or a write of it has failed, or an earlier process may have linked it into quarantine.
-    is_retired: bool,
     /// After a drain that left something behind, the next waits.
     pub backoff: Backoff,
     groups_in_flight: usize,
@@ -66,20 +62,9 @@ impl Segment {
             runs: Vec::new(),
             closed: now,
             has_read_error: false,
-            is_retired: false,
             backoff: Backoff::new(now),
             groups_in_flight: 0,
         }
-    }
-
-    /// A segment that an earlier process wrote. It is never written again.
-    pub fn found(dir: &Path, id: SegmentId, stage: Stage, bytes: u64, now: Instant) -> Self {
-        Self { is_retired: true, ..Self::new(dir, id, stage, bytes, now) }
-    }
-
-    /// The same file under a new name.
-    pub fn reused(self, dir: &Path, id: SegmentId, now: Instant) -> Self {
-        Self { written_bytes: self.written_bytes, ..Self::new(dir, id, Stage::Open, self.bytes, now) }
     }
 
     pub fn is_being_written(&self) -> bool {
@@ -105,14 +90,14 @@ struct Writable {
 
 /// One durable write to the log.
 pub struct GroupWrite {
-    pub segment: u32,
+    pub segment: SegmentId,
     pub file: Arc<dyn File>,
     /// The file is to be lengthened to this first.
     pub allocate_bytes: Option<u64>,
-    pub offset: u32,
-    pub pieces: Vec<Bytes>,
-    /// It also writes zeros where the next group will go, so that one has to wait for it.
-    pub is_exclusive: bool,
+    pub table: Table,
+    pub frames: Vec<Bytes>,
+    /// It also writes these where the next group will go. If there are any, that one has to wait for it.
+    pub zeros: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -187,7 +172,6 @@ impl Log {
     pub fn note_read_error(&mut self, path: &PinnedSegment) {
         for segment in self.segments.values_mut().filter(|segment| Arc::ptr_eq(&segment.path, path)) {
             segment.has_read_error = true;
-            segment.is_retired = true;
         }
     }
 
@@ -222,9 +206,9 @@ impl Log {
         self.removed.contains_key(&handle)
     }
 
-    /// Moves on to the spare if the head is full, and returns whether there is a head to write to. A full head is written
+    /// Moves on to the spare if the head is full, and returns the number of the head, if there is one. A full head is written
     /// on for a while if the spare is late.
-    pub fn prepare_head(&mut self, now: Instant) -> bool {
+    pub fn prepare_head(&mut self, now: Instant) -> Option<u32> {
         let limit_bytes = self.segment_bytes * if self.spare.is_some() { 1 } else { 2 };
         if self.head.as_ref().is_some_and(|head| u64::from(head.last.end) >= limit_bytes) {
             self.close_head(now);
@@ -233,7 +217,7 @@ impl Log {
             self.head = self.spare.take();
             self.head_opened = now;
         }
-        self.head.is_some()
+        self.head.as_ref().map(|head| head.number)
     }
 
     pub fn close_head(&mut self, now: Instant) {
@@ -263,27 +247,32 @@ impl Log {
         let Table { offset: previous_offset, end: offset, extents: previous_extents, .. } =
             std::mem::take(&mut head.last);
 
-        let mut end = offset + Table::encoded_bytes(runs.len() + previous_extents.len()) as u32;
-        let (mut extents, mut pieces) = (Vec::with_capacity(runs.len()), vec![Bytes::new()]);
+        let table_bytes = Table::encoded_bytes(runs.len() + previous_extents.len());
+        let mut end = offset + table_bytes as u32;
+        let (mut extents, mut pieces) = (Vec::with_capacity(runs.len()), Vec::new());
         for (handle, Run { position, length, frames }) in runs {
             extents.push((handle, Extent { position, length, segment: head.number, offset: end }));
             pieces.extend(frames);
             end += length;
         }
-        let next_offset = end.next_multiple_of(BLOCK_BYTES as u32);
-        head.last = Table { offset, end: next_offset, extents, previous_offset, previous_extents };
-        pieces[0] = head.last.encode(segment.id).into();
-        pieces.push(Bytes::from_static(&ZEROS[..(next_offset - end) as usize]));
+        let next_offset =
+            offset + Table::group_bytes(table_bytes, (end - offset) as usize - table_bytes) as u32;
+        head.last = Table {
+            offset,
+            end: next_offset,
+            extents,
+            previous_offset,
+            previous_extents,
+            follows_confirmed: segment.groups_in_flight == 0,
+            zero_sectors: 0,
+        };
 
         // A write over blocks that have been written before changes no metadata, which saves the drive a request.
-        let mut write_end = u64::from(next_offset);
         let zero_bytes = (self.segment_bytes as usize / 256).min(ZEROS.len()) / BLOCK_BYTES * BLOCK_BYTES;
         let is_short = (next_offset - offset) as usize <= SHORT_GROUP_BYTES;
-        let is_exclusive = is_short && zero_bytes > 0 && write_end > segment.written_bytes;
-        if is_exclusive {
-            pieces.push(Bytes::from_static(&ZEROS[..zero_bytes]));
-            write_end += zero_bytes as u64;
-        }
+        let writes_ahead = is_short && u64::from(next_offset) > segment.written_bytes;
+        let zeros = Bytes::from_static(&ZEROS[..if writes_ahead { zero_bytes } else { 0 }]);
+        let write_end = u64::from(next_offset) + zeros.len() as u64;
         // A start has to search all that follows the last group, so not much is allocated ahead.
         let allocated_end = write_end + write_end.min(self.segment_bytes / 8);
         let allocate_bytes =
@@ -293,7 +282,14 @@ impl Log {
         segment.groups_in_flight += 1;
         self.last_group = now;
         let file = head.file.clone();
-        let write = GroupWrite { segment: head.number, file, allocate_bytes, offset, pieces, is_exclusive };
+        let write = GroupWrite {
+            segment: segment.id,
+            file,
+            allocate_bytes,
+            table: head.last.clone(),
+            frames: pieces,
+            zeros,
+        };
         (write, head.last.extents.clone())
     }
 
@@ -301,7 +297,6 @@ impl Log {
     pub fn finish_group(&mut self, number: u32, has_failed: bool, now: Instant) {
         let segment = self.get_mut(number);
         segment.groups_in_flight -= 1;
-        segment.is_retired |= has_failed;
         self.head.take_if(|head| has_failed && head.number == number);
         self.close_if_finished(number, now);
     }
@@ -310,7 +305,7 @@ impl Log {
         now - self.last_group >= config.idle_timeout
     }
 
-    /// Closes a head that has been open for long enough to be drained, and gives up an idle log's large spare.
+    /// Closes a head that has been open for long enough to be drained.
     pub fn close_old_segments(&mut self, config: &Config, is_disk_full: bool, now: Instant) {
         self.revision += 1;
         let first_used = self.all().find(|segment| !segment.runs.is_empty()).map(|segment| segment.id.number);
@@ -319,25 +314,15 @@ impl Log {
         if is_idle || now - self.head_opened >= config.drain_delay {
             self.close_head(now);
         }
-        if let Some(spare) = self.spare.take_if(|spare| is_idle && self.segments[&spare.number].bytes > 0) {
-            self.close_if_finished(spare.number, now);
-        }
     }
 
     pub fn next_to_index(&self) -> Option<&Segment> {
         self.all().find(|segment| segment.stage == Stage::Closed)
     }
 
-    pub fn take_for_reuse(&mut self) -> Option<Segment> {
-        let number = self.all().find(|segment| segment.is_dead() && !segment.is_retired)?.id.number;
-        self.segments.remove(&number)
-    }
-
-    /// A segment with no live bytes that isn't worth keeping to be used again.
-    pub fn take_for_removal(&mut self, is_reuse_likely: bool) -> Option<Segment> {
-        let dead = || self.all().filter(|segment| segment.is_dead());
-        let kept_max = if is_reuse_likely { DEAD_SEGMENTS_MAX } else { 0 };
-        let number = dead().find(|segment| segment.is_retired).or_else(|| dead().nth(kept_max))?.id.number;
+    /// A segment with no live bytes. Its file is never used again, since old bytes would make a torn write look like rot.
+    pub fn take_for_removal(&mut self) -> Option<Segment> {
+        let number = self.all().find(|segment| segment.is_dead())?.id.number;
         self.segments.remove(&number)
     }
 

@@ -126,6 +126,9 @@ impl TrackedChunk {
         let confirmed = *self.confirmed.borrow();
         assert_eq!(examined, self.sample.prefixes[examined.records as usize]);
         assert!(!confirmed.is_removed || replica.is_none(), "{handle} came back");
+        // Only a seal that was cut short can leave a gap, and that lies beyond what it keeps.
+        let is_clean = replica.is_none_or(|replica| replica.length == examined.length);
+        assert!(is_clean || confirmed.cut_to.is_some(), "{handle} has a torn frame or a gap in it");
         if !confirmed.removal_asked {
             let owed_frames = confirmed.frames.min(confirmed.cut_to.unwrap_or(FRAMES));
             assert!(
@@ -274,6 +277,12 @@ fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
     let reached: BTreeSet<_> = (0..seeds).flat_map(|seed| sim_runtime::run(seed, run_with_crashes)).collect();
     // No read is made to fail here, so this would be a file that isn't where the table has it.
     assert!(!reached.contains("a replica was unreadable"));
+    // Nothing rots here either, so a torn write has passed for damage if one of these is reached.
+    for mark in
+        ["a start found rot in the last commit groups", "a replica waits for an unreadable part of the log"]
+    {
+        assert!(!reached.contains(mark), "a seed reached {mark:?}");
+    }
     for mark in [
         "a commit group was torn",
         "a seal cut a replica short",
@@ -284,8 +293,8 @@ fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
         "no room to quarantine a tail",
         "a commit group failed",
         "a table of the log is taken from the next",
+        "a table of the log is taken from its copy",
         "a start found a gap in a replica",
-        "a segment is used again",
         "a drain failed",
         "a drain holds up appends",
     ] {

@@ -70,35 +70,25 @@ impl Logged {
 
     /// Only a replica with bytes in the sector loses any, and then the store never says that it has no more (S10).
     async fn check_bad_sector(&self, store: &Store, sector: Range<usize>) {
-        // No later table repeats the last one, and any block after it could begin another.
-        let may_be_a_table = sector.start >= LAST_GROUP && sector.start.is_multiple_of(GROUP_BYTES);
-        let hides_a_table = self.index.is_none() && may_be_a_table;
         for (sample, frames) in &self.replicas {
-            let is_lost = |frame: &Range<usize>| {
-                let is_hidden = hides_a_table && frame.start > sector.start;
-                is_hidden || frame.start < sector.end && sector.start < frame.end
-            };
+            let is_lost = |frame: &Range<usize>| frame.start < sector.end && sector.start < frame.end;
             let readable = sample.prefixes[frames.iter().position(is_lost).unwrap_or(frames.len())];
             assert_eq!(store.examine_for_seal(sample.handle, u32::MAX).await, Ok(readable), "{sector:?}");
             let rest = store.examine_rest(sample.handle, readable, u32::MAX).await;
             if readable != sample.whole() {
                 assert!(rest.is_err(), "{sector:?} made {} seem short", sample.handle);
                 assert!(store.adopt(sample.handle, SEALED, sample.whole()).await.is_err());
-            } else if !hides_a_table {
+            } else {
                 assert_eq!(rest, Ok(readable), "{sector:?}");
                 assert!(!store.damaged().contains(&sample.handle));
             }
         }
     }
 
-    /// Only the frame that has the byte is lost. A start takes a rotten last table for a torn one.
+    /// Only the frame that has the byte is lost. It is never taken for the end of its replica.
     async fn check_rot(&self, store: &Store, offset: usize) {
-        let last_table = LAST_GROUP..LAST_GROUP + 32 + 4 * 28;
         for (sample, frames) in &self.replicas {
-            let is_lost = |frame: &Range<usize>| {
-                let seems_torn = self.index.is_none() && last_table.contains(&offset) && frame.start > offset;
-                seems_torn || frame.contains(&offset)
-            };
+            let is_lost = |frame: &Range<usize>| frame.contains(&offset);
             let Some(lost) = frames.iter().position(is_lost) else {
                 assert_eq!(store.verify(sample.handle).await, Ok(sample.whole()), "{offset}");
                 continue;
@@ -106,10 +96,7 @@ impl Logged {
             assert_eq!(store.examine(sample.handle, u32::MAX).await, Ok(sample.prefixes[lost]), "{offset}");
             let rest = store.examine_rest(sample.handle, sample.prefixes[lost + 1], u32::MAX).await;
             assert_eq!(rest, Ok(sample.whole()), "{offset} cost the frames after it");
-            let may_be_torn = self.index.is_none() && offset >= LAST_GROUP - GROUP_BYTES;
-            if !may_be_torn || lost + 1 < frames.len() {
-                assert!(matches!(store.verify(sample.handle).await, Err(StoreError::Damaged { .. })));
-            }
+            assert!(matches!(store.verify(sample.handle).await, Err(StoreError::Damaged { .. })), "{offset}");
         }
     }
 }
@@ -170,7 +157,7 @@ fn rot_anywhere_in_a_segment_costs_only_the_frame_that_it_is_in() {
 
 #[test]
 fn an_index_that_is_rotten_torn_or_unreadable_costs_nothing() {
-    const INDEX_BYTES: usize = 32 + 14 * 28;
+    const INDEX_BYTES: usize = 40 + 14 * 28;
     for (position, fault) in (0..INDEX_BYTES).flat_map(|position| [0, 1, 2].map(|fault| (position, fault))) {
         sim_runtime::run(position as u64, async move |world| {
             let machine = world.machine("a");
@@ -198,7 +185,7 @@ fn an_extent_counts_only_as_far_as_its_segment_goes() {
     with_a_machine(async |machine| {
         let logged = Logged::write(&machine, true).await;
         let (id, sample) = (SegmentId::at(&logged.segment).unwrap(), logged.replicas[0].0.clone());
-        let extents = [(sample.handle, [0, 1 << 31, 60]), (sample.handle, [1 << 31, 1 << 30, 1 << 31])];
+        let extents = [(sample.handle, [0, 1 << 31, 68]), (sample.handle, [1 << 31, 1 << 30, 1 << 31])];
         let index = table(id.salt, [0; 3], &extents, &[]);
         on(&machine, async move |disk| {
             runtime::disk::replace(&id.index_path(Path::new(DIR)), index.into()).await.unwrap();
@@ -319,34 +306,35 @@ fn a_rotten_table_has_the_rest_of_the_disk_scrubbed() {
 }
 
 #[test]
-fn a_torn_frame_with_a_bad_sector_in_it_is_silence_and_never_shows_what_the_segment_held_before() {
-    const SECRET: u8 = 0xee;
+fn a_torn_frame_with_a_bad_sector_in_it_is_silence_only_while_that_hides_the_tear() {
+    const MISSED_SECTOR: usize = 2;
     let sample = || Sample::of(Sample::small(0).handle, [vec![1; 3000], vec![2; 3000]]);
-    let shows_no_secret = async move |store: &Store| {
-        let read = store.salvage(sample().handle, 0, u32::MAX).await.unwrap();
-        assert!(!read.windows(8).any(|bytes| bytes == [SECRET; 8]));
+    let rest = async move |store: &Store| {
+        assert!(store.salvage(sample().handle, 0, u32::MAX).await.unwrap() == sample().bytes(1));
+        store.examine_rest(sample().handle, sample().prefixes[1], u32::MAX).await
     };
-    // The frame's sectors 2 and 3 were never written. The bad sector comes before them, is one of them, or follows them.
     for bad_sector in 1..5 {
         with_a_machine(async move |machine| {
             on(&machine, async move |_| sample().append_each(&open().await).await).await;
             machine.cut_power();
             on(&machine, async move |disk| {
                 let path = segments(&disk)[0].path(Path::new(DIR));
-                let segment = runtime::disk::open(&path, runtime::disk::Mode::Update).await.unwrap();
-                let stale = vec![vec![SECRET; 2 * SECTOR_BYTES].into()];
-                segment.write_at((GROUP_BYTES + 2 * SECTOR_BYTES) as u64, stale).await.unwrap();
-                segment.sync().await.unwrap();
+                overwrite(&path, GROUP_BYTES + MISSED_SECTOR * SECTOR_BYTES, vec![0; SECTOR_BYTES]).await;
                 assert!(disk.make_bad_sector(&path, GROUP_BYTES + bad_sector * SECTOR_BYTES));
             })
             .await;
             check_twice_across_a_drain(&machine, async move |store: &Store| {
-                shows_no_secret(store).await;
-                store.examine_rest(sample().handle, sample().prefixes[1], u32::MAX).await.unwrap_err();
+                assert_eq!(
+                    rest(store).await.ok(),
+                    (bad_sector != MISSED_SECTOR).then(|| sample().prefixes[1])
+                );
             })
             .await;
             machine.disk().clear_bad_sectors();
-            check_twice_across_a_drain(&machine, shows_no_secret).await;
+            check_twice_across_a_drain(&machine, async move |store: &Store| {
+                assert_eq!(rest(store).await, Ok(sample().prefixes[1]));
+            })
+            .await;
         });
     }
 }
@@ -389,6 +377,8 @@ fn the_drain_tries_a_slow_bad_sector_less_and_less_often() {
 fn a_seal_is_answered_while_a_slow_bad_sector_is_read_again_and_the_disk_then_gets_a_rest() {
     with_a_machine(async |machine| {
         let logged = Logged::write(&machine, false).await;
+        // One sector then has both of the group's tables.
+        machine.disk().set_sector_bytes(GROUP_BYTES);
         assert!(machine.disk().make_bad_sector(&logged.segment, LAST_GROUP));
         on(&machine, async move |disk| {
             let (store, sample) = (open().await, &logged.replicas[3].0);
@@ -423,7 +413,7 @@ fn the_drain_finds_rot_and_copies_it_only_once_the_replica_is_listed_as_damaged(
 fn an_incomplete_segment_is_not_drained_even_on_request() {
     with_a_machine(async |machine| {
         let logged = Logged::write(&machine, false).await;
-        assert!(machine.disk().make_bad_sector(&logged.segment, LAST_GROUP));
+        hide_tables(&machine.disk(), &logged.segment, LAST_GROUP);
         on(&machine, async |_| {
             let store = open().await;
             store.drain().await.unwrap_err();

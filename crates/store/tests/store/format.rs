@@ -12,10 +12,12 @@ use crate::simulated::*;
 /// A chunk, and then a position, a length and an offset.
 type Extent = (Handle, [u32; 3]);
 
-/// A table as the page describes it. `offsets` are those of its group, of the next and of the one before.
+/// A table as the page describes it. `offsets` are those of its group, of the next and of the one before. Unless it is an
+/// index, it says that the group before it had been confirmed.
 pub fn table(salt: u64, offsets: [u32; 3], extents: &[Extent], previous: &[Extent]) -> Vec<u8> {
     let mut covered = offsets.map(u32::to_le_bytes).concat();
     covered.extend([extents, previous].map(|it| (it.len() as u32).to_le_bytes()).concat());
+    covered.extend([u32::from(offsets[1] > 0), 0].map(u32::to_le_bytes).concat());
     for (handle, numbers) in extents.iter().chain(previous) {
         covered.extend(handle.lease.file.0.to_le_bytes());
         covered.extend([handle.lease.version.0, handle.index.0].map(u32::to_le_bytes).concat());
@@ -37,9 +39,9 @@ fn a_segment_and_its_index_are_as_documented() {
         machine.crash();
         on(&machine, async |disk| {
             let (id, [a, b]) = (segments(&disk)[0], [0, 1].map(Sample::small));
-            let first = [(a.handle, [0, 1048, 60])];
-            let second = [(b.handle, [0, 1048, 4096 + 88])];
-            let third = [(a.handle, [1048, 3144, 8192 + 116]), (b.handle, [1048, 1048, 8192 + 116 + 3144])];
+            let first = [(a.handle, [0, 1048, 68])];
+            let second = [(b.handle, [0, 1048, 4096 + 96])];
+            let third = [(a.handle, [1048, 3144, 8192 + 124]), (b.handle, [1048, 1048, 8192 + 124 + 3144])];
             let mut expected = Vec::new();
             for (table, frames) in [
                 (table(id.salt, [0, 4096, 0], &first, &[]), a.bytes(1)),
@@ -49,7 +51,9 @@ fn a_segment_and_its_index_are_as_documented() {
                     [&a.frames[1..4], &b.frames[1..2]].concat().concat(),
                 ),
             ] {
-                expected.extend([table, frames].concat());
+                expected.extend([&table[..], &frames].concat());
+                expected.resize((expected.len() + 512).next_multiple_of(4096) - 512, 0);
+                expected.extend(table);
                 expected.resize(expected.len().next_multiple_of(4096), 0);
             }
             let name = format!("/disk/log/00000001-{:016x}", id.salt);

@@ -149,7 +149,7 @@ async fn cut_short_under_the_log(machine: &Machine) -> Sample {
     machine.cut_power();
     on(machine, async move |disk| {
         set_length(&partial_path(&sample()), sample().prefixes[1].length).await;
-        // Until the drained segment has been used again, a start would find the lost bytes there.
+        // Until the drained segment has been removed, a start would find the lost bytes there.
         if let Some(drained) = segments(&disk).first().filter(|id| id.number == 1) {
             runtime::disk::remove(&drained.path(Path::new(DIR))).await.unwrap();
             runtime::disk::sync_dir(&Path::new(DIR).join(LOG)).await.unwrap();
@@ -312,7 +312,7 @@ fn appends_after_a_failed_commit_group_outlast_a_power_cut() {
 /// A record of secrets that is to be the first in its segment. At each block it has a table that is right in every way
 /// but its salt, which is that of the segment's first use. Each gives `victim` a further extent.
 fn forgery(victim: &Sample, salt: u64) -> Sample {
-    const PAYLOAD_OFFSET: usize = 32 + 28 + 48;
+    const PAYLOAD_OFFSET: usize = 40 + 28 + 48;
     let mut payload = vec![0xff; 70_000];
     for offset in (4096..65_536).step_by(4096) {
         let extent = (victim.handle, [victim.whole().length, 1000, offset + 100]);
@@ -345,8 +345,8 @@ fn nothing_from_a_segments_earlier_use_counts_or_can_be_read_wherever_a_write_is
                 filler.append(&store, 1).await.unwrap();
                 let_upkeep_finish().await;
                 victim().append(&store, 0).await.unwrap();
-                let reused = disk.read(segments(&disk).last().unwrap().path(Path::new(DIR))).unwrap();
-                assert!(reused[8192..].starts_with(&first.salt.to_le_bytes()), "it holds the forgery");
+                let head = disk.read(segments(&disk).last().unwrap().path(Path::new(DIR))).unwrap();
+                assert!(head[4096..].iter().all(|byte| *byte == 0), "it holds bytes of an earlier use");
                 store
             })
             .await;
@@ -368,8 +368,7 @@ fn nothing_from_a_segments_earlier_use_counts_or_can_be_read_wherever_a_write_is
                 let examined = store.examine(victim.handle, u32::MAX).await.unwrap();
                 assert!(victim.prefixes[confirmed.get()..].contains(&examined));
                 let (read, written) = (victim.read(&store, LEASED).await.unwrap(), victim.bytes(12));
-                assert!(read.len() <= written.len());
-                assert!(read.iter().zip(written).all(|(read, written)| *read == written || *read == 0));
+                assert!(read == written[..examined.length as usize]);
                 assert_eq!(store.replicas().len(), 2);
             })
             .await;

@@ -13,8 +13,8 @@ use tallyfs_store::{CHUNKS, Config};
 
 use crate::sample::{LEASED, SEALED, Sample, until};
 use crate::simulated::{
-    DIR, across_a_power_cut, files_in, in_a_process, never_draining, on, open, open_with, segments,
-    until_health_is, whole_path, with_a_machine,
+    DIR, across_a_power_cut, files_in, hide_tables, in_a_process, never_draining, on, open, open_with,
+    segments, until_health_is, whole_path, with_a_machine,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -48,7 +48,8 @@ fn an_unreadable_table_is_silence_though_the_one_before_it_is_rotten() {
         async |_| Sample::small(0).append_each(&open().await).await,
         async |disk| {
             let (sample, segment) = (Sample::small(0), segments(&disk)[0].path(Path::new(DIR)));
-            assert!(disk.rot(&segment, 3 * BLOCK_BYTES) && disk.make_bad_sector(&segment, 4 * BLOCK_BYTES));
+            assert!(disk.rot(&segment, 3 * BLOCK_BYTES) && disk.rot(&segment, 4 * BLOCK_BYTES - 512));
+            hide_tables(&disk, &segment, 4 * BLOCK_BYTES);
             let store = open().await;
             store.examine_rest(sample.handle, sample.prefixes[3], u32::MAX).await.unwrap_err();
 
@@ -70,7 +71,7 @@ fn a_read_of_a_frame_whose_table_is_unreadable_fails_until_the_table_reads_again
             async move |disk| {
                 let (sample, segment) = (Sample::small(0), segments(&disk)[0].path(Path::new(DIR)));
                 let position = sample.prefixes[blocks[0]].length;
-                assert!(blocks.iter().all(|block| disk.make_bad_sector(&segment, block * BLOCK_BYTES)));
+                blocks.iter().for_each(|block| hide_tables(&disk, &segment, block * BLOCK_BYTES));
                 let store = open().await;
                 let read_from = async |position| store.read(sample.handle, LEASED, position, 1).await;
                 assert_eq!(read_from(0).await.unwrap().len(), 1);

@@ -96,6 +96,18 @@ pub fn durable_extents(disk: &Volume) -> Vec<(Handle, Extent, Vec<u8>)> {
     found
 }
 
+/// Makes both tables of a commit group of one block unreadable.
+pub fn hide_tables(disk: &Volume, segment: &Path, group_offset: usize) {
+    let copy_offset = group_offset + disk::BLOCK_BYTES - sim_runtime::SECTOR_BYTES;
+    assert!(disk.make_bad_sector(segment, group_offset) && disk.make_bad_sector(segment, copy_offset));
+}
+
+pub async fn overwrite(path: &Path, offset: usize, bytes: Vec<u8>) {
+    let file = disk::open(path, Mode::Update).await.unwrap();
+    file.write_at(offset as u64, vec![bytes.into()]).await.unwrap();
+    file.sync().await.unwrap();
+}
+
 pub async fn set_length(path: &Path, length: u32) {
     let file = disk::open(path, Mode::Create).await.unwrap();
     file.set_length(length.into()).await.unwrap();

@@ -131,9 +131,15 @@ async fn a_disk_that_lost_its_chunks_directory_or_its_log_is_a_new_disk() {
 }
 
 #[tokio::test]
-async fn a_directory_in_the_old_format_is_refused_and_left_as_it_is() {
+async fn a_directory_in_an_old_format_is_refused_and_left_as_it_is() {
+    for format in [1, 2] {
+        check_that_an_old_format_is_refused(format).await;
+    }
+}
+
+async fn check_that_an_old_format_is_refused(format: u8) {
     let dir = tempdir().unwrap();
-    let mut record = b"TLFSDISK\x01\0\0\0".to_vec();
+    let mut record = [&b"TLFSDISK"[..], &[format]].concat();
     record.resize(48, 0);
     record.extend(crc(&record).to_le_bytes());
     let identity = [&record[..], &[0; 4096 - 52], &record].concat();
@@ -142,7 +148,10 @@ async fn a_directory_in_the_old_format_is_refused_and_left_as_it_is() {
     fs::create_dir(dir.path().join("chunks")).unwrap();
 
     let refusal = Store::open(dir.path(), fast_config()).await.err().unwrap().to_string();
-    assert!(refusal.contains("disk format 1") && refusal.contains("use an empty directory"), "{refusal}");
+    assert!(
+        refusal.contains(&format!("disk format {format}")) && refusal.contains("use an empty directory"),
+        "{refusal}"
+    );
     assert_eq!(inspect(dir.path()).await.unwrap_err().to_string(), refusal);
     assert_eq!(fs::read(dir.path().join("identity")).unwrap(), identity);
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 3);

@@ -90,7 +90,7 @@ fn fix_checksums(mut files: Files) -> Files {
         if path.starts_with(PathBuf::from(DATA).join(store::LOG)) {
             for start in (0..bytes.len()).step_by(PAGE_BYTES) {
                 let count_at = |at| u32_at(bytes, start + at).unwrap_or_default() as usize;
-                let end = start + 32 + 28 * (count_at(24) + count_at(28));
+                let end = start + 40 + 28 * (count_at(24) + count_at(28));
                 if count_at(0) != 0 {
                     bytes.get_mut(start + SALT_BYTES..end).map(damage::fix_leading_checksum);
                 }

@@ -288,6 +288,16 @@ impl Volume {
             .is_some()
     }
 
+    /// Leaves the sector that has this byte as if no write had ever reached it. Returns whether the disk has the byte.
+    pub fn zero_sector(&self, path: impl AsRef<Path>, position: usize) -> bool {
+        let Ok(inode) = self.0.lock().directories.file(&key(path.as_ref())) else { return false };
+        let mut contents = inode.lock();
+        let sector = contents.durable.chunks_mut(SECTOR_BYTES).nth(position / SECTOR_BYTES);
+        let is_there = sector.map(|sector| sector.fill(0)).is_some();
+        contents.evict();
+        is_there
+    }
+
     /// Drops every clean page from the page cache.
     pub fn evict(&self) {
         files(&self.0.lock().directories.cached).for_each(|(_, inode)| inode.lock().evict());

@@ -343,15 +343,18 @@ impl Nemesis {
         self.one_of_the_last(&replica.places(self.random().below(replica.length))).cloned()
     }
 
-    /// In an index, or else in a segment: most often in one of its last tables, or where the next table would be.
+    /// In an index, or else in a segment: most often in one of its last groups, or where the next one would begin.
     pub(super) fn place_in_the_log(&self, (dir, disk): &(PathBuf, Volume)) -> Option<Place> {
         let (path, anywhere) = self.place_in_a_file(disk, |path| path.starts_with(dir.join(store::LOG)))?;
         let tables =
             SegmentId::at(&path).and_then(|id| disk.with_durable(&path, |it| damage::tables(id, it)));
-        let position = match (self.one_of_the_last(&tables.unwrap_or_default()), self.random().below(4)) {
+        let position = match (self.one_of_the_last(&tables.unwrap_or_default()), self.random().below(5)) {
             (None, _) | (_, 0) => anywhere,
-            (Some(table), 1) => table.end as usize,
-            (Some(table), _) => table.offset as usize + self.random().below(damage::offsets_of(table).len()),
+            (Some((_, table)), 1) => table.end as usize,
+            (Some((_, table)), 2) => {
+                table.frame_offsets().start + self.random().below(table.frame_offsets().len())
+            }
+            (Some((offset, table)), _) => offset + self.random().below(table.places()[0].len()),
         };
         Some((path, position))
     }

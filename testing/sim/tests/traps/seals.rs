@@ -2,6 +2,7 @@
 
 use client::Start;
 use protocol::messages::data::Check;
+use runtime::disk::BLOCK_BYTES;
 
 use super::*;
 
@@ -168,7 +169,11 @@ fn a_finished_chunk_whose_end_is_in_three_unreadable_logs_is_not_lost() {
             let stored = replica.stored_replica(lease.id.handle(lease.first)).unwrap();
             let (segment, _) = stored.places(0).remove(0);
             for block in 1..8 {
-                assert!(stored.disk.make_bad_sector(&segment, block * runtime::disk::BLOCK_BYTES));
+                let [table, copy] = [0, BLOCK_BYTES - 1].map(|offset| block * BLOCK_BYTES + offset);
+                assert!(
+                    stored.disk.make_bad_sector(&segment, table)
+                        && stored.disk.make_bad_sector(&segment, copy)
+                );
             }
             replica.restart();
         }

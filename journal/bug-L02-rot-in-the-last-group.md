@@ -1,0 +1,42 @@
+# L2: One flipped bit in a log's last group lost that group in silence
+
+## How it showed
+
+Two disks were wiped, and one bit was flipped in the last table of the third disk's log. 184 of 1,640 acknowledged records were gone, while `cat`, `fsck` and `status` all succeeded.
+A bit that was flipped in the last record's own frame lost that record in the same way.
+
+## Cause
+
+Only the next commit group repeated a table, so the last table had no copy. A start also took any bad table or frame in the last two groups for a torn write. It couldn't do otherwise,
+since a segment's file was used again, and so a sector that a write had missed could hold anything.
+
+## Fix
+
+[The format](../docs/reference/chunk-format.md#the-log) has the details.
+
+- Each group ends in a copy of its table.
+- A segment's file is never used again, so a sector that a write missed reads as zeros. A table counts the sectors of zeros that its frames really have. A group with more is torn, and was never confirmed.
+  Any other bad frame is rot, and stays in its replica, where a seal finds it. etcd's log tells the two apart in the same way, though without the count.
+- A table says whether the group before it had been confirmed, and two groups are in flight only within one segment.
+- A torn group is cut at each lease's first bad frame, so it leaves no gap. What is cut goes to quarantine.
+
+We rejected a commit mark that is written after each group, since it would double an append's syncs. We also rejected guessing from how nearly right a sector is, since a file that is
+used again for similar records has nearly right sectors after an ordinary power cut.
+
+## Test
+
+    cargo test --workspace --test store -- recovery:: damage:: crashes::
+    cargo test --workspace --test rotten_logs
+
+The test of random crashes now also fails if any torn write passes for rot, for a gap or for an unreadable table. The simulator's random faults reach the last groups' frames and both tables.
+
+## Cost
+
+The disk format is 3, and a directory in format 2 is refused with a message that says how to bring its data over. A group is longer by its table, rounded up to 512 bytes, which often fits in its padding.
+Long groups now always go to newly allocated blocks. That wasn't measured for the whole system, but [an earlier measurement](write-path.md) of 256 KiB direct writes gave 3,850 a second against 4,510 over old blocks.
+Short groups write zeros ahead of themselves in every segment, and not only in new ones, so their blocks are written twice.
+
+## What is left
+
+A sector of the last group that turns wholly to zeros, between a crash and the next start, leaves exactly the bytes that a torn write would. No format with one write for each group can tell them apart. The same goes for a
+segment that is cut short. That group's frames are then kept in quarantine, with no alarm.

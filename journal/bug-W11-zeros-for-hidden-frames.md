@@ -1,0 +1,22 @@
+# W11: A bad sector gave zeros and not an error
+
+## How it showed
+
+A read of a frame that a bad sector in the log hid returned zeros, if the replica was sealed or the read began inside the hidden stretch. A reader took the zeros for damage, counted that copy as gone, and delivered a repeat.
+
+## Cause
+
+A hidden frame is a hole in its replica's file. A read looked for one only at the replica's end, and at the first byte of its first gap.
+
+## Fix
+
+While a replica may have hidden frames, a read checks every part that comes from the replica's file. If a part begins or ends with a zero, or has a header's length of zeros, the log is read again, and the read fails unless that works.
+
+## Test
+
+    cargo test --workspace --test store -- hidden_stretch a_read_of_a_sealed_frame
+    cargo test --workspace --test rotten_logs no_second_copy
+
+## Cost
+
+While a disk's log has an unreadable part, a read of true zeros from an affected replica fails too, and the reader goes to another replica.
