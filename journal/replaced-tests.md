@@ -788,3 +788,15 @@ The hostile client's extreme numbers and the lab's floods send the new forms of 
 | The two tests of deleting half of a full disk's replicas | Their records are 2,376 bytes, where they were 2,440, so that a group still fills five blocks exactly as far as it did |
 | The coverage marks in `crashes.rs` and `slow_seeds.rs` | "A segment is used again" is gone with its code. Torn writes no longer leave gaps, which `crashes.rs` now checks, so the cluster's seeds need not reach that mark. New marks for the copy and for rot are demanded |
 | The simulator's operator and its count of losses | Stricter. The operator gives up only on replicas that were counted as lost, and damage to one copy of a table counts as no loss |
+## Readers that no longer repeat (L6, W1, W9, W10)
+
+No fault, timing or seed changed in any of these. None has had an independent reading yet.
+
+| Test | Change |
+|---|---|
+| `a_look_back_is_limited_by_what_is_stored…`, `more_writers_than_a_reader_can_remember…`, `overlapping_leases_do_not_count_against_the_limit…` | The limits that they test now bind only a reader that allows repeats, so their readers do. Their numbers are the same |
+| `a_writer_cannot_make_each_reader_that_resumes_from_a_cursor_scan_the_file_again` | It tested the cursor's debt, which was the bug. `a_writer_can_make_a_consumer_scan_the_file_once_for_each_poll…` counts the frames that each poll reads, with and without repeats allowed |
+| `a_trim_to_a_cursor_keeps_what_its_reader_has_yet_to_read…` and `a_trim_to_a_cursor_keeps_all_that_its_reader_has_yet_to_get` | A trim to a cursor now keeps the last two minutes. They set the window to zero, and demand what they did. The second also demands that the default keeps everything |
+| `incremental_scans_repeat_nothing…` | They took the next cursor from `Start::End`, as Python did. They now use `cursor_at_end`, as Python does, and the second seal comes while that waits. The simulator's "scan between ends" uses it too, and has lost its excuse for repeats |
+| The two forged cursors of X4, the access matrix's, and the unit tests of a cursor's text | They are the same cursors in the new format. With the old text they would have been refused before reaching the code that they test |
+| The checker's `a_copy_that_was_cut_excuses…` and `a_trim_excuses_a_repeat…` | Stricter. Three histories that were excused are now repeats |

@@ -60,13 +60,13 @@ pub struct Config {
     /// How many writers a reader's duplicate filter remembers. It grows to 16 times as many if a look-back finds
     /// them. Forgetting a writer costs a look-back, never a duplicate.
     pub remembered_writers: usize,
-    /// The most stored data that a reader searches for a resent record's first copy, since any writer can ask for a
-    /// search of the whole file. A record that was first sent before that may be delivered twice (S16).
-    /// Readers that resume from each other's cursors share this limit, and earn it back by reading forward.
+    /// The most stored data that a reader which allows repeats searches for a resent record's first copy. Any other
+    /// reader searches as far as it takes (S16).
     pub look_back_bytes_max: u64,
-    /// How much of that every reader may search, whatever those before it have spent. A reader that allows repeats
-    /// searches no more than this.
-    pub look_back_free_bytes: u64,
+    /// How long after its first send a record may be stored again. A trim to a cursor keeps what was written that long
+    /// before the cursor's unread records, since their look-backs need it (W8). It should be well above every writer's
+    /// [`give_up_after`](crate::AppendOptions::give_up_after), and by default is twice theirs.
+    pub resend_window: Duration,
 }
 
 impl Default for Config {
@@ -93,8 +93,8 @@ impl Default for Config {
             locate_chunks: 1024,
             finalize_timeout: Duration::from_secs(3),
             remembered_writers: 1 << 17,
-            look_back_bytes_max: 128 << 30,
-            look_back_free_bytes: 256 << 20,
+            look_back_bytes_max: 256 << 20,
+            resend_window: Duration::from_secs(120),
         }
     }
 }

@@ -65,6 +65,17 @@ pub enum Error {
         /// The offset that was given.
         offset: Offset,
     },
+    /// The next record was resent, and its first copy may have been delivered from a part of the file that is gone
+    /// (S16). See [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
+    #[error(
+        "can't tell whether the record at offset {offset} is a repeat: it was resent, and the part of the file that may \
+         have held its first copy has been trimmed or lost since it was read; to go on, read once from the same cursor \
+         with repeats allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
+    )]
+    MayRepeat {
+        /// Where the resent record is.
+        offset: Offset,
+    },
     /// [`Client::read_at`](crate::Client::read_at) was given an offset at which no record starts.
     #[error("no record starts at offset {offset}")]
     NoRecord {

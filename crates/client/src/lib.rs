@@ -85,7 +85,7 @@ pub use locations::{ChunkState, Location};
 pub use protocol::messages::housekeeping::TrashEntry;
 pub use protocol::messages::namespace::{Entry, FileInfo, Opened};
 pub use protocol::messages::width::{WidthInfo, WidthLimits};
-pub use protocol::{Addr, ChunkSize, FileId, Offset, Sequence, Token, WriterId};
+pub use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, Sequence, Token, WriterId};
 pub use rpc::Credentials;
 // For the model checker and the fuzzer, which run the real filter.
 #[doc(hidden)]

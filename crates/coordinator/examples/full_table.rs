@@ -39,7 +39,7 @@ fn main() {
     timed("100,000 look-ups of 16 chunks", || {
         for n in 0..100_000 {
             let locate = Locate { file: FileId(1 + n % FILES), from: ChunkIndex(n as u32), limit: 16 };
-            catalog.layout(&locate, |disk| registry.read_order(disk)).unwrap();
+            catalog.layout(protocol::ClusterId(1), &locate, |disk| registry.read_order(disk)).unwrap();
         }
     });
     let holders = || catalog.table().pages().flat_map(|(_, rows)| rows).map(|row| row.holders.count());

@@ -45,6 +45,8 @@ pub struct Options {
     cursors: bool,
     #[serde(default)]
     follow: bool,
+    #[serde(default)]
+    allow_repeats: bool,
     order: Option<Order>,
     #[serde(default)]
     format: Format,
@@ -52,7 +54,20 @@ pub struct Options {
 
 impl Options {
     fn into_read_options(self, give_up_after: Duration) -> Result<ReadOptions, Failure> {
-        let Self { at: _, from, to, last, seek, cursor, to_cursor, cursors, follow, order, format } = self;
+        let Self {
+            at: _,
+            from,
+            to,
+            last,
+            seek,
+            cursor,
+            to_cursor,
+            cursors,
+            follow,
+            allow_repeats,
+            order,
+            format,
+        } = self;
         if from.zip(to).is_some_and(|(from, to)| from > to) {
             return Err(Failure::bad("'from' is beyond 'to'"));
         }
@@ -90,6 +105,7 @@ impl Options {
             offset_order,
             give_up_after,
             hold_back_for,
+            allow_repeats,
             ..ReadOptions::default()
         })
     }

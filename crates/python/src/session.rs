@@ -118,13 +118,9 @@ impl Session {
         scan::stream(py, runtime, self.client(runtime), parts)
     }
 
-    /// A cursor after all that has been acknowledged. `since` is checked to be of the same file, and readable.
+    /// The cursor of a scan from `since` to the end of all that has been acknowledged.
     fn end_cursor(&self, py: Python<'_>, path: &str, since: &str) -> PyResult<String> {
-        self.run(py, async |client| {
-            let open = |from| client.reader(path, ReadOptions { from, ..ReadOptions::default() });
-            open(Start::Cursor(since.parse()?)).await?;
-            Ok(open(Start::End).await?.cursor().to_string())
-        })
+        self.run(py, async |client| Ok(client.cursor_at_end(path, &since.parse()?).await?.to_string()))
     }
 
     fn scan_between<'py>(
@@ -199,11 +195,23 @@ struct ReadArguments {
     follow: bool,
     offset_order: bool,
     frames: bool,
+    allow_repeats: bool,
 }
 
 impl ReadArguments {
     fn into_options(self, timeout: Option<Duration>) -> Result<ReadOptions, Error> {
-        let Self { start, stop, seek, last, cursor, stop_cursor, follow, offset_order, frames } = self;
+        let Self {
+            start,
+            stop,
+            seek,
+            last,
+            cursor,
+            stop_cursor,
+            follow,
+            offset_order,
+            frames,
+            allow_repeats,
+        } = self;
         let from = match (start.map(Offset), last, cursor) {
             (Some(offset), ..) if seek => Start::Seek(offset),
             (Some(offset), ..) => Start::Offset(offset),
@@ -219,7 +227,7 @@ impl ReadArguments {
         };
         let usual = ReadOptions::default();
         let give_up_after = timeout.unwrap_or(usual.give_up_after);
-        Ok(ReadOptions { from, to, follow, offset_order, frames, give_up_after, ..usual })
+        Ok(ReadOptions { from, to, follow, offset_order, frames, allow_repeats, give_up_after, ..usual })
     }
 }
 

@@ -87,18 +87,20 @@ class FileSystem:
         seek: bool = False,
         offset_order: bool = False,
         frames: bool = False,
+        allow_repeats: bool = False,
     ) -> Reader:
         """The records of a file or a split, each once.
 
         A file is read from its beginning, or the offset `start`, or its `last` so many records, or an earlier
         reader's `cursor`; and up to its end, or the offset `stop`, or another reader's `stop_cursor`, or with `follow`
-        for ever. `frames` shows duplicates and padding too.
+        for ever. `frames` shows duplicates and padding too. `allow_repeats` gives a resent record where the reader
+        would otherwise fail because it can't tell whether that is a repeat.
 
         Where the file was wide, `start` and `stop` raise `AmbiguousOffset`, and `seek` takes them all the same. Resuming
         with `seek` misses records, unless the offset came from a follower with `offset_order`.
         """
         places = dict(start=start, stop=stop, last=last, cursor=cursor, stop_cursor=stop_cursor)
-        flags = dict(follow=follow, seek=seek, offset_order=offset_order, frames=frames)
+        flags = dict(follow=follow, seek=seek, offset_order=offset_order, frames=frames, allow_repeats=allow_repeats)
         if isinstance(source, Split):
             if any(flags.values()) or any(place is not None for place in places.values()):
                 raise Invalid("a split is read whole, with no options")

@@ -72,9 +72,6 @@ pub struct Read {
     pub shows_duplicates: bool,
     /// It asked for offset order, so it passes no offset even where leases overlap (W7).
     pub in_offset_order: bool,
-    /// Its readers start from cursors that were taken at the end of the file, which don't say what has been delivered.
-    /// So it gets a record again if the copy that it got was cut (S13).
-    pub repeats_cut_records: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -244,7 +241,6 @@ impl Read {
         began: Time::INFINITY,
         shows_duplicates: false,
         in_offset_order: false,
-        repeats_cut_records: false,
     };
 }
 

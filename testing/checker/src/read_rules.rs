@@ -39,7 +39,7 @@ struct Delivered {
     sequences: SequenceSet,
     /// The record that came first, and its offset.
     first: (u32, Offset),
-    /// Those that may come again, because the copies that the reader got are gone (S16).
+    /// Those that may come again, because the reader allows repeats and the copies that it got are gone (S16).
     repeatable: SequenceSet,
 }
 
@@ -303,9 +303,8 @@ impl<'a> ReadCheck<'a> {
             id.sequence < first_sequence && (was_cut || is_passed_over || checker.may_have_trimmed_copy(id))
         };
         let unexcused = later_record.filter(|_| !is_excused());
-        // A cursor remembers a record whose copy could be cut, unless that came after a later record of its writer.
-        let is_forgotten = read.repeats_cut_records || is_new && later_record.is_some();
-        if offset < trimmed_below || is_forgotten && checker.was_cut(offset) {
+        // Only a reader from the end or the last records allows repeats. Any other fails if it can't tell.
+        if offset < trimmed_below && !matches!(read.from, ReadStart::Offset(_)) {
             delivered.repeatable.insert(id.sequence);
         }
 

@@ -282,17 +282,17 @@ fn disorder_is_excused_only_if_the_reader_began_among_copies_that_were_cut() {
 #[test]
 fn a_provisional_seal_excuses_no_repeat_of_a_copy_that_stayed() {
     let copies = [(0, 1000), (0, 2000)];
-    for start in [from(1000), FROM_THE_END, Read { repeats_cut_records: true, ..FROM_THE_END }] {
+    for start in [from(1000), FROM_THE_END] {
         assert_eq!(read(&sealed_twice(&copies), start, &copies), [Repeated]);
     }
 }
 
 #[test]
-fn a_copy_that_was_cut_excuses_a_repeat_only_if_no_cursor_remembers_it() {
+fn a_copy_that_was_cut_excuses_no_repeat() {
     let checker = sealed_twice(&[(0, 5000), (1, 6000)]);
     assert_eq!(read(&checker, from(1000), &[(0, 1000), (0, 5000)]), [Repeated]);
-    assert_eq!(read(&checker, Read { repeats_cut_records: true, ..from(0) }, &[(0, 1000), (0, 5000)]), []);
-    assert_eq!(read(&checker, from(1000), &[(1, 2000), (0, 3000), (0, 5000)]), []);
+    assert_eq!(read(&checker, from(0), &[(0, 1000), (0, 5000)]), [Repeated]);
+    assert_eq!(read(&checker, from(1000), &[(1, 2000), (0, 3000), (0, 5000)]), [Repeated]);
 }
 
 #[test]
@@ -309,7 +309,8 @@ fn a_reader_from_the_end_may_pass_over_a_first_copy_only_while_its_own_chunk_is_
 fn a_trim_excuses_a_repeat_or_disorder_only_of_a_record_that_it_may_have_taken() {
     let mut checker = checker(&[]);
     checker.exemptions.trimmed_below = Offset(1000);
-    assert_eq!(read(&checker, from(0), &[(0, 0), (0, 2000)]), []);
+    assert_eq!(read(&checker, FROM_THE_END, &[(0, 0), (0, 2000)]), []);
+    assert_eq!(read(&checker, from(0), &[(0, 0), (0, 2000)]), [Repeated]);
     assert_eq!(read(&checker, from(0), &[(0, 1000), (0, 2000)]), [Repeated]);
 
     let late = [(1, 4000), (0, 5000)];

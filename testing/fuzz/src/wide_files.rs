@@ -146,7 +146,8 @@ pub fn check_file(catalog: &Catalog, file: FileId) {
 fn leases_in_layouts(catalog: &Catalog, file: FileId) -> Option<Vec<LeaseId>> {
     let (mut shown, mut from) = (Vec::new(), ChunkIndex(0));
     loop {
-        let layout = catalog.layout(&Locate { file, from, limit: u32::MAX }, |_| true).ok()?;
+        let layout =
+            catalog.layout(protocol::ClusterId(1), &Locate { file, from, limit: u32::MAX }, |_| true).ok()?;
         let lease = match layout.tail {
             LayoutTail::End { .. } => return Some(shown),
             LayoutTail::More => {

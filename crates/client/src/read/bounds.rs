@@ -2,6 +2,7 @@
 
 use protocol::Offset;
 use protocol::messages::housekeeping::{Keep, Trim};
+use protocol::messages::layout::FindResendHorizon;
 
 use super::cursor::not_a_cursor;
 use super::position::Position;
@@ -23,6 +24,13 @@ impl SourceFile {
     }
 
     pub fn check_cursor(&self, cursor: &Cursor, path: &str) -> Result<(), Error> {
+        if cursor.cluster != self.cluster {
+            return Err(Error::Invalid(format!(
+                "the cursor is for cluster {}, but this is cluster {}; check the coordinators' address, or start \
+                 without the cursor",
+                cursor.cluster, self.cluster
+            )));
+        }
         if cursor.file != self.file {
             return Err(Error::Invalid(format!(
                 "the cursor is for another file than {path}, or one that it has replaced; start without it"
@@ -49,7 +57,8 @@ impl SourceFile {
 
 impl Client {
     /// Drops a file's oldest chunks for good, and returns where it now starts. Only whole chunks go, and none with a
-    /// record that a reader starting at `before` would return.
+    /// record that a reader starting at `before` would return. A trim to a cursor also keeps what that reader may have
+    /// to look back to, which is about [`Config::resend_window`](crate::Config::resend_window) of appends.
     ///
     /// # Errors
     ///
@@ -59,15 +68,20 @@ impl Client {
     }
 
     /// The change that [`trim`](Self::trim) would make. It names the file that `before` was checked against (S20), and
-    /// for a cursor it keeps the file from the lowest position (W8).
+    /// for a cursor it keeps the file from where a look-back from the lowest position may start (W8).
     ///
     /// # Errors
     ///
     /// [`Error::AmbiguousOffset`] for a bare offset where the file was wide, and [`Error::Invalid`] for a cursor from
-    /// another file, or from a history that a restored backup lacks if new records lie below it.
+    /// another file or cluster, or from a history that a restored backup lacks if new records lie below it.
     pub async fn prepare_trim(&self, path: &str, before: &Stop) -> Result<Trim, Error> {
         let source = self.source(self.open(path, false).await?, self.config().timeout);
-        let keep = Keep::From(source.resolve_stop(before, path).await?.lowest());
+        let mut offset = source.resolve_stop(before, path).await?.lowest();
+        let window = self.config().resend_window;
+        if matches!(before, Stop::Cursor(_)) && !window.is_zero() {
+            offset = offset.min(self.call(&FindResendHorizon { file: source.file, offset, window }).await?);
+        }
+        let keep = Keep::From(offset);
         Ok(Trim { path: path.parse()?, file: source.file, keep })
     }
 }

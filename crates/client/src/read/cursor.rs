@@ -1,9 +1,12 @@
 //! The cursor: a reader's position, which can be saved and resumed from.
+//!
+//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-ORIGIN…][-PROVISIONAL…]-CHECKSUM`. The first two numbers are
+//! decimal, and the rest are hexadecimal.
 
 use std::fmt;
 use std::str::FromStr;
 
-use protocol::{FileId, Offset, Version};
+use protocol::{ClusterId, FileId, Offset, Version};
 use serde::{Deserialize, Serialize};
 
 use super::dedup::provisional::ProvisionalDeliveries;
@@ -11,31 +14,39 @@ use super::position::{LeasePosition, Place, Position};
 use crate::Error;
 
 /// A saved position of a [`Reader`](crate::Reader). A reader that starts from it returns exactly the records that
-/// follow (S16).
+/// follow, or fails (S16).
 ///
-/// It is bound to one file, not to a name. Store it as text, with [`Display`](fmt::Display) and [`FromStr`]. The text
-/// is opaque, and has a checksum.
+/// It is bound to one file of one cluster, not to a name. Store it as text, with [`Display`](fmt::Display) and
+/// [`FromStr`]. The text is opaque, and has a checksum.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
+    /// Every cluster gives out the same file ids, so the file's alone doesn't name it.
+    pub(super) cluster: ClusterId,
     pub(super) file: FileId,
     /// The head of the reader's [`Position`].
     pub(super) offset: Offset,
     pub(super) is_boundary: bool,
-    /// This reader, or the readers that it was resumed from, have scanned every frame that it has passed from here on.
-    /// It is `None` until they have returned a record.
-    pub(super) origin: Option<Offset>,
-    /// The key is part of the format of cursors that callers have stored through serde.
-    #[serde(rename = "doubts")]
+    /// It is `None` until this reader, or one that it was resumed from, has returned a record.
+    pub(super) origin: Option<Origin>,
     pub(super) provisional_deliveries: ProvisionalDeliveries,
     /// The rest of the reader's [`Position`] (W4).
-    #[serde(default)]
     pub(super) version: Option<Version>,
-    #[serde(default)]
     pub(super) leases: Vec<LeasePosition>,
-    /// What its readers have scanned in long look-backs, and have yet to earn back by reading forward. It is nearly
-    /// always 0, and is then left out of the text.
-    #[serde(default)]
-    pub(super) look_back_debt_bytes: u64,
+}
+
+/// Where the first of a cursor's readers began. The two offsets differ only on a wide file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The readers have scanned every frame that they have passed from here on.
+    pub scanned_from: Offset,
+    /// They have delivered nothing below this.
+    pub delivered_from: Offset,
+}
+
+impl Origin {
+    pub fn at(offset: Offset) -> Self {
+        Self { scanned_from: offset, delivered_from: offset }
+    }
 }
 
 impl Cursor {
@@ -50,9 +61,11 @@ impl Cursor {
         self.leases.first().map_or(self.offset, |lease| lease.next.offset)
     }
 
-    pub(super) fn new(file: FileId, Position { head, mut leases, version }: Position) -> Self {
+    pub(super) fn new(cluster: ClusterId, file: FileId, position: Position) -> Self {
+        let Position { head, mut leases, version } = position;
         leases.retain(|lease| !lease.is_finished());
         Self {
+            cluster,
             file,
             offset: head.offset,
             is_boundary: head.is_boundary,
@@ -60,7 +73,6 @@ impl Cursor {
             provisional_deliveries: ProvisionalDeliveries::default(),
             version,
             leases,
-            look_back_debt_bytes: 0,
         }
     }
 
@@ -69,46 +81,42 @@ impl Cursor {
         Position { head, leases: self.leases.clone(), version: self.version }
     }
 
-    /// The version and the positions in leases, as the numbers of the text's field that begins with `w`.
-    fn wide_state(&self) -> impl Iterator<Item = u64> {
+    /// The numbers of the text's field that begins with `w`. The version is raised by one, so that 0 can mean none.
+    fn place_numbers(&self) -> impl Iterator<Item = u64> {
         let numbers = |LeasePosition { version, next, end }: &LeasePosition| {
             [version.0.into(), next.offset.0, next.is_boundary.into(), end.0]
         };
-        self.version.map(|version| version.0.into()).into_iter().chain(self.leases.iter().flat_map(numbers))
+        let version = self.version.map_or(0, |version| u64::from(version.0) + 1);
+        [self.cluster.0, version].into_iter().chain(self.leases.iter().flat_map(numbers))
     }
 
-    /// The origin and the provisional deliveries, as the numbers that follow the offset in the text.
-    fn dedup_state(&self) -> impl Iterator<Item = u64> {
-        self.origin
-            .into_iter()
-            .flat_map(|origin| [origin.0].into_iter().chain(self.provisional_deliveries.to_numbers()))
-    }
-
-    fn debt(&self) -> Option<u64> {
-        Some(self.look_back_debt_bytes).filter(|bytes| *bytes > 0)
+    /// The origin and the provisional deliveries, as the numbers that follow that field.
+    fn dedup_numbers(&self) -> impl Iterator<Item = u64> {
+        self.origin.into_iter().flat_map(|Origin { scanned_from, delivered_from }| {
+            [scanned_from.0, delivered_from.0].into_iter().chain(self.provisional_deliveries.to_numbers())
+        })
     }
 
     /// Catches a cursor that was cut short or edited, whose offset could no longer be trusted.
-    fn checksum(&self) -> u32 {
-        let fields = [self.file.0, self.offset.0, self.is_boundary.into()];
-        let wide_count = self.version.map(|_| self.leases.len() as u64);
-        let numbers = fields.into_iter().chain(wide_count).chain(self.wide_state()).chain(self.dedup_state());
-        let mut bytes: Vec<_> = numbers.chain(self.debt()).flat_map(u64::to_le_bytes).collect();
-        // The count of numbers tells the other fields apart, but a debt alone would pass for an origin.
-        bytes.extend(self.debt().map(|_| b'l'));
-        protocol::frame::crc(&bytes)
+    fn checksum(&self) -> String {
+        let fields = [self.file.0, self.offset.0, self.is_boundary.into(), self.leases.len() as u64];
+        checksum(fields.into_iter().chain(self.place_numbers()).chain(self.dedup_numbers()), b"")
     }
+}
+
+fn checksum(numbers: impl Iterator<Item = u64>, suffix: &[u8]) -> String {
+    let bytes: Vec<_> = numbers.flat_map(u64::to_le_bytes).chain(suffix.iter().copied()).collect();
+    format!("{:08x}", protocol::frame::crc(&bytes))
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.file, self.offset)?;
-        for (nth, number) in self.wide_state().enumerate() {
+        for (nth, number) in self.place_numbers().enumerate() {
             write!(f, "{}{number:x}", if nth == 0 { "-w" } else { "." })?;
         }
-        self.debt().into_iter().try_for_each(|bytes| write!(f, "-l{bytes:x}"))?;
-        self.dedup_state().try_for_each(|number| write!(f, "-{number:x}"))?;
-        write!(f, "-{:08x}", self.checksum())
+        self.dedup_numbers().try_for_each(|number| write!(f, "-{number:x}"))?;
+        write!(f, "-{}", self.checksum())
     }
 }
 
@@ -117,7 +125,15 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         // The text isn't quoted, since the wrong file may have been read, and that may hold a secret.
-        parse(text.trim()).ok_or_else(not_a_cursor)
+        let fields = Fields::split(text.trim()).ok_or_else(not_a_cursor)?;
+        if let Some(offset) = fields.offset_in_first_format() {
+            return Err(Error::Invalid(format!(
+                "that cursor was saved by an earlier version, and doesn't say which cluster it is for; if it is for this \
+                 one, start a new cursor with a seek to offset {offset} (`--from {offset} --seek`), which misses \
+                 nothing, and on a wide file may repeat records"
+            )));
+        }
+        fields.cursor().ok_or_else(not_a_cursor)
     }
 }
 
@@ -125,27 +141,65 @@ pub(super) fn not_a_cursor() -> Error {
     Error::Invalid("that is not a cursor that a reader gave".to_owned())
 }
 
-fn parse(text: &str) -> Option<Cursor> {
-    let (fields, checksum) = text.rsplit_once('-')?;
-    let mut fields = fields.split('-').peekable();
-    let (file, offset) = (FileId(fields.next()?.parse().ok()?), Offset(fields.next()?.parse().ok()?));
-    let mut cursor = Cursor::new(file, Position::before(offset));
-    if let Some(field) = fields.next_if(|field| field.starts_with('w')) {
-        let numbers = parse_numbers(field[1..].split('.'))?;
-        let (version, (leases, [])) = (*numbers.first()?, numbers[1..].as_chunks()) else { return None };
-        cursor.version = Some(Version(version.try_into().ok()?));
+/// A cursor's text, as numbers that have yet to be checked.
+struct Fields<'a> {
+    file: FileId,
+    offset: Offset,
+    /// The field that begins with `w`.
+    place: Vec<u64>,
+    /// The field that begins with `l`, which only the first format has.
+    debt: Option<u64>,
+    dedup: Vec<u64>,
+    checksum: &'a str,
+}
+
+impl<'a> Fields<'a> {
+    fn split(text: &'a str) -> Option<Self> {
+        let (fields, checksum) = text.rsplit_once('-')?;
+        let mut fields = fields.split('-').peekable();
+        let file = FileId(fields.next()?.parse().ok()?);
+        let offset = Offset(fields.next()?.parse().ok()?);
+        let mut tagged = |tag| {
+            let field = fields.next_if(|field| field.starts_with(tag));
+            parse_numbers(field.into_iter().flat_map(|field| field[1..].split('.')))
+        };
+        let place = tagged('w')?;
+        let debt = tagged('l')?.pop();
+        Some(Self { file, offset, place, debt, dedup: parse_numbers(fields)?, checksum })
+    }
+
+    fn cursor(&self) -> Option<Cursor> {
+        let ([cluster, version], leases) = self.place.split_first_chunk().filter(|_| self.debt.is_none())?;
+        let (leases, []) = leases.as_chunks() else { return None };
+        let mut cursor = Cursor::new(ClusterId(*cluster), self.file, Position::before(self.offset));
+        cursor.version = version.checked_sub(1).map(u32::try_from).transpose().ok()?.map(Version);
         cursor.leases = leases.iter().map(parse_lease).collect::<Option<_>>()?;
+        if !self.dedup.is_empty() {
+            let (origin, provisional) = self.dedup.split_first_chunk()?;
+            let [scanned_from, delivered_from] = origin.map(Offset);
+            cursor.origin = Some(Origin { scanned_from, delivered_from });
+            cursor.provisional_deliveries = ProvisionalDeliveries::from_numbers(provisional)?;
+        }
+        let candidates = [true, false].map(|is_boundary| Cursor { is_boundary, ..cursor.clone() });
+        let cursor = candidates.into_iter().find(|cursor| cursor.checksum() == self.checksum)?;
+        cursor.position().is_valid().then_some(cursor)
     }
-    if let Some(field) = fields.next_if(|field| field.starts_with('l')) {
-        cursor.look_back_debt_bytes = u64::from_str_radix(&field[1..], 16).ok().filter(|bytes| *bytes > 0)?;
+
+    /// The lowest position, if this is an intact cursor of the first format. That named no cluster, so its `w` field
+    /// is missing or is one number shorter.
+    fn offset_in_first_format(&self) -> Option<Offset> {
+        let lease_count = match self.place.len() {
+            0 => None,
+            count if count % 4 == 1 => Some(count as u64 / 4),
+            _ => return None,
+        };
+        let is_intact = [0, 1].into_iter().any(|is_boundary| {
+            let head = [self.file.0, self.offset.0, is_boundary].into_iter().chain(lease_count);
+            let numbers = head.chain(self.place.iter().chain(&self.dedup).copied()).chain(self.debt);
+            checksum(numbers, if self.debt.is_some() { b"l" } else { b"" }) == self.checksum
+        });
+        is_intact.then(|| self.place.get(2).copied().map_or(self.offset, Offset))
     }
-    let dedup_state = parse_numbers(fields)?;
-    cursor.origin = dedup_state.first().copied().map(Offset);
-    cursor.provisional_deliveries =
-        ProvisionalDeliveries::from_numbers(dedup_state.get(1..).unwrap_or_default())?;
-    let candidates = [true, false].map(|is_boundary| Cursor { is_boundary, ..cursor.clone() });
-    let cursor = candidates.into_iter().find(|cursor| format!("{:08x}", cursor.checksum()) == checksum)?;
-    cursor.position().is_valid().then_some(cursor)
 }
 
 fn parse_numbers<'a>(fields: impl Iterator<Item = &'a str>) -> Option<Vec<u64>> {
@@ -164,14 +218,34 @@ mod tests {
 
     #[test]
     fn the_checksum_covers_which_field_a_number_is_in() {
-        let plain = Cursor::new(FileId(1), Position::before(Offset(9)));
+        let plain = Cursor::new(ClusterId(0), FileId(1), Position::before(Offset(9)));
+        let origin = |scanned_from, delivered_from| {
+            Some(Origin { scanned_from: Offset(scanned_from), delivered_from: Offset(delivered_from) })
+        };
         let with_the_same_numbers = [
-            Cursor { look_back_debt_bytes: 5, ..plain.clone() },
-            Cursor { origin: Some(Offset(5)), ..plain.clone() },
-            Cursor { origin: Some(Offset(0)), look_back_debt_bytes: 5, ..plain.clone() },
-            Cursor { version: Some(Version(5)), ..plain },
+            Cursor { cluster: ClusterId(5), ..plain.clone() },
+            Cursor { origin: origin(5, 0), ..plain.clone() },
+            Cursor { origin: origin(0, 5), ..plain.clone() },
+            Cursor { version: Some(Version(4)), ..plain },
         ];
         let checksums = std::collections::BTreeSet::from(with_the_same_numbers.map(|it| it.checksum()));
         assert_eq!(checksums.len(), 4);
+    }
+
+    #[test]
+    fn a_cursor_of_the_first_format_is_refused_with_the_offset_to_go_on_from() {
+        let sign = |text: &str, numbers: &[u64], suffix| {
+            format!("{text}-{}", checksum(numbers.iter().copied(), suffix))
+        };
+        for (text, offset) in [
+            (sign("7-4096", &[7, 4096, 0], b""), 4096),
+            (sign("7-4096-ff", &[7, 4096, 1, 255], b""), 4096),
+            (sign("7-4096-w3-l9-ff-a-1-2-3", &[7, 4096, 1, 0, 3, 255, 10, 1, 2, 3, 9], b"l"), 4096),
+            (sign("7-4096-w3.2.10.1.20-0", &[7, 4096, 1, 1, 3, 2, 16, 1, 32, 0], b""), 16),
+        ] {
+            let message = text.parse::<Cursor>().unwrap_err().to_string();
+            assert!(message.contains(&format!("--from {offset} --seek")), "{message}");
+            assert_eq!(text.replace("4096", "4097").parse::<Cursor>(), Err(not_a_cursor()));
+        }
     }
 }

@@ -12,6 +12,7 @@ use runtime::{Instant, Task};
 
 use super::history::History;
 use super::lease_watch::{LeaseWatch, watch};
+use super::offset_set::OffsetSet;
 use super::plan::{MAX_FRAME_BYTES, ReadPlan};
 use super::position::{LeasePosition, Place};
 use super::source_file::SourceFile;
@@ -34,6 +35,8 @@ pub struct Locator {
     pub mode: ReadMode,
     pub scope: Scope,
     pub history: Option<History>,
+    /// The offsets that it has met whose records have been trimmed, or are in a finalized chunk with no holder.
+    pub gone: OffsetSet,
     /// Spreads readers over the replicas.
     seed: u32,
     /// The file's version when the read began.
@@ -64,6 +67,7 @@ impl Locator {
             seed: runtime::random() as u32,
             scope: Scope::Any,
             history: None,
+            gone: OffsetSet::default(),
             first_version: None,
             concurrent: Vec::new(),
             version: Version(0),
@@ -138,6 +142,7 @@ impl Locator {
 
     fn read_layout(&mut self, layout: Layout, plan: &mut ReadPlan, until: Offset) -> Result<(), Error> {
         let at = plan.end;
+        self.note_gone(&layout, at);
         if at < layout.trimmed_to {
             // The head may not pass a gap, since a bare offset there says nothing of the other leases (W7).
             let is_lease = matches!(self.scope, Scope::Lease(_));
@@ -169,6 +174,16 @@ impl Locator {
             }
         }
         Ok(())
+    }
+
+    fn note_gone(&mut self, layout: &Layout, at: Offset) {
+        let gap = OffsetSet::from(layout.trimmed_gap.clone().unwrap_or_default());
+        let trimmed = OffsetSet::from(at..layout.trimmed_to).without(&gap);
+        trimmed.ranges().iter().for_each(|range| self.gone.insert(range.clone()));
+        for chunk in layout.chunks.iter().filter(|chunk| chunk.holders.is_empty() && !chunk.provisional) {
+            let start = self.source.chunk_size.start_of(chunk.handle.index);
+            self.gone.insert(start..start + u64::from(chunk.digest.length));
+        }
     }
 
     fn awaits_finalization(&mut self, layout: &Layout) -> bool {

@@ -39,6 +39,7 @@ use protocol::{Chunk, Offset, Version};
 use runtime::Task;
 
 pub use self::cursor::Cursor;
+use self::cursor::Origin;
 use self::dedup::provisional::ProvisionalDeliveries;
 use self::dedup::{DedupReader, RecordBatch};
 pub(crate) use self::fetch::ReplicaSelector;
@@ -73,9 +74,8 @@ pub struct Reader {
     /// Where the head was when the reader was opened.
     start: Place,
     /// The cursor's origin and provisional deliveries, which cover only the records that have been returned.
-    origin: Option<Offset>,
+    origin: Option<Origin>,
     provisional_deliveries: ProvisionalDeliveries,
-    look_back_debt_bytes: u64,
     source: SourceFile,
     /// A look-up of the chunks that the cursor's provisional deliveries came from, to see if they are finalized.
     pruning: Option<Task<Vec<Chunk>>>,
@@ -86,7 +86,8 @@ impl Client {
     ///
     /// # Errors
     ///
-    /// [`Error::NotFound`] if there is no such file, [`Error::Invalid`] for a cursor from another file, and
+    /// [`Error::NotFound`] if there is no such file, [`Error::Invalid`] for a cursor from another file or
+    /// cluster, and
     /// [`Error::AmbiguousOffset`] for a bare offset where the file was wide.
     pub async fn reader(&self, path: &str, options: ReadOptions) -> Result<Reader, Error> {
         if options.offset_order && !options.follow {
@@ -103,7 +104,7 @@ impl Client {
             Some(stop) => Some(source.resolve_stop(stop, path).await?),
             None => None,
         };
-        let (mut last, cursor_at) = (LastRecords::default(), |position| Cursor::new(source.file, position));
+        let (mut last, cursor_at) = (LastRecords::default(), |position| source.cursor_at(position));
         let mut may_skip_below = Offset(0);
         let cursor = match options.from {
             Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
@@ -137,9 +138,9 @@ impl Client {
         Ok(Reader::new(&source, cursor, to, &options, ReadMode::Delivered, last, may_skip_below))
     }
 
-    fn source(&self, Opened { file, chunk_size }: Opened, give_up_after: Duration) -> SourceFile {
+    fn source(&self, Opened { cluster, file, chunk_size }: Opened, give_up_after: Duration) -> SourceFile {
         let (client, hold_back_for) = (self.clone(), Duration::ZERO);
-        SourceFile { client, file, chunk_size, give_up_after, hold_back_for, allows_repeats: false }
+        SourceFile { client, cluster, file, chunk_size, give_up_after, hold_back_for, allows_repeats: false }
     }
 }
 
@@ -163,13 +164,7 @@ impl Reader {
         let start = cursor.position();
         let mut scan = FileScanner::new(source, order, start.clone(), to);
         scan.may_skip_below = may_skip_below;
-        let mut dedup = DedupReader::new(
-            source,
-            scan,
-            cursor.origin,
-            cursor.provisional_deliveries.clone(),
-            cursor.look_back_debt_bytes,
-        );
+        let mut dedup = DedupReader::new(source, scan, cursor.origin, cursor.provisional_deliveries.clone());
         dedup.keeps_all_frames = options.frames;
         dedup.look_backs.delivered_mode = delivered_mode;
         dedup.expected = last;
@@ -182,7 +177,6 @@ impl Reader {
             end: start,
             origin: cursor.origin,
             provisional_deliveries: cursor.provisional_deliveries,
-            look_back_debt_bytes: cursor.look_back_debt_bytes,
             source: source.clone(),
             pruning: None,
         };
@@ -199,7 +193,7 @@ impl Reader {
                 return Ok(Some(record));
             }
             self.prune_provisional_deliveries(self.source.client.config().finalize_timeout);
-            let Some(RecordBatch { records, lease, end, is_provisional, look_back_debt_bytes, .. }) =
+            let Some(RecordBatch { records, lease, end, is_provisional, .. }) =
                 self.batches.next().await.expect("it never ends")?
             else {
                 return Ok(None);
@@ -208,7 +202,6 @@ impl Reader {
             self.is_ready_provisional = is_provisional;
             self.ready_lease = lease;
             self.end = end;
-            self.look_back_debt_bytes = look_back_debt_bytes;
         }
     }
 
@@ -220,7 +213,11 @@ impl Reader {
         }
         let record = self.ready.next()?;
         if record.kind == RecordKind::Record {
-            self.provisional_deliveries.handle_delivery(&record, self.is_ready_provisional);
+            self.provisional_deliveries.handle_delivery(
+                &record,
+                self.is_ready_provisional,
+                self.source.chunk_size,
+            );
         }
         Some(record)
     }
@@ -231,8 +228,7 @@ impl Reader {
         Cursor {
             origin: self.origin,
             provisional_deliveries: self.provisional_deliveries.clone(),
-            look_back_debt_bytes: self.look_back_debt_bytes,
-            ..Cursor::new(self.source.file, self.position())
+            ..self.source.cursor_at(self.position())
         }
     }
 
@@ -244,19 +240,16 @@ impl Reader {
         position
     }
 
-    /// The cursor's origin, if the first record to be returned is at `first`: a frame boundary from which on nothing
-    /// was passed unread.
+    /// The cursor's origin, if the first record to be returned is at `first`.
     ///
-    /// What the reader delivers below its origin, from leases that were open when it started, later counts as before
+    /// What the reader delivers below `scanned_from`, from leases that were open when it started, later counts as before
     /// its start. That is safe: a look-back then trusts a copy only once it is finalized.
-    fn origin_given(&self, first: Offset) -> Offset {
-        if first >= self.start.offset && first == self.position().lowest() {
-            first
-        } else if self.start.is_boundary {
-            self.start.offset
-        } else {
-            self.source.chunk_end(self.start.offset)
+    fn origin_given(&self, first: Offset) -> Origin {
+        let delivered_from = self.position().lowest();
+        if first >= self.start.offset && first == delivered_from {
+            return Origin::at(first);
         }
+        Origin { scanned_from: self.source.boundary_at_or_after(self.start), delivered_from }
     }
 
     /// Drops the cursor's provisional deliveries whose chunks have been finalized, to keep the cursor short. The

@@ -24,7 +24,7 @@ impl OffsetSet {
     }
 
     pub fn contains(&self, offset: Offset) -> bool {
-        self.end_below(offset + 1) > offset
+        self.0.iter().any(|range| range.contains(&offset))
     }
 
     /// The end of the set's part below `offset`, or 0 if it has none.

@@ -64,11 +64,12 @@ pub struct ReadOptions {
     /// avoids repeats for a follower that will be resumed from a bare offset. One that is resumed from a [`Cursor`]
     /// doesn't need it, and the default is zero.
     pub hold_back_for: Duration,
-    /// Prefer a possible repeat to [`Error::Unfinalized`](crate::Error::Unfinalized).
+    /// Prefer a possible repeat to [`Error::Unfinalized`](crate::Error::Unfinalized) and
+    /// [`Error::MayRepeat`](crate::Error::MayRepeat).
     ///
     /// A resent record's first copy may be just before the reader's start, in a chunk whose seal isn't finalized.
     /// With this set, the reader waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) and then returns
-    /// the record. A look-back also goes no further than [`Config::look_back_free_bytes`](crate::Config::look_back_free_bytes).
+    /// the record. A look-back also goes no further than [`Config::look_back_bytes_max`](crate::Config::look_back_bytes_max).
     /// [`Start::End`] and [`Start::Last`] imply it, since they continue from no other reader.
     pub allow_repeats: bool,
 }

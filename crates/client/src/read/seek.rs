@@ -1,12 +1,14 @@
 //! Seeking without reading the whole file: to its end, to its last records, and to one record.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
 use futures::future::join_all;
 use protocol::frame::Kind;
 use protocol::messages::layout::{LayoutTail, LeaseList, ListLeases, UnsealedLease};
 use protocol::{ChunkIndex, Offset, Sequence, Version, WriterId};
 
+use super::cursor::Origin;
 use super::decode::{Frame, FrameDecoder};
 use super::dedup::{DedupReader, RecordBatch};
 use super::file_scan::{FileScanner, Order};
@@ -15,7 +17,7 @@ use super::position::{LeasePosition, Place, Position};
 use super::scan::FrameScanner;
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
-use super::{Record, RecordKind};
+use super::{Cursor, Record, RecordKind};
 use crate::{Client, Error};
 
 /// A file's last records, as they were when counted. A seal may be finalized, or made again, before they are read.
@@ -79,7 +81,7 @@ impl SourceFile {
         {
             let to = end.clone().intersection(Position::before(until));
             let scan = FileScanner::new(self, Order::Bounded, Position::new(Place::boundary(from)), Some(to));
-            let mut dedup = DedupReader::new(self, scan, None, Default::default(), 0);
+            let mut dedup = DedupReader::new(self, scan, None, Default::default());
             // Each has its offset, and its writer and sequence too if it was resent.
             let mut last = VecDeque::new();
             loop {
@@ -109,7 +111,7 @@ impl SourceFile {
         let last = self.chunk_size.index_of(Offset(before));
         let (mut lowest, mut from, mut found) = (last, last, None);
         loop {
-            let layout = self.locate(from, last.0 - from.0 + 1).await?;
+            let layout = self.locate(from, (last.0 - from.0).saturating_add(1)).await?;
             let recorded = layout.chunks.iter().map(|chunk| (chunk.handle.index, chunk.handle.lease.version));
             let next = layout.next_page().filter(|next| from < *next && *next <= last);
             let unsealed = match &layout.tail {
@@ -126,13 +128,38 @@ impl SourceFile {
             } else if found.is_some() || self.chunk_size.start_of(lowest) <= layout.start {
                 return Ok(found.map(|(index, lease)| (self.chunk_size.start_of(index), lease)));
             } else {
-                lowest = ChunkIndex(last.0.saturating_sub((last.0 - lowest.0 + 1).saturating_mul(8)));
+                let searched = (last.0 - lowest.0).saturating_add(1);
+                lowest = ChunkIndex(last.0.saturating_sub(searched.saturating_mul(8)));
                 from = lowest;
             }
         }
     }
 
-    /// Fetches the frame at `offset`, with no retries. It fails if no frame starts exactly there.
+    /// Waits until no chunk in `range` can be truncated any more (S13).
+    async fn await_finalized(&self, range: Range<Offset>) -> Result<(), Error> {
+        let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
+        let mut from = self.chunk_size.index_of(range.start);
+        while self.chunk_size.start_of(from) < range.end {
+            let layout = self.locate(from, u32::MAX).await?;
+            retries.handle_version(layout.version);
+            let provisional = layout.chunks.iter().find(|chunk| chunk.provisional);
+            let unfinalized = match &layout.tail {
+                LayoutTail::Unsealed { indices, .. } if provisional.is_none() => Some(indices.start),
+                _ => provisional.map(|chunk| chunk.handle.index),
+            };
+            if let Some(offset) =
+                unfinalized.map(|it| self.chunk_size.start_of(it)).filter(|it| *it < range.end)
+            {
+                retries.handle_failure(Error::Unfinalized { offset }).await?;
+                continue;
+            }
+            let Some(next) = layout.next_page().filter(|next| *next > from) else { break };
+            from = next;
+        }
+        Ok(())
+    }
+
+    /// Fetches the frame at `offset`, with no retries. It takes any bytes that verify there for a frame.
     async fn fetch_at(&self, offset: Offset) -> Result<Option<Frame>, Error> {
         let plan = Locator::new(self.clone(), ReadMode::Snapshot).next(offset, offset + 1).await?;
         let Some(extent) = plan.extents.front().filter(|extent| extent.start() == offset) else {
@@ -146,8 +173,8 @@ impl SourceFile {
         Ok(frames.pop())
     }
 
-    /// Finds the frame at `offset` by scanning from the start of its chunk. Only that can tell a wrong offset from a
-    /// damaged frame.
+    /// Finds the frame at `offset` by scanning from the start of its chunk. Nothing less shows that a frame starts
+    /// there, since a payload can hold bytes that verify as a frame of any writer.
     async fn walk_to(&self, offset: Offset) -> Result<Option<Frame>, Error> {
         let mut scan = FrameScanner::new(self, ReadMode::Snapshot, self.chunk_start(offset), offset + 1);
         let mut last = None;
@@ -159,11 +186,33 @@ impl SourceFile {
 }
 
 impl Client {
+    /// The cursor that a reader from `since` would give at the file's present end, found without reading. It is for a
+    /// job that reads from `since` [up to](crate::Stop::Cursor) this cursor, and then goes on from it.
+    ///
+    /// It can't list the records that the job will get from a provisional chunk, so it waits for those to be finalized.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unfinalized`] if that takes longer than [`Config::timeout`](crate::Config::timeout), and otherwise as
+    /// [`reader`](Self::reader).
+    pub async fn cursor_at_end(&self, path: &str, since: &Cursor) -> Result<Cursor, Error> {
+        let source = self.source(self.open(path, false).await?, self.config().timeout);
+        source.check_cursor(since, path)?;
+        let (start, end) = (since.position(), source.find_end().await?);
+        source.await_finalized(start.lowest()..end.head.offset).await?;
+        let origin =
+            Origin { scanned_from: source.boundary_at_or_after(start.head), delivered_from: start.lowest() };
+        Ok(Cursor {
+            origin: since.origin.or(Some(origin)),
+            provisional_deliveries: since.provisional_deliveries.clone(),
+            ..source.cursor_at(end)
+        })
+    }
+
     /// Reads the one record that starts at `offset`, such as an offset that an [`Ack`](crate::Ack) gave. It returns
     /// the record even if that is a duplicate of an earlier copy.
     ///
-    /// The offset must come from an acknowledgement or a reader. At any other, a payload can pose as a record of any
-    /// writer.
+    /// It reads the record's chunk from its start, so use a reader for many records.
     ///
     /// # Errors
     ///
@@ -174,12 +223,24 @@ impl Client {
         if source.chunk_size.index_of(offset) == ChunkIndex(u32::MAX) {
             return Err(Error::NoRecord { offset });
         }
+        record_in(source.walk_to(offset).await?, offset)
+    }
+
+    /// Like [`read_at`](Self::read_at), but it reads only the one frame. It is for the load generator and the lab, which
+    /// pass offsets that were acknowledged to them. At any other offset, a payload can pose as a record.
+    #[doc(hidden)]
+    pub async fn read_acknowledged(&self, path: &str, offset: Offset) -> Result<Record, Error> {
+        let source = self.source(self.open(path, false).await?, self.config().timeout);
         let frame = match source.fetch_at(offset).await {
             Ok(Some(frame)) => Some(frame),
             Err(error) if !error.is_transient() => return Err(error),
             _ => source.walk_to(offset).await?,
         };
-        let record = frame.filter(|frame| frame.header.kind != Kind::Pad);
-        record.map(|frame| Record::new(frame, RecordKind::Record)).ok_or(Error::NoRecord { offset })
+        record_in(frame, offset)
     }
+}
+
+fn record_in(frame: Option<Frame>, offset: Offset) -> Result<Record, Error> {
+    let record = frame.filter(|frame| frame.header.kind != Kind::Pad);
+    record.map(|frame| Record::new(frame, RecordKind::Record)).ok_or(Error::NoRecord { offset })
 }

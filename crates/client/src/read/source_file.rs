@@ -4,20 +4,23 @@ use std::ops::Range;
 use std::time::Duration;
 
 use protocol::messages::layout::{Layout, LayoutTail, Locate};
-use protocol::{ChunkIndex, ChunkSize, ConcurrentLease, FileId, Offset, Version};
+use protocol::{ChunkIndex, ChunkSize, ClusterId, ConcurrentLease, FileId, Offset, Version};
 
-use super::position::Place;
+use super::Cursor;
+use super::position::{Place, Position};
 use crate::{Client, Error};
 
 #[derive(Clone)]
 pub struct SourceFile {
     pub client: Client,
+    pub cluster: ClusterId,
     pub file: FileId,
     pub chunk_size: ChunkSize,
     pub give_up_after: Duration,
     /// How long a follower waits for a seal to be finalized before it reads the provisional chunk.
     pub hold_back_for: Duration,
-    /// A look-back waits only briefly for a seal to be finalized, and then skips the provisional chunk.
+    /// A look-back is limited in length, waits only briefly for a seal to be finalized, and never fails for a copy that
+    /// is gone.
     pub allows_repeats: bool,
 }
 
@@ -25,7 +28,19 @@ impl SourceFile {
     pub async fn locate(&self, from: ChunkIndex, limit: u32) -> Result<Layout, Error> {
         let limit = limit.clamp(1, self.client.config().locate_chunks);
         let timeout = self.give_up_after.min(self.client.config().timeout);
-        self.client.call_within(&Locate { file: self.file, from, limit }, timeout).await
+        let layout = self.client.call_within(&Locate { file: self.file, from, limit }, timeout).await?;
+        if layout.cluster != self.cluster {
+            return Err(Error::Invalid(format!(
+                "the reader or split is for cluster {}, but this is cluster {}; check the coordinators' address, or \
+                 open the file again",
+                self.cluster, layout.cluster
+            )));
+        }
+        Ok(layout)
+    }
+
+    pub fn cursor_at(&self, position: Position) -> Cursor {
+        Cursor::new(self.cluster, self.file, position)
     }
 
     /// Whether at most `limit` bytes are stored in `range`, not counting the leases that are `left_out`. Offsets don't
@@ -111,6 +126,10 @@ impl SourceFile {
     /// The place at an offset that a user gave.
     pub fn place_at(&self, offset: Offset) -> Place {
         Place { offset, is_boundary: self.chunk_start(offset) == offset }
+    }
+
+    pub fn boundary_at_or_after(&self, place: Place) -> Offset {
+        if place.is_boundary { place.offset } else { self.chunk_end(place.offset) }
     }
 
     pub fn boundary_at_or_before(&self, place: Place) -> Offset {

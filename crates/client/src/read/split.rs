@@ -1,9 +1,10 @@
 //! Dividing a file among the workers of a batch job.
 
 use protocol::messages::namespace::Opened;
-use protocol::{Addr, ChunkSize, FileId, Offset};
+use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset};
 use serde::{Deserialize, Serialize};
 
+use super::cursor::Origin;
 use super::locate::Locator;
 use super::plan::{Extent, ReadPlan};
 use super::position::{LeasePosition, Position};
@@ -18,6 +19,8 @@ use crate::{Client, Error};
 /// processes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Split {
+    /// The cluster that has the file.
+    pub cluster: ClusterId,
     /// The file that it is part of.
     pub file: FileId,
     /// The cluster's chunk size.
@@ -81,10 +84,12 @@ impl Client {
     /// Opens a reader for the records of one split. It leaves out duplicates of records that earlier splits deliver.
     pub async fn read_split(&self, split: &Split) -> Result<Reader, Error> {
         let options = ReadOptions { from: Start::Seek(split.from), ..ReadOptions::default() };
-        let source =
-            self.source(Opened { file: split.file, chunk_size: split.chunk_size }, options.give_up_after);
+        let source = self.source(
+            Opened { cluster: split.cluster, file: split.file, chunk_size: split.chunk_size },
+            options.give_up_after,
+        );
         let from = Position::new(source.place_at(split.from));
-        let cursor = Cursor { origin: Some(split.origin), ..Cursor::new(split.file, from) };
+        let cursor = Cursor { origin: Some(Origin::at(split.origin)), ..source.cursor_at(from) };
         let to = Some(Position { leases: split.marks.clone(), ..Position::before(split.to) });
         Ok(Reader::new(&source, cursor, to, &options, ReadMode::OtherSplits, Default::default(), Offset(0)))
     }
@@ -116,9 +121,10 @@ impl Splitter {
                 last.marks.append(&mut self.marks);
             }
             _ => {
-                let Opened { file, chunk_size } = self.opened;
+                let Opened { cluster, file, chunk_size } = self.opened;
                 let servers = extent.replicas.holders.iter().map(|holder| holder.addr.clone()).collect();
                 self.splits.push(Split {
+                    cluster,
                     file,
                     chunk_size,
                     from,

@@ -4,14 +4,18 @@ use std::ops::Range;
 use bytes::Bytes;
 use proptest::prelude::*;
 use protocol::frame::{Header, Kind};
-use protocol::{ChunkIndex, FileId, Handle, LeaseId, Offset, Sequence, Version, WriterId};
+use protocol::{
+    ChunkIndex, ChunkSize, ClusterId, FileId, Handle, LeaseId, Offset, Sequence, Version, WriterId,
+};
 
+use super::cursor::Origin;
 use super::decode::{Frame, FrameDecoder};
 use super::dedup::filter::{Classification, DuplicateFilter};
 use super::offset_set::OffsetSet;
 use super::position::{LeasePosition, Place, Position};
 use super::{Cursor, Record, RecordKind};
 
+const CLUSTER: ClusterId = ClusterId(0xc1);
 const HANDLE: Handle =
     Handle { lease: LeaseId { file: FileId(1), version: Version(1) }, index: ChunkIndex(0) };
 
@@ -62,7 +66,8 @@ fn one_look_back_serves_more_writers_than_a_reader_usually_remembers() {
 #[test]
 fn a_cursor_survives_being_text_but_not_being_edited() {
     for is_boundary in [true, false] {
-        let cursor = Cursor::new(FileId(7), Position::new(Place { offset: Offset(4096), is_boundary }));
+        let cursor =
+            Cursor::new(CLUSTER, FileId(7), Position::new(Place { offset: Offset(4096), is_boundary }));
         let text = cursor.to_string();
         assert_eq!(format!("{text}\n").parse(), Ok(cursor));
         for bad in [&text.replace("4096", "4097"), &text[..text.len() - 1], "", "4096"] {
@@ -72,11 +77,13 @@ fn a_cursor_survives_being_text_but_not_being_edited() {
 }
 
 #[test]
-fn a_cursor_with_no_version_is_its_file_offset_origin_and_checksum() {
+fn a_cursor_with_no_version_is_its_file_offset_cluster_origin_and_checksum() {
     let position = Position::new(Place::boundary(Offset(4096)));
-    let cursor = Cursor { origin: Some(Offset(255)), ..Cursor::new(FileId(7), position) };
-    let checksum = protocol::frame::crc([7, 4096, 1, 255].map(u64::to_le_bytes).as_flattened());
-    assert_eq!(cursor.to_string(), format!("7-4096-ff-{checksum:08x}"));
+    let cursor =
+        Cursor { origin: Some(Origin::at(Offset(255))), ..Cursor::new(CLUSTER, FileId(7), position) };
+    let checksum =
+        protocol::frame::crc([7, 4096, 1, 0, 0xc1, 0, 255, 255].map(u64::to_le_bytes).as_flattened());
+    assert_eq!(cursor.to_string(), format!("7-4096-wc1.0-ff-ff-{checksum:08x}"));
 }
 
 /// A cursor with a position in each of these leases, given as a version and what is left of its range.
@@ -86,9 +93,9 @@ fn wide_cursor(leases: impl IntoIterator<Item = (u32, Range<u64>)>) -> Cursor {
         next: Place { offset: Offset(left.start), is_boundary: version % 2 == 0 },
         end: Offset(left.end),
     };
-    let narrow = Cursor::new(FileId(7), Position::before(Offset(1000)));
+    let narrow = Cursor::new(CLUSTER, FileId(7), Position::before(Offset(1000)));
     let leases = leases.into_iter().map(position).collect();
-    Cursor { origin: Some(Offset(5)), version: Some(Version(99)), leases, ..narrow }
+    Cursor { origin: Some(Origin::at(Offset(5))), version: Some(Version(99)), leases, ..narrow }
 }
 
 #[test]
@@ -121,12 +128,18 @@ fn a_forged_cursor_with_a_good_checksum_is_refused_if_no_reader_could_have_its_p
 
 #[test]
 fn a_cursor_stays_short_however_many_writers_it_has_seen() {
-    let mut cursor =
-        Cursor { origin: Some(Offset(0)), ..Cursor::new(FileId(7), Position::before(Offset(0))) };
+    let mut cursor = Cursor {
+        origin: Some(Origin::at(Offset(0))),
+        ..Cursor::new(CLUSTER, FileId(7), Position::before(Offset(0)))
+    };
     for writer in 0..100_000 {
         let frame =
             Frame { offset: Offset(writer), header: header(!writer, 1 << 62, None), payload: Bytes::new() };
-        cursor.provisional_deliveries.handle_delivery(&Record::new(frame, RecordKind::Record), true);
+        cursor.provisional_deliveries.handle_delivery(
+            &Record::new(frame, RecordKind::Record),
+            true,
+            ChunkSize::DEFAULT,
+        );
     }
     assert!(cursor.to_string().len() < 70_000);
 }
@@ -144,8 +157,17 @@ fn deliver(
     limit: usize,
     trusted: impl Fn(usize) -> bool,
 ) -> (Vec<usize>, usize) {
-    let (mut filter, mut delivered, mut scanned) =
-        (DuplicateFilter::new(Offset(start as u64), limit), Vec::new(), 0);
+    deliver_with(DuplicateFilter::new(Offset(start as u64), limit), file, start, limit, trusted)
+}
+
+fn deliver_with(
+    mut filter: DuplicateFilter,
+    file: &[Header],
+    start: usize,
+    limit: usize,
+    trusted: impl Fn(usize) -> bool,
+) -> (Vec<usize>, usize) {
+    let (mut delivered, mut scanned) = (Vec::new(), 0);
     for (place, header) in file.iter().enumerate().skip(start) {
         let offset = Offset(place as u64);
         let mut classification = filter.classify(offset, header);
@@ -181,12 +203,13 @@ fn a_reader_whose_table_is_full_looks_back_once_a_writer_and_not_once_a_record()
 }
 
 #[test]
-fn more_writers_than_a_reader_can_remember_do_not_cost_a_look_back_each() {
+fn more_writers_than_a_reader_can_remember_do_not_cost_a_look_back_each_if_it_allows_repeats() {
     let large = |header| Header { payload_bytes: 256 << 10, ..header };
     let [originals, resent] = [(0..1000, None), (1000..2000, Some(0))]
         .map(|(writers, bound)| writers.map(move |writer| large(header(writer, 0, bound))));
     let file: Vec<_> = originals.chain(resent).collect();
-    let (delivered, scanned) = deliver(&file, 0, 4, |_| true);
+    let filter = DuplicateFilter::new(Offset(0), 4).with_repeats_allowed(true);
+    let (delivered, scanned) = deliver_with(filter, &file, 0, 4, |_| true);
     assert_eq!(delivered.len(), file.len());
     assert!(scanned < 3 * file.len(), "{scanned} frames were scanned");
 }

@@ -1,6 +1,7 @@
 //! Readers of a wide file on a whole cluster, through hand-overs and failovers.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use protocol::messages::layout::{ListLeases, UnsealedLease};
 use protocol::messages::width::{SetWidth, WidthLimits};
@@ -178,7 +179,9 @@ fn a_trim_to_a_cursor_keeps_what_its_reader_has_yet_to_read_in_a_lower_lease() {
         append_round(&writers).await;
         set_width(&cluster, 1).await;
 
-        let start = cluster.client.trim(FILE, &Stop::Cursor(reader.cursor())).await.unwrap();
+        let client =
+            Client::new(["c0:1".into()], Config { resend_window: Duration::ZERO, ..Config::default() });
+        let start = client.trim(FILE, &Stop::Cursor(reader.cursor())).await.unwrap();
         assert!(start > Offset(0));
         all.drain(&mut cluster.reader(saved(&reader), false).await).await;
         assert_eq!(all.count(), 9 * WRITERS);

@@ -16,6 +16,7 @@ use sim_runtime::{Machine, World};
 use tallyfs_client::*;
 
 pub const CHUNK_BYTES: u64 = 4096;
+pub const CLUSTER: ClusterId = ClusterId(1);
 const FILE: FileId = FileId(1);
 
 pub struct Script {
@@ -54,6 +55,7 @@ impl FakeCluster {
     fn new(world: &World) -> Self {
         let tail = LayoutTail::End { next: ChunkIndex(0) };
         let layout = Layout {
+            cluster: CLUSTER,
             version: Version(1),
             start: Offset(0),
             trimmed_to: Offset(0),
@@ -162,7 +164,11 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
     let mut router = Router::default();
     router
         .call(script, |_, _: Open| async {
-            Ok(Opened { file: FILE, chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap() })
+            Ok(Opened {
+                cluster: CLUSTER,
+                file: FILE,
+                chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap(),
+            })
         })
         .call(script, |script, Locate { from, limit, .. }| async move {
             script.lock().layouts_served += 1;

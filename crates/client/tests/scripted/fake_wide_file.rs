@@ -9,7 +9,7 @@ use protocol::frame::{Header, Kind};
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{CommitMark, Read, Tail};
 use protocol::messages::layout::{
-    Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader, UnsealedLease, Watch,
+    FindResendHorizon, Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader, UnsealedLease, Watch,
 };
 use protocol::messages::namespace::Open;
 use protocol::{
@@ -19,7 +19,7 @@ use protocol::{
 use rpc::{Identity, Router};
 use tallyfs_client::*;
 
-use crate::fake_cluster::CHUNK_BYTES;
+use crate::fake_cluster::{CHUNK_BYTES, CLUSTER};
 use crate::offset_of;
 
 const FILE: FileId = FileId(1);
@@ -233,6 +233,7 @@ impl WideFile {
         }
         chunks.truncate(limit as usize);
         Layout {
+            cluster: CLUSTER,
             version: self.version,
             start,
             trimmed_to: start,
@@ -354,12 +355,17 @@ fn router(file: &Arc<Mutex<WideFile>>) -> Router {
     let mut router = Router::default();
     router
         .call(file, |_, _: Open| async {
-            Ok(Opened { file: FILE, chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap() })
+            Ok(Opened {
+                cluster: CLUSTER,
+                file: FILE,
+                chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap(),
+            })
         })
         .call(file, |file, locate: Locate| async move {
             file.lock().layouts_served += 1;
             Ok(file.lock().layout(locate))
         })
+        .call(file, |_, FindResendHorizon { offset, .. }| async move { Ok(offset) })
         .call(file, |file, _: ListLeases| async move { Ok(file.lock().lease_list()) })
         .call(file, |file, Watch { past, .. }| async move {
             file.lock().watches_served += 1;

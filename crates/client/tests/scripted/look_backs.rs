@@ -41,7 +41,7 @@ fn a_frame_that_is_hidden_in_a_payload_is_not_taken_for_another_writers() {
 }
 
 #[test]
-fn a_look_back_is_limited_by_what_is_stored_and_not_by_gaps() {
+fn a_look_back_that_allows_repeats_is_limited_by_what_is_stored_and_not_by_gaps() {
     on_fake_cluster(async |mut cluster| {
         let config = Config { look_back_bytes_max: 40 * FRAME_BYTES, ..cluster.client.config().clone() };
         cluster.client = Client::new(["coordinator:1".into()], config);
@@ -54,7 +54,10 @@ fn a_look_back_is_limited_by_what_is_stored_and_not_by_gaps() {
             (99..101).map(|sequence| (sequence, Kind::Resent { look_back_to: offset_of(9, 9) })),
         );
 
-        assert_eq!(cluster.read(Start::Offset(offset_of(1000, 0))).await, [&[99; 10][..], &[100]].concat());
+        let from = Start::Offset(offset_of(1000, 0));
+        let options = ReadOptions { from, allow_repeats: true, ..Default::default() };
+        let mut reader = cluster.client.reader("/file", options).await.unwrap();
+        assert_eq!(drain(&mut reader).await, ([&[99; 10][..], &[100]].concat(), Ok(())));
         assert!(cluster.script().bytes_served as u64 <= (40 + 12) * FRAME_BYTES);
     });
 }
@@ -70,49 +73,41 @@ fn look_backs_into_gaps_do_not_make_a_reader_scan_what_lies_before_them() {
     });
 }
 
-/// A file of 100 records, for a client that may look back over 150, and over 10 for free.
+/// A file of 100 records, for a client that looks back over 10 if it allows repeats.
 fn limit_look_backs(cluster: &mut FakeCluster) {
-    let config = Config {
-        look_back_bytes_max: 150 * FRAME_BYTES,
-        look_back_free_bytes: 10 * FRAME_BYTES,
-        ..cluster.client.config().clone()
-    };
+    let config = Config { look_back_bytes_max: 10 * FRAME_BYTES, ..cluster.client.config().clone() };
     cluster.client = Client::new(["coordinator:1".into()], config);
     (0..10).for_each(|chunk| cluster.add_chunk(chunk as u32, (10 * chunk..10 * chunk + 10).map(first)));
 }
 
 #[test]
-fn a_writer_cannot_make_each_reader_that_resumes_from_a_cursor_scan_the_file_again() {
-    on_fake_cluster(async |mut cluster| {
-        limit_look_backs(&mut cluster);
-        let mut cursor = cluster.reader(Start::End).await.cursor();
-        let mut poll = async || {
-            let served = cluster.script().bytes_served;
-            let mut reader = cluster.reader(Start::Cursor(cursor.to_string().parse().unwrap())).await;
-            let (records, _) = drain(&mut reader).await;
-            cursor = reader.cursor();
-            (records, (cluster.script().bytes_served - served) as u64 / FRAME_BYTES)
-        };
-        let forged = |writer| vec![(WriterId(writer), 99, resent(99).1, vec![99; 100])];
-        let mut costs = Vec::new();
-        for chunk in 10..20 {
-            cluster.add_frames(chunk, |_| forged(chunk.into()));
-            let (records, cost) = poll().await;
-            assert_eq!(records, [99]);
-            costs.push(cost);
-        }
-        assert_eq!(costs, [101, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
+fn a_writer_can_make_a_consumer_scan_the_file_once_for_each_poll_unless_that_allows_repeats() {
+    for allow_repeats in [false, true] {
+        on_fake_cluster(async move |mut cluster| {
+            limit_look_backs(&mut cluster);
+            let mut cursor = cluster.reader(Start::End).await.cursor();
+            let mut poll = async || {
+                let served = cluster.script().bytes_served;
+                let from = Start::Cursor(cursor.to_string().parse().unwrap());
+                let options = ReadOptions { from, allow_repeats, ..Default::default() };
+                let mut reader = cluster.client.reader("/file", options).await.unwrap();
+                let (records, _) = drain(&mut reader).await;
+                cursor = reader.cursor();
+                (records, (cluster.script().bytes_served - served) as u64 / FRAME_BYTES)
+            };
+            let forged = |writer| (WriterId(writer), 99, resent(99).1, vec![99; 100]);
+            for nth in 0..10 {
+                cluster.add_frames(10 + nth as u32, |_| vec![forged(10 + nth), forged(100 + nth)]);
+                assert_eq!(poll().await, (vec![99, 99], if allow_repeats { 2 } else { 102 + 2 * nth }));
+            }
 
-        // An honest resend is still recognised. And reading forward pays the debt off, so that a far one is too.
-        cluster.add_chunk(20, (100..105).map(first));
-        assert_eq!(poll().await.0, [100, 101, 102, 103, 104]);
-        cluster.add_chunk(21, [(104, Kind::Resent { look_back_to: offset_of(20, 0) })]);
-        assert_eq!(poll().await.0, []);
-        (22..29).for_each(|chunk| cluster.add_chunk(chunk as u32, (0..20).map(|n| first(20 * chunk + n))));
-        poll().await;
-        cluster.add_chunk(29, [(579, Kind::Resent { look_back_to: offset_of(22, 0) })]);
-        assert_eq!(poll().await, (vec![], 141));
-    });
+            // An honest resend is recognised either way.
+            cluster.add_chunk(20, (100..105).map(first));
+            assert_eq!(poll().await.0, [100, 101, 102, 103, 104]);
+            cluster.add_chunk(21, [(104, Kind::Resent { look_back_to: offset_of(20, 0) })]);
+            assert_eq!(poll().await.0, []);
+        });
+    }
 }
 
 #[test]

@@ -346,7 +346,8 @@ fn overlapping_leases_do_not_count_against_the_limit_on_a_look_back() {
 
         let from = Start::Seek(start_of(&cluster, c));
         assert_eq!(read(&cluster, from.clone()).await, "x1");
-        let mut raw = cluster.open(ReadOptions { from, frames: true, ..Default::default() }).await.unwrap();
+        let options = ReadOptions { from, frames: true, allow_repeats: true, ..Default::default() };
+        let mut raw = cluster.open(options).await.unwrap();
         assert_eq!(raw.next().await.unwrap().unwrap().kind, RecordKind::Duplicate);
     });
 }

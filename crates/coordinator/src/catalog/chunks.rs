@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::messages::layout::{Layout, LayoutTail, LeaseList, Locate, UnsealedLease};
-use protocol::{Chunk, ChunkIndex, FileId, Holder, LeaseId, Offset, Refusal, Version};
+use protocol::{Chunk, ChunkIndex, ClusterId, FileId, Holder, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, DiskNumber, File, Grant, Holders, Row, Stage};
@@ -66,6 +66,7 @@ impl Catalog {
     /// Stops at the first unsealed lease from `locate.from` on, so that no reader passes over records that may be in it.
     pub fn layout<K: Ord>(
         &self,
+        cluster: ClusterId,
         locate: &Locate,
         read_order: impl Fn(DiskNumber) -> K,
     ) -> Result<Layout, Refusal> {
@@ -100,7 +101,7 @@ impl Catalog {
         let &File { version, start, trimmed_to, .. } = file;
         let asked_from = self.chunk_size().start_of(locate.from);
         let trimmed_gap = file.trimmed_gaps.iter().find(|gap| asked_from < gap.end).cloned();
-        Ok(Layout { version, start, trimmed_to, trimmed_gap, chunks, tail, concurrent })
+        Ok(Layout { cluster, version, start, trimmed_to, trimmed_gap, chunks, tail, concurrent })
     }
 
     pub fn lease_list(&self, id: FileId) -> Result<LeaseList, Refusal> {

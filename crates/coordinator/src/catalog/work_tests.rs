@@ -149,7 +149,12 @@ fn no_request_visits_more_for_the_files_and_leases_of_others() {
         ("list, stat and locate", |it| {
             it.list(&List { path: path("/big"), after: None }, 50).unwrap();
             it.stat(&path("/t/f")).unwrap();
-            it.layout(&Locate { file: it.id("/t/f"), from: ChunkIndex(0), limit: 50 }, |_| true).unwrap();
+            it.layout(
+                protocol::ClusterId(1),
+                &Locate { file: it.id("/t/f"), from: ChunkIndex(0), limit: 50 },
+                |_| true,
+            )
+            .unwrap();
         }),
         ("status", |it| {
             assert!(it.lease_counts().open > 100 && it.quota_report().leases.used > 100);

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{CommitMark, Tail};
-use protocol::messages::layout::{Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader, Watch};
-use protocol::{ChunkIndex, Principal, Refusal, Version};
+use protocol::messages::layout::{
+    FindResendHorizon, Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader, Watch,
+};
+use protocol::{ChunkIndex, Offset, Principal, Refusal, Version};
 use rpc::CallError;
 
 use super::Leader;
@@ -61,7 +63,7 @@ impl Leader {
     fn layout(&self, locate: &Locate) -> Result<Layout, Refusal> {
         self.read(|catalog| {
             let registry = self.registry.read();
-            catalog.layout(locate, |disk| registry.read_order(disk))
+            catalog.layout(self.cluster(), locate, |disk| registry.read_order(disk))
         })
     }
 
@@ -69,6 +71,12 @@ impl Leader {
     pub async fn list_leases(self: Arc<Self>, ListLeases { file }: ListLeases) -> Result<LeaseList, Refusal> {
         self.confirm().await?;
         self.read(|catalog| catalog.lease_list(file))
+    }
+
+    pub async fn find_resend_horizon(self: Arc<Self>, request: FindResendHorizon) -> Result<Offset, Refusal> {
+        self.confirm().await?;
+        let now = self.clock.uptime();
+        self.read(|catalog| catalog.resend_horizon(&request, now))
     }
 
     pub async fn watch(self: Arc<Self>, Watch { file, past }: Watch) -> Result<Version, Refusal> {

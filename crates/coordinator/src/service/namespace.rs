@@ -26,7 +26,7 @@ impl Leader {
                 self.read(|catalog| catalog.resolve_file(&path))?
             }
         };
-        Ok(Opened { file, chunk_size: self.read(Catalog::chunk_size) })
+        Ok(Opened { cluster: self.cluster(), file, chunk_size: self.read(Catalog::chunk_size) })
     }
 
     pub async fn stat(self: Arc<Self>, Stat { path }: Stat) -> Result<Entry, Refusal> {

@@ -138,7 +138,10 @@ fn a_skipped_lease_holds_readers_back_but_not_writers() {
 fn a_long_file_is_located_a_piece_at_a_time() {
     let (mut log, file, lease) = leased_file();
     log.apply(Command::Release { progress: progress(lease, 0, 300 * CHUNK), next: Vec::new() }).unwrap();
-    let piece = |from| log.layout(&Locate { file, from: ChunkIndex(from), limit: 100 }, |_| true).unwrap();
+    let piece = |from| {
+        log.layout(protocol::ClusterId(1), &Locate { file, from: ChunkIndex(from), limit: 100 }, |_| true)
+            .unwrap()
+    };
     assert_eq!((indices(&piece(100)), piece(100).tail), ((100..200).collect(), LayoutTail::More));
     assert_eq!(piece(200).tail, LayoutTail::End { next: ChunkIndex(300) });
 }

@@ -114,7 +114,8 @@ impl Log {
     }
 
     fn locate(&self, file: FileId, from: u32) -> Layout {
-        self.layout(&Locate { file, from: ChunkIndex(from), limit: 1000 }, |_| true).unwrap()
+        self.layout(protocol::ClusterId(1), &Locate { file, from: ChunkIndex(from), limit: 1000 }, |_| true)
+            .unwrap()
     }
 }
 

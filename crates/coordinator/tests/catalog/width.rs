@@ -35,7 +35,8 @@ impl Log {
     pub fn pages(&self, file: FileId, limit: u32) -> Vec<Layout> {
         let (mut pages, mut next_page) = (Vec::new(), Some(ChunkIndex(0)));
         while let Some(from) = next_page {
-            let layout = self.layout(&Locate { file, from, limit }, |_| true).unwrap();
+            let layout =
+                self.layout(protocol::ClusterId(1), &Locate { file, from, limit }, |_| true).unwrap();
             next_page = layout.next_page().filter(|next| *next > from);
             pages.push(layout);
         }

@@ -126,7 +126,7 @@ fn index_files(writers: &[Writer], clients: &[Client]) -> Vec<Task<Result<(FileC
         let mut history = History::new(FileId(rank as u64));
         history.writers.extend(producers.iter().map(|&it| writers[it as usize].sent.lock().take_history()));
         Task::spawn(async move {
-            let Opened { file, chunk_size } = client.open(&path, false).await?;
+            let Opened { file, chunk_size, .. } = client.open(&path, false).await?;
             for lease in crate::concurrent_leases(&client, file).await? {
                 history.add_concurrent_lease(&lease, chunk_size);
             }
@@ -157,7 +157,7 @@ impl FileCheck {
             check.deliver(&self.delivery(&record, payloads), report);
         }
         for Ack { offset, id } in check.end(report) {
-            let delivery = match client.read_at(&self.path, offset).await {
+            let delivery = match client.read_acknowledged(&self.path, offset).await {
                 Ok(record) => Some(self.delivery(&record, payloads)),
                 Err(Error::NoRecord { .. }) => None,
                 Err(error) => return Err(error),

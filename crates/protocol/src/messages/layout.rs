@@ -3,12 +3,13 @@
 //! Every answer reflects all that was committed before the request arrived.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
 use super::data::CommitMark;
-use crate::{Chunk, ChunkIndex, ConcurrentLease, FileId, Lease, LeaseId, Offset, Rights, Version};
+use crate::{Chunk, ChunkIndex, ClusterId, ConcurrentLease, FileId, Lease, LeaseId, Offset, Rights, Version};
 
 requests! {
     200: AwaitLease => Vec<LeaseOffer>, |it| File(Rights::APPEND, it.file), waits LONG_POLL;
@@ -18,6 +19,7 @@ requests! {
     204: TailViaLeader => CommitMark, |it| File(Rights::READ, it.lease.file), waits LONG_POLL, reads 0;
     205: ListLeases => LeaseList, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
     206: AwaitFence => bool, |it| File(Rights::APPEND, it.lease.file), waits LONG_POLL, reads 0;
+    207: FindResendHorizon => Offset, |it| File(Rights::READ, it.file), reads 0;
 }
 
 /// Asks whom to append to, and has a lease granted if there is none that the writer may use.
@@ -63,6 +65,8 @@ pub struct Locate {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
+    /// Every cluster gives out the same file ids, so a reader checks that this is still the one that it opened.
+    pub cluster: ClusterId,
     pub version: Version,
     /// Everything before this has been trimmed.
     pub start: Offset,
@@ -143,6 +147,15 @@ pub struct UnsealedLease {
     pub is_skipped: bool,
     /// `None` if it is exclusive.
     pub concurrent: Option<ConcurrentLease>,
+}
+
+/// Asks how far back a reader that goes on from `offset` may have to look for a resent record's first copy (W8).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindResendHorizon {
+    pub file: FileId,
+    pub offset: Offset,
+    /// How long after its first send a record may be stored again.
+    pub window: Duration,
 }
 
 /// Answers with the file's version, as soon as that is newer than `past` or the long poll times out.

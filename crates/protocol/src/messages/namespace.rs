@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkSize, FileId, FilePath, Nonce, Offset, Rights};
+use crate::{ChunkSize, ClusterId, FileId, FilePath, Nonce, Offset, Rights};
 
 requests! {
     100: Open => Opened, |it| Path(it.create.map_or(Rights::ANY, |_| Rights::APPEND), &it.path), once create;
@@ -27,6 +27,8 @@ pub struct Open {
 /// What a client needs to append to a file or read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opened {
+    /// The cluster that has the file. Other clusters give out the same file ids.
+    pub cluster: ClusterId,
     /// The file's id, which a rename doesn't change.
     pub file: FileId,
     /// The cluster's chunk size, which maps offsets to chunks.

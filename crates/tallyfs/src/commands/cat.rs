@@ -14,6 +14,7 @@ use crate::{Global, units};
 /// Print a file's records, each once
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("offsets").multiple(true))]
+#[command(group = clap::ArgGroup::new("start").args(["from", "cursor"]).multiple(true))]
 pub struct Cat {
     path: FilePath,
     /// Print only the record that was acknowledged at this offset
@@ -43,8 +44,8 @@ pub struct Cat {
     /// Show duplicates and padding too, and the kind of each
     #[arg(long)]
     frames: bool,
-    /// Don't wait for a failover just before --from to be finalized, though a record may also be in the part before
-    #[arg(long, requires = "from")]
+    /// Print a resent record, and don't wait or fail, where it can't be known whether that came before --from or --cursor
+    #[arg(long, requires = "start")]
     allow_repeats: bool,
 }
 

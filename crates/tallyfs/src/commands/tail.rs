@@ -35,10 +35,12 @@ pub struct Tail {
     /// buffered but not finished is skipped on resuming. A program that must miss nothing should keep its own
     /// cursor, with a client library or the gateway.
     ///
-    /// Before it exits, tail waits for a pipe to be read to its end. After Ctrl-C or SIGTERM no record is repeated,
-    /// unless a failover stored it twice and its first copy is gone.
+    /// Before it exits, tail waits for a pipe to be read to its end. After Ctrl-C or SIGTERM no record is repeated.
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
+    /// Print a resent record, and don't wait or fail, where it can't be known whether that came before --from or --cursor
+    #[arg(long)]
+    allow_repeats: bool,
     /// [default: lines]
     #[arg(long)]
     format: Option<Format>,
@@ -60,6 +62,7 @@ impl Tail {
         let options = ReadOptions {
             from: from.unwrap_or(Start::Last(self.records)),
             follow: self.follow,
+            allow_repeats: self.allow_repeats,
             offset_order: self.order == Some(Order::Offset),
             ..global.cluster.read_options()
         };

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use client::Stop;
+use client::{Config, Stop};
 use protocol::messages::housekeeping::{self, Keep, PreviewDrop, Retention};
 use protocol::{FilePath, Nonce, Offset};
 use serde_json::json;
@@ -29,8 +29,14 @@ pub struct Trim {
     #[command(flatten)]
     seek: Seek,
     /// Drop what the reader that saved this file has finished with
+    ///
+    /// What was written within --resend-window before its unread records stays, since the reader needs that to tell
+    /// whether a resent record is a repeat.
     #[arg(long, value_name = "FILE", group = "keep", conflicts_with_all = ["before", "age", "size"])]
     cursor: Option<PathBuf>,
+    /// How long after its first send a record may be stored again: well above every writer's --timeout [default: 2m]
+    #[arg(long, value_name = "TIME", value_parser = units::duration, requires = "cursor")]
+    resend_window: Option<Duration>,
     /// Drop what is older than this
     #[arg(long, alias = "older-than", value_name = "TIME", value_parser = units::duration, group = "keep")]
     age: Option<Duration>,
@@ -44,7 +50,11 @@ pub struct Trim {
 impl Trim {
     pub async fn run(self, global: &Global) -> Result<()> {
         let cursor = self.cursor.as_deref().map(CursorFile::read).transpose()?;
-        let client = global.cluster.connect().await?;
+        let usual = global.cluster.client().config().clone();
+        let resend_window = self.resend_window.unwrap_or(usual.resend_window);
+        let client = global.cluster.client_with(Config { resend_window, ..usual });
+        client.reach().await?;
+        let saved_offset = cursor.as_ref().map(client::Cursor::offset);
         let trim = match cursor.map(Stop::Cursor).or(self.before.map(|offset| self.seek.stop(offset))) {
             Some(before) => {
                 let trim = client.prepare_trim(self.path.as_str(), &before).await;
@@ -58,6 +68,10 @@ impl Trim {
         };
         let preview = client.call(&PreviewDrop::Trim(trim.clone())).await?;
         let kept = match trim.keep {
+            Keep::From(offset) if Some(offset) < saved_offset => format!(
+                "what is from offset {offset} on, which the reader may need in order to recognise a resent record \
+                 (see --resend-window)"
+            ),
             Keep::From(offset) => format!("what is from offset {offset} on"),
             Keep::Within(retention) => show_retention(retention),
         };

@@ -207,8 +207,13 @@ fn a_trim_to_a_cursor_keeps_all_that_its_reader_has_yet_to_get() {
     fill(&file.high);
     file.output("cat /f --cursor $D/c");
     let (_, low) = file.append_high_then_low();
+    assert_eq!(
+        file.tallyfs("trim /f --cursor $D/c --yes --json").run().json()["start"],
+        0,
+        "a resend may need it"
+    );
     let start = eventually("the finished chunks can be trimmed", || {
-        file.tallyfs("trim /f --cursor $D/c --yes --json").run().json()["start"]
+        file.tallyfs("trim /f --cursor $D/c --resend-window 0s --yes --json").run().json()["start"]
             .as_u64()
             .filter(|start| *start > 0)
     });

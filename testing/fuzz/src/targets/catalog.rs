@@ -236,7 +236,11 @@ pub fn check_invariants(catalog: &Catalog) {
         assert!(rows.iter().all(|row| row.lease <= row.version && row.version <= file.version));
         assert!(rows.is_sorted_by(|a, b| a.index < b.index && a.lease <= b.lease), "leases overlap");
         wide_files::check_file(catalog, id);
-        let layout = catalog.layout(&Locate { file: id, from: ChunkIndex(0), limit: 1000 }, |_| true);
+        let layout = catalog.layout(
+            protocol::ClusterId(1),
+            &Locate { file: id, from: ChunkIndex(0), limit: 1000 },
+            |_| true,
+        );
         assert_eq!(layout.is_ok(), catalog.is_within(id, ROOT));
         for token in catalog.tokens().filter(|_| layout.is_ok()) {
             let (key, access) = (TokenKey { id: token.id, secret: secret() }, Access::File(Rights::READ, id));

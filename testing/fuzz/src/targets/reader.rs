@@ -8,6 +8,7 @@ use protocol::messages::layout::Locate;
 use protocol::messages::width::{SetWidth, WidthLimits};
 use protocol::{ChunkIndex, Offset};
 use serde::Deserialize;
+use serde_json::Value;
 
 use crate::cluster::{self, Cluster, drain, simulate};
 use crate::damage::{Edit, FileDamage, Files};
@@ -49,6 +50,9 @@ enum Read {
     },
     ForgedStop(Cursor),
     FollowFromForgedCursor(Cursor),
+    /// Changes some numbers of the cursor of a reader that has given this many records, and gives its text a good
+    /// checksum. That is then read from, read up to, and made into a trim.
+    EditedCursor(u8, Vec<(u8, u64)>),
 }
 
 pub fn run(input: &[u8]) {
@@ -67,6 +71,7 @@ pub fn run(input: &[u8]) {
         };
         cluster.client = Client::new([cluster::addr(&cluster.coordinator)], config);
         let (opened, mut known) = (cluster.client.open(FILE, false).await.unwrap(), KnownValues::default());
+        known.add_all([opened.cluster]);
         known.add([opened.file]);
         known.add([opened.chunk_size]);
         known.add(all.iter().map(|record| record.offset));
@@ -187,6 +192,19 @@ async fn read<'a>(
             _ = runtime::timeout(Duration::from_secs(1), following).await;
             return Ok(None);
         }
+        Read::EditedCursor(count, edits) => {
+            let mut first = open(Start::Beginning, None).await?;
+            for _ in 0..count % 32 {
+                first.next().await?;
+            }
+            let Some(cursor) = edited(&first.cursor(), &edits) else { return Ok(None) };
+            _ = client.prepare_trim(FILE, &Stop::Cursor(cursor.clone())).await;
+            _ = client.cursor_at_end(FILE, &cursor).await;
+            let options = ReadOptions { to: Some(Stop::Cursor(cursor.clone())), ..ReadOptions::default() };
+            _ = async { drain(client.reader(FILE, options).await?, records).await }.await;
+            _ = async { drain(open(Start::Cursor(cursor), None).await?, records).await }.await;
+            return Ok(None);
+        }
         Read::ForgedSplit(split) => {
             _ = async { drain(client.read_split(&split).await?, records).await }.await;
             return Ok(None);
@@ -205,4 +223,23 @@ async fn read<'a>(
         }
     };
     drain(reader, records).await.map(|()| Some(expected))
+}
+
+/// Each edit replaces one number. Half of them count down from the largest number, to reach the extremes easily.
+fn edited(cursor: &Cursor, edits: &[(u8, u64)]) -> Option<Cursor> {
+    fn numbers(value: &mut Value) -> Vec<&mut Value> {
+        match value {
+            Value::Array(items) => items.iter_mut().flat_map(numbers).collect(),
+            Value::Object(fields) => fields.values_mut().flat_map(numbers).collect(),
+            Value::Number(_) => vec![value],
+            _ => Vec::new(),
+        }
+    }
+    let mut fields = serde_json::to_value(cursor).unwrap();
+    for &(nth, number) in edits {
+        let mut numbers = numbers(&mut fields);
+        let place = usize::from(nth / 2) % numbers.len();
+        *numbers[place] = if nth % 2 == 0 { number } else { !number }.into();
+    }
+    serde_json::from_value::<Cursor>(fields).ok()?.to_string().parse().ok()
 }

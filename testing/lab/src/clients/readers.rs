@@ -246,7 +246,7 @@ impl ScenarioReader {
 
     async fn read_one(self: Arc<Self>, place: usize, LatestAck { file, generation, offset }: LatestAck) {
         let (recorder, path) = (&self.context.recorder, self.names().path(place, generation));
-        let found = match self.client.read_at(&path, offset).await {
+        let found = match self.client.read_acknowledged(&path, offset).await {
             Ok(record) => Found::Record(see(&record, &self.context.payloads)),
             Err(Error::NoRecord { .. } | Error::NotFound(_) | Error::Removed) => Found::Nothing,
             Err(error) => return recorder.record_failure(error),

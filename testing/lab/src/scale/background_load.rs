@@ -76,7 +76,7 @@ impl BackgroundLoad {
             self.add(5.0, move || {
                 let (client, manifest, [leases, seals]) = shared.clone();
                 async move {
-                    let Opened { file, chunk_size } =
+                    let Opened { file, chunk_size, .. } =
                         client.open(&format!("/probes/{:x}", runtime::random()), true).await?;
                     let lease = leases.time(next_lease(&client, file, Version(0))).await?.id;
                     let failing_over = async {
@@ -101,7 +101,7 @@ impl BackgroundLoad {
         chunks: u32,
     ) -> LatencyRecorder {
         let recorder = LatencyRecorder::default();
-        for &Opened { file, chunk_size } in files {
+        for &Opened { file, chunk_size, .. } in files {
             let shared = (client.clone(), manifest.clone(), recorder.clone());
             self.add(2.0, move || {
                 let (client, manifest, recorder) = shared.clone();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use checker::{Read, ReadStart};
 use client::{Cursor, Error, ReadOptions, Reader, Start, Stop};
 use protocol::Offset;
+use protocol::messages::housekeeping::Keep;
 
 use super::readers::FileReader;
 use crate::promises::read_once;
@@ -29,6 +30,7 @@ impl FileReader<'_> {
         for _ in 0..self.cluster.random().between(1..=4) {
             while self.advance(read, &mut reader).await? {}
             read = self.go_on_after(read);
+            self.trim_to_cursor(&reader).await?;
             self.cluster.sleep_between_ms(10, 1000).await;
             reader = self.resume(read, &reader, ReadOptions::default()).await?;
         }
@@ -36,6 +38,21 @@ impl FileReader<'_> {
             let options = ReadOptions { follow: true, ..ReadOptions::default() };
             reader = self.resume(read, &reader, options.clone()).await?;
             self.follow_to_closing_record(read, reader, options).await?;
+        }
+        Ok(())
+    }
+
+    /// Trims the file to this reader's cursor, as a queue's consumer does, if it is a file that is being trimmed anyway.
+    async fn trim_to_cursor(&self, reader: &Reader) -> Result<(), Error> {
+        let is_trimmed = self.cluster.wire_state.borrow_mut().file(self.file.id).released_below > Offset(0);
+        if is_trimmed && !self.cluster.is_liveness_phase.get() {
+            let trim = self.client.prepare_trim(&self.file.path, &Stop::Cursor(reader.cursor())).await?;
+            let Keep::From(offset) = trim.keep else {
+                panic!("a trim to a cursor keeps the file from an offset")
+            };
+            assert!(offset <= reader.cursor().offset(), "a trim would pass its consumer's cursor");
+            self.cluster.release(&self.file, offset);
+            _ = self.client.change(&trim).await;
         }
         Ok(())
     }
@@ -93,15 +110,15 @@ impl FileReader<'_> {
 
     /// Reads from one cursor at the end of the file to the next, as Python's incremental scans do.
     pub async fn scan_between_ends(&self) -> Result<(), Error> {
-        let read = self.begin(Read { name: "scan between ends", repeats_cut_records: true, ..Read::FINAL });
-        let mut from = Start::Beginning;
+        let read = self.begin(Read { name: "scan between ends", ..Read::FINAL });
+        let mut since = self.open(ReadOptions::default()).await?.cursor();
         for _ in 0..self.cluster.random().spread(1..=8) {
-            let end = self.open(ReadOptions { from: Start::End, ..ReadOptions::default() }).await?.cursor();
+            let end = self.client.cursor_at_end(&self.file.path, &since).await?;
             self.cluster.sleep_between_ms(1, 800).await;
-            let to = Some(Stop::Cursor(end.clone()));
+            let (from, to) = (Start::Cursor(since), Some(Stop::Cursor(end.clone())));
             let mut reader = self.open(ReadOptions { from, to, ..ReadOptions::default() }).await?;
             while self.advance(read, &mut reader).await? {}
-            from = Start::Cursor(end);
+            since = end;
         }
         Ok(())
     }

@@ -130,6 +130,7 @@ impl<'a> FileReader<'a> {
         let released_below = self.cluster.wire_state.borrow_mut().file(self.file.id).released_below;
         let is_true = match error {
             Error::Trimmed { start } => *start <= released_below,
+            Error::MayRepeat { .. } => released_below > Offset(0),
             Error::Removed | Error::NotFound(_) => released_below == crate::wire_state::FileWireState::ALL,
             _ => error.is_transient(),
         };

@@ -1,17 +1,18 @@
 //! The duplicate filter, which tells a record's first copy from its later ones (S16). It does no IO.
 //!
-//! A primary takes a writer's records only in order, a seal keeps a prefix of what it took, and a writer resends from
-//! its oldest outstanding record (S8). So when a copy of record n is in the file, each earlier record that could
-//! still be resent is there before it, and the filter needs only a few sequence numbers for each writer.
+//! A record is a duplicate only if the filter has seen a copy of that very record. A primary takes a writer's records
+//! only in order (S8), so those are a few runs of sequence numbers for each writer.
 //!
 //! On a wide file, offsets don't come in order. But each writer's frames do (W2, W3), and that is all that this needs.
 
-use std::ops::{Range, RangeInclusive};
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 use protocol::frame::{Header, Kind};
-use protocol::{Offset, Sequence, WriterId};
+use protocol::{ChunkSize, Offset, Sequence, WriterId};
 
 use super::provisional::ProvisionalDeliveries;
+use super::sequence_set::SequenceSet;
 use crate::Record;
 use crate::read::offset_set::OffsetSet;
 
@@ -19,7 +20,8 @@ use crate::read::offset_set::OffsetSet;
 #[expect(clippy::disallowed_types, reason = "nothing here depends on the order of its entries")]
 type Writers = std::collections::HashMap<WriterId, WriterHistory>;
 
-/// How much more a reader whose table of writers is full may read in look-backs than it reads going forward.
+/// How much more a reader that allows repeats, and whose table of writers is full, may read in look-backs than it reads
+/// going forward.
 const LOOK_BACK_CREDIT_BYTES: i64 = 256 << 20;
 
 /// What the filter makes of one record.
@@ -29,6 +31,8 @@ pub enum Classification {
     First,
     /// It is a later copy.
     Duplicate,
+    /// Nobody can tell, since a first copy may have been delivered from a part of the file that is gone.
+    Unknown,
     /// The filter can't tell yet. Scan this range into a [`LookBack`], pass that to
     /// [`DuplicateFilter::handle_look_back`], and classify the record again.
     LookBack(Range<Offset>),
@@ -37,32 +41,29 @@ pub enum Classification {
 /// Classifies a reader's records, each writer's in file order, in bounded memory.
 pub struct DuplicateFilter {
     writers: Writers,
-    /// The offsets before where the reader started, or the first of the readers that it was resumed from.
-    before_start: OffsetSet,
-    /// What those readers delivered from provisional chunks, which a look-back may not find.
+    /// Nothing below this has been delivered, by this reader or by those that it was resumed from.
+    delivered_from: Option<Offset>,
+    /// What they delivered from provisional chunks, which a look-back may not find.
     provisional_deliveries: ProvisionalDeliveries,
     /// Every frame that the reader has passed is accounted for in `writers`, unless it is at one of these offsets.
     uncovered: OffsetSet,
+    /// The offsets that records may have been delivered from, and that a look-back has found trimmed or lost.
+    gone: OffsetSet,
     /// Above this many writers, the half that were seen longest ago are evicted.
     writers_limit: usize,
     /// What a look-back that finds many writers may raise `writers_limit` to.
     writers_limit_max: usize,
-    /// The budget for look-backs once the table is full. A full table can't keep what a look-back finds, so every
+    allows_repeats: bool,
+    /// The budget for look-backs once the table is full, if repeats are allowed. A full table can't keep what a look-back finds, so every
     /// resent record could ask for the same one again. Those look-backs spend credit, reading forward earns it, and
     /// while it is negative there are no look-backs.
     credit_bytes: i64,
 }
 
-/// The sequence numbers of one writer that the filter has seen.
+/// What the filter has seen of one writer.
 #[derive(Default)]
 struct WriterHistory {
-    /// The records that the reader has scanned itself. That says nothing of the records before these: their copies
-    /// are before the reader's start, and might yet be truncated (S13).
-    scanned: Option<RangeInclusive<Sequence>>,
-    /// The offset of the first record in `scanned`.
-    scanned_from: Offset,
-    /// Up to this number, the records before `scanned` have a finalized copy, or have been delivered.
-    earlier: Option<Sequence>,
+    seen: SequenceSet,
     /// The writer's last frame is no later than this.
     last_offset: Offset,
     /// This writer's frames are accounted for from here, even where those of other writers aren't.
@@ -74,37 +75,15 @@ impl WriterHistory {
         *self.covered_from.insert(self.covered_from.map_or(from, |known| known.min(from)))
     }
 
-    fn contains(&self, sequence: Sequence) -> bool {
-        self.earlier >= Some(sequence)
-            || self.scanned.as_ref().is_some_and(|scanned| scanned.contains(&sequence))
-    }
-
-    fn add_scanned(&mut self, sequence: Sequence, offset: Offset) {
+    fn add(&mut self, sequence: Sequence, offset: Offset) {
+        self.seen.insert(sequence);
         self.last_offset = offset;
-        match &mut self.scanned {
-            None => (self.scanned, self.scanned_from) = (Some(sequence..=sequence), offset),
-            Some(scanned) if sequence < *scanned.start() => self.earlier = self.earlier.max(Some(sequence)),
-            Some(scanned) => *scanned = *scanned.start()..=sequence.max(*scanned.end()),
-        }
     }
 
     /// Adds what a look-back found out about the same writer.
-    fn merge(&mut self, mut later: Self) {
-        later.covered_from = self.covered_from;
-        if later.scanned.is_some() && (self.scanned.is_none() || later.scanned_from < self.scanned_from) {
-            std::mem::swap(self, &mut later);
-        }
-        self.earlier = self.earlier.max(later.earlier);
-        let last_offset = self.last_offset.max(later.last_offset);
-        if let Some(scanned) = later.scanned {
-            // A run that starts lower was resent from the writer's oldest record, and has no holes.
-            let below = self.scanned.as_ref().and_then(|first| first.start().0.checked_sub(1)).map(Sequence);
-            if Some(*scanned.start()) <= below {
-                self.earlier = self.earlier.max(below.min(Some(*scanned.end())));
-            }
-            self.add_scanned(*scanned.end(), last_offset);
-        }
-        self.last_offset = last_offset;
+    fn merge(&mut self, found: Self) {
+        self.seen.merge(found.seen);
+        self.last_offset = self.last_offset.max(found.last_offset);
     }
 }
 
@@ -116,7 +95,9 @@ pub struct LookBack {
     wanted: OffsetSet,
     /// The writer whose resent record caused the look-back. It is kept even if the table is full.
     resender: WriterId,
-    before_start: OffsetSet,
+    /// The offsets of evicted provisional deliveries at which no frame has been seen yet.
+    unconfirmed: BTreeSet<Offset>,
+    gone: OffsetSet,
     writers: Writers,
     capacity: usize,
     overflowed: bool,
@@ -141,6 +122,7 @@ impl LookBack {
     /// Notes the next frame of the scan.
     pub fn observe(&mut self, offset: Offset, header: &Header) {
         self.scanned_bytes += header.frame_bytes() as i64;
+        self.unconfirmed.remove(&offset);
         if header.kind == Kind::Pad {
             return;
         }
@@ -151,39 +133,45 @@ impl LookBack {
             self.overflowed = true;
             return;
         }
-        let history = self.writers.entry(header.writer).or_default();
-        if !self.before_start.contains(offset) {
-            history.add_scanned(header.sequence, offset);
-        } else {
-            (history.earlier, history.last_offset) = (history.earlier.max(Some(header.sequence)), offset);
-        }
+        self.writers.entry(header.writer).or_default().add(header.sequence, offset);
+    }
+
+    /// Notes offsets whose frames can't be read, and never will be.
+    pub(in crate::read) fn observe_gone(&mut self, offsets: Range<Offset>) {
+        self.gone.insert(offsets);
     }
 }
 
 impl DuplicateFilter {
     /// For a reader that will show it every record from `start` on. It remembers about `writers_limit` writers.
     pub fn new(start: Offset, writers_limit: usize) -> Self {
-        let passed = OffsetSet::from(Offset(0)..start);
-        Self::resume(passed.clone(), passed, ProvisionalDeliveries::default(), writers_limit)
+        Self::resume(OffsetSet::from(Offset(0)..start), None, ProvisionalDeliveries::default(), writers_limit)
     }
 
-    /// For a reader that starts having `passed` some offsets. Earlier readers have scanned every frame at those that
-    /// aren't in `before_start`.
+    /// For a reader that starts having `passed` some offsets, of which earlier readers may have delivered those from
+    /// `delivered_from` on.
     pub(in crate::read) fn resume(
         passed: OffsetSet,
-        before_start: OffsetSet,
+        delivered_from: Option<Offset>,
         provisional_deliveries: ProvisionalDeliveries,
         writers_limit: usize,
     ) -> Self {
         Self {
             writers: Writers::default(),
-            before_start,
+            delivered_from,
             provisional_deliveries,
             uncovered: passed,
+            gone: OffsetSet::default(),
             writers_limit,
             writers_limit_max: writers_limit,
+            allows_repeats: false,
             credit_bytes: LOOK_BACK_CREDIT_BYTES,
         }
+    }
+
+    /// Has a record count as a first copy where it would be [`Classification::Unknown`], or take too long to tell.
+    pub(crate) fn with_repeats_allowed(self, allows_repeats: bool) -> Self {
+        Self { allows_repeats, ..self }
     }
 
     /// Lets look-backs keep up to `writers_limit_max` writers, since a look-back that overflows has to be made again.
@@ -191,23 +179,28 @@ impl DuplicateFilter {
         Self { writers_limit_max: writers_limit_max.max(self.writers_limit), ..self }
     }
 
-    /// Classifies the next record. Unless the result is a look-back, the filter then counts the record as scanned.
+    /// Classifies the next record. If it is a first copy or a duplicate, the filter then counts it as seen.
     pub fn classify(&mut self, offset: Offset, header: &Header) -> Classification {
         let history = self.writers.entry(header.writer).or_default();
         let uncovered_to = self.uncovered.end_below(offset);
         let covered_from = history.extend_coverage(uncovered_to);
         let classification = match header.kind {
-            Kind::Resent { .. } if history.contains(header.sequence) => Classification::Duplicate,
+            Kind::Resent { .. } if history.seen.contains(header.sequence) => Classification::Duplicate,
             Kind::Resent { .. } if self.provisional_deliveries.contains(header.writer, header.sequence) => {
                 Classification::Duplicate
             }
             Kind::Resent { look_back_to } if look_back_to < covered_from && self.credit_bytes >= 0 => {
                 return Classification::LookBack(look_back_to..uncovered_to);
             }
+            Kind::Resent { look_back_to }
+                if !self.allows_repeats && self.gone.end_below(offset) > look_back_to =>
+            {
+                return Classification::Unknown;
+            }
             // Only a record's first send isn't marked as resent, so an unmarked frame is always a first copy.
             _ => Classification::First,
         };
-        history.add_scanned(header.sequence, offset);
+        history.add(header.sequence, offset);
         self.credit_bytes = LOOK_BACK_CREDIT_BYTES.min(self.credit_bytes + header.frame_bytes() as i64);
         if self.writers.len() > self.writers_limit {
             self.evict_half();
@@ -217,8 +210,9 @@ impl DuplicateFilter {
 
     /// Notes a record that was delivered. Evicting a writer relies on a look-back to find its records again, so
     /// provisional records, which may be truncated before then, are remembered separately.
-    pub fn handle_delivery(&mut self, record: &Record, is_provisional: bool) {
-        self.provisional_deliveries.handle_delivery(record, is_provisional);
+    pub fn handle_delivery(&mut self, record: &Record, is_provisional: bool, chunk_size: ChunkSize) {
+        self.delivered_from = Some(self.delivered_from.map_or(record.offset, |from| from.min(record.offset)));
+        self.provisional_deliveries.handle_delivery(record, is_provisional, chunk_size);
     }
 
     /// Starts a look-back over `range`, for a record that `resender` has resent.
@@ -228,7 +222,8 @@ impl DuplicateFilter {
             from: range.start,
             wanted: self.uncovered.within(range),
             resender,
-            before_start: self.before_start.clone(),
+            unconfirmed: self.provisional_deliveries.evicted().clone(),
+            gone: OffsetSet::default(),
             writers: Writers::default(),
             capacity,
             overflowed: false,
@@ -248,11 +243,18 @@ impl DuplicateFilter {
                 known.extend_coverage(found.from);
             }
         }
+        for truncated in found.unconfirmed.into_iter().filter(|offset| found.wanted.contains(*offset)) {
+            found.gone.insert(truncated..truncated + 1);
+        }
+        let delivered = self.delivered_from.unwrap_or(Offset(u64::MAX))..Offset(u64::MAX);
+        for range in found.gone.intersection(&found.wanted).within(delivered).ranges() {
+            self.gone.insert(range.clone());
+        }
         if !found.overflowed {
             self.uncovered = self.uncovered.without(&found.wanted);
         }
         self.writers_limit = (2 * self.writers.len()).clamp(self.writers_limit, self.writers_limit_max);
-        if self.writers_limit == self.writers_limit_max {
+        if self.allows_repeats && self.writers_limit == self.writers_limit_max {
             self.credit_bytes -= found.scanned_bytes;
         }
         if self.credit_bytes < 0 {

@@ -1,4 +1,4 @@
-//! Look-backs: scanning earlier frames for a resent record's first copy, within a bound on the work (S16, W6).
+//! Look-backs: scanning earlier frames for a resent record's first copy (S16, W6).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -7,7 +7,6 @@ use protocol::frame::{Header, Kind};
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{Offset, Version, WriterId};
 
-use super::budget::LookBackBudget;
 use super::filter::{DuplicateFilter, LookBack};
 use super::first_lease::FirstLease;
 use crate::Error;
@@ -35,7 +34,7 @@ pub struct Resend<'a> {
 /// What limits the look-backs from one concurrent lease, or from any exclusive one.
 #[derive(Default)]
 struct Limits {
-    /// A look-back to before this offset would read more than the budget allows.
+    /// A look-back to before this offset would read more than a reader that allows repeats may.
     horizon: Offset,
     /// The ranges of the leases that it overlaps, as far as they have been looked up.
     overlapped: OffsetSet,
@@ -56,11 +55,10 @@ pub struct LookBacks {
     /// The leases that the latest resends were first sent to, newest first. Many writers come from each.
     first_leases: VecDeque<FirstLease>,
     empty_count: usize,
-    pub budget: LookBackBudget,
 }
 
 impl LookBacks {
-    pub fn new(source: &SourceFile, follows: bool, start: Position, origin: Offset, debt_bytes: u64) -> Self {
+    pub fn new(source: &SourceFile, follows: bool, start: Position, origin: Offset) -> Self {
         Self {
             source: source.clone(),
             follows,
@@ -70,12 +68,11 @@ impl LookBacks {
             limits: BTreeMap::new(),
             first_leases: VecDeque::new(),
             empty_count: 0,
-            budget: LookBackBudget::new(source.client.config(), source.allows_repeats, debt_bytes),
         }
     }
 
     /// The offsets that were passed without being delivered, by this reader or any before it.
-    pub fn before_origin(&self) -> OffsetSet {
+    fn before_origin(&self) -> OffsetSet {
         self.start.passed().within(Offset(0)..self.origin)
     }
 
@@ -98,8 +95,8 @@ impl LookBacks {
         self.limits.retain(|lease, _| lease.is_none_or(is_unfinished));
     }
 
-    /// Shows the filter the frames in `range` that it needs to classify `resend`. If that is too much to read, it moves
-    /// the horizon instead.
+    /// Shows the filter the frames in `range` that it needs to classify `resend`. If that is too much for a reader that
+    /// allows repeats, it moves the horizon instead.
     pub async fn run(
         &mut self,
         filter: &mut DuplicateFilter,
@@ -121,7 +118,6 @@ impl LookBacks {
             Box::pin(self.scan_into(*mode, part.clone(), &mut found)).await?;
         }
         self.empty_count += usize::from(!parts.is_empty() && found.scanned_bytes() == 0);
-        self.budget.handle_look_back(found.scanned_bytes());
         filter.handle_look_back(found);
         Ok(())
     }
@@ -176,8 +172,8 @@ impl LookBacks {
         left_out: &[Version],
     ) -> Result<Option<Offset>, Error> {
         let (start, at) = (self.boundary_before(wanted), resend.offset);
-        let limit = self.budget.limit_bytes();
-        if !self.source.stores_at_most(start..at, left_out, limit).await? {
+        let limit = self.source.client.config().look_back_bytes_max;
+        if self.source.allows_repeats && !self.source.stores_at_most(start..at, left_out, limit).await? {
             tracing::warn!(%at, limit, "a record was first sent too far back to look; it may be a repeat");
             let horizon = self.source.look_back_horizon(at, left_out, limit).await?;
             let limits = self.limits.entry(resend.lease).or_default();
@@ -218,8 +214,8 @@ impl LookBacks {
 
     /// Scans `range` into a look-back.
     ///
-    /// Data that is trimmed or damaged on every replica is skipped, since a copy that is gone for good is no reason to
-    /// withhold a record. Data that is unreachable or not finalized is waited for, or is an error. In another split's
+    /// Data that is trimmed or damaged on every replica is skipped, and the filter is told, since it matters only if
+    /// records were delivered from there. Data that is unreachable or not finalized is waited for, or is an error. In another split's
     /// range nothing is skipped, because that split may have delivered the copy before it went.
     async fn scan_into(
         &self,
@@ -237,7 +233,10 @@ impl LookBacks {
                     let wanted = frames.iter().filter(|frame| frame.offset >= range.start);
                     wanted.for_each(|frame| found.observe(frame.offset, &frame.header));
                 }
-                Ok(None) => return Ok(()),
+                Ok(None) => {
+                    scan.locator.gone.ranges().iter().for_each(|range| found.observe_gone(range.clone()));
+                    return Ok(());
+                }
                 Err(error) if mode == ReadMode::OtherSplits => return Err(error),
                 Err(Error::Trimmed { start }) => {
                     runtime::cover("a look-back meets a trim");
@@ -245,7 +244,8 @@ impl LookBacks {
                 }
                 Err(error @ Error::Damaged { .. }) => {
                     runtime::cover("a look-back passes over a damaged chunk");
-                    tracing::warn!(%error, "can't look for a record's earlier copy; it may be delivered twice");
+                    tracing::warn!(%error, "can't look for a record's earlier copy");
+                    found.observe_gone(scan.at()..source.chunk_end(scan.at()));
                     scan.skip_to(source.chunk_end(scan.at()));
                 }
                 Err(error) if self.follows && error.is_transient() => {

@@ -1,14 +1,13 @@
 //! Deduplication: turning frames into records, without padding or duplicates (S16).
 //!
 //! [`filter`] classifies each frame. When it can't without seeing earlier frames, [`look_back`] scans those for it.
-//! [`provisional`] covers the delivered records that a look-back might not find, and [`budget`] limits how much
-//! look-backs read.
+//! [`provisional`] covers the delivered records that a look-back might not find.
 
-mod budget;
 pub mod filter;
 mod first_lease;
 mod look_back;
 pub(super) mod provisional;
+mod sequence_set;
 
 use std::collections::VecDeque;
 
@@ -18,6 +17,7 @@ use protocol::{Offset, Version};
 use self::filter::{Classification, DuplicateFilter};
 use self::look_back::{LookBacks, Resend};
 use self::provisional::ProvisionalDeliveries;
+use super::cursor::Origin;
 use super::decode::Frame;
 use super::file_scan::{FileScanner, FrameBatch};
 use super::position::{Place, Position};
@@ -39,7 +39,6 @@ pub struct RecordBatch {
     pub end: Position,
     /// The records are from a provisional chunk or an unsealed lease (S13).
     pub is_provisional: bool,
-    pub look_back_debt_bytes: u64,
 }
 
 /// Reads frames from a [`FileScanner`] through a [`DuplicateFilter`], and runs the look-backs that the filter asks
@@ -61,25 +60,21 @@ pub struct DedupReader {
 }
 
 impl DedupReader {
-    /// The last three arguments are what a cursor says of the readers that this one is resumed from.
+    /// The last two arguments are what a cursor says of the readers that this one is resumed from.
     pub fn new(
         source: &SourceFile,
         scan: FileScanner,
-        origin: Option<Offset>,
+        origin: Option<Origin>,
         provisional_deliveries: ProvisionalDeliveries,
-        look_back_debt_bytes: u64,
     ) -> Self {
         let start = scan.position();
-        let origin = origin.unwrap_or(start.head.offset);
-        let look_backs = LookBacks::new(source, scan.follows(), start.clone(), origin, look_back_debt_bytes);
+        let scanned_from = origin.map_or(start.head.offset, |origin| origin.scanned_from);
+        let delivered_from = origin.map(|origin| origin.delivered_from);
+        let look_backs = LookBacks::new(source, scan.follows(), start.clone(), scanned_from);
         let limit = source.client.config().remembered_writers;
-        let filter = DuplicateFilter::resume(
-            start.passed(),
-            look_backs.before_origin(),
-            provisional_deliveries,
-            limit,
-        )
-        .with_writers_limit_max(WRITERS_GROWTH_FACTOR_MAX * limit);
+        let filter = DuplicateFilter::resume(start.passed(), delivered_from, provisional_deliveries, limit)
+            .with_writers_limit_max(WRITERS_GROWTH_FACTOR_MAX * limit)
+            .with_repeats_allowed(source.allows_repeats);
         Self {
             source: source.clone(),
             scan,
@@ -121,7 +116,8 @@ impl DedupReader {
                         Classification::First => RecordKind::Record,
                         Classification::Duplicate => RecordKind::Duplicate,
                         // What is ready goes out first, since a look-back can be slow, or fail.
-                        Classification::LookBack(_) if !records.is_empty() => break,
+                        Classification::LookBack(_) | Classification::Unknown if !records.is_empty() => break,
+                        Classification::Unknown => return Err(Error::MayRepeat { offset: *offset }),
                         Classification::LookBack(range) => {
                             let (lease, overlaps) = (self.lease, self.scan.overlaps_of(self.lease));
                             let resend = Resend { offset: *offset, writer: header.writer, lease, overlaps };
@@ -132,13 +128,12 @@ impl DedupReader {
                 }
             };
             let frame = self.unclassified.pop_front().expect("it was just classified");
-            self.look_backs.budget.handle_forward(frame.header.frame_bytes() as u64);
             if self.keeps_all_frames || kind == RecordKind::Record {
                 resent.extend(is_resent.then_some(frame.offset));
                 let record = Record::new(frame, kind);
                 if kind == RecordKind::Record {
                     self.expected.records = self.expected.records.saturating_sub(1);
-                    self.filter.handle_delivery(&record, self.is_provisional);
+                    self.filter.handle_delivery(&record, self.is_provisional, self.source.chunk_size);
                 }
                 records.push(record);
             }
@@ -147,14 +142,7 @@ impl DedupReader {
         if let Some(frame) = self.unclassified.front() {
             *end.place_mut(self.lease) = Place::boundary(frame.offset);
         }
-        Ok(Some(RecordBatch {
-            records,
-            resent,
-            lease: self.lease,
-            end,
-            is_provisional: self.is_provisional,
-            look_back_debt_bytes: self.look_backs.budget.debt_bytes(),
-        }))
+        Ok(Some(RecordBatch { records, resent, lease: self.lease, end, is_provisional: self.is_provisional }))
     }
 
     /// Fails if records that `Start::Last` counted have since been truncated (S13), so that a short answer isn't

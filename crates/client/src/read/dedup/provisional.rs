@@ -5,22 +5,29 @@
 //! A reader has two such sets. The duplicate filter's is updated as each batch is classified. The cursor's is updated
 //! as each record is returned, since a cursor that named a record not yet returned would lose it.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::ops::Bound;
 
 use protocol::{Chunk, ChunkSize, Offset, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::Record;
 
-/// Above this many writers, those seen longest ago are evicted, and their records may be repeated.
-const WRITERS_MAX: usize = 1024;
+/// Above this many runs, those that were delivered longest ago are evicted. A cursor has to fit in a URL.
+const RUNS_MAX: usize = 1024;
 
-/// For each writer, the range of sequence numbers that was delivered from provisional chunks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProvisionalDeliveries(BTreeMap<WriterId, SequenceRange>);
+pub struct ProvisionalDeliveries {
+    runs: BTreeSet<Run>,
+    /// The last offset of the evicted runs in each chunk. A seal keeps a prefix, so while a frame is still there, a
+    /// look-back finds those runs' records. Once it isn't, nobody can say which records they were.
+    evicted: BTreeSet<Offset>,
+}
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct SequenceRange {
+/// Some consecutive records of one writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Run {
+    writer: WriterId,
     first: Sequence,
     last: Sequence,
     last_offset: Offset,
@@ -28,64 +35,93 @@ struct SequenceRange {
 
 impl ProvisionalDeliveries {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.runs.is_empty() && self.evicted.is_empty()
     }
 
     pub fn contains(&self, writer: WriterId, sequence: Sequence) -> bool {
-        self.0.get(&writer).is_some_and(|range| (range.first..=range.last).contains(&sequence))
+        self.run_from(writer, sequence).is_some_and(|run| sequence <= run.last)
     }
 
-    pub fn handle_delivery(&mut self, record: &Record, is_provisional: bool) {
-        let (last, last_offset) = (record.sequence, record.offset);
-        match self.0.get_mut(&record.writer) {
-            // A range never grows downwards, since the records in between may be still to come.
-            Some(range) if last <= range.last => {}
-            Some(range) if is_provisional => *range = SequenceRange { last, last_offset, ..*range },
+    pub fn evicted(&self) -> &BTreeSet<Offset> {
+        &self.evicted
+    }
+
+    /// The writer's last run that starts at or below `sequence`.
+    fn run_from(&self, writer: WriterId, sequence: Sequence) -> Option<Run> {
+        let bound = Run { writer, first: sequence, last: Sequence(u64::MAX), last_offset: Offset(u64::MAX) };
+        let below = self.runs.range((Bound::Unbounded, Bound::Included(bound))).next_back();
+        below.filter(|run| run.writer == writer).copied()
+    }
+
+    pub fn handle_delivery(&mut self, record: &Record, is_provisional: bool, chunk_size: ChunkSize) {
+        let &Record { writer, sequence, offset, .. } = record;
+        if !is_provisional {
             // This record is finalized, and any earlier one that could be resent has a copy before it (S8).
-            Some(_) => drop(self.0.remove(&record.writer)),
-            None if is_provisional => {
-                if self.0.len() >= WRITERS_MAX {
-                    self.evict_half();
-                }
-                self.0.insert(record.writer, SequenceRange { first: last, last, last_offset });
+            while let Some(run) = self.run_from(writer, sequence).filter(|run| run.last < sequence) {
+                self.runs.remove(&run);
             }
-            None => {}
+            return;
         }
+        let continued =
+            self.run_from(writer, sequence).filter(|run| run.last.0.checked_add(1) == Some(sequence.0));
+        if let Some(run) = &continued {
+            self.runs.remove(run);
+        }
+        if self.runs.len() >= RUNS_MAX {
+            self.evict_half(chunk_size);
+        }
+        let first = continued.map_or(sequence, |run| run.first);
+        self.runs.insert(Run { writer, first, last: sequence, last_offset: offset });
     }
 
-    /// Drops the ranges whose last record is in one of these chunks, if that chunk is finalized.
+    /// Drops the runs whose last record is in one of these chunks, if that chunk is finalized.
     pub fn handle_chunks(&mut self, chunks: &[Chunk], chunk_size: ChunkSize) {
         for chunk in chunks.iter().filter(|chunk| !chunk.provisional) {
             let start = chunk_size.start_of(chunk.handle.index);
             let kept = start..start + u64::from(chunk.digest.length);
-            self.0.retain(|_, range| !kept.contains(&range.last_offset));
+            self.runs.retain(|run| !kept.contains(&run.last_offset));
+            self.evicted.retain(|offset| !kept.contains(offset));
         }
     }
 
-    /// The last offset of some range, to look up its chunk. The range is drawn at random, so that one that was
-    /// truncated, and is never finalized, doesn't keep the others from being pruned.
+    /// The last offset of some run, to look up its chunk. The run is drawn at random, so that one that was truncated,
+    /// and is never finalized, doesn't keep the others from being pruned.
     pub fn random_offset(&self) -> Option<Offset> {
-        let draw = runtime::random() as usize % self.0.len().max(1);
-        self.0.values().nth(draw).map(|range| range.last_offset)
+        let draw = runtime::random() as usize % (self.runs.len() + self.evicted.len()).max(1);
+        self.runs.iter().map(|run| run.last_offset).chain(self.evicted.iter().copied()).nth(draw)
     }
 
+    /// The count of evicted offsets, those offsets, and four numbers for each run. An empty set has no numbers.
     pub fn to_numbers(&self) -> impl Iterator<Item = u64> {
-        self.0.iter().flat_map(|(writer, range)| [writer.0, range.first.0, range.last.0, range.last_offset.0])
+        let count = (!self.is_empty()).then_some(self.evicted.len() as u64);
+        let runs =
+            self.runs.iter().flat_map(|run| [run.writer.0, run.first.0, run.last.0, run.last_offset.0]);
+        count.into_iter().chain(self.evicted.iter().map(|offset| offset.0)).chain(runs)
     }
 
     pub fn from_numbers(numbers: &[u64]) -> Option<Self> {
-        let (ranges, rest) = numbers.as_chunks();
-        let range = |&[writer, first, last, offset]: &[u64; 4]| {
-            let range =
-                SequenceRange { first: Sequence(first), last: Sequence(last), last_offset: Offset(offset) };
-            (WriterId(writer), range)
+        let Some((count, numbers)) = numbers.split_first() else { return Some(Self::default()) };
+        let (evicted, numbers) = numbers.split_at_checked(usize::try_from(*count).ok()?)?;
+        let (runs, []) = numbers.as_chunks() else { return None };
+        let run = |&[writer, first, last, offset]: &[u64; 4]| Run {
+            writer: WriterId(writer),
+            first: Sequence(first),
+            last: Sequence(last),
+            last_offset: Offset(offset),
         };
-        (rest.is_empty() && ranges.len() <= WRITERS_MAX).then(|| Self(ranges.iter().map(range).collect()))
+        let evicted = evicted.iter().copied().map(Offset).collect();
+        (runs.len() <= RUNS_MAX).then(|| Self { runs: runs.iter().map(run).collect(), evicted })
     }
 
-    fn evict_half(&mut self) {
-        let mut offsets: Vec<_> = self.0.values().map(|range| range.last_offset).collect();
-        let evicted_to = *offsets.select_nth_unstable(WRITERS_MAX / 2).1;
-        self.0.retain(|_, range| range.last_offset > evicted_to);
+    fn evict_half(&mut self, chunk_size: ChunkSize) {
+        let mut offsets: Vec<_> = self.runs.iter().map(|run| run.last_offset).collect();
+        let evicted_to = *offsets.select_nth_unstable(RUNS_MAX / 2).1;
+        self.runs.retain(|run| run.last_offset > evicted_to);
+
+        offsets.retain(|offset| *offset <= evicted_to);
+        offsets.extend(&self.evicted);
+        offsets.sort_by(|lower, higher| higher.cmp(lower));
+        offsets.dedup_by_key(|offset| chunk_size.index_of(*offset));
+        self.evicted = offsets.into_iter().collect();
     }
 }

@@ -4,6 +4,7 @@ mod decommission;
 mod drop_preview;
 mod holders;
 mod provisional_seals;
+mod resend_horizon;
 mod retention;
 mod trash;
 

@@ -12,7 +12,7 @@ use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, Lease, Offset, Refusal};
 use crate::catalog::{Answer, Catalog, DiskNumber, Grant, ROOT, Row, Stage, Uptime};
 
 /// A row's time is rounded down to this.
-const ROW_TIME_RESOLUTION: Duration = Duration::from_secs(1);
+pub(super) const ROW_TIME_RESOLUTION: Duration = Duration::from_secs(1);
 /// How many trimmed gaps a file remembers: one for each of a cursor's positions, and for as many leases between them.
 const TRIMMED_GAPS_MAX: usize = 2 * MAX_WIDTH as usize;
 

@@ -42,7 +42,7 @@ fn needs(method: u16) -> Needs {
     match method {
         303 | 804 => Needs::Nothing,
         100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
-        102 | 201 | 202 | 204 | 205 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
+        102 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
         103 | 200 | 206 | 300 | 770 => Needs::AppendTarget,
         104 | 105 | 726 | 727 | 729..=732 | 740 => Needs::AdminTarget,
         700 | 701 | 704 | 720 | 723 | 800 => Needs::Observer,
@@ -300,8 +300,10 @@ fn check_http(secured: &Secured, file: protocol::FileId, root: &Token, outsiders
     let leader = secured.as_operator("status --json").json()["leader"].as_str().unwrap().into();
     let (gateway, server) = (&secured.addrs(Kind::Gateway)[0], &secured.addrs(Kind::Chunkserver)[0]);
     // A cursor names its file, so it must not open that file under another's path.
-    let checksum = protocol::frame::crc([file.0, 0, 1].map(u64::to_le_bytes).as_flattened());
-    let cursor = format!("?cursor={file}-0-{checksum:08x}");
+    let described = secured.as_operator("status --json").json();
+    let cluster = u64::from_str_radix(described["cluster"].as_str().unwrap(), 16).unwrap();
+    let checksum = protocol::frame::crc([file.0, 0, 1, 0, cluster, 0].map(u64::to_le_bytes).as_flattened());
+    let cursor = format!("?cursor={file}-0-w{cluster:x}.0-{checksum:08x}");
     assert_eq!(status(gateway, &format!("/v1/files{TARGET}{cursor}"), Some(root)), "200");
 
     let files = [TARGET, "/a/../ab/f", "/a/%2e%2e/ab/f", "/a%2f..%2fab/f", &format!("{OTHER}{cursor}")];

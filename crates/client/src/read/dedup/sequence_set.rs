@@ -1,0 +1,41 @@
+//! The sequence numbers of one writer that a reader has seen a copy of.
+
+use protocol::Sequence;
+
+/// A writer leaves a hole wherever it gives up on records, and never resends those below it (S8). So only the highest
+/// runs matter, and this many allow for that many stretches of lost data among its outstanding records.
+const RUNS_MAX: usize = 16;
+
+/// The runs of consecutive numbers, each as its first and its last. They are in order, and no two touch.
+///
+/// It holds no number that wasn't inserted. A later record is no proof of an earlier one, whose copy may be gone.
+#[derive(Default)]
+pub struct SequenceSet(Vec<(u64, u64)>);
+
+impl SequenceSet {
+    pub fn contains(&self, Sequence(number): Sequence) -> bool {
+        self.0.iter().any(|(first, last)| (*first..=*last).contains(&number))
+    }
+
+    pub fn insert(&mut self, Sequence(number): Sequence) {
+        match self.0.last_mut() {
+            Some((_, last)) if last.checked_add(1) == Some(number) => *last = number,
+            _ => self.insert_run((number, number)),
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|run| self.insert_run(run));
+    }
+
+    fn insert_run(&mut self, new: (u64, u64)) {
+        let lowest = self.0.partition_point(|run| run.1.saturating_add(1) < new.0);
+        let touched = lowest..self.0.partition_point(|run| run.0 <= new.1.saturating_add(1));
+        let joined =
+            self.0[touched.clone()].iter().fold(new, |all, run| (all.0.min(run.0), all.1.max(run.1)));
+        self.0.splice(touched, [joined]);
+        if self.0.len() > RUNS_MAX {
+            self.0.remove(0);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! How much of what a consumer has read must outlast a trim to its cursor (W8).
+//!
+//! A record that the consumer has yet to read may be a resend, and the consumer can tell a repeat from a first copy only
+//! by looking back to where it was first sent (S16). A writer resends a record for a limited time. So no look-back needs
+//! a chunk that was finished longer than that before the oldest unread record was stored.
+
+use protocol::messages::layout::FindResendHorizon;
+use protocol::{ChunkIndex, FileId, Offset, Refusal};
+
+use super::retention::ROW_TIME_RESOLUTION;
+use crate::catalog::{Catalog, Row, Uptime};
+
+impl Catalog {
+    pub fn resend_horizon(&self, request: &FindResendHorizon, now: Uptime) -> Result<Offset, Refusal> {
+        let &FindResendHorizon { file, offset, window } = request;
+        self.live_file(file)?;
+        let unread = self.chunk_size().index_of(offset);
+        let Some(stored_since) = self.stored_since(file, unread, now) else { return Ok(Offset(0)) };
+        let is_old = |row: &Row| row.finished() + ROW_TIME_RESOLUTION + window <= stored_since;
+        let old_until = self.last_row_below(file, unread, is_old).map_or(ChunkIndex(0), |row| row.index + 1);
+        // Below a chunk that is too new, the leases that overlap its own may be as new.
+        let first_kept = self.table.rows(file, old_until).next().map_or(unread, |row| row.index.min(unread));
+        Ok(self.chunk_size().start_of(old_until.min(self.start_of_overlap(file, first_kept))))
+    }
+
+    /// A time before which nothing was stored in chunk `from` or above it, if the table shows one.
+    fn stored_since(&self, file: FileId, from: ChunkIndex, now: Uptime) -> Option<Uptime> {
+        let first = self.table.rows(file, from).next();
+        if first.is_none() && self.leases_of(file).all(|grant| grant.lease.limit <= from) {
+            return Some(now);
+        }
+        // Chunks that were recorded together, as by a seal, may have been written long before.
+        let is_earlier = |row: &Row| first.is_none_or(|first| row.finished() < first.finished());
+        self.last_row_below(file, self.start_of_overlap(file, from), is_earlier).map(Row::finished)
+    }
+
+    /// Where the lowest lease that overlaps this chunk's starts, or else its own. If that is exclusive, it is `index`.
+    fn start_of_overlap(&self, file: FileId, index: ChunkIndex) -> ChunkIndex {
+        let Some(own) = self.concurrent_record_at(file, index).map(|record| &record.lease) else {
+            return index;
+        };
+        let lowest = own.overlaps.iter().copied().min().unwrap_or(own.version);
+        let below = self.concurrent.range((file, ChunkIndex(0))..=(file, own.chunks.end)).rev();
+        let overlapping = below.map(|(_, record)| &record.lease).take_while(|lease| lease.version >= lowest);
+        overlapping.last().map_or(index, |lease| lease.chunks.start)
+    }
+
+    /// A row below `end` that `is_old`, and that no such row follows directly. It is found by bisection, so where
+    /// times don't rise with the index, it may not be the last one.
+    fn last_row_below(&self, file: FileId, end: ChunkIndex, is_old: impl Fn(&Row) -> bool) -> Option<&Row> {
+        let (mut low, mut high, mut found) = (0, end.0, None);
+        while low < high {
+            let middle = low.midpoint(high);
+            match self.table.rows(file, ChunkIndex(middle)).next() {
+                Some(row) if row.index.0 < high && is_old(row) => {
+                    low = row.index.0 + 1;
+                    found = Some(row);
+                }
+                _ => high = middle,
+            }
+        }
+        found
+    }
+}
