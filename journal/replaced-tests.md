@@ -800,3 +800,10 @@ No fault, timing or seed changed in any of these. None has had an independent re
 | `incremental_scans_repeat_nothing…` | They took the next cursor from `Start::End`, as Python did. They now use `cursor_at_end`, as Python does, and the second seal comes while that waits. The simulator's "scan between ends" uses it too, and has lost its excuse for repeats |
 | The two forged cursors of X4, the access matrix's, and the unit tests of a cursor's text | They are the same cursors in the new format. With the old text they would have been refused before reaching the code that they test |
 | The checker's `a_copy_that_was_cut_excuses…` and `a_trim_excuses_a_repeat…` | Stricter. Three histories that were excused are now repeats |
+## A seal waits for a rotten frame (L1)
+
+| Test | Change |
+|---|---|
+| `a_replica_that_is_given_up_on_is_kept_whole_…` and `a_crash_while_a_replica_is_given_up_on_…` | Stricter. They give up on "e" of "abcdef", and now demand "abcdf" where they demanded "abcd" |
+| `a_batch_that_arrives_after_a_second_seal_…` | The story rots a frame in order to lose it, and the second seal used to cut it in silence, which is the bug. The story's operator now gives up on that frame. Its faults, seeds and checks are the same |
+| The liveness phase's operator | It also gives up on a corrupt frame of a chunk that has lost a replica on any server, since a second seal can meet the torn end of a replica that was being completed. It still does nothing for a chunk that has lost none, so a power cut that needed an operator would fail the run, as would any acknowledged record that went |

@@ -1,11 +1,11 @@
 //! Where a failed lease ends (S10), and each tempting shortcut that would lose an acknowledged record.
 
 use proptest::prelude::*;
-use protocol::messages::chunkserver_control::FenceReply;
+use protocol::messages::chunkserver_control::{FenceReply, LostFrame};
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use tallyfs_coordinator::lease::seal::ReplicaReport::{Destroyed, Silent};
 use tallyfs_coordinator::lease::seal::{
-    Continuation, ReplicaReport, SealDecision, SealInput, choose_end, extend, verified,
+    Continuation, Hole, ReplicaReport, SealDecision, SealInput, choose_end, extend, find_hole, verified,
 };
 
 /// So that offset 2300 reads as position 300 of chunk 2.
@@ -121,6 +121,21 @@ fn a_chunk_ends_only_where_no_replica_might_have_the_next_frame() {
     assert_eq!(extend(prefix, &[ends, Continuation::Unknown, goes_on]), Some(longer));
     assert_eq!(extend(prefix, &[ends, ends, Continuation::Unknown]), None);
     assert_eq!(extend(prefix, &[Continuation::Unknown]), None);
+}
+
+#[test]
+fn only_an_operator_ends_a_chunk_at_a_rotten_frame_or_takes_it_past_one() {
+    let (prefix, longer) = (chunk(300), chunk(400));
+    let (ends, goes_on) = (Continuation::Verified(prefix), Continuation::Verified(longer));
+    let rotten = Continuation::Lost(LostFrame { until: Some(400), is_given_up: false });
+    let given_up = Continuation::Lost(LostFrame { until: Some(500), is_given_up: true });
+    let decide = |answers: &[Continuation]| (extend(prefix, answers), find_hole(answers));
+    assert_eq!(decide(&[rotten, given_up, goes_on]), (Some(longer), None));
+    assert_eq!(decide(&[rotten, ends, ends]), (None, None));
+    assert_eq!(decide(&[rotten, rotten, rotten]), (None, None));
+    assert_eq!(decide(&[rotten, given_up, Continuation::Unknown]), (None, None));
+    assert_eq!(decide(&[rotten, given_up, ends]), (Some(prefix), None));
+    assert_eq!(decide(&[rotten, given_up]), (None, Some(Hole { marked: 1, until: Some(400) })));
 }
 
 proptest! {

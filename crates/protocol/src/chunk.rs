@@ -108,6 +108,7 @@ impl ChunkDigest {
         match frame.kind {
             Kind::Pad => self.padded = true,
             Kind::Record | Kind::Resent { .. } => self.records += 1,
+            Kind::Void => {}
         }
     }
 

@@ -3,6 +3,8 @@
 //! A writer builds a frame, the primary [stamps](Header::stamp) it with its place, and from there the same
 //! bytes travel to three disks and on to every reader.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut};
 
 use crate::{ChunkDigest, Handle, Offset, Sequence, WriterId};
@@ -15,6 +17,9 @@ const MAX_SEQUENCE: u64 = u64::MAX / 2;
 
 /// A header's first word has a byte for the kind, codec and flags, two sizes of this many bits, and a count.
 const SIZE_BITS: u32 = 22;
+
+/// A void has kind 0 and the last flag, since zeros alone must never be a frame.
+const VOID: u8 = 0x80;
 
 /// CRC-32C.
 pub fn crc(bytes: &[u8]) -> u32 {
@@ -30,6 +35,8 @@ pub enum Kind {
     },
     /// Closes its chunk (S7).
     Pad,
+    /// Fills the place of frames that an operator has given up on, so that the frames after them can be read (S10).
+    Void,
 }
 
 /// The stored header also has fields for a record's position, a count of records, a codec, flags and the records' size
@@ -101,6 +108,7 @@ impl Header {
             Kind::Record => (1, 0),
             Kind::Resent { look_back_to } => (2, look_back_to.0),
             Kind::Pad => (3, 0),
+            Kind::Void => (VOID, 0),
         };
         let mut bytes = [0; HEADER_BYTES];
         let mut out = &mut bytes[..];
@@ -132,6 +140,7 @@ impl Header {
                 Kind::Resent { look_back_to: Offset(look_back_to) }
             }
             (3, 0, 0, 0) => Kind::Pad,
+            (VOID, ..=MAX_RECORD_BYTES, 0, 0) => Kind::Void,
             _ => return Err(BadFrame::Header),
         };
         Ok(Self {
@@ -161,6 +170,22 @@ impl Header {
 fn first_word(kind: u8, payload_bytes: u32) -> u64 {
     let size = u64::from(payload_bytes);
     u64::from(kind) | size << 8 | size << (8 + SIZE_BITS)
+}
+
+/// The voids that fill these positions of a chunk exactly. There must be room for a header.
+pub fn voids(handle: Handle, positions: Range<u32>) -> Vec<u8> {
+    assert!(positions.len() >= HEADER_BYTES, "a void takes the place of at least one frame");
+    let mut frames = Vec::with_capacity(positions.len());
+    while frames.len() < positions.len() {
+        let room = positions.len() - frames.len() - HEADER_BYTES;
+        // A void that isn't the last leaves room for another.
+        let payload = vec![0; if room <= MAX_RECORD_BYTES { room } else { MAX_RECORD_BYTES - HEADER_BYTES }];
+        let (payload_bytes, payload_checksum) = (payload.len() as u32, crc(&payload));
+        let header = Header { kind: Kind::Void, payload_bytes, payload_checksum, ..Header::PAD };
+        frames.extend(header.stamp(handle, positions.start + frames.len() as u32).encode());
+        frames.extend(payload);
+    }
+    frames
 }
 
 /// Checks the whole frame at the start of `bytes`, which were read from `position` in the chunk `handle`.

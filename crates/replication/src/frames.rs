@@ -35,7 +35,7 @@ impl Records {
             let header = Header::decode(rest).map_err(corrupt)?;
             header.verify_payload(rest).map_err(corrupt)?;
             let follows = headers.last().is_none_or(|last| header.sequence == last.sequence + 1);
-            if header.kind == Kind::Pad || header.writer != request.writer || !follows {
+            if matches!(header.kind, Kind::Pad | Kind::Void) || header.writer != request.writer || !follows {
                 return invalid("an append must hold consecutive records of one writer");
             }
             if header.payload_bytes as usize > chunk_size.max_record_bytes() {

@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use protocol::frame::BadFrame;
+use protocol::messages::chunkserver_control::LostFrame;
 use protocol::{ClusterId, Handle, Refusal, Version};
 
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +47,8 @@ pub enum StoreError {
     Superseded { handle: Handle, version: Version },
     #[error("replica {handle} is damaged at position {position}: {fault}")]
     Damaged { handle: Handle, position: u32, fault: BadFrame },
+    #[error("replica {handle} has lost the frame at position {position}")]
+    Lost { handle: Handle, position: u32, frame: LostFrame },
     #[error("the bytes received aren't those of chunk {0}; copy it from another replica")]
     BadCopy(Handle),
     #[error("the disk belongs to cluster {ours}, not {theirs}; empty it, or name its own coordinators")]
@@ -59,7 +62,7 @@ impl From<StoreError> for Refusal {
             StoreError::Full => Self::Full,
             StoreError::Failed(reason) | StoreError::Exhausted(reason) => Self::DiskFailed(reason),
             StoreError::NotAppendable { .. } => Self::OutOfOrder,
-            StoreError::Damaged { .. } | StoreError::BadCopy(_) => Self::Corrupt,
+            StoreError::Damaged { .. } | StoreError::Lost { .. } | StoreError::BadCopy(_) => Self::Corrupt,
             StoreError::Superseded { .. } | StoreError::OtherCluster { .. } => {
                 Self::Invalid(error.to_string())
             }

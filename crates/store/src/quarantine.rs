@@ -9,12 +9,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use protocol::{ChunkDigest, Handle};
 use runtime::disk::{self, Entry, Mode};
 
-use crate::StoreError;
 use crate::disk::{Disk, ReplicaGuard, remove_leftover};
 use crate::layout::{QUARANTINE, ReplicaName, SegmentId};
 use crate::receive::Draft;
 use crate::scan::examine_rest;
 use crate::state::{Class, Stage};
+use crate::{StoreError, lost_frames};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Removal {
@@ -115,22 +115,36 @@ pub async fn keep_torn_groups(disk: &Disk, segment: SegmentId, offset: usize, by
 
 /// Gives up on the frame that follows `after`, which only an operator can ask for (S10).
 ///
-/// The replica stays in quarantine, in case its sectors read again. The copy that takes its place has zeros for them. So
-/// from then on the bad sector is rot like any other, and the frames around it still count towards the seal.
+/// The replica stays in quarantine, in case its sectors read again. The copy that takes its place has zeros for them, and a
+/// mark in place of the frame's header. The frames around it still count towards the seal.
 pub async fn give_up(disk: Arc<Disk>, handle: Handle, after: ChunkDigest) -> Result<(), StoreError> {
     let guard = disk.lock_closed(handle).await.ok_or(StoreError::NoReplica)?;
     disk.state().check_writable()?;
-    if examine_rest(&disk, handle, after, u32::MAX).await.is_ok() {
-        return Ok(());
-    }
+    let is_rotten = match examine_rest(&disk, handle, after, u32::MAX).await {
+        Ok(_) => return Ok(()),
+        Err(StoreError::Lost { frame, .. }) if frame.is_given_up => return Ok(()),
+        Err(error) => matches!(error, StoreError::Lost { .. }),
+    };
     disk.check_drive_reads().await?;
     let (name, length) = guard.name_and_length();
-    let mut copy = Draft::create(&disk, handle, Class::Repair).await?;
-    copy.copy_from(handle, 0..length).await?;
-    // A link, so that the replica's name always leads to the original or to the copy. After a crash that left neither,
-    // the seal would go on without the frames that can be read.
+    let position = after.length.min(length);
+    // A replica that ends here was waiting only for the log, and its copy won't.
+    let mut mark = Vec::new();
+    if position < length {
+        mark = lost_frames::mark(position, lost_frames::describe(&disk, handle, position).await?.until);
+    }
     let kept = lasting_path(&disk, name);
-    disk.write(disk::hard_link(&name.path(&disk.dir), &kept)).await?;
+    if is_rotten && !name.is_whole {
+        let mut original = Draft::create(&disk, handle, Class::Repair).await?;
+        original.copy_from(handle, 0..length).await?;
+        original.rename(&kept).await?;
+    }
+    let (copy, length) = lost_frames::patched_copy(&disk, &guard, length, position, mark.into()).await?;
+    if !is_rotten || name.is_whole {
+        // A link, so that the replica's name always leads to the original or to the copy. After a crash that left
+        // neither, the seal would go on without the frames that can be read.
+        disk.write(disk::hard_link(&name.path(&disk.dir), &kept)).await?;
+    }
     link_unreadable_segments(&disk, &guard).await?;
     sync_quarantine(&disk).await?;
     runtime::cover("an unreadable replica is given up on");

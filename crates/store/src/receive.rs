@@ -34,7 +34,7 @@ impl Draft {
     }
 
     /// Each turn's bytes are synced within that turn, so that none pile up for an append to wait behind.
-    async fn write(&mut self, mut bytes: Bytes) -> Result<(), StoreError> {
+    pub async fn write(&mut self, mut bytes: Bytes) -> Result<(), StoreError> {
         while !bytes.is_empty() {
             // Any room on a full disk is what its reserve has left for the drain.
             if self.disk.state().is_full() {

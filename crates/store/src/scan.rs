@@ -13,7 +13,7 @@ use crate::disk::{Disk, ReplicaGuard, State, run_to_completion};
 use crate::read::{Source, read, read_shares};
 use crate::state::{Access, Class, Damage, Replica, Stage, VERIFIED_LIFETIME, Verified};
 use crate::verifier::Verifier;
-use crate::{StoreError, log};
+use crate::{StoreError, log, lost_frames};
 
 /// How long a scan for a seal is reused. It is longer than a disk takes to read all its open chunks, since a seal may
 /// wait for the last of them.
@@ -178,7 +178,7 @@ pub async fn examine_for_seal(
 }
 
 /// How far a replica's good frames go on from `after`, which other replicas may have supplied. It fails if the next frame
-/// can't be read, or may be in a part of the log that can't, however long that has been so (S10).
+/// is rotten, can't be read, or may be in a part of the log that can't, however long that has been so (S10).
 pub async fn examine_rest(
     disk: &Arc<Disk>,
     handle: Handle,
@@ -189,7 +189,19 @@ pub async fn examine_rest(
     let hidden = if may_go_on { reread_log_for(disk, handle, after.length).await.err() } else { None };
     let scan = scan(disk, handle, after, at_most, Class::Tail, Source::Drive).await;
     let (digest, read_error) = (scan.digest(), scan.read_error);
-    read_error.or(hidden).filter(|_| digest == after).map_or(Ok(digest), Err)
+    if digest != after {
+        return Ok(digest);
+    }
+    read_error.or(hidden).map_or(Ok(()), Err)?;
+    let position = after.length;
+    // A start leaves a torn write out of its replica.
+    let was_synced = disk.state().replicas.get(handle).is_some_and(|replica| position < replica.length);
+    if may_go_on && was_synced {
+        runtime::cover("a seal meets a rotten frame");
+        let frame = lost_frames::describe(disk, handle, position).await?;
+        return Err(StoreError::Lost { handle, position, frame });
+    }
+    Ok(after)
 }
 
 /// If a replica may have frames from `position` on in the log's incomplete segments, reads those again. Fails if it still may.

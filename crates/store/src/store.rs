@@ -17,7 +17,8 @@ use crate::quarantine::{self, Removal};
 use crate::read::{Source, read, read_unless_hidden};
 use crate::state::{Append, Class, Liveness};
 use crate::{
-    Appended, Config, Incoming, OpenError, ReplicaInfo, StoreError, drain, scan, seal, upkeep, write,
+    Appended, Config, Incoming, OpenError, ReplicaInfo, StoreError, drain, lost_frames, scan, seal, upkeep,
+    write,
 };
 
 /// The most damaged replicas in one report. The rest wait for a later report, by when these have been repaired.
@@ -199,7 +200,8 @@ impl Store {
     }
 
     /// How far good frames go on from `after`, within `at_most` bytes. It gives `after` itself only if the replica has
-    /// no next frame, and never had one for all that the store knows. If it can't tell, it fails.
+    /// no next frame, and never had one for all that the store knows. If the frame is rotten, that is
+    /// [`StoreError::Lost`]. If it can't tell, it fails in another way.
     pub async fn examine_rest(
         &self,
         handle: Handle,
@@ -210,9 +212,19 @@ impl Store {
     }
 
     /// Gives up on the frame that follows `after`, unless it can be read after all (S10). The replica is moved whole to
-    /// quarantine, for good, and a copy that lacks its unreadable bytes takes its place.
+    /// quarantine, for good, and a copy with a mark in place of the frame takes its place.
     pub async fn give_up(&self, handle: Handle, after: ChunkDigest) -> Result<(), StoreError> {
         self.run(quarantine::give_up(self.disk.clone(), handle, after)).await
+    }
+
+    /// Puts voids from the frame that was given up on to `until`, or else a pad, so that the chunk can be sealed whole.
+    pub async fn fill_hole(
+        &self,
+        handle: Handle,
+        after: ChunkDigest,
+        until: Option<u32>,
+    ) -> Result<(), StoreError> {
+        self.run(lost_frames::fill_hole(self.disk.clone(), handle, after, until)).await
     }
 
     /// Closes the replica, and takes `version` if that isn't older than its own and its frames begin with exactly

@@ -69,7 +69,12 @@ impl LeaseStep {
             Action::Skip => Command::Skip(lease),
             Action::Seal => {
                 let kept = SealedChunk { digest: FULL, finished: false, held: [true, false, false] };
-                let decision = SealDecision { end, commit: grant.commit, chunks: vec![kept; count as usize] };
+                let decision = SealDecision {
+                    end,
+                    commit: grant.commit,
+                    chunks: vec![kept; count as usize],
+                    keeps_range: false,
+                };
                 Command::Seal { lease, decision, next }
             }
             Action::TrimToItsLimit => {

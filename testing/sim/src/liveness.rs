@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use client::{AppendOptions, Client, Error, Start};
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::{Forget, GetRepairInfo, GiveUp, ListServers, Mode, SetMode};
+use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers, Mode, SetMode};
 use protocol::messages::layout::{LayoutTail, Locate};
 use protocol::{Chunk, ChunkIndex, FileId};
 use sim_runtime::Volume;
@@ -95,8 +95,15 @@ impl LivenessPhase<'_> {
             runtime::sleep(GIVE_UP_DELAY).await;
             let Ok(info) = self.client.call(&GetRepairInfo).await else { continue };
             for frame in info.unreadable_frames {
-                if self.cluster.loss_budget.borrow().has_lost(&frame.addr, frame.handle) {
-                    let _ = self.client.change(&GiveUp { handle: frame.handle, disk: frame.disk }).await;
+                let is_counted = {
+                    let budget = self.cluster.loss_budget.borrow();
+                    // A crash can tear the frames that a replica is given after a seal. They are asked for only by a
+                    // second seal, and so only once a holder has been lost.
+                    let may_be_torn = frame.is_rotten && budget.of(frame.handle) > 0;
+                    may_be_torn || budget.has_lost(&frame.addr, frame.handle)
+                };
+                if is_counted {
+                    let _ = self.client.change(&frame.give_up()).await;
                 }
             }
         }

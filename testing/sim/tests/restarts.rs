@@ -8,7 +8,7 @@ use futures::future::join_all;
 use protocol::Lease;
 use protocol::messages::admin::Status;
 use protocol::messages::data::Ping;
-use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
+use protocol::messages::housekeeping::GetRepairInfo;
 use runtime::disk::BLOCK_BYTES;
 use runtime::{now, sleep};
 use sim_runtime::Volume;
@@ -37,7 +37,7 @@ fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + Send + 'static) {
 /// Does as the alarm says, for the one frame that a seal is waiting for.
 async fn give_up(client: &Client) {
     let [frame] = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.try_into().unwrap();
-    client.change(&GiveUp { handle: frame.handle, disk: frame.disk }).await.unwrap();
+    client.change(&frame.give_up()).await.unwrap();
 }
 
 /// Appends a record for each letter, one at a time.

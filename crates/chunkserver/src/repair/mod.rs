@@ -16,10 +16,11 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use protocol::inventory::{Bucket, Item, Listing};
 use protocol::messages::chunkserver_control::{
-    Adopt, Audit, Discard, DiscardMode, Examine, ExamineRest, SetAside,
+    Adopt, Audit, Discard, DiscardMode, Examine, ExamineRest, FillHole, Rest, SetAside,
 };
 use protocol::{ChunkDigest, DiskId, Handle, Refusal};
 use rpc::{Call, Identity, Pool, Router};
+use store::StoreError;
 use tokio::sync::Semaphore;
 
 use self::checks::CheckQueue;
@@ -61,6 +62,7 @@ pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
         .call(server, examine)
         .call(server, examine_rest)
         .call(server, set_aside)
+        .call(server, fill_hole)
         .call(server, discard)
         .call(server, audit)
         .call(server, copy::make_copy)
@@ -104,8 +106,15 @@ async fn examine(server: Arc<Server>, request: Examine) -> Result<ChunkDigest, R
     Ok(store.examine_for_seal(request.handle, request.at_most).await?)
 }
 
-async fn examine_rest(server: Arc<Server>, request: ExamineRest) -> Result<ChunkDigest, Refusal> {
-    Ok(server.disk(request.disk)?.examine_rest(request.handle, request.after, request.at_most).await?)
+async fn examine_rest(server: Arc<Server>, request: ExamineRest) -> Result<Rest, Refusal> {
+    match server.disk(request.disk)?.examine_rest(request.handle, request.after, request.at_most).await {
+        Err(StoreError::Lost { frame, .. }) => Ok(Rest::Lost(frame)),
+        verified => Ok(Rest::Verified(verified?)),
+    }
+}
+
+async fn fill_hole(server: Arc<Server>, request: FillHole) -> Result<(), Refusal> {
+    Ok(server.disk(request.disk)?.fill_hole(request.handle, request.after, request.until).await?)
 }
 
 async fn set_aside(server: Arc<Server>, request: SetAside) -> Result<(), Refusal> {

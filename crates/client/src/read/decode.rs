@@ -50,12 +50,12 @@ impl FrameDecoder {
             self.partial_frame.extend_from_slice(&bytes.split_to(wanted.min(bytes.len())));
             if let Some(header) = self.verify(&self.partial_frame)? {
                 let mut whole = mem::take(&mut self.partial_frame).freeze();
-                frames.push(self.take(header, &mut whole));
+                frames.extend(self.take(header, &mut whole));
             }
         }
         while !self.padded && !bytes.is_empty() {
             match self.verify(&bytes)? {
-                Some(header) => frames.push(self.take(header, &mut bytes)),
+                Some(header) => frames.extend(self.take(header, &mut bytes)),
                 None => self.partial_frame.extend_from_slice(&mem::take(&mut bytes)),
             }
         }
@@ -70,11 +70,13 @@ impl FrameDecoder {
         }
     }
 
-    fn take(&mut self, header: Header, bytes: &mut Bytes) -> Frame {
+    /// `None` for a void, which holds nothing.
+    fn take(&mut self, header: Header, bytes: &mut Bytes) -> Option<Frame> {
         let offset = self.offset();
         self.position += header.frame_bytes() as u32;
         self.padded = header.kind == Kind::Pad;
         bytes.advance(HEADER_BYTES);
-        Frame { offset, header, payload: bytes.split_to(header.payload_bytes as usize) }
+        let payload = bytes.split_to(header.payload_bytes as usize);
+        (header.kind != Kind::Void).then_some(Frame { offset, header, payload })
     }
 }

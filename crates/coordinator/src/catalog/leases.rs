@@ -255,7 +255,7 @@ impl Catalog {
         next: Vec<LeaseTerms>,
     ) -> Result<(), Refusal> {
         let grant = self.lease(id).filter(|grant| !grant.stage.is_open()).ok_or(Refusal::NoLease)?;
-        let (from, disks) = (grant.lease.unrecorded, grant.disks);
+        let (from, limit, disks) = (grant.lease.unrecorded, grant.lease.limit, grant.disks);
         let until = index_after(from, decision.chunks.len() as u32);
         if decision.end < grant.commit || until > grant.lease.limit {
             return Err(Refusal::Invalid(format!("lease {id} can't end at offset {}", decision.end)));
@@ -273,7 +273,7 @@ impl Catalog {
                 .insert(id, Provisional { disks, first: from + nth as u32, version: sealed, commit });
             self.changes.push(Change::Sealed(id));
         }
-        self.remove_lease(id, until, next);
+        self.remove_lease(id, if decision.keeps_range { limit } else { until }, next);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! Where a failed lease's data ends, and who holds it (S10). No IO.
 
-use protocol::messages::chunkserver_control::FenceReply;
+use protocol::messages::chunkserver_control::{FenceReply, LostFrame};
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,8 @@ pub struct SealDecision {
     pub commit: Offset,
     /// Consecutive from [`SealInput::from`] on. None is empty, and all but the last are padded.
     pub chunks: Vec<SealedChunk>,
+    /// No live replica vouches for the end, so the rest of the lease's range is never given out again (S12).
+    pub keeps_range: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,30 +84,67 @@ pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
 
     let commit = live().map(|(commit, _)| commit).fold(input.commit, Offset::max);
     let end = input.end_of(&chunks);
-    (end >= commit).then(|| SealDecision { end, commit, chunks: input.sealed_chunks(chunks, commit) })
+    let keeps_range = live().next().is_none();
+    (end >= commit).then(|| SealDecision {
+        end,
+        commit,
+        chunks: input.sealed_chunks(chunks, commit),
+        keeps_range,
+    })
 }
 
 /// What a replica says of the frames that follow a prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Continuation {
-    /// They verify this far, which is the prefix itself if it has no good frame there.
+    /// They verify this far, which is the prefix itself if it never had a frame there.
     Verified(ChunkDigest),
+    /// It synced a frame there, which may have been acknowledged, and no longer has it.
+    Lost(LostFrame),
     /// It is silent, or can't read there. However long that lasts, it may pass.
     Unknown,
 }
 
 /// The furthest that any replica carries `prefix`. That is `prefix` itself only if the chunk ends there, and `None`
-/// while some replica might have the next frame.
+/// while some replica might have the next frame, or has lost it and no operator has given up on it.
 pub fn extend(prefix: ChunkDigest, answers: &[Continuation]) -> Option<ChunkDigest> {
     let verified = answers.iter().filter_map(|answer| match answer {
         Continuation::Verified(digest) => Some(*digest),
-        Continuation::Unknown => None,
+        Continuation::Lost(_) | Continuation::Unknown => None,
     });
     let longest = verified.max_by_key(|digest| digest.length)?;
     if longest.length > prefix.length {
         Some(longest)
     } else {
-        (!answers.contains(&Continuation::Unknown)).then_some(prefix)
+        (!answers.contains(&Continuation::Unknown) && !awaits_operator(answers)).then_some(prefix)
+    }
+}
+
+/// Whether the next frame is rotten on some disk, and has been given up on at none.
+fn awaits_operator(answers: &[Continuation]) -> bool {
+    let lost = || answers.iter().filter_map(Continuation::lost);
+    lost().next().is_some() && lost().all(|frame| !frame.is_given_up)
+}
+
+/// Frames that every replica has lost, and that an operator has given up on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hole {
+    /// Which of the answers is from a replica that has the operator's mark.
+    pub marked: usize,
+    /// The first place where any replica has a frame again. `None` if none has, in this chunk.
+    pub until: Option<u32>,
+}
+
+/// The hole that the seal is to go past, if there is one. If some replica never had the frame there is none: neither
+/// that frame nor any later one was acknowledged, so the lease ends there.
+pub fn find_hole(answers: &[Continuation]) -> Option<Hole> {
+    let lost: Vec<_> = answers.iter().map(Continuation::lost).collect::<Option<_>>()?;
+    let marked = lost.iter().position(|frame| frame.is_given_up)?;
+    Some(Hole { marked, until: lost.iter().filter_map(|frame| frame.until).min() })
+}
+
+impl Continuation {
+    pub fn lost(&self) -> Option<LostFrame> {
+        if let Self::Lost(frame) = self { Some(*frame) } else { None }
     }
 }
 

@@ -20,7 +20,7 @@ use super::priority::ChunkHealth;
 use super::propose;
 use crate::catalog::{Catalog, DiskNumber, DiskState, HolderChange, Housekeeping, Reseal, Row};
 use crate::service::Leader;
-use crate::service::leases::combined_prefix;
+use crate::service::leases::{combined_prefix, follow_good_frames};
 
 const CONCURRENT_COPIES_PER_LEASE: usize = 4;
 
@@ -288,10 +288,15 @@ impl ChunkRecovery {
         let verified: [_; 3] = tokio::join!(a, b, c).into();
         let disks: Vec<_> =
             (0..3).filter_map(|slot| verified[slot].map(|_| self.lease_disks[slot])).collect();
+        let is_left = |disk: &DiskNumber| leader.read(|it| it.disk(*disk).state != DiskState::Destroyed);
+        if self.lease_disks.iter().any(|disk| is_left(disk) && !disks.contains(disk)) {
+            return "a disk that had the chunk is silent; bring it back, or `server forget` it".to_owned();
+        }
         let longest = verified.into_iter().flatten().max_by_key(|it| it.length).unwrap_or_default();
         let Some(merged) = combined_prefix(leader, self.handle, &disks, longest, row.digest().length).await
         else {
-            return "a disk that has part of a sealed chunk doesn't answer".to_owned();
+            return "a disk that has part of a sealed chunk doesn't answer, or can't give its next frame"
+                .to_owned();
         };
         if merged != longest && merged == row.digest() {
             self.should_try_merge = true;
@@ -322,7 +327,7 @@ impl ChunkRecovery {
         {
             return;
         }
-        combined_prefix(leader, self.handle, &disks, ChunkDigest::default(), row.digest().length).await;
+        follow_good_frames(leader, self.handle, &disks, ChunkDigest::default(), row.digest().length).await;
     }
 
     async fn examine(&self, leader: &Leader, disk: DiskNumber, row: &Row) -> Option<ChunkDigest> {

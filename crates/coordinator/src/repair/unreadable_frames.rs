@@ -1,4 +1,4 @@
-//! The frames that seals are waiting for because no disk can read them, and an operator's giving up on one (S10).
+//! The frames that seals are waiting for because they are rotten or no disk can read them, and an operator's giving up on one (S10).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,18 +13,26 @@ use crate::service::Leader;
 
 const LISTED_MAX: usize = 1000;
 
-/// For each chunk, the prefix that its replicas hold between them, and the disks that can't read what follows. It is
-/// only in memory: a new leader asks the disks again.
+/// What each chunk's seal is waiting for. It is only in memory: a new leader asks the disks again.
 #[derive(Default)]
-pub struct UnreadableFrames(BTreeMap<Handle, (ChunkDigest, Vec<DiskNumber>)>);
+pub struct UnreadableFrames(BTreeMap<Handle, Awaited>);
+
+#[derive(Clone, Default, PartialEq, Eq)]
+struct Awaited {
+    /// What the replicas hold between them.
+    prefix: ChunkDigest,
+    /// The disks that can't read the next frame, or one on which it is rotten.
+    disks: Vec<DiskNumber>,
+    is_rotten: bool,
+}
 
 impl UnreadableFrames {
-    pub fn note(&mut self, handle: Handle, prefix: ChunkDigest, disks: Vec<DiskNumber>) {
+    pub fn note(&mut self, handle: Handle, prefix: ChunkDigest, disks: Vec<DiskNumber>, is_rotten: bool) {
         if disks.is_empty() {
             return self.forget(handle);
         }
         runtime::cover("a seal waits for a frame that can't be read");
-        let found = (prefix, disks);
+        let found = Awaited { prefix, disks, is_rotten };
         if self.0.insert(handle, found.clone()) != Some(found) {
             tracing::error!(%handle, position = prefix.length, "a seal waits for a frame that no disk can read");
         }
@@ -37,8 +45,8 @@ impl UnreadableFrames {
     /// Also forgets the chunks that have since been sealed or trimmed.
     pub fn list(&mut self, catalog: &Catalog) -> Vec<UnreadableFrame> {
         self.0.retain(|handle, _| commit_mark(catalog, *handle).is_some());
-        let frames = self.0.iter().flat_map(|(handle, (prefix, disks))| {
-            disks.iter().filter_map(|disk| describe(catalog, *handle, prefix, *disk))
+        let frames = self.0.iter().flat_map(|(handle, awaited)| {
+            awaited.disks.iter().filter_map(|disk| describe(catalog, *handle, awaited, *disk))
         });
         frames.take(LISTED_MAX).collect()
     }
@@ -53,7 +61,7 @@ fn commit_mark(catalog: &Catalog, handle: Handle) -> Option<Offset> {
 fn describe(
     catalog: &Catalog,
     handle: Handle,
-    prefix: &ChunkDigest,
+    Awaited { prefix, is_rotten, .. }: &Awaited,
     disk: DiskNumber,
 ) -> Option<UnreadableFrame> {
     let (holder, offset) = (catalog.holder(disk)?, catalog.chunk_size().end_of(handle.index, prefix));
@@ -64,15 +72,17 @@ fn describe(
         addr: holder.addr,
         disk: holder.disk,
         is_committed: offset < commit_mark(catalog, handle)?,
+        is_rotten: *is_rotten,
     })
 }
 
-pub async fn give_up(leader: Arc<Leader>, GiveUp { handle, disk }: GiveUp) -> Result<(), Refusal> {
+pub async fn give_up(leader: Arc<Leader>, GiveUp { handle, disk, offset }: GiveUp) -> Result<(), Refusal> {
     leader.confirm().await?;
-    let (after, disks) = leader.repair.unreadable_frames.lock().0.get(&handle).cloned().unwrap_or_default();
+    let found = leader.repair.unreadable_frames.lock().0.get(&handle).cloned().unwrap_or_default();
     let awaited = leader.read(|catalog| {
-        let number = disks.into_iter().find(|number| catalog.disk(*number).id == disk)?;
-        Some((number, describe(catalog, handle, &after, number)?, catalog.log_position()))
+        let number = found.disks.iter().copied().find(|number| catalog.disk(*number).id == disk)?;
+        let frame = describe(catalog, handle, &found, number).filter(|frame| frame.offset == offset)?;
+        Some((number, frame, catalog.log_position()))
     });
     let Some((number, frame, log_position)) = awaited else {
         return Err(Refusal::Invalid(format!(
@@ -87,7 +97,7 @@ pub async fn give_up(leader: Arc<Leader>, GiveUp { handle, disk }: GiveUp) -> Re
         )));
     }
     tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
-    let request = SetAside { log_position, disk, handle, after };
+    let request = SetAside { log_position, disk, handle, after: found.prefix };
     let reply = chunkserver_calls::call(&leader, &frame.addr, number, &request, GIVE_UP_WAIT_MAX / 2).await;
     reply.map_err(|error| {
         Refusal::Unavailable(format!("{} hasn't set its replica aside: {error}", frame.addr))

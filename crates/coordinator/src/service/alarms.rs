@@ -198,7 +198,7 @@ fn is_lost(catalog: &Catalog, grant: &Grant) -> bool {
 }
 
 fn describe_unreadable(frame: &UnreadableFrame) -> String {
-    let UnreadableFrame { path, handle, offset, addr, disk, is_committed } = frame;
+    let UnreadableFrame { path, handle, offset, addr, disk, is_committed, is_rotten } = frame;
     let last_resort = if *is_committed {
         "it was acknowledged, so if it never reads, see TallyfsLeaseUnsealed in docs/guide/operations.md"
             .to_owned()
@@ -207,6 +207,13 @@ fn describe_unreadable(frame: &UnreadableFrame) -> String {
             "it may have been acknowledged, so only if it never reads, run `tallyfs repair give-up {handle} --disk {disk}`"
         )
     };
+    if *is_rotten {
+        return format!(
+            "disk {disk} of {addr} can't read the frame at offset {offset} of {path}, in chunk {handle}, because it is \
+             corrupt, and no other disk can give it; if one of the lease's disks is unmounted or was replaced, bring it \
+             back, since the seal goes on as soon as the frame reads on any; {last_resort}"
+        );
+    }
     format!(
         "disk {disk} of {addr} can't read the frame at offset {offset} of {path}, in chunk {handle}, and no other disk \
          can give it; check the disk and its cable, since the seal goes on as soon as the frame reads; {last_resort}"

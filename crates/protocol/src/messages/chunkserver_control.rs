@@ -19,8 +19,9 @@ requests! {
     605: Discard => (), |_| Coordinator;
     606: Audit => Listing, |_| Coordinator;
     607: Scrub => Scrubbed, |_| Coordinator;
-    608: ExamineRest => ChunkDigest, |_| Coordinator;
+    608: ExamineRest => Rest, |_| Coordinator;
     609: SetAside => (), |_| Coordinator;
+    620: FillHole => (), |_| Coordinator;
 }
 
 /// Has the server send a heartbeat now, and succeeds once it holds `lease`.
@@ -51,7 +52,7 @@ pub enum FenceReply {
     /// are padded.
     Live { commit: Offset, chunks: Vec<ChunkDigest> },
     /// From a later process with the same disk: the verified prefix of each chunk, which may be empty. It stops at a
-    /// sector that can't be read, so a seal that rests on it needs an [`ExamineRest`] too.
+    /// frame that is rotten or can't be read, so a seal that rests on it needs an [`ExamineRest`] too.
     Restarted { chunks: Vec<ChunkDigest> },
 }
 
@@ -93,8 +94,7 @@ pub struct Examine {
 /// Asks a disk that has answered a [`Fence`] or an [`Examine`], how far its replica verifies beyond a prefix that
 /// others hold.
 ///
-/// The answer is `after` only if the replica has no next frame. One that can't be read there refuses with `DiskFailed`,
-/// for as long as that lasts (S10).
+/// A replica that can't be read there refuses with `DiskFailed`, for as long as that lasts (S10).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExamineRest {
     pub disk: DiskId,
@@ -103,14 +103,40 @@ pub struct ExamineRest {
     pub at_most: u32,
 }
 
-/// Carries out an operator's [`GiveUp`](super::housekeeping::GiveUp), if the frame that follows `after` still can't be
-/// read. The replica goes to quarantine whole, and a copy that lacks its unreadable bytes takes its place (S10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rest {
+    /// Good frames go on this far. That is the prefix itself only if the replica never had a next frame.
+    Verified(ChunkDigest),
+    Lost(LostFrame),
+}
+
+/// A frame that a replica once synced, and no longer has. It may have been acknowledged (S10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostFrame {
+    /// Where the damage ends and another frame may begin. `None` if it goes on to the replica's end.
+    pub until: Option<u32>,
+    /// An operator has given up on it. Otherwise it is rotten.
+    pub is_given_up: bool,
+}
+
+/// Carries out an operator's [`GiveUp`](super::housekeeping::GiveUp), if the frame that follows `after` is still rotten
+/// or unreadable. The replica goes to quarantine whole, and a copy with a mark in place of the frame takes its place (S10).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetAside {
     pub log_position: LogPosition,
     pub disk: DiskId,
     pub handle: Handle,
     pub after: ChunkDigest,
+}
+
+/// Has a disk that has given up on the frame after `after` put voids from there to `until`, or else a pad. No other disk
+/// has a good frame there (S10).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FillHole {
+    pub disk: DiskId,
+    pub handle: Handle,
+    pub after: ChunkDigest,
+    pub until: Option<u32>,
 }
 
 /// Takes replicas off a disk (S20). The connection's handshake has named the cluster.

@@ -30,7 +30,7 @@ requests! {
         PreviewDrop::SetRetention { path, .. } => Path(Rights::ADMIN, path),
         PreviewDrop::Rename { from, to } | PreviewDrop::Undelete { from, to } => Move(from, to),
     }, waits HEARTBEAT_WAIT_MAX, reads 0;
-    733: GiveUp => (), |_| Admin, waits GIVE_UP_WAIT_MAX, repeatable "it names the replica, and is refused unless a seal waits for it";
+    733: GiveUp => (), |_| Admin, waits GIVE_UP_WAIT_MAX, repeatable "it names the frame, and is refused unless a seal waits for it";
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,9 +97,11 @@ pub struct Forget {
 pub struct GiveUp {
     pub handle: Handle,
     pub disk: DiskId,
+    /// The frame's offset, so that a resend gives up on no later frame.
+    pub offset: Offset,
 }
 
-/// A frame that a seal is waiting for: this disk can't read it, and no other has it (S10).
+/// A frame that a seal is waiting for: this disk can't read it or has it rotten, and no other has it (S10).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnreadableFrame {
     pub path: String,
@@ -110,6 +112,14 @@ pub struct UnreadableFrame {
     pub disk: DiskId,
     /// It is below a reported commit mark, so no seal may end before it. Other frames may have been acknowledged too.
     pub is_committed: bool,
+    /// Its bytes can be read, and are wrong. Waiting won't mend that, but a disk that was thought lost may have the frame.
+    pub is_rotten: bool,
+}
+
+impl UnreadableFrame {
+    pub fn give_up(&self) -> GiveUp {
+        GiveUp { handle: self.handle, disk: self.disk, offset: self.offset }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tallyfs_protocol::frame::{
-    BadFrame, HEADER_BYTES, Header, Kind, MAX_RECORD_BYTES, crc, verify, verify_all,
+    BadFrame, HEADER_BYTES, Header, Kind, MAX_RECORD_BYTES, crc, verify, verify_all, voids,
 };
 use tallyfs_protocol::{
     ChunkDigest, ChunkIndex, ChunkSize, FileId, Handle, LeaseId, Offset, Sequence, Version, WriterId,
@@ -93,6 +93,18 @@ fn a_frame_verifies_only_in_its_own_place() {
         [(handle(8, 2, 1), 0), (handle(7, 3, 1), 0), (handle(7, 2, 2), 0), (HANDLE, FRAME_BYTES as u32)]
     {
         assert_eq!(verify(&chunk, handle, position), Err(BadFrame::Header));
+    }
+}
+
+#[test]
+fn voids_fill_any_room_exactly_and_hold_no_record() {
+    let largest = HEADER_BYTES + MAX_RECORD_BYTES;
+    for length in [HEADER_BYTES, FRAME_BYTES, largest, largest + 1, largest + HEADER_BYTES, 3 * largest - 1] {
+        let (digest, fault) = check(&voids(HANDLE, 0..length as u32));
+        assert_eq!(
+            (digest.length as usize, digest.records, digest.padded, fault),
+            (length, 0, false, Ok(()))
+        );
     }
 }
 

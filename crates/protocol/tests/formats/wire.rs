@@ -135,7 +135,7 @@ proptest! {
             data: Append Read Tail Ping ReportDamage Check;
             replication: Replicate Confirm Fetch Probe;
             heartbeat: Register Heartbeat ReportFailure Release RegisterPartial Close;
-            chunkserver_control: NotifyLease Fence Adopt MakeCopy Examine ExamineRest SetAside Discard Audit Scrub;
+            chunkserver_control: NotifyLease Fence Adopt MakeCopy Examine ExamineRest SetAside FillHole Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens GetFileToken;
             admin: Status FailOver;
             housekeeping: ListServers GiveUp GetRepairInfo TrimTo GetRetention ListTrash Undelete

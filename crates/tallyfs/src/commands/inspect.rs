@@ -120,6 +120,7 @@ fn print_frame(path: &Path, position: u32, header: &Header, payload: &[u8], json
         Kind::Record => "record",
         Kind::Resent { .. } => "resent",
         Kind::Pad => "pad",
+        Kind::Void => "void",
     };
     let (writer, sequence) = (header.writer.to_string(), header.sequence);
     if json {

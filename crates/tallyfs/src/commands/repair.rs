@@ -1,7 +1,7 @@
 use anyhow::Result;
 use client::Client;
 use protocol::messages::housekeeping::{
-    GetRepairInfo, GiveUp, Limits, Rebalance, RepairInfo, SetLimits, UnreadableFrame,
+    GetRepairInfo, Limits, Rebalance, RepairInfo, SetLimits, UnreadableFrame,
 };
 use protocol::{DiskId, Handle};
 use serde_json::{Value, json};
@@ -29,10 +29,10 @@ pub enum Repair {
         #[arg(long)]
         no_wait: bool,
     },
-    /// Stop waiting for a frame that a disk can't read, and seal its chunk without it
+    /// Stop waiting for a frame that is rotten or can't be read, and seal its chunk without it
     ///
-    /// The frame, and all that follows it in its lease, may have been acknowledged. The replica is kept whole in the
-    /// disk's quarantine. `status` and `repair status` name the chunk and the disk.
+    /// The frame may have been acknowledged. The good frames after it are kept, unless one of the lease's disks ends
+    /// before it. The replica is kept whole in the disk's quarantine. `status` and `repair status` name the chunk and the disk.
     GiveUp {
         /// The chunk's id, such as 7-2-31: its file's id, its lease and its index
         #[arg(value_name = "CHUNK", required = true)]
@@ -99,7 +99,7 @@ impl Repair {
 
 async fn give_up(client: &Client, chunks: &[Handle], disk: DiskId, consent: Consent) -> Result<()> {
     let frames = client.call(&GetRepairInfo).await?.unreadable_frames;
-    let mut warning = String::new();
+    let (mut warning, mut requests) = (String::new(), Vec::new());
     for &handle in chunks {
         let frame = frames.iter().find(|frame| (frame.handle, frame.disk) == (handle, disk)).ok_or_else(|| {
             Exit::Failed.because(format!(
@@ -107,13 +107,15 @@ async fn give_up(client: &Client, chunks: &[Handle], disk: DiskId, consent: Cons
             ))
         })?;
         warning += &format!("{}.\n", show_frame(frame));
+        requests.push(frame.give_up());
     }
-    warning += "Unless another disk can still read such a frame, it is given up for good, with all that follows it in its \
-                lease. Those records may have been acknowledged.";
+    warning += "Unless another disk can still read such a frame, its record is given up for good, and readers \
+                skip it even if its writer sent it again. If one of the lease's disks ends before the frame, all that \
+                follows it in the lease goes too. Those records may have been acknowledged.";
     consent.ask(&warning)?;
-    for &handle in chunks {
-        client.change(&GiveUp { handle, disk }).await?;
-        say!("The seal of chunk {handle} no longer waits for disk {disk}.");
+    for request in requests {
+        client.change(&request).await?;
+        say!("The seal of chunk {} no longer waits for disk {disk}.", request.handle);
     }
     Ok(())
 }
@@ -244,10 +246,11 @@ fn to_json(info: &RepairInfo) -> Value {
     described["done"] = json!(is_done(info));
     described["stuck"] =
         info.stuck.iter().map(|(why, chunks)| json!({ "reason": why, "chunks": chunks })).collect();
-    let frame = |UnreadableFrame { path, handle, offset, addr, disk, is_committed }: &UnreadableFrame| {
+    let frame = |frame: &UnreadableFrame| {
+        let UnreadableFrame { path, handle, offset, addr, disk, is_committed, is_rotten } = frame;
         json!({
             "path": path, "chunk": handle.to_string(), "offset": offset, "addr": addr, "disk": disk.to_string(),
-            "committed": is_committed,
+            "committed": is_committed, "rotten": is_rotten,
         })
     };
     described["unreadable_frames"] = info.unreadable_frames.iter().map(frame).collect();

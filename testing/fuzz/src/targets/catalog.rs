@@ -105,7 +105,8 @@ impl Log {
                 log.apply(Command::End { lease, reason: Reason::Restarted, suspect: None });
             }
             let chunks = vec![SealedChunk { digest: FULL, finished: false, held: [true, false, false] }; 2];
-            let decision = SealDecision { end: chunk_size.start_of(ChunkIndex(4)), commit, chunks };
+            let decision =
+                SealDecision { end: chunk_size.start_of(ChunkIndex(4)), commit, chunks, keeps_range: false };
             match name {
                 "/a/b" => log.apply(Command::Seal { lease, decision, next: Vec::new() }),
                 "/b" => log.apply(Command::Skip(lease)),
@@ -325,7 +326,7 @@ pub fn known_in(catalog: &Catalog) -> KnownValues {
                 finished: false,
                 held: [true, true, false],
             });
-            known.add([SealDecision { end, commit: start, chunks: kept.collect() }]);
+            known.add([SealDecision { end, commit: start, chunks: kept.collect(), keeps_range: false }]);
             known.add([Progress { lease, commit: end, first, chunks }]);
         }
     }

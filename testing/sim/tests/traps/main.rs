@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use protocol::frame::Header;
 use protocol::messages::data::{Append, Tail};
+use protocol::messages::housekeeping::GetRepairInfo;
 use protocol::messages::layout::{AwaitLease, LeaseOffer, Locate};
 use protocol::{ChunkIndex, Lease, Offset, Request, Sequence, Version, WriterId};
 use rpc::{Connection, Identity, Pending};
@@ -207,6 +208,10 @@ fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
             network.lower_firewall(&coordinator.machine, &replica.machine);
         }
         while !cluster.world.coverage().contains_key("a chunk is sealed again") {
+            // The rotten frame might have been acknowledged, for all that the disks show.
+            for frame in cluster.operator_client().call(&GetRepairInfo).await.unwrap().unreadable_frames {
+                let _ = cluster.operator_client().change(&frame.give_up()).await;
+            }
             sleep(SECOND / 100).await;
         }
 

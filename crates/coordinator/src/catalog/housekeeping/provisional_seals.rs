@@ -14,7 +14,8 @@ pub struct Reseal {
     pub version: Version,
     /// What each of the lease's three disks has verified. `None` only for one that is destroyed.
     pub verified: [Option<ChunkDigest>; 3],
-    /// What the three disks hold between them, merged frame by frame.
+    /// What the three disks hold between them, merged frame by frame. It stops at a frame that one of them once
+    /// had only if an operator has given up on that (S10).
     pub merged: ChunkDigest,
 }
 
@@ -52,7 +53,9 @@ impl Catalog {
         if is_shorter && self.chunk_size().end_of(handle.index, &longest) < seal.commit {
             return Err(stale_command("no disk that is left has all of the chunk's acknowledged records"));
         }
-        if !is_shorter && longest != row.digest() {
+        // Voids have taken the place of records that an operator gave up on.
+        let has_voids = longest.length == row.digest().length && longest.records < row.digest().records;
+        if !is_shorter && longest != row.digest() && !has_voids {
             return Err(stale_command("a disk has other bytes than were sealed"));
         }
         Ok(longest)
@@ -62,7 +65,7 @@ impl Catalog {
         let (handle, lease) = (reseal.handle, reseal.handle.lease);
         let digest = self.choose_new_end(reseal)?;
         let before = self.row_at_version(handle, reseal.version)?;
-        if digest != before.digest() {
+        if digest != before.digest() && !digest.padded {
             // The later chunks would leave a hole in their writers' order.
             for later in self.provisional_rows(lease).iter().filter(|row| row.index > handle.index) {
                 self.set_row(lease.file, later.index, None);

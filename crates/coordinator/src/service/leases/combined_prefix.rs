@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::messages::chunkserver_control::ExamineRest;
+use protocol::messages::chunkserver_control::{ExamineRest, FillHole, Rest};
+use protocol::messages::housekeeping::GIVE_UP_WAIT_MAX;
 use protocol::{ChunkDigest, Handle, LeaseId, Refusal};
 use rpc::CallError;
 
 use crate::catalog::DiskNumber;
-use crate::lease::seal::{self, Continuation, SealInput};
+use crate::lease::seal::{self, Continuation, Hole, SealInput};
 use crate::service::Leader;
 
 const EXAMINE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,8 +30,8 @@ pub async fn merge_chunks(
     Some(input.merged)
 }
 
-/// Extends a verified prefix through whichever of `disks` has the next frame, until none has, or it is
-/// `at_most` long. `None` while that can't be known. If a frame can't be read, it is noted for the alarm.
+/// Extends a verified prefix through whichever of `disks` has the next frame, and past the frames that an operator has given
+/// up on, until the chunk ends or is `at_most` long. `None` while that can't be known. `disks` must be all that are left.
 pub async fn combined_prefix(
     leader: &Leader,
     handle: Handle,
@@ -38,6 +39,30 @@ pub async fn combined_prefix(
     mut prefix: ChunkDigest,
     at_most: u32,
 ) -> Option<ChunkDigest> {
+    let mut filled = None;
+    loop {
+        let (after, hole) = follow_good_frames(leader, handle, disks, prefix, at_most).await?;
+        let Some(Hole { marked, until }) = hole else { return Some(after) };
+        if filled.replace(after) == Some(after) {
+            return None;
+        }
+        let holder = leader.read(|catalog| catalog.holder(disks[marked]))?;
+        let request = FillHole { disk: holder.disk, handle, after, until };
+        leader.leases.fences.call(&holder.addr, &request, GIVE_UP_WAIT_MAX).await.ok()?;
+        prefix = after;
+    }
+}
+
+/// Like [`combined_prefix`], but it stops at a hole, and changes no replica. If a frame is rotten or can't be read, it is
+/// noted for the alarm.
+pub async fn follow_good_frames(
+    leader: &Leader,
+    handle: Handle,
+    disks: &[DiskNumber],
+    mut prefix: ChunkDigest,
+    at_most: u32,
+) -> Option<(ChunkDigest, Option<Hole>)> {
+    let mut hole = None;
     while !disks.is_empty() && !prefix.padded {
         let ask = async |disk: &DiskNumber| {
             let holder = leader.read(|catalog| catalog.holder(*disk))?;
@@ -46,14 +71,29 @@ pub async fn combined_prefix(
         };
         let replies = join_all(disks.iter().map(ask)).await;
         let continuation = |reply: &Option<_>| match reply {
-            Some(Ok(verified)) => Continuation::Verified(*verified),
+            Some(Ok(Rest::Verified(verified))) => Continuation::Verified(*verified),
+            Some(Ok(Rest::Lost(frame))) => Continuation::Lost(*frame),
             Some(Err(_)) | None => Continuation::Unknown,
         };
-        let Some(longer) = seal::extend(prefix, &replies.iter().map(continuation).collect::<Vec<_>>()) else {
-            let unreadable = disks.iter().zip(&replies).filter_map(|(disk, reply)| {
-                matches!(reply, Some(Err(CallError::Refused(Refusal::DiskFailed(_))))).then_some(*disk)
-            });
-            leader.repair.unreadable_frames.lock().note(handle, prefix, unreadable.collect());
+        let answers: Vec<_> = replies.iter().map(continuation).collect();
+        hole = seal::find_hole(&answers);
+        if hole.is_some() {
+            break;
+        }
+        let Some(longer) = seal::extend(prefix, &answers) else {
+            // While some disk may yet give the frame, nobody is asked to give up on a rotten copy of it.
+            let is_rotten = !answers.contains(&Continuation::Unknown);
+            let awaited = if is_rotten {
+                Vec::from_iter(
+                    answers.iter().position(|answer| answer.lost().is_some()).map(|nth| disks[nth]),
+                )
+            } else {
+                let unreadable = disks.iter().zip(&replies).filter_map(|(disk, reply)| {
+                    matches!(reply, Some(Err(CallError::Refused(Refusal::DiskFailed(_))))).then_some(*disk)
+                });
+                unreadable.collect()
+            };
+            leader.repair.unreadable_frames.lock().note(handle, prefix, awaited, is_rotten);
             return None;
         };
         if longer == prefix {
@@ -63,5 +103,5 @@ pub async fn combined_prefix(
         prefix = longer;
     }
     leader.repair.unreadable_frames.lock().forget(handle);
-    Some(prefix)
+    Some((prefix, hole))
 }

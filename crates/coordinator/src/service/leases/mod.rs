@@ -10,7 +10,7 @@ use std::sync::Arc;
 use protocol::messages::admin::Reason;
 use protocol::{FileId, Refusal, Version};
 
-pub use self::combined_prefix::combined_prefix;
+pub use self::combined_prefix::{combined_prefix, follow_good_frames};
 pub(super) use self::driver::{LeaseDriver, run, step};
 use super::Leader;
 use crate::catalog::{Grant, ServerNumber, Stage};
