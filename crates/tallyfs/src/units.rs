@@ -6,6 +6,8 @@ use bytesize::ByteSize;
 use protocol::{Addr, ChunkSize, Offset};
 
 const CENTURY: Duration = Duration::from_secs(100 * 366 * 24 * 3600);
+/// The first time that RFC 3339 can't express, since the Unix epoch.
+const YEAR_10000: Duration = Duration::from_secs(253_402_300_800);
 
 pub fn bytes(text: &str) -> Result<u64, String> {
     let size = text.parse().or_else(|_| text.parse().map(|size: ByteSize| size.as_u64()));
@@ -84,5 +86,15 @@ pub fn show_count(count: u64) -> String {
 }
 
 pub fn show_time(time: SystemTime) -> String {
-    humantime::format_rfc3339_seconds(time).to_string()
+    if time >= SystemTime::UNIX_EPOCH + YEAR_10000 {
+        return "after the year 9999".to_owned();
+    }
+    humantime::format_rfc3339_seconds(time.max(SystemTime::UNIX_EPOCH)).to_string()
+}
+
+#[test]
+fn any_time_that_a_coordinator_gives_can_be_shown() {
+    let show = |since_epoch| show_time(SystemTime::UNIX_EPOCH + since_epoch);
+    assert_eq!(show(YEAR_10000 - Duration::from_nanos(1)), "9999-12-31T23:59:59Z");
+    assert_eq!([YEAR_10000, Duration::from_secs(1 << 62)].map(show), ["after the year 9999"; 2]);
 }

@@ -9,12 +9,15 @@ use protocol::messages::housekeeping::{
     Mode, PreviewDrop, Rebalance, RepairInfo, ReplicationStats, RetentionInfo, ServerInfo, SetLimits,
     SetMode, SetRetention, TrashPage, Trim, TrimTo, Undelete,
 };
-use protocol::{FileId, FilePath, Offset, Refusal, TokenId};
+use protocol::{FileId, FilePath, Holder, Offset, Refusal, TokenId};
 
 use super::{chunkserver_calls, expiry, replication_stats};
-use crate::catalog::{Answer, Catalog, Command, DiskNumber, Housekeeping, Uptime};
+use crate::catalog::{Answer, Catalog, Command, DiskNumber, Holdings, Housekeeping, Server, Uptime};
+use crate::servers::ServerRegistry;
 use crate::service::Leader;
 use crate::service::changes::nonce_reused;
+
+const DRAIN_REASONS_MAX: usize = 3;
 
 async fn current_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
     leader.confirm().await?;
@@ -23,9 +26,10 @@ async fn current_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
 
 pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Result<Vec<ServerInfo>, Refusal> {
     let catalog = current_catalog(&leader).await?;
+    let holdings = catalog.holdings();
     let registry = leader.registry.read();
     let disk_info = |disk: &DiskNumber| {
-        let (report, usage) = (registry.disk_report(*disk), catalog.table().usage_of(*disk));
+        let (report, usage) = (registry.disk_report(*disk), holdings.replicas_on(*disk));
         DiskInfo {
             disk: catalog.disk(*disk).id,
             health: report.map(|report| report.health),
@@ -45,11 +49,50 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
             rack: server.rack.to_string(),
             mode: server.mode,
             silent_for: down.map(|state| state.silence(runtime::now())),
-            leases: catalog.lease_count_on(server.incarnation) as u64,
+            leases: holdings.lease_count_on(server),
+            earlier_leases: holdings.earlier_lease_count_on(server),
+            drain_waits_for: describe_drain(&catalog, &holdings, &registry, server),
             disks: server.disks.iter().map(disk_info).collect(),
         }
     });
     Ok(info.collect())
+}
+
+/// What keeps a draining server's replicas where they are, other than the copying of recorded chunks.
+fn describe_drain(
+    catalog: &Catalog,
+    holdings: &Holdings,
+    registry: &ServerRegistry,
+    server: &Server,
+) -> Vec<String> {
+    if server.mode != Mode::Draining {
+        return Vec::new();
+    }
+    let describe = |what: &str, file: FileId, disks: Vec<DiskNumber>| {
+        let away =
+            disks.into_iter().filter(|disk| !registry.is_up(*disk)).filter_map(|disk| catalog.holder(disk));
+        let away: Vec<_> = away.map(|Holder { addr, disk }| format!("disk {disk} of {addr}")).collect();
+        let advice = if away.is_empty() {
+            "if that lasts, `tallyfs status` says why".to_owned()
+        } else {
+            format!(
+                "it needs {}; bring that back, or `server forget` only what is destroyed",
+                away.join(" and ")
+            )
+        };
+        format!(
+            "{what} of {}, since this server may have the last copy of its records; {advice}",
+            catalog.path_of(file)
+        )
+    };
+    let leases = holdings.ended_leases_on(server);
+    let leases =
+        leases.map(|grant| describe("the seal of a lease", grant.lease.id.file, grant.disks.to_vec()));
+    let seals = holdings.provisional_seals_on(server).filter_map(|lease| {
+        let disks = catalog.provisional(lease)?.disks.to_vec();
+        Some(describe("three holders to confirm a seal", lease.file, disks))
+    });
+    leases.chain(seals).take(DRAIN_REASONS_MAX).collect()
 }
 
 pub async fn set_mode(

@@ -8,7 +8,7 @@ use protocol::messages::housekeeping::{Mode, ReplicationStats, UnreadableFrame};
 use protocol::messages::members::{Condition, Member};
 use runtime::Instant;
 
-use crate::catalog::{Catalog, DiskNumber, DiskState, Grant, MAX_LEASES_PER_SERVER, Server};
+use crate::catalog::{Catalog, DiskNumber, DiskState, Grant, Holdings, MAX_LEASES_PER_SERVER, Server};
 use crate::servers::{ServerRegistry, ServerState};
 
 /// The most alarms shown of each kind. The rest are only counted.
@@ -60,10 +60,11 @@ impl Alarms {
         time_of_day: SystemTime,
     ) {
         let (mut awaited, mut down, mut out) = (Vec::new(), Vec::new(), Vec::new());
+        let holdings = catalog.holdings();
         for (_, state) in registry.states() {
             let addr = &state.server.addr;
             if state.missing {
-                let (sentence, is_out) = describe_down(catalog, state, now, time_of_day);
+                let (sentence, is_out) = describe_down(catalog, &holdings, state, now, time_of_day);
                 if is_out { &mut out } else { &mut down }.push(sentence);
             } else if state.last_heard.is_none() {
                 awaited.push(format!("the leader is new, and doesn't know yet whether server {addr} is up"));
@@ -162,12 +163,15 @@ fn describe_first_few<T>(
 /// Describes a server that is down, and says whether the cluster no longer counts on the server.
 fn describe_down(
     catalog: &Catalog,
+    holdings: &Holdings,
     state: &ServerState,
     now: Instant,
     time_of_day: SystemTime,
 ) -> (String, bool) {
     let (server, silence) = (&state.server, state.silence(now));
-    let replicas: u64 = server.disks.iter().map(|disk| catalog.table().usage_of(*disk).chunks).sum();
+    let replicas: u64 = server.disks.iter().map(|disk| holdings.replicas_on(*disk).chunks).sum();
+    let leases = holdings.lease_count_on(server);
+    let unsealed = if leases > 0 { format!("; unsealed leases: {leases}") } else { String::new() };
     let grace_left = catalog.settings().repair_delay.checked_sub(silence);
     let (outlook, is_expected_back) = match (server.mode, grace_left) {
         (Mode::Maintenance { until }, _) if let Ok(left) = until.duration_since(time_of_day) => {
@@ -178,11 +182,11 @@ fn describe_down(
         (_, None) => ("its grace period is over".to_owned(), false),
     };
     let sentence = format!(
-        "server {} is down, for {} now; {outlook}; replicas that it holds: {replicas}",
+        "server {} is down, for {} now; {outlook}; replicas that it holds: {replicas}{unsealed}",
         server.addr,
         format_seconds(silence)
     );
-    (sentence, replicas == 0 && !is_expected_back)
+    (sentence, replicas + leases == 0 && !is_expected_back)
 }
 
 fn format_seconds(time: Duration) -> humantime::FormattedDuration {

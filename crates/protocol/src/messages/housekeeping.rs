@@ -45,6 +45,10 @@ pub struct ServerInfo {
     pub silent_for: Option<Duration>,
     /// The unsealed leases in which it has a replica.
     pub leases: u64,
+    /// How many of those are from before it last started. It can't hand those over, and they wait for their seals.
+    pub earlier_leases: u64,
+    /// If it is being drained, the first few seals that this is waiting for, a sentence each.
+    pub drain_waits_for: Vec<String>,
     pub disks: Vec<DiskInfo>,
 }
 
@@ -55,7 +59,7 @@ pub struct DiskInfo {
     pub health: Option<DiskHealth>,
     pub total_bytes: u64,
     pub free_bytes: u64,
-    /// How many replicas the chunk table has on this disk.
+    /// How many replicas the chunk table has on this disk, with the stale ones that provisional seals keep (S13).
     pub replicas: u64,
     pub replica_bytes: u64,
     /// The sum of the rates of its leases.

@@ -97,7 +97,8 @@ async fn follow_drain(client: &Client, addr: &Addr) -> Result<()> {
             return Ok(());
         }
         let (replicas, bytes, leases) = (show_count(replicas), show_bytes(bytes), server.leases);
-        let left = format!("{addr} has {replicas} replicas ({bytes}) and {leases} leases left");
+        let mut left = format!("{addr} has {replicas} replicas ({bytes}) and {leases} leases left");
+        left.extend(server.drain_waits_for.iter().map(|reason| format!("\n  waiting for {reason}")));
         progress.show(&left, &client.call(&GetRepairInfo).await?.stuck).await;
     }
 }
@@ -110,20 +111,25 @@ async fn maintain(client: &Client, addr: &Addr, until: SystemTime) -> Result<()>
         if !matches!(server.mode, Mode::Maintenance { .. }) {
             bail!("the maintenance of {addr} ended before it had handed over its leases");
         }
-        if server.leases == 0 || server.silent_for.is_some() {
+        let leases = server.leases.saturating_sub(server.earlier_leases);
+        if leases == 0 || server.silent_for.is_some() {
             drop(progress);
             let until = show_time(until);
             say!("{addr} can be stopped until {until}. When it is back, run `tallyfs server resume {addr}`.");
             return Ok(());
         }
-        progress.show(&format!("{addr} has {} leases left to hand over", server.leases), &[]).await;
+        progress.show(&format!("{addr} has {leases} leases left to hand over"), &[]).await;
     }
 }
 
 fn forget_warning(server: &ServerInfo, disk: Option<DiskId>) -> String {
     let replicas = sum(server, |it| if disk.is_none_or(|disk| disk == it.disk) { it.replicas } else { 0 });
+    let leases = match server.leases {
+        0 => String::new(),
+        count => format!(", and its disks have the records of {} unsealed leases", show_count(count)),
+    };
     format!(
-        "{} has {} replicas there. Any record that is on no other disk will be given up for good.",
+        "{} has {} replicas there{leases}. Any record that is on no other disk will be given up for good.",
         server.addr,
         show_count(replicas)
     )

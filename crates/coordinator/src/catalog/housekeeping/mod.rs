@@ -3,6 +3,7 @@
 mod decommission;
 mod drop_preview;
 mod holders;
+mod holdings;
 mod provisional_seals;
 mod resend_horizon;
 mod retention;
@@ -15,6 +16,7 @@ use protocol::{Addr, DiskId, FileId, FilePath, Handle, LeaseId, Nonce, Refusal};
 use serde::{Deserialize, Serialize};
 
 pub use holders::{AdoptReceipt, HolderChange, ReplicaState};
+pub use holdings::Holdings;
 pub use provisional_seals::Reseal;
 pub(super) use trash::PURGING;
 
