@@ -177,10 +177,14 @@ impl Client {
     ///
     /// # Errors
     ///
+    /// [`Error::Invalid`] if `from` is a file and `to` ends with a slash,
     /// [`Error::Exists`] if `to` is taken and `replace` is false, [`Error::Replaced`] if something else takes either
     /// path during the call, and [`Error::Unknown`] if the rename may or may not have happened.
     pub async fn rename(&self, from: &str, to: &str, replace: bool) -> Result<(), Error> {
-        let node = self.stat(from).await?.id;
+        let Entry { id: node, file, .. } = self.stat(from).await?;
+        if file.is_some() && to.ends_with('/') {
+            return Err(Error::Invalid(format!("{to} names a directory; give the file's whole new path")));
+        }
         let replace = if replace { self.look_up(to).await? } else { None };
         let nonce = Nonce(runtime::random());
         self.change(&Rename { nonce, from: from.parse()?, node, to: to.parse()?, replace }).await

@@ -38,24 +38,46 @@ impl Consent {
         }
     }
 
-    /// For a rename or an undelete, which asks only if the retention rule at `to` would drop records at once. It
+    /// For a rename or an undelete, which asks only if retention would drop records that it doesn't drop now. It
     /// returns the id of the file or directory that was examined, which the change must name.
     pub async fn ask_to_move(self, client: &Client, change: &PreviewDrop, to: &FilePath) -> Result<FileId> {
         let preview = client.call(change).await?;
-        if let Some(retention) = preview.retention.filter(|_| preview.files > 0) {
-            self.ask(&format!("{to} would keep {}. {}", show_retention(retention), show_drop(&preview)))?;
+        if preview.files + preview.later_records + preview.uncounted_files > 0 {
+            let rule = match preview.retention {
+                Some(retention) => format!("{to} would keep {}.", show_retention(retention)),
+                None => format!("The retention rules at and beneath {to} would apply again."),
+            };
+            self.ask(&format!("{rule} {}", show_drop(&preview)))?;
         }
         Ok(preview.node)
     }
 }
 
 pub fn show_drop(preview: &DropPreview) -> String {
+    let mut sentences = show_immediate_drop(preview);
+    if preview.later_records > 0 {
+        let records = show_count(preview.later_records);
+        sentences +=
+            &format!(" Another {records} records go within two minutes or so, when the open leases end.");
+    }
+    if preview.uncounted_files > 0 {
+        let files = show_count(preview.uncounted_files);
+        sentences +=
+            &format!(" More may go, since the latest appends to {files} of the files couldn't be counted.");
+    }
+    sentences
+}
+
+fn show_immediate_drop(preview: &DropPreview) -> String {
     let DropPreview { files, records, payload_bytes, kept_bytes, unsealed_leases, is_partial, .. } = *preview;
     let left = if is_partial { String::new() } else { format!(" {} would be left.", show_bytes(kept_bytes)) };
+    if files == 0 && preview.uncounted_files > 0 {
+        return "Nothing that has been counted goes now.".to_owned();
+    }
     if files == 0 {
         return format!("That drops nothing now.{left}");
     }
-    let at_least = if is_partial { "at least " } else { "" };
+    let at_least = if is_partial || preview.uncounted_files > 0 { "at least " } else { "" };
     let files = if files == 1 { "1 file".to_owned() } else { format!("{} files", show_count(files)) };
     let unsealed =
         if unsealed_leases > 0 { ", and whatever was appended under an unsealed lease" } else { "" };

@@ -9,6 +9,7 @@ mod config;
 mod consent;
 mod cursor_file;
 mod cursor_output;
+mod destination;
 mod exit;
 mod logging;
 mod login;

@@ -181,3 +181,12 @@ fn a_trash_of_several_pages_is_listed_newest_first_and_emptied() {
         );
     });
 }
+
+#[test]
+fn a_file_is_not_renamed_to_a_path_that_ends_with_a_slash() {
+    on_cluster(async |cluster| {
+        cluster.client.open(FILE, true).await.unwrap();
+        assert!(matches!(cluster.client.rename(FILE, "/archive/", true).await, Err(Error::Invalid(_))));
+        cluster.client.rename("/queues", "/archive/", true).await.unwrap();
+    });
+}

@@ -139,7 +139,7 @@ impl Catalog {
         (is_valid && committed).then_some((grant, chunks))
     }
 
-    fn record_finished(&mut self, id: LeaseId, chunks: &[ChunkDigest]) {
+    pub(super) fn record_finished(&mut self, id: LeaseId, chunks: &[ChunkDigest]) {
         let grant = self.grant_mut(id);
         let (first, holders) = (grant.lease.unrecorded, grant.disks.into_iter().collect());
         grant.lease.unrecorded = first + chunks.len() as u32;

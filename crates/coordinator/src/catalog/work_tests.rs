@@ -141,8 +141,12 @@ fn no_request_visits_more_for_the_files_and_leases_of_others() {
                 retention,
             })));
             let change = PreviewDrop::SetRetention { path: path("/t"), retention };
-            let Ok((top, Some(keep))) = it.drop_target(&change) else { panic!("the rule has a limit") };
-            it.clone().count_drops(top, keep, Uptime::ZERO);
+            let target = it.drop_target(&change).unwrap();
+            it.leases_to_count(target);
+            assert_eq!(
+                it.clone().count_drops(target, Uptime::ZERO, &Default::default()).retention,
+                retention
+            );
             let (file, keep) = (it.id("/t/f"), Keep::From(Offset(0)));
             it.commit(Command::Housekeeping(Housekeeping::Trim { file, keep, chunks_max: 50 }));
         }),

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use protocol::messages::changes::Once;
 use protocol::messages::housekeeping::{
-    DiskInfo, DropPreview, EmptyTrash, Forget, GetRepairInfo, GetRetention, Keep, ListServers, ListTrash,
-    Mode, PreviewDrop, Rebalance, RepairInfo, ReplicationStats, RetentionInfo, ServerInfo, SetLimits,
-    SetMode, SetRetention, TrashPage, Trim, TrimTo, Undelete,
+    DiskInfo, EmptyTrash, Forget, GetRepairInfo, GetRetention, Keep, ListServers, ListTrash, Mode, Rebalance,
+    RepairInfo, ReplicationStats, RetentionInfo, ServerInfo, SetLimits, SetMode, SetRetention, TrashPage,
+    TrimTo, Undelete,
 };
 use protocol::{FileId, FilePath, Holder, Offset, Refusal, TokenId};
 
@@ -215,38 +215,6 @@ pub async fn rebalance(
 ) -> Result<(), Refusal> {
     let command = |Rebalance| Command::Housekeeping(Housekeeping::SetRebalancedThrough(None));
     leader.set_once(request, token, command).await.map(drop)
-}
-
-/// Chunks that were finished a moment ago reach the table with their primary's next heartbeat.
-async fn await_finished_chunks(leader: &Leader, file: FileId, keep: Keep) {
-    let is_behind = |catalog: &Catalog| {
-        catalog.live_leases(file).any(|grant| match keep {
-            Keep::From(offset) => catalog.chunk_size().index_of(offset) > grant.lease.unrecorded,
-            Keep::Within(_) => true,
-        })
-    };
-    let deadline = runtime::now() + leader.config.heartbeat_interval * 3 / 2;
-    while leader.read(is_behind) && runtime::now() < deadline {
-        runtime::sleep(leader.config.progress_interval).await;
-    }
-}
-
-pub async fn preview_drop(leader: Arc<Leader>, change: PreviewDrop) -> Result<DropPreview, Refusal> {
-    if let PreviewDrop::Trim(Trim { path, file, keep }) = &change {
-        current_catalog(&leader).await?.check_node_at(path, *file)?;
-        await_finished_chunks(&leader, *file, *keep).await;
-    }
-    leader.confirm().await?;
-    let now = leader.clock.uptime();
-    let preview = move |catalog: Catalog| match catalog.drop_target(&change)? {
-        (top, Some(keep)) if matches!(change, PreviewDrop::Trim(_)) => {
-            let start = catalog.clone().start_after_trim(top, keep, now)?;
-            Ok(DropPreview { start, ..catalog.count_drops(top, keep, now) })
-        }
-        (top, Some(keep)) => Ok(catalog.count_drops(top, keep, now)),
-        (top, None) => Ok(DropPreview { node: top, ..DropPreview::default() }),
-    };
-    leader.query(preview).await?
 }
 
 pub async fn trim(leader: Arc<Leader>, request: TrimTo, token: Option<TokenId>) -> Result<Offset, Refusal> {

@@ -19,6 +19,7 @@ mod leadership_transfer;
 pub(crate) mod leases;
 mod namespace;
 mod placement;
+mod previews;
 mod proposals;
 mod queries;
 mod registration;

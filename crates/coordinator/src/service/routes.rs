@@ -91,7 +91,7 @@ impl CoordinatorService {
         self.route(router, operator::get_repair_info);
         self.route_with_token(router, operator::set_limits);
         self.route_with_token(router, operator::rebalance);
-        self.route(router, operator::preview_drop);
+        self.route(router, Leader::preview_drop);
         self.route_with_token(router, operator::trim);
         self.route_with_token(router, operator::set_retention);
         self.route(router, operator::get_retention);

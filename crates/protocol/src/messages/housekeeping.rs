@@ -337,12 +337,16 @@ pub struct DropPreview {
     pub node: FileId,
     /// For a trim, where the file would start.
     pub start: Offset,
-    /// The rule that would apply from then on, if it has a limit.
+    /// The rule that would apply from then on, if it has a limit. `None` too if other rules beneath would drop records.
     pub retention: Option<Retention>,
     pub files: u64,
     /// This includes duplicates.
     pub records: u64,
     pub payload_bytes: u64,
+    /// How many more records a rule would drop once the open leases have ended, with nothing more appended.
+    pub later_records: u64,
+    /// Files under a rule on size whose primaries didn't report their latest appends in time, so more may go.
+    pub uncounted_files: u64,
     /// The payload that would be left, in all the files that the change applies to.
     pub kept_bytes: u64,
     /// Leases that were never sealed. Nobody knows how many records they hold.

@@ -1,19 +1,21 @@
-use anyhow::Result;
+use anyhow::{Result, bail};
+use client::Error;
 use protocol::messages::housekeeping::PreviewDrop;
 use protocol::messages::namespace::Rename;
 use protocol::{FilePath, Nonce};
 
 use crate::Global;
 use crate::consent::Consent;
+use crate::destination::Destination;
 
 /// Move a file or directory in one step. Appenders and readers follow it
 ///
-/// It asks first if a retention rule at the new path would drop some of its records at once.
+/// It asks first if a retention rule at the new path would drop some of its records.
 #[derive(clap::Args)]
 pub struct Mv {
     from: FilePath,
-    /// The new path, or a directory to move into. A file that is already there goes to the trash
-    to: FilePath,
+    /// The new path, or a directory to move into. A file that is already there goes to the trash. With a slash at its end, it is never taken for a file
+    to: Destination,
     /// Fail rather than replace a file
     #[arg(short, long)]
     no_clobber: bool,
@@ -24,14 +26,17 @@ pub struct Mv {
 impl Mv {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
-        let into_directory = match client.stat(self.to.as_str()).await {
-            Ok(entry) => entry.file.is_none(),
-            Err(client::Error::NotFound(_)) => false,
+        let is_file = async |path: &FilePath| client.stat(path.as_str()).await.map(|it| it.file.is_some());
+        let to = match is_file(&self.to.path).await {
+            Ok(false) => self.to.inside(&self.from)?,
+            Ok(true) if self.to.ends_with_slash => return Err(Error::NotADirectory(self.to.path).into()),
+            Err(Error::NotFound(path)) if self.to.ends_with_slash && is_file(&self.from).await? => {
+                bail!(
+                    "there is no directory {path}; make it with `tallyfs mkdir`, or leave out the last slash to name a file"
+                )
+            }
+            Ok(true) | Err(Error::NotFound(_)) => self.to.path,
             Err(error) => return Err(error.into()),
-        };
-        let to = match self.from.split_last() {
-            Some((_, name)) if into_directory => self.to.join(name)?,
-            _ => self.to,
         };
         let replace = if self.no_clobber { None } else { client.look_up(to.as_str()).await? };
         let change = PreviewDrop::Rename { from: self.from.clone(), to: to.clone() };

@@ -77,6 +77,46 @@ fn a_file_is_not_put_under_a_rule_that_would_cut_it_without_asking() {
 }
 
 #[test]
+fn a_move_asks_about_records_that_a_rule_drops_only_when_the_lease_ends() {
+    let cluster = Cluster::small();
+    let run = |arguments| cluster.tallyfs(arguments).run();
+    run("mkdir /short").ok();
+    run("retention /short --size 400KB --yes").ok();
+    cluster.tallyfs("append /log").feed(("x".repeat(100_000) + "\n").repeat(15)).ok();
+    run("mv /log /short").fails(2, " 10 records");
+}
+
+#[test]
+fn a_move_under_a_rule_on_size_asks_if_the_latest_appends_cannot_be_counted() {
+    let mut cluster = Cluster::small();
+    cluster.tallyfs("mkdir /short").run().ok();
+    cluster.tallyfs("retention /short --size 1MB --yes").run().ok();
+    cluster.tallyfs("append /log").feed("one\n").ok();
+    // Node 0 is the coordinator.
+    cluster.kill_together(&[1, 2, 3]);
+    cluster.tallyfs("mv /log /short").run().fails(2, "couldn't be counted");
+}
+
+#[test]
+fn a_path_that_ends_with_a_slash_is_never_taken_for_a_file() {
+    let cluster = Cluster::small();
+    let run = |arguments| cluster.tallyfs(arguments).run();
+    for path in ["/a", "/b", "/dir/c"] {
+        cluster.tallyfs(&format!("append {path}")).feed(format!("{path}\n")).ok();
+    }
+    run("mv /a /missing/").fails(1, "there is no directory /missing");
+    run("mv /a /b/").fails(1, "/b is not a directory");
+    run("mv /dir /renamed/").ok();
+    run("mv /a /renamed/").ok();
+    run("rm /b").ok();
+    run("undelete /b --to /saved/").ok();
+    assert_eq!(
+        ["cat /renamed/a", "cat /saved/b", "cat /renamed/c"].map(|it| run(it).ok()),
+        ["/a\n", "/b\n", "/dir/c\n"]
+    );
+}
+
+#[test]
 fn nothing_leaves_the_trash_for_good_without_asking() {
     let cluster = Cluster::small();
     let run = |arguments| cluster.tallyfs(arguments).run();

@@ -1,7 +1,9 @@
 //! Dry runs of the changes that drop records.
 
+use std::collections::BTreeSet;
+
 use protocol::messages::housekeeping::{DropPreview, Keep, PreviewDrop, Retention, Trim};
-use protocol::{FileId, FilePath, Offset, Refusal};
+use protocol::{FileId, FilePath, LeaseId, Offset, Refusal};
 
 use super::retention::DroppedChunks;
 use crate::catalog::{Catalog, ROOT, Uptime};
@@ -9,28 +11,73 @@ use crate::catalog::{Catalog, ROOT, Uptime};
 /// Bounds the work and the memory of one dry run. At 64 MiB a chunk, it counts up to 4 TiB.
 const PREVIEW_CHUNKS_MAX: u32 = 1 << 16;
 
+/// Where a change could drop records.
+#[derive(Clone, Copy)]
+pub struct DropTarget {
+    top: FileId,
+    /// What the change would keep of each file at or beneath `top` that has no nearer rule, if not everything.
+    keep: Option<Keep>,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Trim,
+    NewRule,
+    /// No rule is applied in the trash, so every rule at or beneath `top` takes effect anew.
+    Undelete,
+}
+
 impl Catalog {
-    /// The node at and beneath which a change could drop records, and what it would keep of each file there if
-    /// not everything.
-    pub fn drop_target(&self, change: &PreviewDrop) -> Result<(FileId, Option<Keep>), Refusal> {
-        let (top, retention) = match change {
+    pub fn drop_target(&self, change: &PreviewDrop) -> Result<DropTarget, Refusal> {
+        let (top, retention, kind) = match change {
             PreviewDrop::Trim(Trim { path, file, keep }) => {
-                return self.check_node_at(path, *file).map(|()| (*file, Some(*keep)));
+                self.check_node_at(path, *file)?;
+                self.resolve_file(path)?;
+                return Ok(DropTarget { top: *file, keep: Some(*keep), kind: Kind::Trim });
             }
             PreviewDrop::SetRetention { path, retention } => {
-                (self.resolve(path)?, retention.or_else(|| self.inherited_retention(path)))
+                (self.resolve(path)?, retention.or_else(|| self.inherited_retention(path)), Kind::NewRule)
             }
             PreviewDrop::Rename { from, to } => {
                 let top = self.resolve(from)?;
-                (top, self.retention_after_move(top, to))
+                (top, self.retention_after_move(top, to), Kind::NewRule)
             }
             PreviewDrop::Undelete { from, to } => {
                 let top = self.last_removed_from(from)?;
-                // No rule is applied in the trash, so even the node's own takes effect anew.
-                (top, self.retentions.get(&top).copied().or_else(|| self.inherited_retention(to)))
+                let retention = self.retentions.get(&top).copied().or_else(|| self.inherited_retention(to));
+                (top, retention, Kind::Undelete)
             }
         };
-        Ok((top, retention.filter(|it| *it != Retention::default()).map(Keep::Within)))
+        Ok(DropTarget { top, keep: retention.and_then(limit_of), kind })
+    }
+
+    /// The files that a change would put a limit on, each with that limit.
+    fn limited_files(&self, target: DropTarget) -> impl Iterator<Item = (FileId, Keep)> {
+        let is_undelete = target.kind == Kind::Undelete;
+        let mut unvisited =
+            Vec::from_iter((target.keep.is_some() || is_undelete).then_some((target.top, target.keep)));
+        std::iter::from_fn(move || {
+            loop {
+                let (id, keep) = unvisited.pop()?;
+                if let (Some(_), Some(keep)) = (self.file(id), keep) {
+                    return Some((id, keep));
+                }
+                unvisited.extend(self.children(id, None).filter_map(
+                    |child| match self.retentions.get(&child) {
+                        None => Some((child, keep)),
+                        Some(own) => is_undelete.then_some((child, limit_of(*own))),
+                    },
+                ));
+            }
+        })
+    }
+
+    /// The leases whose latest appends count towards a rule on size. A preview is short of those that are unreported.
+    pub fn leases_to_count(&self, target: DropTarget) -> Vec<LeaseId> {
+        let by_size = |(_, keep): &(_, Keep)| matches!(keep, Keep::Within(Retention { bytes: Some(_), .. }));
+        let files = self.limited_files(target).filter(by_size);
+        files.flat_map(|(file, _)| self.live_leases(file)).map(|grant| grant.lease.id).collect()
     }
 
     /// The rule that a node at `path` would inherit. The directories above it needn't all exist.
@@ -47,25 +94,20 @@ impl Catalog {
         self.inherited_retention(to).filter(|after| !is_unchanged(*after))
     }
 
-    /// Where a file would start after a trim, however many chunks that drops from this copy of the catalog.
-    pub fn start_after_trim(mut self, file: FileId, keep: Keep, now: Uptime) -> Result<Offset, Refusal> {
-        self.head.uptime = self.head.uptime.max(now);
-        self.live_file(file)?;
-        while self.can_trim(file, keep, self.uptime()) {
-            self.drop_oldest(file, keep, &mut DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX));
-        }
-        Ok(self.live_file(file)?.start)
-    }
-
     /// Drops the chunks from this copy of the catalog, by the code that would drop them from the real one, and
-    /// counts what went.
-    pub fn count_drops(mut self, top: FileId, keep: Keep, now: Uptime) -> DropPreview {
+    /// counts what went. The `uncounted` files may have had appends that the catalog lacks.
+    pub fn count_drops(
+        mut self,
+        target: DropTarget,
+        now: Uptime,
+        uncounted: &BTreeSet<FileId>,
+    ) -> DropPreview {
         self.head.uptime = self.head.uptime.max(now);
-        let retention = if let Keep::Within(retention) = keep { Some(retention) } else { None };
-        let mut preview = DropPreview { node: top, retention, ..DropPreview::default() };
+        let retention = if let Some(Keep::Within(retention)) = target.keep { Some(retention) } else { None };
+        let mut preview = DropPreview { node: target.top, retention, ..DropPreview::default() };
         let mut dropped = DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX);
         let original = self.clone();
-        for id in original.files_under_rule(top) {
+        for (id, keep) in original.limited_files(target) {
             let chunks_left = dropped.chunks_left;
             self.drop_oldest(id, keep, &mut dropped);
             let [before, after] = [&original, &self].map(|it| it.file(id).expect("it is a file").totals);
@@ -75,10 +117,51 @@ impl Catalog {
             preview.kept_bytes += self.file(id).map_or(0, |file| self.file_info(id, file).payload_bytes);
             preview.unsealed_leases +=
                 u64::from(chunks_left - dropped.chunks_left) - (before.chunks - after.chunks);
+            preview.uncounted_files += u64::from(uncounted.contains(&id));
+            match target.kind {
+                Kind::Trim => preview.start = self.finish_trim(id, keep),
+                Kind::NewRule | Kind::Undelete => {
+                    preview.later_records += self.drop_later(id, keep, &mut dropped)
+                }
+            }
+            if Some(keep) != target.keep && (dropped.chunks_left < chunks_left || uncounted.contains(&id)) {
+                preview.retention = None;
+            }
             if dropped.chunks_left == 0 {
                 return DropPreview { is_partial: true, ..preview };
             }
         }
         preview
     }
+
+    /// Drops what a trim has left, however much that is, and returns where the file then starts.
+    fn finish_trim(&mut self, file: FileId, keep: Keep) -> Offset {
+        while self.can_trim(file, keep, self.uptime()) {
+            self.drop_oldest(file, keep, &mut DroppedChunks::with_limit(PREVIEW_CHUNKS_MAX));
+        }
+        self.file_mut(file).start
+    }
+
+    /// Applies a rule as if the file's leases had ended where they are, and returns how many records went. The indices
+    /// of leases are left stale, which only a copy that is thrown away can bear.
+    fn drop_later(&mut self, file: FileId, keep: Keep, dropped: &mut DroppedChunks) -> u64 {
+        let leases: Vec<_> = self.live_leases(file).map(|grant| (grant.lease.id, grant.open_chunk)).collect();
+        if leases.is_empty() {
+            return 0;
+        }
+        for (lease, open_chunk) in leases {
+            if open_chunk.length > 0 {
+                self.record_finished(lease, &[open_chunk]);
+            }
+            self.leases.remove(&lease);
+        }
+        let before = self.file_mut(file).totals.records;
+        self.drop_oldest(file, keep, dropped);
+        before - self.file_mut(file).totals.records
+    }
+}
+
+/// What a rule keeps, unless that is everything.
+fn limit_of(retention: Retention) -> Option<Keep> {
+    (retention != Retention::default()).then_some(Keep::Within(retention))
 }
