@@ -5,7 +5,7 @@ use protocol::frame::{HEADER_BYTES, MAX_RECORD_BYTES};
 use protocol::messages::data::{CommitMark, Read, Tail};
 use protocol::messages::layout::{LayoutTail, Locate};
 use protocol::{
-    Addr, Chunk, ChunkDigest, ChunkIndex, ChunkSize, Handle, Holder, Lease, ReplicaSlot, Version,
+    Addr, Chunk, ChunkDigest, ChunkIndex, ChunkSize, FileId, Handle, Holder, Lease, ReplicaSlot, Version,
 };
 
 use crate::{Client, Error};
@@ -20,6 +20,9 @@ pub struct Location {
     /// How many bytes it stores. For an open chunk, that is as much as is committed, or 0 if the primary doesn't
     /// answer.
     pub length: u32,
+    /// Why an open chunk's primary didn't give its commit mark, if it didn't. The chunk may then hold any number of
+    /// records, and chunks that aren't listed may follow it.
+    pub length_error: Option<Error>,
     /// The server and disk of each replica.
     pub holders: Vec<Holder>,
     /// Whether it is still being written.
@@ -64,7 +67,7 @@ impl Location {
     }
 
     fn new(Chunk { handle, version, digest, holders, .. }: Chunk, state: ChunkState) -> Self {
-        Self { handle, version, length: digest.length, holders, state }
+        Self { handle, version, length: digest.length, length_error: None, holders, state }
     }
 
     fn recorded(chunk: Chunk) -> Self {
@@ -78,6 +81,7 @@ impl Location {
             handle,
             version: handle.lease.version,
             length: 0,
+            length_error: None,
             holders: Vec::new(),
             state: ChunkState::Unsealed,
         }
@@ -89,11 +93,15 @@ impl Client {
     /// wide file other chunks may follow one that is open.
     pub async fn locate(&self, path: &str) -> Result<Vec<Location>, Error> {
         let opened = self.open(path, false).await?;
+        self.locate_by_id(opened.file, opened.chunk_size).await
+    }
+
+    /// Like [`locate`](Self::locate), for the file with this id, whatever its path is by now.
+    pub async fn locate_by_id(&self, file: FileId, chunk_size: ChunkSize) -> Result<Vec<Location>, Error> {
         let (mut locations, mut open_leases) = (Vec::new(), Vec::new());
         let mut next_page = Some(ChunkIndex(0));
         while let Some(from) = next_page {
-            let layout =
-                self.call(&Locate { file: opened.file, from, limit: self.config().locate_chunks }).await?;
+            let layout = self.call(&Locate { file, from, limit: self.config().locate_chunks }).await?;
             next_page = layout.next_page().filter(|next| *next > from);
             locations.extend(layout.chunks.into_iter().map(Location::recorded));
             match layout.tail {
@@ -108,7 +116,7 @@ impl Client {
             }
         }
         let open = open_leases.into_iter().map(|(lease, range_end)| async move {
-            let mut chunks = self.locate_open(&lease, opened.chunk_size).await;
+            let mut chunks = self.locate_open(&lease, chunk_size).await;
             // A concurrent lease that has filled its range has no next chunk.
             chunks.retain(|chunk| range_end.is_none_or(|end| chunk.index() < end));
             chunks
@@ -121,14 +129,16 @@ impl Client {
     async fn locate_open(&self, lease: &Lease, chunk_size: ChunkSize) -> Vec<Location> {
         let (from, primary) = (chunk_size.start_of(lease.unrecorded), lease.primary().addr.clone());
         let tail = Tail { lease: lease.id, from, max_bytes: 0, wait: false };
-        let commit = match self.call_server(&primary, &tail, std::time::Duration::ZERO).await {
-            Ok(CommitMark(commit)) => commit.max(from),
-            Err(_) => from,
+        let (commit, length_error) = match self.call_server(&primary, &tail, std::time::Duration::ZERO).await
+        {
+            Ok(CommitMark(commit)) => (commit.max(from), None),
+            Err(error) => (from, Some(error)),
         };
         let location = |index, length, state| Location {
             handle: lease.id.handle(index),
             version: lease.id.version,
             length,
+            length_error: length_error.clone(),
             holders: lease.replicas.iter().map(ReplicaSlot::holder).collect(),
             state,
         };

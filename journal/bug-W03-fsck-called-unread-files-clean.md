@@ -1,0 +1,28 @@
+# W3: `fsck` called files clean that it had found damaged, or couldn't read
+
+## How it showed
+
+A file with a frame that was rotten in all three replicas was renamed while `fsck` read it, and the command printed "Clean" and exited 0. With all three of a file's servers just killed, it printed "Clean: 1 files, 0 chunks".
+
+## Cause
+
+`fsck` located each file by its path, both before reading it and to confirm a fault, and took a missing path for a removed file. And `Client::locate` gave an open chunk the length 0 when its primary didn't answer, which `fsck` took for an empty chunk.
+
+## Fix
+
+`fsck` first lists the files' ids, and then locates each by its id. A rename can hide a file from one walk of the directories, so it walks at least twice, and until a walk finds no file that was missed.
+A `Location` says when its length isn't known, and `fsck` reports such a chunk as a problem unless its primary answers or its lease is sealed within 3 s. It then reads the chunks that the lease turns out to have, which it used to skip after a seal.
+The counts leave out a faulty file that was removed meanwhile.
+
+## Test
+
+    cargo test -p tallyfs --test e2e reassurances::fsck
+    testing/promises/check/run.py target/debug/tallyfs --duration 0 --probes fsck_clean
+
+## Cost
+
+Directories are listed twice or more, and the command holds every file's path in memory. It may wait 3 s for a lease, where it waited half a second. The time was not measured. No format changed.
+
+## What is left
+
+A listing is no snapshot. A file that is renamed out of the way of two walks in a row is not checked, and is not counted either.
