@@ -4,10 +4,19 @@ use std::sync::Arc;
 
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Register, RegisterPartial, Registered};
-use protocol::{Addr, Refusal};
+use protocol::{Addr, DiskId, Incarnation, Refusal};
+use runtime::Instant;
 
 use super::Leader;
-use crate::catalog::{Catalog, Command};
+use crate::catalog::{Catalog, Command, DiskState};
+
+/// A process that had a disk while the disk's server was running it too.
+pub(super) struct RefusedClone {
+    incarnation: Incarnation,
+    disk: DiskId,
+    refused: Instant,
+    alarm: String,
+}
 
 impl Leader {
     pub async fn register(self: Arc<Self>, register: Register) -> Result<Registered, Refusal> {
@@ -58,32 +67,54 @@ impl Leader {
     }
 
     /// A disk may move to another server. But if the last one is still running it, this is a copy, and each would
-    /// take the disk from the other for ever.
+    /// take the disk from the other for ever. A copy is stale, so it stays refused if that server later falls silent.
     async fn check_for_cloned_disks(&self, register: &Register) -> Result<(), Refusal> {
-        for id in &register.disks {
+        let Register { addr, incarnation, .. } = register;
+        let known =
+            self.clones.lock().get(addr).filter(|it| it.incarnation == *incarnation).map(|it| it.disk);
+        for &id in &register.disks {
             let owner = self.read(|catalog| {
-                let disk = catalog.disk_number(*id).filter(|disk| self.registry.read().is_up(*disk))?;
-                catalog.server(catalog.disk(disk).server).filter(|it| it.addr != register.addr).cloned()
+                let number = catalog.disk_number(id)?;
+                let disk = Some(catalog.disk(number)).filter(|disk| disk.state == DiskState::Present)?;
+                let is_in_use = known == Some(id) || self.registry.read().is_up(number);
+                catalog.server(disk.server).filter(|it| is_in_use && it.addr != *addr).cloned()
             });
-            let Some(owner) = owner.filter(|owner| owner.incarnation != register.incarnation) else {
+            let Some(owner) = owner.filter(|owner| owner.incarnation != *incarnation) else {
                 continue;
             };
-            if self.leases.fences.call(&owner.addr, &Ping, self.config.notify_timeout).await
-                == Ok(owner.incarnation)
-            {
-                let message = format!(
-                    "{} can't join: its disk {id} is a copy of one that {} is running; empty its directory",
-                    register.addr, owner.addr
-                );
-                *self.last_cloned_disk.lock() = Some((runtime::now(), message.clone()));
-                return Err(Refusal::Invalid(message));
+            if known != Some(id) {
+                match self.leases.fences.call(&owner.addr, &Ping, self.config.notify_timeout).await {
+                    Ok(answering) if answering != owner.incarnation => continue,
+                    Ok(_) => {}
+                    Err(_) => {
+                        return Err(Refusal::Unavailable(format!(
+                            "disk {id} was on {} a moment ago; it can move once that server has missed its heartbeats",
+                            owner.addr
+                        )));
+                    }
+                }
             }
+            let alarm = format!(
+                "{addr} can't join: its disk {id} is a copy of one that {} has, and either may be the original; stop \
+                 the server that has the older data, set its directory aside, and restart {addr}",
+                owner.addr
+            );
+            let clone = RefusedClone {
+                incarnation: *incarnation,
+                disk: id,
+                refused: runtime::now(),
+                alarm: alarm.clone(),
+            };
+            self.clones.lock().insert(addr.clone(), clone);
+            return Err(Refusal::Invalid(alarm));
         }
+        self.clones.lock().remove(addr);
         Ok(())
     }
 
     pub(super) fn cloned_disk_alarm(&self) -> Option<String> {
-        let (refused, message) = self.last_cloned_disk.lock().clone()?;
-        (refused.elapsed() < self.config.heartbeat_timeout).then_some(message)
+        let clones = self.clones.lock();
+        let latest = clones.values().max_by_key(|clone| clone.refused)?;
+        (latest.refused.elapsed() < self.config.heartbeat_timeout).then(|| latest.alarm.clone())
     }
 }

@@ -1,0 +1,26 @@
+# L20: A short pause gave a server's disk to its stale clone
+
+## How it showed
+
+A server with a copy of another's directory was refused, and kept trying. The original was paused for a second. The clone took over the disk's id, the original was refused from then on, and `status` said to empty the original's directory.
+
+## Cause
+
+The leader took one ping that was unanswered for 300 ms as proof that the disk had moved.
+
+## Fix
+
+A disk moves only once its server has missed its heartbeats, or has reported the disk failed or gone, or another process answers at that address. A process that was once shown to have a copy stays refused however long the original is away.
+The alarm names both servers, and doesn't claim to know which has the original.
+
+## Test
+
+    cargo test -p tallyfs-sim --test cloned_disks
+
+## Cost
+
+A disk that moves to another address within 3 s of its server's last heartbeat waits out the rest of that time. No format changed.
+
+## What is left
+
+Nothing on a disk shows that it is a copy, and only the leader remembers a refusal. So a clone that starts, or meets a new leader, while the original has been silent for over 3 s is taken for a disk that has moved.
