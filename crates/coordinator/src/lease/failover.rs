@@ -22,7 +22,8 @@ pub struct Failover {
     fences: [FenceState; 3],
     /// The replicas worth a brief wait: not the suspect, not known to be down, and with their first fence still out.
     is_expected: [bool; 3],
-    /// When that wait ends. Set by the first reply.
+    /// When that wait ends. Set by the first reply of one of those. The suspect's would come too soon if its disk is
+    /// dead, since that has no sync to finish, and the seal would then rest on that disk alone.
     wait_deadline: Option<Instant>,
     /// The time by which the lease has certainly expired.
     expiry: Instant,
@@ -82,10 +83,12 @@ impl Failover {
         actions: &mut Vec<LeaseAction>,
     ) {
         let FenceState::Sent { failures } = self.fences[slot] else { return };
-        self.is_expected[slot] = false;
+        let was_expected = std::mem::take(&mut self.is_expected[slot]);
         self.fences[slot] = match reply {
             Some(reply) => {
-                self.wait_deadline.get_or_insert(cx.now + cx.config.seal_delay_max);
+                if was_expected {
+                    self.wait_deadline.get_or_insert(cx.now + cx.config.seal_delay_max);
+                }
                 FenceState::Replied { reply, run_by: cx.catalog.incarnation_of(grant.disks[slot]) }
             }
             None => FenceState::BackingOff {

@@ -2,13 +2,15 @@
 
 use std::time::{Duration, SystemTime};
 
-use protocol::ChunkIndex;
-use protocol::messages::heartbeat::FailedDisk;
+use protocol::messages::heartbeat::{DiskHealth, FailedDisk};
 use protocol::messages::housekeeping::{Mode, ReplicationStats, UnreadableFrame};
 use protocol::messages::members::{Condition, Member};
+use protocol::{ChunkIndex, Holder, LeaseId};
 use runtime::Instant;
 
-use crate::catalog::{Catalog, DiskNumber, DiskState, Grant, Holdings, MAX_LEASES_PER_SERVER, Server};
+use crate::catalog::{
+    Catalog, DiskNumber, DiskState, Grant, Holdings, MAX_LEASES_PER_SERVER, Provisional, Server,
+};
 use crate::servers::{ServerRegistry, ServerState};
 
 /// The most alarms shown of each kind. The rest are only counted.
@@ -112,6 +114,26 @@ impl Alarms {
 
     pub fn add_unreadable_frames(&mut self, frames: &[UnreadableFrame]) {
         self.outages.extend(first_few(frames.iter().map(describe_unreadable), "frames that can't be read"));
+    }
+
+    /// A chunk whose only holders failed before it could be copied waits for them, since they may work again (S13).
+    pub fn add_seals_on_failed_disks(&mut self, catalog: &Catalog, registry: &ServerRegistry) {
+        let has_failed = |disk| registry.disk_report(disk).is_some_and(|it| it.health == DiskHealth::Failed);
+        let describe = |(lease, seal): (LeaseId, &Provisional)| {
+            let rows = catalog.provisional_rows(lease);
+            let row = rows.iter().find(|row| catalog.surviving_holders(row).all(has_failed))?;
+            let Holder { addr, disk } = catalog.holder(catalog.surviving_holders(row).next()?)?;
+            seal.disks.iter().any(|disk| registry.is_up(*disk)).then(|| {
+                format!(
+                    "chunk {} of {} is whole only on a disk that has failed; if that disk is dead, run `tallyfs server \
+                     forget {addr} --disk {disk}`, and the chunk is sealed again from its other replicas",
+                    lease.handle(row.index),
+                    catalog.path_of(lease.file)
+                )
+            })
+        };
+        let sentences = catalog.provisional_seals().filter_map(describe);
+        self.outages.extend(first_few(sentences, "chunks that are whole only on a failed disk"));
     }
 
     /// A token that has reached its own quota harms nobody else, so that is only a notice.

@@ -103,6 +103,7 @@ impl Leader {
         let refusals = [self.check_history(), registry.can_place()].into_iter().filter_map(Result::err);
         alarms.outages.extend(refusals.map(|refusal| refusal.to_string()));
         alarms.add_unreadable_frames(&self.repair.unreadable_frames.lock().list(catalog));
+        alarms.add_seals_on_failed_disks(catalog, registry);
         alarms.add_leases(catalog, registry, |grant| {
             let fenced = self.leases.manager().fenced_at(grant.lease.id);
             grant.stage == Stage::Skipped

@@ -82,6 +82,16 @@ fn a_replica_that_is_not_suspected_is_waited_for_only_briefly() {
 }
 
 #[test]
+fn the_suspects_reply_does_not_begin_the_wait_for_the_others() {
+    let (mut leader, lease) = Leader::fencing(Some(0));
+    assert_eq!(leader.fenced(lease, 0, live(2300)), NOTHING);
+    leader.advance(500);
+    assert_eq!(leader.fenced(lease, 1, live(2000)), NOTHING);
+    leader.advance(100);
+    assert_eq!(leader.transcript(), ["seal at 2000"]);
+}
+
+#[test]
 fn a_fence_that_fails_is_sent_again_with_back_off() {
     let (mut leader, lease) = Leader::fencing(None);
     for delay in [5, 10, 20, 40, 80, 160, 250, 250] {
