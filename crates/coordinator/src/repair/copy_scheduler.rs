@@ -36,6 +36,8 @@ pub struct CopyScheduler {
     copying: FxHashSet<Handle>,
     copies_by_disk: FxHashMap<DiskNumber, u32>,
     retries: FxHashMap<Handle, Retry>,
+    /// For chunks with no good holder, the other disks on which audits have found a part of the chunk.
+    partial_sources: FxHashMap<Handle, Vec<DiskNumber>>,
     /// Why chunks couldn't be copied, with counts: since the last scan, and in the period before it.
     stuck: [BTreeMap<String, u64>; 2],
 }
@@ -82,10 +84,23 @@ impl CopyScheduler {
     pub fn replace_queues(&mut self, queues: Queues) {
         if queues.iter().all(|queue| queue.is_empty()) {
             self.retries.clear();
+            self.partial_sources.clear();
             self.stuck = Default::default();
         }
         self.queues = queues;
         self.stuck = [BTreeMap::new(), std::mem::take(&mut self.stuck[0])];
+    }
+
+    /// Has the chunk's copies also ask a disk that isn't a holder, since it may have the one frame that the holders lack.
+    pub fn add_partial_source(&mut self, handle: Handle, disk: DiskNumber) {
+        if self.partial_sources.len() >= RETRIES_KEPT_MAX {
+            self.partial_sources.clear();
+        }
+        let disks = self.partial_sources.entry(handle).or_default();
+        if !disks.contains(&disk) {
+            disks.push(disk);
+            self.retries.remove(&handle);
+        }
     }
 
     pub fn is_copying(&self, handle: Handle) -> bool {
@@ -179,7 +194,10 @@ impl CopyScheduler {
             return NextAction::Wait;
         }
 
-        let sources = plan::sources(&health);
+        let mut sources = plan::sources(&health);
+        sources.extend(
+            self.partial_sources.get(&handle).into_iter().flatten().filter(|it| !row.holders.contains(**it)),
+        );
         let (from, into) =
             (status_table.status(sources[0]).location, status_table.status(to.target).location);
         let transfer = Transfer { from, to: Some(into), urgent: priority == Priority::LastCopy };
@@ -198,6 +216,7 @@ impl CopyScheduler {
         job.disks().for_each(|disk| *self.copies_by_disk.entry(disk).or_default() -= 1);
         let failures = self.retries.remove(&job.handle).map_or(0, |retry| retry.failures);
         let Err(reason) = outcome else {
+            self.partial_sources.remove(&job.handle);
             // The chunk may need another copy.
             return self.queues[Priority::UnderReplicated as usize].push_back(job.handle);
         };

@@ -154,6 +154,9 @@ async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, item: &Item, r
     // A replica is listed as short or damaged while some of it is in a part of the log that can't be read, and only a
     // request has the disk read that again. So the listing isn't believed if the chunk has no good holder to copy from.
     let has_good_holder = health.holder_liveness()[0] < Liveness::Lost;
+    if !has_good_holder {
+        leader.repair.scheduler.lock().add_partial_source(handle, disk);
+    }
     if has_good_holder && (item.length < row.digest().length || !health.is_improved_by(disk, replaces)) {
         return Resolution::Discard;
     }
