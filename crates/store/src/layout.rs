@@ -11,6 +11,7 @@ pub(crate) const RESERVE: &str = "reserve";
 pub const CHUNKS: &str = "chunks";
 pub const LOG: &str = "log";
 pub const QUARANTINE: &str = "quarantine";
+pub(crate) const DAMAGED: &str = "damaged";
 
 /// Begins the name of a copy that isn't whole yet. It lies among the replicas, so one directory sync admits it.
 pub const INCOMING: &str = "incoming-";

@@ -155,10 +155,10 @@ pub async fn examine_for_seal(
     at_most: u32,
 ) -> Result<ChunkDigest, StoreError> {
     let Some(guard) = disk.lock_closed(handle).await else { return Ok(ChunkDigest::default()) };
-    let (scanned_bytes, earlier) = {
+    let (scanned_bytes, earlier, damage_count) = {
         let mut state = disk.state();
         let (replica, _) = state.locked_replica(handle);
-        (Some(replica.length.min(at_most)), replica.verified)
+        (Some(replica.length.min(at_most)), replica.verified, replica.damage_count)
     };
     if let Some(earlier) =
         earlier.filter(|it| it.scanned_bytes == scanned_bytes && runtime::now() < it.expires)
@@ -167,13 +167,18 @@ pub async fn examine_for_seal(
         return Ok(earlier.digest);
     }
     let scan = scan_for_seal(&disk, &guard, at_most).await;
-    let digest = scan.digest();
+    let (digest, is_unreadable) = (scan.digest(), scan.read_error.is_some());
     let expires = match scan.read_error {
         Some(error @ StoreError::Exhausted(_)) => return Err(error),
         Some(_) => runtime::now() + VERIFIED_LIFETIME,
         None => runtime::now() + SEAL_SCAN_LIFETIME,
     };
-    disk.state().locked_replica(handle).0.verified = Some(Verified { digest, scanned_bytes, expires });
+    let mut state = disk.state();
+    let (replica, _) = state.locked_replica(handle);
+    // Another scan may have found rot in what this one had passed. A failed read of this scan's own is noted too.
+    if replica.damage_count == damage_count || is_unreadable {
+        replica.verified = Some(Verified { digest, scanned_bytes, expires });
+    }
     Ok(digest)
 }
 

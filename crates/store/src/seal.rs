@@ -27,6 +27,7 @@ pub async fn adopt(
         return Ok(false);
     }
     let hidden = reread_log_for(&disk, handle, 0).await.err();
+    let damage_count = disk.state().locked_replica(handle).0.damage_count;
     if !begins_with(&disk, &guard, sealed).await? {
         runtime::cover("a replica didn't match its seal");
         let mut state = disk.state();
@@ -51,6 +52,11 @@ pub async fn adopt(
     disk.change(|state| {
         let (replica, _) = state.locked_replica(handle);
         replica.version = version;
+        if replica.damage_count != damage_count {
+            // A scan takes no lock. What it found meanwhile may have been cut off, so the replica is verified again.
+            state.replicas.note_damage(handle, Damage::Unreadable);
+            return;
+        }
         // This is kept for retries of the request only. Asking again and again doesn't keep an old scan alive.
         let (now, renewed) = (runtime::now(), runtime::now() + VERIFIED_LIFETIME);
         let expires = replica

@@ -17,8 +17,8 @@ use crate::quarantine::{self, Removal};
 use crate::read::{Source, read, read_unless_hidden};
 use crate::state::{Append, Class, Liveness};
 use crate::{
-    Appended, Config, Incoming, OpenError, ReplicaInfo, StoreError, drain, lost_frames, scan, seal, upkeep,
-    write,
+    Appended, Config, Incoming, OpenError, ReplicaInfo, StoreError, damage_list, drain, lost_frames, scan,
+    seal, upkeep, write,
 };
 
 /// The most damaged replicas in one report. The rest wait for a later report, by when these have been repaired.
@@ -38,11 +38,13 @@ impl Store {
     /// Locks `dir`, and formats it as a new disk if it is empty or missing.
     pub async fn open(dir: &Path, config: Config) -> Result<Self, OpenError> {
         let disk = crate::open::open(dir, config).await?;
+        damage_list::load(&disk).await;
         let tasks = [
             Task::spawn(write::create_replica_files(disk.clone())),
             Task::spawn(write::prepare_segments(disk.clone())),
             Task::spawn(write::index_and_remove_segments(disk.clone())),
             Task::spawn(drain::run(disk.clone())),
+            Task::spawn(damage_list::save_changes(disk.clone())),
             Task::spawn(scan::verify_suspects(disk.clone())),
             Task::spawn(upkeep::monitor_health(disk.clone())),
             Task::spawn(upkeep::watch_for_hangs(disk.clone())),
@@ -271,7 +273,7 @@ impl Store {
         self.unless_hung(scan::verify(self.disk.clone(), handle, Class::Scrub)).await
     }
 
-    /// Replicas that this process found damaged, until each is replaced, removed or shown to be sound.
+    /// Replicas that this process or an earlier one found damaged, until each is replaced, removed or shown to be sound.
     pub fn damaged(&self) -> Vec<Handle> {
         self.disk.state().replicas.damaged().collect()
     }

@@ -168,7 +168,8 @@ impl<W> State<W> {
     pub fn is_at_rest(&self) -> bool {
         let has_files = !self.files_to_create.is_empty() || !self.unused_files.is_empty();
         let has_segments = !self.log.has_spare() || self.log.all().nth(1).is_some();
-        let has_damage = self.wants_scrub || self.replicas.damaged().next().is_some();
+        let has_damage =
+            self.wants_scrub || self.replicas.has_unsaved_damage || self.replicas.damaged().next().is_some();
         !(has_files || has_segments || has_damage)
     }
 

@@ -56,6 +56,8 @@ pub struct Replica {
     /// Where a start found bytes to be missing.
     pub gap: Option<u32>,
     pub verified: Option<Verified>,
+    /// How often damage has been noted in this chunk's replica, so that work which began before can tell.
+    pub damage_count: u32,
     /// In order of position. All the other bytes below `length` are in its file.
     extents: Vec<Extent>,
     /// Its last bytes, each piece with its position.
@@ -200,6 +202,8 @@ impl Replica {
 pub struct Replicas {
     table: BTreeMap<Handle, Replica>,
     damaged: BTreeMap<Handle, Damage>,
+    /// A replica has joined or left `damaged` since that list was last saved.
+    pub has_unsaved_damage: bool,
     /// The pieces in all replicas' `recent`, oldest first, each with its size.
     cached: VecDeque<(Handle, usize, Instant)>,
     cached_bytes: usize,
@@ -229,6 +233,7 @@ impl Replicas {
 
     /// Enters a file, in place of any other replica of its chunk.
     pub fn insert(&mut self, name: ReplicaName, length: u32, log: &mut Log) {
+        let damage_count = self.get(name.handle).map_or(0, |old| old.damage_count);
         self.remove(name.handle, log);
         self.entered_count += 1;
         let replica = Replica {
@@ -241,6 +246,7 @@ impl Replicas {
             hidden_end: 0,
             gap: None,
             verified: None,
+            damage_count,
             extents: Vec::new(),
             recent: VecDeque::new(),
         };
@@ -248,7 +254,7 @@ impl Replicas {
     }
 
     pub fn remove(&mut self, handle: Handle, log: &mut Log) {
-        self.damaged.remove(&handle);
+        self.has_unsaved_damage |= self.damaged.remove(&handle).is_some();
         if let Some(replica) = self.table.remove(&handle) {
             replica.extents.into_iter().for_each(|extent| log.release(extent));
             log.note_removed(handle);
@@ -299,7 +305,9 @@ impl Replicas {
     pub fn note_damage(&mut self, handle: Handle, damage: Damage) -> bool {
         let Some(replica) = self.table.get_mut(&handle) else { return false };
         replica.verified = None;
+        replica.damage_count = replica.damage_count.wrapping_add(1);
         let known = self.damaged.get(&handle).copied();
+        self.has_unsaved_damage |= known.is_none();
         self.damaged.insert(handle, known.map_or(damage, |known| known.max(damage)));
         known.is_none()
     }
@@ -308,6 +316,7 @@ impl Replicas {
     pub fn clear_damage(&mut self, handle: Handle, disproved: Damage) {
         if self.damaged.get(&handle).is_some_and(|known| *known <= disproved) {
             self.damaged.remove(&handle);
+            self.has_unsaved_damage = true;
         }
     }
 

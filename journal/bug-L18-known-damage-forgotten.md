@@ -1,0 +1,28 @@
+# L18: Known damage was forgotten at a restart or a seal
+
+## How it showed
+
+In the simulator, a chunk was known to be bad in all three replicas. Ten minutes after its servers restarted, `status` said healthy while readers got an error.
+In a test of the store, a scan found rot while the replica was taking a seal, and the replica was afterwards listed as sound. In both cases a surplus copy could be deleted on the strength of the bad one.
+
+## Cause
+
+The list of damaged replicas was only in the chunkserver's memory. And taking a seal cleared a replica's damage, even if that had been found after the seal's own check.
+
+## Fix
+
+Each damaged replica has an empty file in the disk's `damaged/` directory. A start lists those replicas as damaged before its first heartbeat, and verifies them again.
+A seal clears only the damage that was known before it checked the replica, and a seal's scan isn't reused if another scan found rot while it ran.
+
+## Test
+
+    cargo test -p tallyfs-sim --test hidden_losses stays_an_alarm
+    cargo test -p tallyfs-store --test store rot_that_is_found
+
+## Cost
+
+The disk's format has one more directory. A disk syncs two directories at most once a second while its list is changing, and a start reads its damaged replicas once more. Speed wasn't measured.
+
+## What is left
+
+The list is saved in the background. Damage that is found in the last second before a crash, or while the disk takes no writes, has to be found again by a reader or the scrubber.
