@@ -182,7 +182,8 @@ impl ChunkRecovery {
         let is_damaged = |disk| {
             leader.registry.read().disk_report(disk).is_some_and(|it| it.damaged.contains(&self.handle))
         };
-        self.should_try_merge |= row.holders.iter().any(is_damaged);
+        let surviving: Vec<_> = leader.read(|catalog| catalog.surviving_holders(&row).collect());
+        self.should_try_merge |= surviving.into_iter().any(is_damaged);
         // Holders first, so that a new holder never replaces one that has replied.
         replies.sort_by_key(|(request, _)| !row.holders.contains(request.receipt.disk));
         for (request, has_chunk) in replies {
