@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::future::join_all;
+use protocol::messages::chunkserver_control::LostFrame;
 use sim_runtime::{Machine, Volume};
-use tallyfs_store::{Config, QUARANTINE, SegmentId, Store, StoreError};
+use tallyfs_store::{CHUNKS, Config, QUARANTINE, SegmentId, Store, StoreError};
 
 use crate::format::table;
 use crate::sample::{LEASED, SEALED, Sample, until};
@@ -263,6 +264,38 @@ fn giving_up_on_a_frame_keeps_its_segment_in_quarantine_and_lets_the_seal_go_on(
                 );
             })
             .await;
+        });
+    }
+}
+
+#[test]
+fn a_rotten_frame_is_not_the_end_of_its_replica_and_only_a_marked_one_is_filled() {
+    // In its header, and in its payload. The smaller pieces end within headers.
+    for (within, transfer_bytes) in [(20, 3), (20, 4096), (600, 4096)] {
+        in_a_process(async move |disk: Volume| {
+            let (store, sample) =
+                (open_with(Config { transfer_bytes, ..never_draining() }).await, Sample::small(0));
+            sample.write(&store, 5).await;
+            store.drain().await.unwrap();
+            store.close(sample.handle);
+            let (handle, before, until) =
+                (sample.handle, sample.prefixes[1], Some(sample.prefixes[2].length));
+            let (path, _) = files_in(&disk, CHUNKS).remove(0);
+            assert!(disk.rot(path, before.length as usize + within));
+            let lost = |is_given_up| {
+                Err(StoreError::Lost {
+                    handle,
+                    position: before.length,
+                    frame: LostFrame { until, is_given_up },
+                })
+            };
+            store.fill_hole(handle, before, until).await.unwrap();
+            assert_eq!(store.examine_rest(handle, before, u32::MAX).await, lost(false));
+            store.give_up(handle, before).await.unwrap();
+            assert_eq!(store.examine_rest(handle, before, u32::MAX).await, lost(true));
+            store.fill_hole(handle, before, until).await.unwrap();
+            let (filled, whole) = (store.verify(handle).await.unwrap(), sample.prefixes[5]);
+            assert_eq!((filled.length, filled.records), (whole.length, whole.records - 1));
         });
     }
 }
