@@ -14,6 +14,7 @@ The seal took the dead disk's length, which was the longest, and so named it as 
 
 Only the reply of a replica that isn't the suspect begins the wait. If a chunk's only holder fails all the same, an alarm names the `server forget --disk` command that has the chunk sealed again.
 That command had no effect while the forgotten disk went on listing the replica as damaged, since the leader kept trying to copy from it. Only surviving holders now count there.
+It also had none if the disk was its server's last, since the server registered it again at once. A server whose disks have all failed now waits until one works.
 
 ## Test
 

@@ -94,6 +94,10 @@ pub(crate) async fn run(server: Arc<Server>) -> StartError {
             Ok(chunk_size) => {
                 (has_registered, has_warned) = (true, false);
                 send_while_registered(&server, chunk_size, disk_count).await;
+                // An operator may have forgotten the server's last disk, and registering would undo that.
+                while server.disks.iter().all(|store| store.failure().is_some()) {
+                    runtime::sleep(RETRY_DELAY).await;
+                }
             }
             Err(error) => {
                 if !has_registered && let Err(error) = check_cluster(&server).await {
