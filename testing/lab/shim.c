@@ -92,6 +92,12 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 static char *resolve(int fd, const char *name, char path[PATH_MAX]) {
     char link[32] = "/proc/self/cwd";
     if (!name) name = "";
+    // A chunkserver reaches its files through a descriptor of its directory.
+    if (!strncmp(name, "/proc/self/fd/", 14)) {
+        char *rest;
+        fd = strtol(name + 14, &rest, 10);
+        name = rest + (*rest == '/');
+    }
     if (fd != AT_FDCWD) snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     long length = *name == '/' ? 0 : syscall(SYS_readlinkat, AT_FDCWD, link, path, PATH_MAX - 1);
     if (length < 0) length = 0;

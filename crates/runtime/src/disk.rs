@@ -28,6 +28,25 @@ pub trait Disk {
     fn hard_link(&self, file: &Path, link: &Path) -> Io<()>;
     fn remove(&self, file: &Path) -> Io<()>;
     fn space(&self, path: &Path) -> Io<Space>;
+
+    /// Where no other directory can take this one's place, there is nothing to do.
+    fn hold_dir(&self, _dir: &Path) -> Io<Arc<dyn HeldDir>> {
+        Box::pin(std::future::ready(Ok(Arc::new(Immovable) as Arc<dyn HeldDir>)))
+    }
+}
+
+/// See [`hold_dir`].
+pub trait HeldDir: Send + Sync {
+    /// Whether its path would still lead another process to it.
+    fn is_in_place(&self) -> Io<bool>;
+}
+
+struct Immovable;
+
+impl HeldDir for Immovable {
+    fn is_in_place(&self) -> Io<bool> {
+        Box::pin(std::future::ready(Ok(true)))
+    }
 }
 
 pub trait File: Send + Sync {
@@ -111,6 +130,12 @@ pub async fn create_dir_all(path: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Until the result is dropped, every path that begins with `dir` leads this process into the directory that is there now,
+/// even if that is moved, or another is mounted over it.
+pub fn hold_dir(dir: &Path) -> Io<Arc<dyn HeldDir>> {
+    host::with(|host| host.hold_dir(dir))
 }
 
 pub fn sync_dir(path: &Path) -> Io<()> {

@@ -35,7 +35,7 @@ pub struct Config {
     pub stall_timeout: Duration,
     /// After a stall of this long, or more if its calls have lately been slow, the disk's leases are fenced.
     pub silence_timeout: Duration,
-    /// After a stall of this long, the disk counts as failed. A hard disk may take 7 s to give up on a bad sector.
+    /// After a stall or one sync of this long, the disk counts as failed. A hard disk may take 7 s to give up on a bad sector.
     pub hang_timeout: Duration,
     /// How long to wait for the directory's lock, which a process that was just killed may still hold.
     pub lock_timeout: Duration,

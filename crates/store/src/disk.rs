@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use protocol::Handle;
-use runtime::disk::{self, File};
+use runtime::disk::{self, File, HeldDir};
 use tokio::sync::{Notify, oneshot, watch};
 
 use crate::directory_sync::DirectorySyncs;
@@ -37,6 +37,7 @@ pub struct Disk {
     /// Held while the incomplete segments are read again.
     pub reread_backoff: tokio::sync::Mutex<Backoff>,
     pub log_passes: LogPasses,
+    held: Arc<dyn HeldDir>,
     _lock: Arc<dyn File>,
 }
 
@@ -89,7 +90,13 @@ impl Drop for Pending<'_> {
 }
 
 impl Disk {
-    pub fn new(dir: &Path, config: Config, state: State, lock: Arc<dyn File>) -> Self {
+    pub fn new(
+        dir: &Path,
+        config: Config,
+        state: State,
+        held: Arc<dyn HeldDir>,
+        lock: Arc<dyn File>,
+    ) -> Self {
         Self {
             dir: dir.to_owned(),
             config,
@@ -103,6 +110,7 @@ impl Disk {
             saving_identity: tokio::sync::Mutex::default(),
             reread_backoff: Backoff::new(runtime::now()).into(),
             log_passes: LogPasses::default(),
+            held,
             _lock: lock,
         }
     }
@@ -303,6 +311,12 @@ impl Disk {
             }
         }
         self.describe(error)
+    }
+
+    /// Fails unless the next start would find this directory. Until then, what is written to it is as good as lost.
+    pub async fn check_in_place(&self) -> io::Result<()> {
+        let problem = "its directory has been moved, or a disk has been mounted over it; restart the server";
+        self.held.is_in_place().await?.then_some(()).ok_or_else(|| io::Error::other(problem))
     }
 
     /// Fails unless the identity file is still this disk's. Returns whether both of its copies are sound.

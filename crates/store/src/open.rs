@@ -46,6 +46,8 @@ pub struct Contents {
 pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
     disk::create_dir_all(dir).await.map_err(failed)?;
+    // A disk that is mounted here later has another identity, and none of our writes may reach it.
+    let held = disk::hold_dir(dir).await.map_err(failed)?;
     check_is_formatted_or_empty(dir, &disk::list(dir).await.map_err(failed)?)?;
     let lock = lock(dir, config.lock_timeout).await.map_err(|error| match error.kind() {
         io::ErrorKind::WouldBlock => OpenError::Locked(dir.to_owned()),
@@ -78,7 +80,7 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     log.segment_bytes = config.segment_bytes_on(space);
     let mut state = State::new(identity, replicas, log, space, &config, runtime::now());
     state.wants_scrub = has_rot;
-    let disk = Arc::new(Disk::new(dir, config, state, lock));
+    let disk = Arc::new(Disk::new(dir, config, state, held, lock));
     for path in leftovers {
         remove_leftover(&path).await;
     }
@@ -90,6 +92,9 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     }
     if !has(RESERVE) {
         let _ = disk.write(upkeep::fill_reserve(&disk)).await;
+    } else if space.free_bytes < disk.config.reserve_bytes {
+        // The last process may have left only a part of the reserve, on a disk that is still full.
+        let _ = upkeep::resize_reserve(&disk).await.map_err(|error| disk.write_failed(&error));
     }
     for (segment, offset, bytes) in torn {
         quarantine::keep_torn_groups(&disk, segment, offset, bytes).await;
@@ -210,6 +215,8 @@ impl Contents {
             for (handle, extent) in recovered.extents {
                 if let Some(replica) = self.replicas.get_mut(handle) {
                     replica.recover(extent, &mut self.log);
+                } else {
+                    self.log.get_mut(id.number).removed_bytes += u64::from(extent.length);
                 }
             }
             for (handle, extent) in recovered.unverifiable {

@@ -323,7 +323,7 @@ impl Store {
     }
 
     /// Whether it has been stalled for [`Config::silence_timeout`], and for longer than its recent calls would explain,
-    /// or has had one sync pending for [`Config::hang_timeout`].
+    /// or is hung.
     pub fn is_silent(&self) -> bool {
         *self.disk.liveness.borrow() >= Liveness::Silent
     }

@@ -15,6 +15,7 @@ use crate::state::{Access, Liveness, TICK_INTERVAL};
 use crate::{StoreError, quarantine};
 
 const IDLE_CHECK_FACTOR: u32 = 5;
+const IDENTITY_ROOM_BYTES: [u64; 4] = [16 << 10, 32 << 10, 64 << 10, u64::MAX];
 const PING_INTERVAL: Duration = Duration::from_secs(3);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -102,6 +103,7 @@ fn needs_probe(disk: &Disk) -> bool {
 
 async fn check(disk: &Disk) -> io::Result<()> {
     // Files that are open go on taking writes after their directory is gone. This is what notices.
+    disk.check_in_place().await?;
     let space = disk::space(&disk.dir.join(CHUNKS)).await?;
     disk.change(|state| {
         state.space = space;
@@ -115,9 +117,11 @@ async fn check(disk: &Disk) -> io::Result<()> {
         return resize_reserve(disk).await;
     }
     let resume_bytes = disk.config.resume_free_bytes.min(space.total_bytes / 50);
-    if space.free_bytes < resume_bytes.max(2 * reserve_bytes(disk)) && disk.state().is_full() {
-        release_reserve(disk).await;
-        return Ok(());
+    if disk.state().is_full() {
+        let kept_bytes = keep_reserve_for_a_drain(disk).await;
+        if space.free_bytes + kept_bytes < resume_bytes.max(2 * reserve_bytes(disk)) {
+            return Ok(());
+        }
     }
     disk.watch(Access::Write, probe(disk)).await?;
     if *disk.liveness.borrow() != Liveness::Hung {
@@ -158,14 +162,16 @@ pub async fn change_identity(
     if new != old {
         let saver = disk.clone();
         let saving = runtime::on_disk_thread(async move {
-            match new.save(&saver.dir).await {
-                Err(error) if is_out_of_space(&error) => {
-                    saver.write_failed(&error);
-                    release_reserve(&saver).await;
-                    new.save(&saver.dir).await
-                }
-                saved => saved,
+            saver.check_in_place().await?;
+            let mut saved = new.save(&saver.dir).await;
+            // The drain needs the reserve, so it goes whole only if a few small parts of it weren't enough.
+            for bytes in IDENTITY_ROOM_BYTES {
+                let Some(error) = saved.as_ref().err().filter(|error| is_out_of_space(error)) else { break };
+                saver.write_failed(error);
+                shrink_reserve(&saver, bytes).await;
+                saved = new.save(&saver.dir).await;
             }
+            saved
         });
         disk.write(saving).await?;
         disk.state().identity = new;
@@ -179,10 +185,32 @@ fn written_reserve_bytes(disk: &Disk) -> u64 {
 }
 
 /// Freeing a segment takes as much room as it has live bytes.
-fn reserve_bytes(disk: &Disk) -> u64 {
-    let written_bytes = written_reserve_bytes(disk);
+fn drain_reserve_bytes(disk: &Disk) -> u64 {
     let log = &disk.state().log;
-    log.all().map(|segment| segment.live_bytes).sum::<u64>().min(log.segment_bytes).max(written_bytes)
+    log.all().map(|segment| segment.live_bytes).sum::<u64>().min(log.segment_bytes)
+}
+
+fn reserve_bytes(disk: &Disk) -> u64 {
+    written_reserve_bytes(disk) + drain_reserve_bytes(disk)
+}
+
+/// A full disk gives up its reserve, but keeps the drain's part until a drain would free something. Another program would
+/// take that room meanwhile, and no deletion could then free a segment. Returns how much is kept.
+async fn keep_reserve_for_a_drain(disk: &Disk) -> u64 {
+    let (wanted_bytes, spare_bytes) = (drain_reserve_bytes(disk), written_reserve_bytes(disk));
+    let is_wanted_now = disk.state().log.has_space_to_free(wanted_bytes, runtime::now());
+    let keeping = async {
+        let file = disk::open(&disk.dir.join(RESERVE), Mode::Create).await?;
+        let length = file.length().await?;
+        let kept_bytes = wanted_bytes.min(length + disk.state().space.free_bytes.saturating_sub(spare_bytes));
+        if kept_bytes < length { file.set_length(kept_bytes) } else { file.allocate(kept_bytes) }.await?;
+        io::Result::Ok(kept_bytes)
+    };
+    if !is_wanted_now && let Ok(kept_bytes) = keeping.await {
+        return kept_bytes;
+    }
+    release_reserve(disk).await;
+    0
 }
 
 pub async fn fill_reserve(disk: &Disk) -> io::Result<()> {
@@ -197,7 +225,7 @@ pub async fn fill_reserve(disk: &Disk) -> io::Result<()> {
     disk::sync_dir(&disk.dir).await
 }
 
-async fn resize_reserve(disk: &Disk) -> io::Result<()> {
+pub async fn resize_reserve(disk: &Disk) -> io::Result<()> {
     let (file, wanted_bytes) =
         (disk::open(&disk.dir.join(RESERVE), Mode::Create).await?, reserve_bytes(disk));
     let length = file.length().await?;
@@ -211,6 +239,17 @@ async fn resize_reserve(disk: &Disk) -> io::Result<()> {
         };
     }
     Ok(())
+}
+
+async fn shrink_reserve(disk: &Disk, bytes: u64) {
+    let shrinking = async {
+        let file = disk::open(&disk.dir.join(RESERVE), Mode::Update).await?;
+        let length = file.length().await?.checked_sub(bytes).ok_or(io::ErrorKind::StorageFull)?;
+        file.set_length(length).await
+    };
+    if shrinking.await.is_err() {
+        release_reserve(disk).await;
+    }
 }
 
 /// Makes room for renames, the identity file or a drain. No new data is let into it while the disk is full.

@@ -109,7 +109,11 @@ pub async fn prepare_segments(disk: Arc<Disk>) {
         let number = disk.until_work(poll).await;
         match prepare_segment(&disk, SegmentId { number, salt: runtime::random() }).await {
             Ok(()) => submit(&disk),
-            Err(_) => runtime::sleep(disk.config.check_interval).await,
+            Err(error) => {
+                // With no call pending, the disk would seem neither failed nor silent, and its leases would stay.
+                disk.step(|state| state.abort_unless_there_is_a_head(&error));
+                runtime::sleep(disk.config.check_interval).await;
+            }
         }
     }
 }

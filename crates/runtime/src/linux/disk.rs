@@ -14,8 +14,9 @@ use futures::future::BoxFuture;
 use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::retry_on_intr;
 
+use super::held_dirs::{Held, through};
 use super::{Linux, direct};
-use crate::disk::{Disk, Entry, File, Io, Mode, Space};
+use crate::disk::{Disk, Entry, File, HeldDir, Io, Mode, Space};
 
 /// Tells this machine from others, whose devices have the same numbers.
 static BOOT: LazyLock<u64> = LazyLock::new(|| {
@@ -47,7 +48,7 @@ fn at_path<T: Send + 'static>(
     call: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
 ) -> Io<T> {
     let path = path.to_owned();
-    blocking(move || call(&path))
+    blocking(move || through(&path, call))
 }
 
 impl Disk for Linux {
@@ -90,12 +91,12 @@ impl Disk for Linux {
 
     fn rename(&self, from: &Path, to: &Path) -> Io<()> {
         let to = to.to_owned();
-        at_path(from, |from| fs::rename(from, to))
+        at_path(from, move |from| through(&to, |to| fs::rename(from, to)))
     }
 
     fn hard_link(&self, file: &Path, link: &Path) -> Io<()> {
         let link = link.to_owned();
-        at_path(file, |file| fs::hard_link(file, link))
+        at_path(file, move |file| through(&link, |link| fs::hard_link(file, link)))
     }
 
     fn remove(&self, file: &Path) -> Io<()> {
@@ -111,6 +112,18 @@ impl Disk for Linux {
                 free_bytes: stats.f_bavail * stats.f_frsize,
             })
         })
+    }
+
+    fn hold_dir(&self, dir: &Path) -> Io<Arc<dyn HeldDir>> {
+        let dir = dir.to_owned();
+        blocking(move || Ok(Arc::new(Held::open(&dir)?) as Arc<dyn HeldDir>))
+    }
+}
+
+impl HeldDir for Arc<Held> {
+    fn is_in_place(&self) -> Io<bool> {
+        let held = self.clone();
+        blocking(move || Held::is_in_place(&held))
     }
 }
 

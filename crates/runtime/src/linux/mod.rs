@@ -4,6 +4,7 @@
 
 mod direct;
 mod disk;
+mod held_dirs;
 mod net;
 
 use std::pin::pin;

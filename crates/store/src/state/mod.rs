@@ -274,6 +274,13 @@ impl<W> State<W> {
         }
     }
 
+    /// No new segment can be opened, so appends fail unless they have one to go to.
+    pub fn abort_unless_there_is_a_head(&mut self, error: &StoreError) {
+        if !self.log.has_head() {
+            self.abort_pending(error, |_| true);
+        }
+    }
+
     /// The next commit group, if one should be written now. This is the one place where appends are batched and ordered.
     pub fn poll_write(&mut self, now: Instant) -> Option<(GroupId, u64, GroupWrite)> {
         let limit_bytes = self.queue.group_limit(self.appends.waiting_bytes(), now)?;

@@ -256,7 +256,10 @@ impl Replicas {
     pub fn remove(&mut self, handle: Handle, log: &mut Log) {
         self.has_unsaved_damage |= self.damaged.remove(&handle).is_some();
         if let Some(replica) = self.table.remove(&handle) {
-            replica.extents.into_iter().for_each(|extent| log.release(extent));
+            for extent in replica.extents {
+                log.release(extent);
+                log.get_mut(extent.segment).removed_bytes += u64::from(extent.length);
+            }
             log.note_removed(handle);
         }
     }

@@ -19,6 +19,8 @@ use crate::span::PinnedSegment;
 
 /// A commit group this short shows that the disk has time to spare.
 const SHORT_GROUP_BYTES: usize = 16 << 10;
+/// A full disk waits this long before it spends its reserve on freeing padding. Whatever filled it may still be writing.
+const PADDING_DRAIN_DELAY: Duration = Duration::from_secs(30);
 static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +42,8 @@ pub struct Segment {
     written_bytes: u64,
     pub live_bytes: u64,
     pub live_extents: usize,
+    /// How many of its bytes belong to replicas that have been removed.
+    pub removed_bytes: u64,
     /// Where in its chunk each replica's extents in this segment begin, whether or not they are still live.
     pub runs: Vec<(Handle, u32)>,
     pub closed: Instant,
@@ -59,6 +63,7 @@ impl Segment {
             written_bytes: 0,
             live_bytes: 0,
             live_extents: 0,
+            removed_bytes: 0,
             runs: Vec::new(),
             closed: now,
             has_read_error: false,
@@ -158,6 +163,10 @@ impl Log {
     pub fn take_number(&mut self) -> u32 {
         self.last_number = self.last_number.wrapping_add(1);
         self.last_number
+    }
+
+    pub fn has_head(&self) -> bool {
+        self.head.is_some()
     }
 
     pub fn has_spare(&self) -> bool {
@@ -324,6 +333,17 @@ impl Log {
     pub fn take_for_removal(&mut self) -> Option<Segment> {
         let number = self.all().find(|segment| segment.is_dead())?.id.number;
         self.segments.remove(&number)
+    }
+
+    /// Whether a drain would free at least `wanted_bytes` of removed replicas, or else an eighth of a log that has
+    /// taken no append for a while.
+    pub fn has_space_to_free(&self, wanted_bytes: u64, now: Instant) -> bool {
+        let sum = |bytes_of: fn(&Segment) -> u64| {
+            self.all().filter(|it| it.live_extents > 0).map(bytes_of).sum::<u64>()
+        };
+        sum(|it| it.removed_bytes) >= wanted_bytes
+            || now - self.last_group >= PADDING_DRAIN_DELAY
+                && sum(|it| it.live_bytes) < sum(|it| it.bytes) / 8 * 7
     }
 
     /// Whether the log is idle and has segments to drain, none of which would fit.

@@ -3,6 +3,7 @@
 //! A slow or overloaded disk finishes some call now and then, so the sign of a hung one is that calls are pending and
 //! none finishes. A read that returns says nothing for the writes, since the page cache answers reads while the drive
 //! answers nothing. A write that returns does speak for the reads, which may be waiting behind it.
+//! One call can also be lost while the others go on, so the oldest of each kind is timed by itself.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,6 +13,8 @@ use runtime::{FailureDetector, Instant};
 use crate::Config;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// One read may take this many times as long as one sync, since it may meet several bad sectors.
+const READ_TIMEOUT_FACTOR: u32 = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Liveness {
@@ -19,10 +22,9 @@ pub enum Liveness {
     Answering,
     /// It may only be slow, so new leases and copies avoid it, and that is all.
     Stalled,
-    /// It has been stalled for longer than its recent calls would explain, or has finished other syncs and never one,
-    /// so its leases are fenced.
+    /// It has been stalled for longer than its recent calls would explain, so its leases are fenced.
     Silent,
-    /// It stays so until every call that is pending has returned.
+    /// It has finished no call for a long time, or has lost one. It stays so until every call that is pending has returned.
     Hung,
 }
 
@@ -38,20 +40,26 @@ struct Calls {
     pending: BTreeSet<u64>,
     finished_count: u64,
     detector: FailureDetector,
+    /// Only the end of the oldest call counts as a reply to this one.
+    oldest: FailureDetector,
 }
 
 pub struct Watchdog {
     /// One for each kind of [`Access`].
     calls: [Calls; 2],
     begun_count: u64,
-    oldest_write: FailureDetector,
 }
 
 impl Watchdog {
     pub fn new(config: &Config) -> Self {
         let detector = || FailureDetector::new(config.silence_timeout, TICK_INTERVAL);
-        let calls = || Calls { pending: BTreeSet::new(), finished_count: 0, detector: detector() };
-        Self { calls: [calls(), calls()], begun_count: 0, oldest_write: detector() }
+        let calls = || Calls {
+            pending: BTreeSet::new(),
+            finished_count: 0,
+            detector: detector(),
+            oldest: detector(),
+        };
+        Self { calls: [calls(), calls()], begun_count: 0 }
     }
 
     pub fn begin(&mut self, access: Access) -> u64 {
@@ -77,19 +85,20 @@ impl Watchdog {
             .calls
             .each_mut()
             .map(|calls| calls.detector.tick(calls.finished_count, !calls.pending.is_empty(), now).is_some());
+        for calls in &mut self.calls {
+            let oldest = calls.pending.first().copied();
+            calls.oldest.tick(oldest.unwrap_or(u64::MAX), oldest.is_some(), now);
+        }
         let [reads, writes] = &self.calls;
         let silence = reads.detector.silence().max(writes.detector.silence());
-        // One sync can be lost while the others go on. Only the end of the oldest counts as a reply here.
-        let oldest = writes.pending.first().copied();
-        self.oldest_write.tick(oldest.unwrap_or(u64::MAX), oldest.is_some(), now);
+        let has_lost_a_call = writes.oldest.silence() >= config.hang_timeout
+            || reads.oldest.silence() >= READ_TIMEOUT_FACTOR * config.hang_timeout;
         // Reads may be waiting behind a pending write, and only the writes' timeout has learnt how long a sync takes.
-        let are_reads_excused = oldest.is_some() && before < Liveness::Silent;
-        let is_silent = are_writes_overdue
-            || (are_reads_overdue && !are_reads_excused)
-            || self.oldest_write.silence() >= config.hang_timeout;
+        let are_reads_excused = !writes.pending.is_empty() && before < Liveness::Silent;
+        let is_silent = are_writes_overdue || (are_reads_overdue && !are_reads_excused);
         match before {
             Liveness::Hung if !self.is_idle() => Liveness::Hung,
-            _ if silence >= config.hang_timeout => Liveness::Hung,
+            _ if silence >= config.hang_timeout || has_lost_a_call => Liveness::Hung,
             _ if is_silent => Liveness::Silent,
             _ if silence >= config.stall_timeout => Liveness::Stalled,
             _ => Liveness::Answering,

@@ -1,5 +1,6 @@
 //! Opening real directories, good and bad.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
@@ -216,6 +217,35 @@ async fn a_vanished_directory_fails_the_disk_until_it_returns() {
     fs::rename(&away, &here).unwrap();
     until("the disk recovered", || store.report().health == DiskHealth::Healthy).await;
     Sample::small(1).write(&store, 5).await;
+}
+
+/// A rename stands in for the mount. No check of the store's health runs before the writes do.
+#[tokio::test]
+async fn a_disk_that_is_mounted_beneath_an_open_store_is_never_written_to() {
+    let above = tempdir().unwrap();
+    let [here, late, covered] = ["here", "late", "covered"].map(|name| above.path().join(name));
+    let files_in = |dir: &Path| {
+        let entries = ["", "chunks", "log", "quarantine"].map(|name| fs::read_dir(dir.join(name)).unwrap());
+        let files = entries.into_iter().flatten().map(|entry| entry.unwrap());
+        BTreeMap::from_iter(files.map(|file| (file.file_name(), fs::read(file.path()).ok())))
+    };
+    for name in ["chunks", "log", "quarantine"] {
+        fs::create_dir_all(late.join(name)).unwrap();
+    }
+    fs::write(late.join("identity"), "another disk's").unwrap();
+    let before = files_in(&late);
+
+    let config = Config { check_interval: Duration::from_secs(3600), segment_bytes: 1, ..fast_config() };
+    let (store, sample) = (TestStore::open(&here, config).await.unwrap(), Sample::small(0));
+    fs::rename(&here, &covered).unwrap();
+    fs::rename(&late, &here).unwrap();
+    sample.append_each(&store).await;
+    assert_eq!(store.adopt(sample.handle, SEALED, sample.prefixes[4]).await, Ok(true));
+    store.drain().await.unwrap();
+    let refusal = store.save_log_position(log_position(1)).await.unwrap_err().to_string();
+    assert!(refusal.contains("mounted over it; restart the server"), "{refusal}");
+    assert_eq!(store.report().health, DiskHealth::Failed);
+    assert_eq!(files_in(&here), before);
 }
 
 #[tokio::test]

@@ -1,0 +1,27 @@
+# L8: A disk that was mounted beneath a running server had its identity overwritten
+
+## How it showed
+
+After a power cut, three servers started before their disks were mounted, and formatted the empty mount points. The disks were then mounted, and the servers restarted. All three refused to start, and none of 2,000 acknowledged records could be read.
+
+## Cause
+
+The store named every file by its path. So its next identity file, segment or replica went to the disk that had just been mounted.
+
+## Fix
+
+A store holds its directory open, and the runtime resolves each path beneath it through that descriptor. No write can reach another directory, whenever the mount happens.
+The store also checks that the path still leads to its directory, at each check of its health and before it saves its identity, which each new lease makes it do. If not, the disk fails, with a message that says to restart the server.
+
+## Test
+
+    cargo test --workspace --test store mounted_beneath
+    pytest testing/interop/test_replaced_directories.py
+
+## Cost
+
+A chunkserver needs `/proc`, and says so if it is missing. Each call that takes a path follows one more link, which was not measured.
+
+## What is left
+
+A server can't tell an empty mount point from a new disk. What it stores there before the mount stays beneath the mount point, and counts as a lost disk after the restart. `deploy/chunkserver.toml` says how to prevent that.
