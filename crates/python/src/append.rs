@@ -1,6 +1,7 @@
 //! The Python `Appender` and `Ack`.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, ready};
 
@@ -20,11 +21,10 @@ pub struct Appender {
     path: String,
     file: FileId,
     options: AppendOptions,
-    /// `None` once closed.
-    writer: Mutex<Option<Writer>>,
+    /// It outlives `close`, so that every later flush gives the true outcome.
+    writer: Mutex<ProcessLocal<Arc<client::Appender>>>,
+    is_closed: AtomicBool,
 }
-
-type Writer = ProcessLocal<Arc<client::Appender>>;
 
 impl Appender {
     pub fn open(
@@ -36,25 +36,32 @@ impl Appender {
         let writer =
             session.get().run(py, async |client| client.appender_with(&path, options.clone()).await)?;
         let file = writer.file();
-        let writer = Mutex::new(Some(ProcessLocal::new(ProcessRuntime::current(py)?, Arc::new(writer))));
-        Ok(Self { session, path, file, options: AppendOptions { create: false, ..options }, writer })
+        let writer = Mutex::new(ProcessLocal::new(ProcessRuntime::current(py)?, Arc::new(writer)));
+        let options = AppendOptions { create: false, ..options };
+        Ok(Self { session, path, file, options, writer, is_closed: AtomicBool::new(false) })
     }
 
     /// This process's writer, if it has one.
     fn existing(&self) -> Option<(ProcessRuntime, Arc<client::Appender>)> {
         let writer = lock(&self.writer);
-        writer.as_ref().and_then(|writer| Some((writer.runtime, writer.get()?.clone())))
+        Some((writer.runtime, writer.get()?.clone()))
+    }
+
+    fn check_open(&self) -> PyResult<()> {
+        if self.is_closed.load(SeqCst) {
+            Err(PyValueError::new_err("the appender is closed"))
+        } else {
+            Ok(())
+        }
     }
 
     /// This process's writer, which is opened anew in a forked child. A child that went on with its parent's writer
     /// would reuse its sequence numbers (S8).
     fn writer(&self, py: Python<'_>) -> PyResult<(ProcessRuntime, Arc<client::Appender>)> {
         loop {
+            self.check_open()?;
             if let Some(existing) = self.existing() {
                 return Ok(existing);
-            }
-            if lock(&self.writer).is_none() {
-                return Err(PyValueError::new_err("the appender is closed"));
             }
             let (path, options) = (&self.path, self.options.clone());
             let fresh =
@@ -64,8 +71,9 @@ impl Appender {
             }
             let fresh = ProcessLocal::new(ProcessRuntime::current(py)?, Arc::new(fresh));
             // Another thread may have got there first.
-            if let Some(inherited) = lock(&self.writer).as_mut().filter(|writer| writer.get().is_none()) {
-                *inherited = fresh;
+            let mut writer = lock(&self.writer);
+            if writer.get().is_none() {
+                *writer = fresh;
             }
         }
     }
@@ -77,11 +85,16 @@ impl Appender {
     fn append(&self, py: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<Ack> {
         let data = payload(data)?;
         let (runtime, writer) = self.writer(py)?;
-        let ack = runtime.wait(py, writer.append(data))?.map_err(raise)?;
+        let mut queueing = pin!(writer.append(data));
+        // Another thread may close the appender while this one waits for room, and its flush wouldn't cover this record.
+        let ack = runtime.poll_until(py, None, |context| match self.check_open() {
+            Ok(()) => queueing.as_mut().poll(context).map_err(raise),
+            Err(closed) => Poll::Ready(Err(closed)),
+        })??;
         Ok(Ack(ProcessLocal::new(runtime, Mutex::new(AckState::Waiting(ack)))))
     }
 
-    /// Waits for every record queued so far, and raises if any since the last flush has failed.
+    /// Waits for every record queued so far, and raises if any of them has failed, however long ago.
     fn flush(&self, py: Python<'_>) -> PyResult<()> {
         let Some((runtime, writer)) = self.existing() else { return Ok(()) };
         runtime.wait(py, writer.flush())?.map_err(raise_outcome)
@@ -89,11 +102,8 @@ impl Appender {
 
     /// Takes no more records, and flushes.
     fn close(&self, py: Python<'_>) -> PyResult<()> {
-        let closed = lock(&self.writer).take();
-        let Some((local, writer)) = closed.as_ref().and_then(|local| Some((local, local.get()?))) else {
-            return Ok(());
-        };
-        local.runtime.wait(py, writer.flush())?.map_err(raise_outcome)
+        self.is_closed.store(true, SeqCst);
+        self.flush(py)
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {
@@ -110,7 +120,8 @@ impl Appender {
         _trace: Py<PyAny>,
     ) -> PyResult<()> {
         if error.is_instance_of::<PyKeyboardInterrupt>() {
-            lock(&self.writer).take();
+            self.is_closed.store(true, SeqCst);
+            return Ok(());
         }
         self.close(py)
     }

@@ -55,7 +55,8 @@ pub struct PendingAcks {
     completed: u64,
     /// Waiting flushes, each with the number of records that must be completed first.
     flushes: VecDeque<(u64, oneshot::Sender<Result<(), AppendError>>)>,
-    /// The worst failure that no flush has reported yet. `Unknown` is worse than `Refused`.
+    /// The worst failure so far. `Unknown` is worse than `Refused`. It is never cleared, since the flush that reported it
+    /// may have been cancelled, or have been another task's.
     failure: Option<AppendError>,
 }
 
@@ -99,13 +100,8 @@ impl PendingAcks {
     }
 
     fn finish_flushes(&mut self) {
-        let mut reported = false;
         while let Some((_, done)) = self.flushes.pop_front_if(|(records, _)| *records <= self.completed) {
-            reported |= done.send(self.failure.clone().map_or(Ok(()), Err)).is_ok();
-        }
-        // A flush that is already waiting covers the failed record too.
-        if reported && self.flushes.is_empty() {
-            self.failure = None;
+            let _ = done.send(self.failure.clone().map_or(Ok(()), Err));
         }
     }
 }

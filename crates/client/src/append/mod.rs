@@ -133,8 +133,8 @@ impl Appender {
     ///
     /// # Errors
     ///
-    /// Fails if any record since the last flush did, and with [`AppendError::Unknown`] if any of those may be in the
-    /// file.
+    /// Fails if any of this appender's records has, and with [`AppendError::Unknown`] if any of those may be in the
+    /// file. So once a flush has failed, every later one does, and only an [`Ack`] tells of a later record.
     pub async fn flush(&self) -> Result<(), AppendError> {
         let Some(flushed) = self.sender.flush(self.sent_writer) else { return Ok(()) };
         flushed.await.unwrap_or_else(|_| Err(acks::stopped()))
