@@ -64,6 +64,7 @@ pub async fn handle(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Failure> {
+    let options = batch::check_length_is_known(&headers).and(options);
     let (options, label) = match options.and_then(|Parameters(it)| Ok((it, Label::of(&headers)?))) {
         Ok(asked) => asked,
         Err(failure) => return Err(refuse_unread(failure, &headers, body, deadline).await),
@@ -72,7 +73,7 @@ pub async fn handle(
     batch.claim.grow(batch.records.len().min(WINDOW_RECORDS) * OUTSTANDING_RECORD_BYTES)?;
     let shipper = Shipper::new(label.as_ref(), connection.peer);
     let opening = shared.sessions.appender(&session, &path, options.create.unwrap_or(true), shipper);
-    let appender = deadline.run("asking the coordinators for the file", opening).await?;
+    let (appender, lost_through) = deadline.run("asking the coordinators for the file", opening).await?;
     let limit = appender.max_record_bytes();
     check_sizes(&batch.records, limit, options.oversized)?;
 
@@ -84,7 +85,7 @@ pub async fn handle(
         let numbered = label.filter(|label| label.sequence.is_some());
         let outcome = numbered
             .as_ref()
-            .map(|label| shared.dedup.outcome(session.owner, appender.file(), label, &records));
+            .map(|label| shared.dedup.outcome(session.owner, appender.file(), lost_through, label, &records));
         let (outcome, mut is_repeat) = (outcome.unwrap_or_default(), true);
         let attempt = || {
             is_repeat = false;
@@ -195,8 +196,10 @@ fn overdue(appender: &Appender, deadline: Deadline) -> Failure {
     deadline.missed(format_args!("appending: {}", appender.timeout_cause()))
 }
 
-fn partly_appended(Failure { status, message }: Failure) -> Failure {
-    Failure::new(status, format!("some of the batch may not be in the file: {message}"))
+/// Whatever the cause, this is a 503, since a 4xx would say that nothing was appended. If the cause lasts, the retry is
+/// refused before it appends anything.
+fn partly_appended(Failure { message, .. }: Failure) -> Failure {
+    Failure::unavailable(format!("some of the batch may not be in the file: {message}"))
 }
 
 fn reply(offsets: &Offsets, skipped: Skipped, limit: usize, is_repeat: bool, claims: [Claim; 2]) -> Response {

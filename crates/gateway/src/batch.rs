@@ -137,13 +137,37 @@ fn framing(headers: &HeaderMap) -> Framing {
     }
 }
 
-fn is_gzipped(headers: &HeaderMap) -> Result<bool, Failure> {
-    match headers.get(header::CONTENT_ENCODING).map(|value| value.as_bytes().to_ascii_lowercase()).as_deref()
-    {
-        None | Some(b"" | b"identity") => Ok(false),
-        Some(b"gzip" | b"x-gzip") => Ok(true),
-        Some(_) => Err(Failure::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "the only Content-Encoding is gzip")),
+/// The HTTP server takes a request without a length for an empty one, and undoes no transfer coding but `chunked`.
+pub fn check_length_is_known(headers: &HeaderMap) -> Result<(), Failure> {
+    match codings(headers, header::TRANSFER_ENCODING).as_slice() {
+        [] if headers.contains_key(header::CONTENT_LENGTH) => Ok(()),
+        [] => Err(Failure::new(StatusCode::LENGTH_REQUIRED, "send Content-Length, or a chunked body")),
+        [only] if only == b"chunked" => Ok(()),
+        _ => Err(Failure::new(
+            StatusCode::NOT_IMPLEMENTED,
+            "the only Transfer-Encoding is chunked; send gzip as a Content-Encoding",
+        )),
     }
+}
+
+fn is_gzipped(headers: &HeaderMap) -> Result<bool, Failure> {
+    let mut codings = codings(headers, header::CONTENT_ENCODING);
+    codings.retain(|coding| coding != b"identity");
+    match codings.as_slice() {
+        [] => Ok(false),
+        [only] if only == b"gzip" || only == b"x-gzip" => Ok(true),
+        _ => Err(Failure::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "the only Content-Encoding is gzip")),
+    }
+}
+
+/// A header's list of codings, which may be spread over several lines.
+fn codings(headers: &HeaderMap, name: header::HeaderName) -> Vec<Vec<u8>> {
+    let listed =
+        headers.get_all(name).into_iter().flat_map(|value| value.as_bytes().split(|byte| *byte == b','));
+    listed
+        .map(|coding| coding.trim_ascii().to_ascii_lowercase())
+        .filter(|coding| !coding.is_empty())
+        .collect()
 }
 
 fn decompress(sent: &[u8], claim: &mut Claim, limit: usize) -> Result<Vec<u8>, Failure> {

@@ -1,7 +1,7 @@
 //! Recognising a batch that a shipper sends again.
 //!
 //! A repeat is answered with the first attempt's offsets only if that attempt was acknowledged in full, and had the
-//! same records for the same file. In every other case it is appended again, as under S9. A producer's numbers
+//! same records for the same file, and no loss of history can have dropped them since. In every other case it is appended again, as under S9. A producer's numbers
 //! never become a writer's: nothing stops a shipper from reusing them, and readers would drop what it sent (S8).
 
 use std::collections::VecDeque;
@@ -13,6 +13,7 @@ use axum::http::{HeaderMap, HeaderValue};
 use bytes::Bytes;
 use client::FileId;
 use parking_lot::Mutex;
+use protocol::Version;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
@@ -99,10 +100,12 @@ impl DedupCache {
         &self,
         owner: Owner,
         file: FileId,
+        lost_through: Version,
         label: &Label,
         records: &[Bytes],
     ) -> Arc<OnceCell<Offsets>> {
-        let digest = self.keys.each_ref().map(|key| key.hash_one((owner, file, label, records)));
+        let digest =
+            self.keys.each_ref().map(|key| key.hash_one((owner, file, lost_through, label, records)));
         let (now, mut memory) = (runtime::now(), self.memory.lock());
         while memory.next_expiry(owner).is_some_and(|expiry| expiry <= now) {
             memory.forget_oldest(owner);
@@ -137,6 +140,7 @@ mod tests {
             dedup.outcome(
                 Some(Fingerprint::of(&[token])),
                 FileId(1),
+                Version(0),
                 &Label { producer: vec![1], sequence: Some(sequence) },
                 &[],
             )

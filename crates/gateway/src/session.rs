@@ -8,7 +8,8 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use client::{AppendOptions, Appender, Client, Error};
 use parking_lot::Mutex;
-use protocol::{Addr, FilePath, Fingerprint, Token, TokenId};
+use protocol::messages::namespace::Opened;
+use protocol::{Addr, FilePath, Fingerprint, Token, TokenId, Version};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
@@ -112,21 +113,21 @@ impl Sessions {
     }
 
     /// The appender that a shipper's batches for a file go through. It looks the name up every time, so that a request made
-    /// after a rename or removal never reaches the old file.
+    /// after a rename or removal never reaches the old file. It also gives the file's [`Opened::lost_through`].
     pub async fn appender(
         &self,
         Session { client, owner, .. }: &Session,
         path: &FilePath,
         create: bool,
         shipper: Shipper,
-    ) -> Result<Arc<Appender>, Error> {
+    ) -> Result<(Arc<Appender>, Version), Error> {
         // One that has closed on finding the file removed is of no use now that the file is back.
         let is_open = |appender: &Arc<Appender>| !appender.is_closed();
         let index = shipper.writer_index();
-        let file = client.open(path.as_str(), create).await?.file;
+        let Opened { file, lost_through, .. } = client.open(path.as_str(), create).await?;
         let kept = self.writers.lock().entry(*owner, file, runtime::now())[index].clone();
         if let Some(appender) = kept.filter(is_open) {
-            return Ok(appender);
+            return Ok((appender, lost_through));
         }
         let give_up_after = client.config().timeout;
         let options = AppendOptions { create, give_up_after, ..AppendOptions::default() };
@@ -135,7 +136,7 @@ impl Sessions {
         let slot = &mut writers.entry(*owner, new.file(), runtime::now())[index];
         // Another request may have filled the slot meanwhile.
         let appender = slot.take().filter(is_open).unwrap_or(new);
-        Ok(slot.insert(appender).clone())
+        Ok((slot.insert(appender).clone(), lost_through))
     }
 }
 

@@ -138,7 +138,11 @@ impl Client {
         Ok(Reader::new(&source, cursor, to, &options, ReadMode::Delivered, last, may_skip_below))
     }
 
-    fn source(&self, Opened { cluster, file, chunk_size }: Opened, give_up_after: Duration) -> SourceFile {
+    fn source(
+        &self,
+        Opened { cluster, file, chunk_size, .. }: Opened,
+        give_up_after: Duration,
+    ) -> SourceFile {
         let (client, hold_back_for) = (self.clone(), Duration::ZERO);
         SourceFile { client, cluster, file, chunk_size, give_up_after, hold_back_for, allows_repeats: false }
     }

@@ -85,7 +85,12 @@ impl Client {
     pub async fn read_split(&self, split: &Split) -> Result<Reader, Error> {
         let options = ReadOptions { from: Start::Seek(split.from), ..ReadOptions::default() };
         let source = self.source(
-            Opened { cluster: split.cluster, file: split.file, chunk_size: split.chunk_size },
+            Opened {
+                cluster: split.cluster,
+                file: split.file,
+                chunk_size: split.chunk_size,
+                lost_through: Default::default(),
+            },
             options.give_up_after,
         );
         let from = Position::new(source.place_at(split.from));
@@ -121,7 +126,7 @@ impl Splitter {
                 last.marks.append(&mut self.marks);
             }
             _ => {
-                let Opened { cluster, file, chunk_size } = self.opened;
+                let Opened { cluster, file, chunk_size, .. } = self.opened;
                 let servers = extent.replicas.holders.iter().map(|holder| holder.addr.clone()).collect();
                 self.splits.push(Split {
                     cluster,

@@ -168,6 +168,7 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
                 cluster: CLUSTER,
                 file: FILE,
                 chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap(),
+                lost_through: Version(0),
             })
         })
         .call(script, |script, Locate { from, limit, .. }| async move {

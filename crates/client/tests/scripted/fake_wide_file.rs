@@ -359,6 +359,7 @@ fn router(file: &Arc<Mutex<WideFile>>) -> Router {
                 cluster: CLUSTER,
                 file: FILE,
                 chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap(),
+                lost_through: Version(0),
             })
         })
         .call(file, |file, locate: Locate| async move {

@@ -26,7 +26,11 @@ impl Leader {
                 self.read(|catalog| catalog.resolve_file(&path))?
             }
         };
-        Ok(Opened { cluster: self.cluster(), file, chunk_size: self.read(Catalog::chunk_size) })
+        let cluster = self.cluster();
+        self.read(|catalog| {
+            let lost_through = catalog.file(file).map(|file| file.lost_through).unwrap_or_default();
+            Ok(Opened { cluster, file, chunk_size: catalog.chunk_size(), lost_through })
+        })
     }
 
     pub async fn stat(self: Arc<Self>, Stat { path }: Stat) -> Result<Entry, Refusal> {

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkSize, ClusterId, FileId, FilePath, Nonce, Offset, Rights};
+use crate::{ChunkSize, ClusterId, FileId, FilePath, Nonce, Offset, Rights, Version};
 
 requests! {
     100: Open => Opened, |it| Path(it.create.map_or(Rights::ANY, |_| Rights::APPEND), &it.path), once create;
@@ -33,6 +33,8 @@ pub struct Opened {
     pub file: FileId,
     /// The cluster's chunk size, which maps offsets to chunks.
     pub chunk_size: ChunkSize,
+    /// It rises each time that the coordinators accept a loss of history (S19), which may drop acknowledged records.
+    pub lost_through: Version,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
