@@ -17,6 +17,10 @@ use tokio::runtime::{Builder, Runtime};
 /// How long a wait goes without looking for Ctrl-C.
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
+const FORKED: &str = "this belongs to the process before the fork; make another";
+
+thread_local!(static WAKER: Waker = Arc::new(Unpark(thread::current())).into());
+
 /// The tokio runtime that the client runs on in one process. It lasts until the process ends.
 #[derive(Clone, Copy)]
 pub struct ProcessRuntime {
@@ -57,14 +61,11 @@ impl ProcessRuntime {
         timeout: Option<Duration>,
         mut poll: impl FnMut(&mut Context<'_>) -> Poll<T>,
     ) -> PyResult<T> {
-        thread_local!(static WAKER: Waker = Arc::new(Unpark(thread::current())).into());
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         loop {
             py.check_signals()?;
             if !self.is_current() {
-                return Err(PyRuntimeError::new_err(
-                    "this belongs to the process before the fork; make another",
-                ));
+                return Err(PyRuntimeError::new_err(FORKED));
             }
             let entered = self.tokio.enter();
             if let Poll::Ready(done) = WAKER.with(|waker| poll(&mut Context::from_waker(waker))) {
@@ -78,6 +79,13 @@ impl ProcessRuntime {
             py.detach(|| thread::park_timeout(left.min(SIGNAL_INTERVAL)));
         }
     }
+}
+
+/// Whether Python knows this thread, which may then be holding the GIL, or be the one that handles Ctrl-C.
+#[allow(unsafe_code)]
+pub fn is_python_thread() -> bool {
+    // SAFETY: this reads a thread-local, which needs no GIL, and gives null once Python has shut down.
+    !unsafe { pyo3::ffi::PyGILState_GetThisThreadState() }.is_null()
 }
 
 struct Unpark(Thread);
@@ -115,6 +123,21 @@ impl<T> ProcessLocal<T> {
         let value = self.value.as_ref().expect("it is there until dropped");
         self.runtime.poll_until(py, timeout, |context| poll(value, context))
     }
+
+    /// Waits on a thread that Python doesn't know. A fork may come at any moment of that, so `poll` may use only what a
+    /// child never touches, such as a channel, and not the client.
+    pub fn poll_without_python<R>(
+        &self,
+        mut poll: impl FnMut(&T, &mut Context<'_>) -> Poll<R>,
+    ) -> Result<R, &'static str> {
+        let value = self.get().ok_or(FORKED)?;
+        loop {
+            match WAKER.with(|waker| poll(value, &mut Context::from_waker(waker))) {
+                Poll::Ready(done) => return Ok(done),
+                Poll::Pending => thread::park(),
+            }
+        }
+    }
 }
 
 impl<T> Drop for ProcessLocal<T> {
@@ -128,7 +151,8 @@ impl<T> Drop for ProcessLocal<T> {
     }
 }
 
-/// Locks a mutex that is only ever held along with the GIL. Such a mutex is always free, even in a forked child.
+/// Locks a mutex that is only ever held along with the GIL, or is in a [`ProcessLocal`]. So a forked child never finds
+/// one taken.
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

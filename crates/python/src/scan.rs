@@ -1,6 +1,7 @@
 //! Reading as an Arrow C stream. Batches are built on the client's thread, and no record becomes a Python object.
 
 use std::sync::{Arc, Mutex};
+use std::task::Context;
 
 use arrow_array::builder::{BinaryBuilder, UInt64Builder};
 use arrow_array::ffi_stream::FFI_ArrowArrayStream;
@@ -11,8 +12,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 use tokio::sync::mpsc;
 
-use crate::errors::raise;
-use crate::process::{ProcessLocal, ProcessRuntime, lock};
+use crate::process::{ProcessLocal, ProcessRuntime, is_python_thread, lock};
 
 const BATCH_BYTES: usize = 4 << 20;
 const BATCH_RECORDS: usize = 65_536;
@@ -101,15 +101,22 @@ struct Batches {
 }
 
 impl Batches {
-    fn receive(&self, py: Python<'_>) -> PyResult<Option<RecordBatch>> {
-        let result = self.receiver.poll_until(py, None, |receiver, context| {
+    /// An engine's own thread never takes the GIL. One that asked for it while Python was shutting down would be parked
+    /// for ever, and the engine waits for its threads at exit.
+    fn receive(&self) -> Result<Option<RecordBatch>, String> {
+        let poll = |receiver: &Mutex<BatchReceiver>, context: &mut Context<'_>| {
             let mut receiver = lock(receiver);
             receiver.start = None;
             receiver.batches.poll_recv(context)
-        });
-        result?
-            .unwrap_or_else(|| Err(Error::Invalid("this scan has failed; start another".into())))
-            .map_err(raise)
+        };
+        let received = if is_python_thread() {
+            let waiting =
+                |py: Python<'_>| self.receiver.poll_until(py, None, poll).map_err(|it| it.to_string());
+            Python::try_attach(waiting).ok_or("Python is shutting down")??
+        } else {
+            self.receiver.poll_without_python(poll)?
+        };
+        received.ok_or("this scan has failed; start another")?.map_err(|error| error.to_string())
     }
 }
 
@@ -120,8 +127,7 @@ impl Iterator for Batches {
         if self.ended {
             return None;
         }
-        let received = Python::try_attach(|py| self.receive(py).map_err(|error| error.to_string()));
-        let received = received.unwrap_or_else(|| Err("Python is shutting down".to_owned()));
+        let received = self.receive();
         self.ended = matches!(received, Ok(None));
         received
             .map_err(|message| ArrowError::ExternalError(message.trim_end_matches(": ").into()))
