@@ -201,3 +201,15 @@ def test_each_scan_from_a_cursor_covers_what_is_new(wide):
     wide.fs.appender(wide.path + "-other").close()
     with pytest.raises(tallyfs.Invalid, match="another file"):
         wide.fs.scan(wide.path + "-other", cursor=cursor)
+
+
+def test_a_shippers_batches_stay_in_order_across_restarts_of_its_gateway(wide):
+    """Other writers keep both leases in use, and the follower starts while they are open."""
+    batches = [b"batch %d" % number for number in range(12)]
+    for batch in batches:
+        with wide.cluster.another_gateway() as gateway:
+            assert gateway.post(wide.path, batch, headers={"Tallyfs-Producer": "till"}).status == 200
+        wide.low.append(b"other").result(), wide.high.append(b"other").result()
+    assert [data for data in wide.read() if data in batches] == batches
+    followed = (record.data for record in wide.fs.read(wide.path, follow=True) if record.data in batches)
+    assert [next(followed) for _ in batches] == batches

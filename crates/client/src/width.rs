@@ -1,7 +1,9 @@
 //! How many leases a file may have at once.
 
+use protocol::messages::layout::AwaitBarrier;
 use protocol::messages::namespace::Stat;
 use protocol::messages::width::{GetWidth, SetWidth, WidthInfo, WidthLimits};
+use protocol::{FileId, Version};
 
 use crate::{Client, Error, Start};
 
@@ -18,6 +20,24 @@ impl Client {
             "the file is or was wide, so its offsets aren't in order of time: the last records may not be the newest, \
              and newer ones may have lower offsets. To get what is new, keep a cursor, and never compare offsets",
         )
+    }
+
+    /// Waits until the records of any appender that has yet to append will be read after every record that the
+    /// file has acknowledged so far. A wide file has its leases handed over for that, and any other needs nothing.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unavailable`] if that takes longer than [`Config::timeout`](crate::Config::timeout).
+    pub async fn order_new_appenders(&self, file: FileId) -> Result<(), Error> {
+        let deadline = runtime::now() + self.config().timeout;
+        let mut request = AwaitBarrier { file, through: Version(u32::MAX) };
+        while let Some(through) = self.call(&request).await? {
+            if runtime::now() >= deadline {
+                return Err(Error::Unavailable("the file's leases have yet to be handed over".to_owned()));
+            }
+            request.through = through;
+        }
+        Ok(())
     }
 
     /// The limits on the width of a file, or of the files beneath a directory, and where they were set. A file's

@@ -12,7 +12,7 @@ use protocol::messages::namespace::Opened;
 use protocol::{Addr, FilePath, Fingerprint, Token, TokenId, Version};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::failure::Failure;
 use crate::quota::{Claim, Owner};
@@ -54,8 +54,14 @@ pub struct Session {
     pub unpackers: Arc<Semaphore>,
 }
 
-/// A file's appenders, each made when a shipper first needs it.
-type FileWriters = [Option<Arc<Appender>>; WRITERS_PER_FILE];
+#[derive(Default)]
+struct FileWriters {
+    /// Each is made when a shipper first needs it.
+    appenders: [Option<Arc<Appender>>; WRITERS_PER_FILE],
+    /// Set once new appenders are sure to follow the batches that went through this gateway's earlier writers, or
+    /// through the process before it.
+    ordered: Arc<OnceCell<()>>,
+}
 
 /// A request whose token has been checked, and which is within that token's share of requests.
 pub struct Admitted {
@@ -125,15 +131,18 @@ impl Sessions {
         let is_open = |appender: &Arc<Appender>| !appender.is_closed();
         let index = shipper.writer_index();
         let Opened { file, lost_through, .. } = client.open(path.as_str(), create).await?;
-        let kept = self.writers.lock().entry(*owner, file, runtime::now())[index].clone();
+        let kept = self.writers.lock().entry(*owner, file, runtime::now()).appenders[index].clone();
         if let Some(appender) = kept.filter(is_open) {
             return Ok((appender, lost_through));
         }
         let give_up_after = client.config().timeout;
         let options = AppendOptions { create, give_up_after, ..AppendOptions::default() };
         let new = Arc::new(client.appender_with(path.as_str(), options).await?);
+        let file = new.file();
+        let ordered = self.writers.lock().entry(*owner, file, runtime::now()).ordered.clone();
+        ordered.get_or_try_init(|| client.order_new_appenders(file)).await?;
         let mut writers = self.writers.lock();
-        let slot = &mut writers.entry(*owner, new.file(), runtime::now())[index];
+        let slot = &mut writers.entry(*owner, file, runtime::now()).appenders[index];
         // Another request may have filled the slot meanwhile.
         let appender = slot.take().filter(is_open).unwrap_or(new);
         Ok((slot.insert(appender).clone(), lost_through))

@@ -1,8 +1,8 @@
 //! The appenders that are kept between requests.
 //!
-//! A writer for each request would soon fill a primary's table of them, and end its lease (S8). On a wide file it would
-//! also put a shipper's batches out of order, and so does each eviction. So files go one at a time, least recently used
-//! first.
+//! A writer for each request would soon fill a primary's table of them, and end its lease (S8). On a wide file, new
+//! writers also cost a hand-over of its leases, to keep a shipper's batches in order. So files go one at a time, least
+//! recently used first.
 
 use std::time::Duration;
 
@@ -13,7 +13,6 @@ use rustc_hash::FxHashMap;
 use crate::quota::Owner;
 
 /// A file's writers are dropped after this long without a request, so that rotated files and retired tokens take no room.
-/// That costs no order: the concurrent leases that those writers used have long since ended, and precede every open one (W2).
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The writers `W` of each token's files, for at most `files_max` files in all.
@@ -61,7 +60,7 @@ impl<W: Default> WriterCache<W> {
         tracing::warn!(
             %file,
             idle = ?now - entry.used,
-            "over {} files are in use, so this one's writers were dropped; if it is wide, a shipper's next batch may be read before its last",
+            "over {} files are in use, so this one's writers were dropped; if it is wide, its next batch waits for its leases to be handed over",
             self.files_max
         );
         files.remove(&file);

@@ -108,6 +108,14 @@ impl Catalog {
             && !self.leases_after(past).any(|grant| grant.stage.is_open())
     }
 
+    /// The current leases in which a new record could be read before one of another lease up to `through`.
+    pub fn leases_before_barrier(&self, file: FileId, through: Version) -> impl Iterator<Item = &Grant> {
+        self.current_leases(file).filter(move |grant| {
+            self.concurrent_lease(grant)
+                .is_some_and(|it| it.version <= through || it.overlaps.iter().any(|other| *other <= through))
+        })
+    }
+
     /// How many leases to grant when the group of this one has ended.
     pub fn successor_count(&self, grant: &Grant) -> u32 {
         if !grant.is_current() {

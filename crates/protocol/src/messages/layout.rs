@@ -20,6 +20,7 @@ requests! {
     205: ListLeases => LeaseList, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
     206: AwaitFence => bool, |it| File(Rights::APPEND, it.lease.file), waits LONG_POLL, reads 0;
     207: FindResendHorizon => Offset, |it| File(Rights::READ, it.file), reads 0;
+    220: AwaitBarrier => Option<Version>, |it| File(Rights::APPEND, it.file), waits LONG_POLL;
 }
 
 /// Asks whom to append to, and has a lease granted if there is none that the writer may use.
@@ -179,4 +180,15 @@ pub struct TailViaLeader {
     pub lease: LeaseId,
     pub from: Offset,
     pub wait: bool,
+}
+
+/// Has a wide file's leases handed over, until whatever lease a new writer takes comes after every record that was
+/// acknowledged under a lease up to `through` (W2).
+///
+/// Answers with `None` once that is so. When the long poll times out, it answers with the `through` to ask with next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitBarrier {
+    pub file: FileId,
+    /// A version above the file's stands for the file's.
+    pub through: Version,
 }

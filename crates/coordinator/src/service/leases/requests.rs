@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::messages::LONG_POLL;
 use protocol::messages::admin::{FailOver, Reason};
 use protocol::messages::heartbeat::{Close, Release, ReportFailure};
-use protocol::messages::layout::{AwaitFence, AwaitLease, CannotReach, LeaseOffer};
+use protocol::messages::layout::{AwaitBarrier, AwaitFence, AwaitLease, CannotReach, LeaseOffer};
 use protocol::{Access, FileId, LeaseId, Principal, Refusal, Rights, TokenId, Version};
 use runtime::Instant;
 
@@ -69,6 +69,30 @@ pub async fn await_fence(leader: Arc<Leader>, AwaitFence { lease }: AwaitFence) 
         let was_fenced = leader.leases.manager().was_fenced(lease) == Some(true);
         if was_fenced || runtime::timeout_at(deadline, changed).await.is_err() {
             return Ok(was_fenced);
+        }
+    }
+}
+
+pub async fn await_barrier(
+    leader: Arc<Leader>,
+    AwaitBarrier { file, through }: AwaitBarrier,
+    principal: Principal,
+) -> Result<Option<Version>, Refusal> {
+    let deadline = runtime::now() + LONG_POLL;
+    leader.confirm().await?;
+    let through = through.min(leader.read(|catalog| catalog.live_file(file).map(|file| file.version))?);
+    loop {
+        let changed = leader.file_watchers.changed(file);
+        if leader.read(|catalog| catalog.leases_before_barrier(file, through).next().is_none()) {
+            return Ok(None);
+        }
+        if let Some(command) =
+            step(&leader, |manager, cx| manager.handle_barrier(file, through, principal, cx))
+        {
+            unless_ended(leader.propose(command).await)?;
+        }
+        if runtime::timeout_at(deadline, changed).await.is_err() || runtime::now() >= deadline {
+            return Ok(Some(through));
         }
     }
 }

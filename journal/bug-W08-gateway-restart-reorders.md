@@ -1,0 +1,33 @@
+# W8: A gateway's restart reordered one shipper's batches on a wide file
+
+## How it showed
+
+In an independent check, batches 0 to 9, each sent after the last one's 200 and a restart of the gateway, were read as 2, 5, 7, 8, 9, 0, 3, 6, 1, 4.
+
+## Cause
+
+Only one writer's records are in order on a wide file. A restarted gateway has new writers, and a new writer may take any open lease, including one below the lease of the last batch. Dropping a file's writers from the gateway's cache did the same.
+
+## Fix
+
+Before a gateway's first writer for a token and a file appends, it asks for a barrier. The coordinator hands over, as one group, every concurrent lease that exists or that overlaps one that did. Any lease that is open after that is preceded by
+all the earlier ones, so both offset order (W2) and followers (W3) put the new batches after the old. A file with an exclusive lease, or with none, needs no hand-over.
+
+We considered starting new writers on the lease with the highest offsets. That needs no hand-over, but a follower reads overlapping leases side by side and could still reorder the batches, and every shipper would crowd onto one lease.
+
+## Test
+
+```sh
+python -m pytest testing/interop -k across_restarts_of_its_gateway
+```
+
+The probe `shipper` of `testing/promises` is the case that first showed it.
+
+## Cost
+
+There is one more request, in wire version 5, which a gateway makes once for each token and file. On a wide file it moves every lease, which pauses the file's writers as a merge does, and a file of over 16 leases restarts from 16.
+The moves count against the token's limit, of which barriers may use 50 at once and then two a second. So when many gateways start together, a first batch may wait or get 503. It also waits for any lease of the file that is being failed over. None of this was measured.
+
+## What is left
+
+Batches that go through two gateways that are both appending to a wide file are still not ordered, and the guide says so.
