@@ -1,6 +1,9 @@
 //! A client's limits, timeouts and intervals.
 
+use std::sync::Arc;
 use std::time::Duration;
+
+use crate::ReaderMemory;
 
 /// The limits and timeouts of a [`Client`](crate::Client). The defaults suit a cluster in one data centre.
 ///
@@ -60,6 +63,9 @@ pub struct Config {
     /// How many writers a reader's duplicate filter remembers. It grows to 16 times as many if a look-back finds
     /// them. Forgetting a writer costs a look-back, never a duplicate.
     pub remembered_writers: usize,
+    /// The budget that each reader's table of writers is charged to, beyond its first MiB. A reader that the budget
+    /// refuses fails with [`Error::Unavailable`](crate::Error::Unavailable). By default there is none.
+    pub reader_memory: Option<Arc<dyn ReaderMemory>>,
     /// The most stored data that a reader which allows repeats searches for a resent record's first copy. Any other
     /// reader searches as far as it takes (S16).
     pub look_back_bytes_max: u64,
@@ -93,6 +99,7 @@ impl Default for Config {
             locate_chunks: 1024,
             finalize_timeout: Duration::from_secs(3),
             remembered_writers: 1 << 17,
+            reader_memory: None,
             look_back_bytes_max: 256 << 20,
             resend_window: Duration::from_secs(120),
         }

@@ -90,4 +90,5 @@ pub use rpc::Credentials;
 // For the model checker and the fuzzer, which run the real filter.
 #[doc(hidden)]
 pub use read::dedup::filter as duplicate_filter;
+pub use read::dedup::memory::ReaderMemory;
 pub use read::{Cursor, ReadOptions, Reader, Record, RecordKind, Split, Start, Stop};

@@ -52,7 +52,7 @@ pub struct StartOptions {
 pub struct Config {
     /// The largest body, as sent and as decompressed.
     pub body_bytes: usize,
-    /// What all appends under way may hold between them.
+    /// What all appends under way, and readers' tables of writers, may hold between them.
     pub memory_bytes: usize,
     /// Reads and tails at once. Each holds as much as the client reads ahead.
     pub reads: u32,
@@ -105,12 +105,18 @@ struct Shared {
 
 impl Shared {
     fn new(StartOptions { coordinators, certificate, allowed_hosts, config, .. }: StartOptions) -> Self {
+        let memory = Quota::new(config.memory_bytes, "bytes for appends and reads under way (--memory)");
         Self {
-            sessions: Sessions::new(coordinators, certificate.as_ref().map(|it| it.authority), &config),
+            sessions: Sessions::new(
+                coordinators,
+                certificate.as_ref().map(|it| it.authority),
+                &config,
+                &memory,
+            ),
             certificate,
             allowed_hosts,
             requests: Quota::new(config.connections.clients, "requests at once (--max-connections)"),
-            memory: Quota::new(config.memory_bytes, "bytes for appends under way (--memory)"),
+            memory,
             reads: Quota::new(config.reads as usize, "reads and tails at once (--max-reads)"),
             unpackers: Arc::new(Semaphore::new(config.unpackers)),
             dedup: DedupCache::new(&config),

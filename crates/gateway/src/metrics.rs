@@ -83,7 +83,7 @@ pub async fn handle(
     scrape.gauge("gateway_reads_under_way", "Reads and tails", shared.reads.used());
     scrape.gauge(
         "gateway_append_memory_bytes",
-        "What appends under way hold of --memory",
+        "What appends and reads under way hold of --memory",
         shared.memory.used(),
     );
     Ok(([(header::CONTENT_TYPE, Scrape::CONTENT_TYPE)], scrape.finish()).into_response())

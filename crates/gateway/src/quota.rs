@@ -17,6 +17,7 @@ use crate::failure::Failure;
 /// the whole.
 pub type Owner = Option<Fingerprint>;
 
+#[derive(Debug)]
 pub struct Quota {
     total: usize,
     /// What is counted and which flag limits it, for a refusal to name.
@@ -24,7 +25,7 @@ pub struct Quota {
     usage: Mutex<Usage>,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Usage {
     total: usize,
     by_owner: FxHashMap<Owner, usize>,
@@ -35,6 +36,19 @@ pub struct Claim {
     quota: Arc<Quota>,
     owner: Owner,
     amount: usize,
+}
+
+/// One owner's share of the gateway's memory, as its readers see it.
+#[derive(Debug)]
+pub struct ReaderShare {
+    pub memory: Arc<Quota>,
+    pub owner: Owner,
+}
+
+impl client::ReaderMemory for ReaderShare {
+    fn reserve(&self, bytes: usize) -> Result<Box<dyn Send + Sync>, String> {
+        Ok(Box::new(self.memory.claim(self.owner, bytes).map_err(|failure| failure.message)?))
+    }
 }
 
 impl Quota {

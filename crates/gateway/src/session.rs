@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{OnceCell, Semaphore};
 
 use crate::failure::Failure;
-use crate::quota::{Claim, Owner};
+use crate::quota::{Claim, Owner, Quota, ReaderShare};
 use crate::request::Deadline;
 use crate::server::ConnectionPermit;
 use crate::shipper::{Shipper, WRITERS_PER_FILE};
@@ -38,6 +38,7 @@ pub struct Sessions {
     /// The cluster's, if this gateway has a certificate.
     authority: Option<Fingerprint>,
     config: Config,
+    memory: Arc<Quota>,
     writers: Mutex<WriterCache<FileWriters>>,
     new_token_checks: Semaphore,
     anonymous: Arc<Session>,
@@ -72,9 +73,15 @@ pub struct Admitted {
 }
 
 impl Sessions {
-    pub fn new(coordinators: Vec<Addr>, authority: Option<Fingerprint>, config: &Config) -> Self {
+    pub fn new(
+        coordinators: Vec<Addr>,
+        authority: Option<Fingerprint>,
+        config: &Config,
+        memory: &Arc<Quota>,
+    ) -> Self {
         Self {
-            anonymous: Session::new(&coordinators, config, None),
+            anonymous: Session::new(&coordinators, config, memory, None),
+            memory: memory.clone(),
             coordinators,
             authority,
             config: config.clone(),
@@ -105,7 +112,7 @@ impl Sessions {
             return Ok(session.check_token().await.map(|()| session)?);
         }
         let _turn = self.new_token_checks.acquire().await.ok();
-        let session = Session::new(&self.coordinators, &self.config, Some(&token));
+        let session = Session::new(&self.coordinators, &self.config, &self.memory, Some(&token));
         session.check_token().await?;
         let mut all = self.by_token.lock();
         let session = all.entry(owner).or_insert(session).clone();
@@ -175,16 +182,22 @@ impl FromRequestParts<Arc<Shared>> for Admitted {
 }
 
 impl Session {
-    fn new(coordinators: &[Addr], config: &Config, token: Option<&Token>) -> Arc<Self> {
+    fn new(coordinators: &[Addr], config: &Config, memory: &Arc<Quota>, token: Option<&Token>) -> Arc<Self> {
+        let owner = token.map(owner_of);
+        let share = Arc::new(ReaderShare { memory: memory.clone(), owner });
         let client = Client::with_credentials(
             coordinators.to_vec(),
-            client::Config { timeout: config.timeout, ..client::Config::default() },
+            client::Config {
+                timeout: config.timeout,
+                reader_memory: Some(share),
+                ..client::Config::default()
+            },
             token.map(tls::for_token),
         );
         let unpackers = if token.is_some() { config.unpackers.div_ceil(2) } else { config.unpackers };
         Arc::new(Self {
             client,
-            owner: token.map(owner_of),
+            owner,
             token: token.map(|token| token.key.id),
             checked: Mutex::default(),
             unpackers: Arc::new(Semaphore::new(unpackers)),

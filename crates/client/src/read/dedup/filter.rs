@@ -18,7 +18,7 @@ use crate::read::offset_set::OffsetSet;
 
 /// The table of writers. Its hash is seeded, since clients choose the ids and could make them collide.
 #[expect(clippy::disallowed_types, reason = "nothing here depends on the order of its entries")]
-type Writers = std::collections::HashMap<WriterId, WriterHistory>;
+pub(super) type Writers = std::collections::HashMap<WriterId, WriterHistory>;
 
 /// How much more a reader that allows repeats, and whose table of writers is full, may read in look-backs than it reads
 /// going forward.
@@ -62,7 +62,7 @@ pub struct DuplicateFilter {
 
 /// What the filter has seen of one writer.
 #[derive(Default)]
-struct WriterHistory {
+pub(super) struct WriterHistory {
     seen: SequenceSet,
     /// The writer's last frame is no later than this.
     last_offset: Offset,
@@ -71,6 +71,10 @@ struct WriterHistory {
 }
 
 impl WriterHistory {
+    pub fn heap_bytes(&self) -> usize {
+        self.seen.heap_bytes()
+    }
+
     fn extend_coverage(&mut self, from: Offset) -> Offset {
         *self.covered_from.insert(self.covered_from.map_or(from, |known| known.min(from)))
     }
@@ -105,6 +109,10 @@ pub struct LookBack {
 }
 
 impl LookBack {
+    pub(super) fn writers(&self) -> &Writers {
+        &self.writers
+    }
+
     pub(super) fn scanned_bytes(&self) -> u64 {
         self.scanned_bytes as u64
     }
@@ -273,6 +281,10 @@ impl DuplicateFilter {
         let evicted_to = *offsets.select_nth_unstable(middle).1;
         self.writers.retain(|_, history| history.last_offset > evicted_to);
         self.uncovered.insert(Offset(0)..evicted_to + 1);
+    }
+
+    pub(super) fn writers(&self) -> &Writers {
+        &self.writers
     }
 
     /// How many writers are in the table.

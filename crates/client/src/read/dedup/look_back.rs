@@ -9,6 +9,7 @@ use protocol::{Offset, Version, WriterId};
 
 use super::filter::{DuplicateFilter, LookBack};
 use super::first_lease::FirstLease;
+use super::memory::TableCharge;
 use crate::Error;
 use crate::read::offset_set::OffsetSet;
 use crate::read::position::{Place, Position};
@@ -97,9 +98,10 @@ impl LookBacks {
 
     /// Shows the filter the frames in `range` that it needs to classify `resend`. If that is too much for a reader that
     /// allows repeats, it moves the horizon instead.
-    pub async fn run(
+    pub(super) async fn run(
         &mut self,
         filter: &mut DuplicateFilter,
+        filter_charge: &mut TableCharge,
         range: Range<Offset>,
         resend: Resend<'_>,
     ) -> Result<(), Error> {
@@ -113,11 +115,13 @@ impl LookBacks {
             Err(error) => return Err(error),
         };
         let parts = self.parts(found.wanted());
+        let mut charge = TableCharge::new(self.source.client.config().reader_memory.clone());
         for (mode, part) in &parts {
             runtime::cover("a reader looks back");
-            Box::pin(self.scan_into(*mode, part.clone(), &mut found)).await?;
+            Box::pin(self.scan_into(*mode, part.clone(), &mut found, &mut charge)).await?;
         }
         self.empty_count += usize::from(!parts.is_empty() && found.scanned_bytes() == 0);
+        filter_charge.cover_merge(filter.writers(), found.writers(), &charge)?;
         filter.handle_look_back(found);
         Ok(())
     }
@@ -222,6 +226,7 @@ impl LookBacks {
         mode: ReadMode,
         range: Range<Offset>,
         found: &mut LookBack,
+        charge: &mut TableCharge,
     ) -> Result<(), Error> {
         let source = &self.source;
         let known = self.start.places().find(|place| place.offset == range.start);
@@ -232,6 +237,7 @@ impl LookBacks {
                 Ok(Some(frames)) => {
                     let wanted = frames.iter().filter(|frame| frame.offset >= range.start);
                     wanted.for_each(|frame| found.observe(frame.offset, &frame.header));
+                    charge.cover(found.writers(), frames.len())?;
                 }
                 Ok(None) => {
                     scan.locator.gone.ranges().iter().for_each(|range| found.observe_gone(range.clone()));

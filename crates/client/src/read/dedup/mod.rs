@@ -6,6 +6,7 @@
 pub mod filter;
 mod first_lease;
 mod look_back;
+pub(crate) mod memory;
 pub(super) mod provisional;
 mod sequence_set;
 
@@ -16,6 +17,7 @@ use protocol::{Offset, Version};
 
 use self::filter::{Classification, DuplicateFilter};
 use self::look_back::{LookBacks, Resend};
+use self::memory::TableCharge;
 use self::provisional::ProvisionalDeliveries;
 use super::cursor::Origin;
 use super::decode::Frame;
@@ -52,6 +54,7 @@ pub struct DedupReader {
     lease: Option<Version>,
     is_provisional: bool,
     filter: DuplicateFilter,
+    filter_charge: TableCharge,
     pub look_backs: LookBacks,
     pub keeps_all_frames: bool,
     /// The records that `Start::Last` counted and that have yet to be returned. They are delivered even if a
@@ -82,6 +85,7 @@ impl DedupReader {
             lease: None,
             is_provisional: false,
             filter,
+            filter_charge: TableCharge::new(source.client.config().reader_memory.clone()),
             look_backs,
             keeps_all_frames: false,
             expected: LastRecords::default(),
@@ -101,6 +105,7 @@ impl DedupReader {
             self.lease = lease;
             self.is_provisional = is_provisional;
         }
+        self.filter_charge.cover(self.filter.writers(), self.unclassified.len())?;
         let (mut records, mut resent) = (Vec::with_capacity(self.unclassified.len()), Vec::new());
         while let Some(Frame { offset, header, .. }) = self.unclassified.front() {
             let is_resent = matches!(header.kind, Kind::Resent { .. });
@@ -121,7 +126,9 @@ impl DedupReader {
                         Classification::LookBack(range) => {
                             let (lease, overlaps) = (self.lease, self.scan.overlaps_of(self.lease));
                             let resend = Resend { offset: *offset, writer: header.writer, lease, overlaps };
-                            self.look_backs.run(&mut self.filter, range, resend).await?;
+                            self.look_backs
+                                .run(&mut self.filter, &mut self.filter_charge, range, resend)
+                                .await?;
                             continue;
                         }
                     }

@@ -24,6 +24,10 @@ impl SequenceSet {
         }
     }
 
+    pub fn heap_bytes(&self) -> usize {
+        self.0.capacity() * size_of::<(u64, u64)>()
+    }
+
     pub fn merge(&mut self, other: Self) {
         other.0.into_iter().for_each(|run| self.insert_run(run));
     }
