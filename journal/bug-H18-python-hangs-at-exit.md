@@ -7,10 +7,12 @@
 ## Cause
 
 Arrow's read-ahead thread took the GIL to wait for the next batch. Python parks a thread that asks for the GIL during its shutdown, and Arrow's exit handler waits for that thread.
+Without the GIL the program still crashed or hung in seven runs of ten, since Arrow can't take a batch that arrives while it is destroying its thread pools.
 
 ## Fix
 
 A thread that Python doesn't know waits for a batch without the GIL. Python's own threads wait as before, so they still release the GIL and see Ctrl-C.
+An `atexit` handler ends the streams that engines' threads have yet to finish, and waits for the engines to release them.
 
 ## Test
 
@@ -20,4 +22,4 @@ python -m pytest testing/interop -k part_of_a_scan
 
 ## Cost
 
-The error that ends a scan has the client's text without the name of a Python exception before it. The package has one `unsafe` call, to ask whether Python knows the thread.
+An exit takes up to a second longer if an engine keeps a stream that it has stopped reading. The error that ends a scan has the client's text without the name of a Python exception before it. The package has one `unsafe` call, to ask whether Python knows the thread.

@@ -13,10 +13,18 @@ mod session;
 /// It asks for the GIL even where that is optional, because [`process`] relies on it.
 #[pyo3::pymodule(gil_used = true)]
 mod _native {
+    use pyo3::prelude::*;
+
     #[pymodule_export]
     use crate::append::{Ack, Appender};
     #[pymodule_export]
     use crate::read::{Reader, Record};
     #[pymodule_export]
     use crate::session::{Session, dev_cluster};
+
+    #[pymodule_init]
+    fn init(module: &Bound<'_, PyModule>) -> PyResult<()> {
+        let stop_streams = wrap_pyfunction!(crate::scan::stop_streams, module)?;
+        module.py().import("atexit")?.call_method1("register", (stop_streams,)).map(drop)
+    }
 }

@@ -5,6 +5,7 @@
 //! starts a thread of its own, and never touches or drops what it inherited.
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
@@ -128,15 +129,17 @@ impl<T> ProcessLocal<T> {
     /// child never touches, such as a channel, and not the client.
     pub fn poll_without_python<R>(
         &self,
+        is_exiting: &AtomicBool,
         mut poll: impl FnMut(&T, &mut Context<'_>) -> Poll<R>,
     ) -> Result<R, &'static str> {
         let value = self.get().ok_or(FORKED)?;
-        loop {
+        while !is_exiting.load(SeqCst) {
             match WAKER.with(|waker| poll(value, &mut Context::from_waker(waker))) {
                 Poll::Ready(done) => return Ok(done),
-                Poll::Pending => thread::park(),
+                Poll::Pending => thread::park_timeout(SIGNAL_INTERVAL),
             }
         }
+        Err("Python is shutting down")
     }
 }
 

@@ -1,7 +1,9 @@
 //! Reading as an Arrow C stream. Batches are built on the client's thread, and no record becomes a Python object.
 
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, Weak};
 use std::task::Context;
+use std::time::{Duration, Instant};
 
 use arrow_array::builder::{BinaryBuilder, UInt64Builder};
 use arrow_array::ffi_stream::FFI_ArrowArrayStream;
@@ -16,6 +18,11 @@ use crate::process::{ProcessLocal, ProcessRuntime, is_python_thread, lock};
 
 const BATCH_BYTES: usize = 4 << 20;
 const BATCH_RECORDS: usize = 65_536;
+/// How long an exit waits for engines. One may keep a stream that it has stopped reading.
+const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The streams that may be open, each with the process that made it.
+static STREAMS: Mutex<Vec<(u32, Weak<StreamState>)>> = Mutex::new(Vec::new());
 
 /// A message from the reading task. The end is an explicit `Ok(None)`, so that a task that has died isn't taken for
 /// it.
@@ -46,8 +53,31 @@ pub fn stream(
         _ = sender.send(last).await;
     });
     let receiver = ProcessLocal::new(runtime, Mutex::new(BatchReceiver { batches, start: Some(start) }));
-    let batches = RecordBatchIterator::new(Batches { receiver, ended: false }, schema());
+    let state = Arc::new(StreamState::default());
+    let mut streams = lock(&STREAMS);
+    streams.retain(|(_, state)| state.strong_count() > 0);
+    streams.push((std::process::id(), Arc::downgrade(&state)));
+    drop(streams);
+    let batches = RecordBatchIterator::new(Batches { receiver, state }, schema());
     PyCapsule::new_with_value(py, FFI_ArrowArrayStream::new(Box::new(batches)), c"arrow_array_stream")
+}
+
+/// Ends the streams that engines are still reading ahead, and waits for the engines to let go of them. It runs at exit,
+/// since Arrow crashes or hangs if a batch arrives while it is destroying its thread pools.
+#[pyfunction]
+pub fn stop_streams(py: Python<'_>) {
+    let mut streams = std::mem::take(&mut *lock(&STREAMS));
+    streams.retain(|(pid, state)| {
+        let Some(state) = state.upgrade().filter(|_| *pid == std::process::id()) else { return false };
+        state.is_stopped.store(true, SeqCst);
+        state.is_read_by_engine.load(SeqCst) && !state.has_ended.load(SeqCst)
+    });
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    py.detach(|| {
+        while streams.iter().any(|(_, state)| state.strong_count() > 0) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    });
 }
 
 fn schema() -> SchemaRef {
@@ -97,7 +127,16 @@ struct BatchReceiver {
 /// The iterator behind the Arrow stream. Engines call it from any thread, with or without the GIL.
 struct Batches {
     receiver: ProcessLocal<Mutex<BatchReceiver>>,
-    ended: bool,
+    state: Arc<StreamState>,
+}
+
+#[derive(Default)]
+struct StreamState {
+    /// A thread that Python doesn't know has asked for a batch.
+    is_read_by_engine: AtomicBool,
+    has_ended: AtomicBool,
+    /// Python is exiting, so such a thread gets no more.
+    is_stopped: AtomicBool,
 }
 
 impl Batches {
@@ -114,7 +153,8 @@ impl Batches {
                 |py: Python<'_>| self.receiver.poll_until(py, None, poll).map_err(|it| it.to_string());
             Python::try_attach(waiting).ok_or("Python is shutting down")??
         } else {
-            self.receiver.poll_without_python(poll)?
+            self.state.is_read_by_engine.store(true, SeqCst);
+            self.receiver.poll_without_python(&self.state.is_stopped, poll)?
         };
         received.ok_or("this scan has failed; start another")?.map_err(|error| error.to_string())
     }
@@ -124,11 +164,11 @@ impl Iterator for Batches {
     type Item = Result<RecordBatch, ArrowError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.ended {
+        if self.state.has_ended.load(SeqCst) {
             return None;
         }
         let received = self.receive();
-        self.ended = matches!(received, Ok(None));
+        self.state.has_ended.store(matches!(received, Ok(None)), SeqCst);
         received
             .map_err(|message| ArrowError::ExternalError(message.trim_end_matches(": ").into()))
             .transpose()
