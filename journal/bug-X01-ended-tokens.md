@@ -26,7 +26,7 @@ python -m pytest testing/interop -k is_cut_when_its_token_is_revoked
 
 ## Cost
 
-A request with a token is checked twice, or three times if it is a read, and each check is one BLAKE3 hash. A log entry grows by one byte, or by up to 11 with a token, which is part of the coordinators' format 5.
+An append with a token is checked twice, a change three times and a read four times, and each check is one BLAKE3 hash. A log entry grows by one byte, or by up to 11 with a token, which is part of the coordinators' format 5.
 A token with reads under way costs the leader about one `Stat` a second from each gateway. The effect on speed was not measured.
 
 ## What is left

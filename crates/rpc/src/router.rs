@@ -75,7 +75,7 @@ impl Router {
         })
     }
 
-    /// Like [`call`](Self::call), with payloads both ways.
+    /// Like [`call`](Self::call), with payloads both ways. `answer` is called in the order of a connection's requests.
     pub fn transfer<S, R, F>(
         &mut self,
         service: &Arc<S>,
@@ -115,10 +115,13 @@ impl Router {
                     // An empty payload would keep the connection's buffer alive for as long as the task.
                     let payload = if payload.is_empty() { Bytes::new() } else { payload.freeze() };
                     let share = incoming.share_of(&request, responder.account());
-                    let call = responder.call();
-                    let answering = if_authorized(request, recheck, move |request| {
-                        answer(service, request, payload, call)
-                    });
+                    if let Err(refusal) = recheck.check(request.access()) {
+                        responder.reply(Err(refusal));
+                        return Ok(());
+                    }
+                    let kept = recheck.is_needed().then(|| request.clone());
+                    let answering = answer(service, request, payload, responder.call());
+                    let answering = if_authorized(kept, recheck, answering);
                     let scheduler = incoming.scheduler.clone();
                     runtime::spawn(async move {
                         let _reservation = reservation;
@@ -197,17 +200,20 @@ impl Router {
     }
 }
 
-/// Answers a request only if it is still authorized. A read may be a long poll, so its token must also outlast it. A
-/// change that has been made is reported as made.
-async fn if_authorized<R: Request, T, F: Future<Output = Result<T, Refusal>>>(
-    request: R,
+/// Answers a token's request only if it is still authorized when its task gets a thread. A read may be a long poll, so
+/// its token must also outlast it. A change that has been made is reported as made.
+async fn if_authorized<R: Request, T>(
+    request: Option<R>,
     recheck: Recheck,
-    answer: impl FnOnce(R) -> F,
+    answering: impl Future<Output = Result<T, Refusal>>,
 ) -> Result<T, Refusal> {
-    recheck.check(request.access())?;
-    let read = (R::IS_READ_ONLY && recheck.is_needed()).then(|| request.clone());
-    let answer = answer(request).await?;
-    read.map_or(Ok(()), |read| recheck.check(read.access())).map(|()| answer)
+    let check = |request: &Option<R>| request.as_ref().map_or(Ok(()), |it| recheck.check(it.access()));
+    check(&request)?;
+    let answer = answering.await?;
+    if R::IS_READ_ONLY {
+        check(&request)?;
+    }
+    Ok(answer)
 }
 
 async fn respond<R: Request>(
