@@ -807,3 +807,8 @@ No fault, timing or seed changed in any of these. None has had an independent re
 | `a_replica_that_is_given_up_on_is_kept_whole_…` and `a_crash_while_a_replica_is_given_up_on_…` | Stricter. They give up on "e" of "abcdef", and now demand "abcdf" where they demanded "abcd" |
 | `a_batch_that_arrives_after_a_second_seal_…` | The story rots a frame in order to lose it, and the second seal used to cut it in silence, which is the bug. The story's operator now gives up on that frame. Its faults, seeds and checks are the same |
 | The liveness phase's operator | It also gives up on a corrupt frame of a chunk that has lost a replica on any server, since a second seal can meet the torn end of a replica that was being completed. It still does nothing for a chunk that has lost none, so a power cut that needed an operator would fail the run, as would any acknowledged record that went |
+
+## A flush that remembers (W2)
+
+`giving_up_tells_a_record_that_left_from_one_that_did_not` ended by appending one more record and demanding that a flush succeed, although two earlier records had failed. That was the bug.
+It now demands that the record's own ack succeeds, and that the flush still fails. Its faults, timing and other checks are unchanged. This has yet to have an independent reading.
