@@ -15,7 +15,8 @@ use protocol::messages::housekeeping::{
     self, EmptyTrash, GetRetention, ListTrash, PreviewDrop, Retention, TrimTo, Undelete,
 };
 use protocol::messages::layout::{
-    AwaitBarrier, AwaitFence, AwaitLease, CannotReach, ListLeases, Locate, TailViaLeader, Watch,
+    AwaitBarrier, AwaitFence, AwaitLease, CannotReach, FindResendHorizon, ListLeases, Locate, TailViaLeader,
+    Watch,
 };
 use protocol::messages::members::FindLeader;
 use protocol::messages::namespace::{List, MakeDirectory, Open, Remove, Rename, Stat};
@@ -79,6 +80,9 @@ pub fn all() -> Result<Vec<Flood>> {
         AwaitLease "new" => create_with_lease(it).await;
         Locate => it.call(Locate { file: data_file(it), from: ChunkIndex(0), limit: u32::MAX }).await;
         ListLeases => it.call(ListLeases { file: data_file(it) }).await;
+        FindResendHorizon => {
+            it.call(FindResendHorizon { file: data_file(it), offset: Offset(u64::MAX), window: Duration::from_secs(120) }).await
+        };
         Watch => it.call(Watch { file: data_file(it), past: Version(0) }).await;
         CannotReach => {
             let offer = it.call(AwaitLease { file: any_file(it), past: Version(0) }).await?.pop()?;

@@ -43,13 +43,13 @@ fn needs(method: u16) -> Needs {
         303 | 804 => Needs::Nothing,
         100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
         102 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
-        103 | 200 | 206 | 300 | 770 => Needs::AppendTarget,
+        103 | 200 | 206 | 220 | 300 | 770 => Needs::AppendTarget,
         104 | 105 | 726 | 727 | 729..=732 | 740 => Needs::AdminTarget,
         700 | 701 | 704 | 720 | 723 | 800 => Needs::Observer,
         706 | 721 | 722 | 724 | 725 | 733 | 750 | 760..=762 | 764 | 780 | 781 | 801 | 802 => Needs::AdminRoot,
         702 | 703 | 705 | 803 | 900 | 901 => Needs::Operator,
         400..=403 | 500..=505 => Needs::Chunkserver,
-        600..=609 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
+        600..=609 | 620 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
         _ => panic!("method {method} isn't in the access matrix"),
     }
 }
