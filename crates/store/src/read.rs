@@ -51,6 +51,18 @@ pub async fn read(
     class: Class,
     source: Source,
 ) -> PartialRead {
+    read_until(disk, handle, positions, class, source, None).await
+}
+
+/// Like [`read`], but it also stops after the first turn that ends past the deadline.
+pub async fn read_until(
+    disk: &Arc<Disk>,
+    handle: Handle,
+    positions: Range<u32>,
+    class: Class,
+    source: Source,
+    deadline: Option<runtime::Instant>,
+) -> PartialRead {
     let planned = {
         let state = disk.state();
         state
@@ -72,7 +84,7 @@ pub async fn read(
         // Pieces from the log are slices of a buffer that has other replicas' bytes between them.
         let is_scattered = read.pieces.len() > 1;
         pieces.extend(if is_scattered { vec![read.joined()] } else { read.pieces });
-        if read.error.is_some() || is_short {
+        if read.error.is_some() || is_short || deadline.is_some_and(|it| runtime::now() >= it) {
             return PartialRead { pieces, error: read.error, unreadable_bytes: read.unreadable_bytes };
         }
     }

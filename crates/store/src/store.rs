@@ -4,6 +4,7 @@ use std::io;
 use std::mem;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport};
@@ -14,7 +15,7 @@ use runtime::Task;
 use crate::disk::{Disk, run_to_completion};
 use crate::identity::Identity;
 use crate::quarantine::{self, Removal};
-use crate::read::{Source, read, read_unless_hidden};
+use crate::read::{Source, read_unless_hidden, read_until};
 use crate::state::{Append, Class, Liveness};
 use crate::{
     Appended, Config, Incoming, OpenError, ReplicaInfo, StoreError, damage_list, drain, lost_frames, scan,
@@ -26,6 +27,8 @@ const MAX_REPORTED_DAMAGED: usize = 1024;
 /// A piece this small may be a slice of a much larger buffer, which it would keep in memory for as long as it is cached. So
 /// it is copied, and so are all the pieces of an append if their mean is this small.
 const SMALL_PIECE_BYTES: usize = 16 << 10;
+/// A read that may stop short does so after this long, so that its caller sees progress where it would see a timeout.
+const PARTIAL_READ_TIME: Duration = Duration::from_millis(500);
 
 /// One disk. Its directory stays locked until the last clone is dropped, and the work under way has ended.
 #[derive(Clone)]
@@ -168,14 +171,36 @@ impl Store {
         Ok(self.count_read(bytes))
     }
 
-    /// Like [`read`](Self::read), at whatever version the replica has, but it stops short at a bad sector. It fails only
-    /// if that leaves nothing.
+    /// Like [`read`](Self::read), at whatever version the replica has, but it stops short at a bad sector, or if the disk
+    /// is slow. It fails only if a bad sector leaves nothing.
     pub async fn salvage(&self, handle: Handle, position: u32, length: u32) -> Result<Bytes, StoreError> {
+        self.salvage_as(Class::Repair, handle, position, length).await
+    }
+
+    /// Like [`salvage`](Self::salvage), for a chunk's last copy, which queues behind neither other copies nor the scans
+    /// of seals.
+    pub async fn salvage_urgently(
+        &self,
+        handle: Handle,
+        position: u32,
+        length: u32,
+    ) -> Result<Bytes, StoreError> {
+        self.salvage_as(Class::Scan, handle, position, length).await
+    }
+
+    async fn salvage_as(
+        &self,
+        class: Class,
+        handle: Handle,
+        position: u32,
+        length: u32,
+    ) -> Result<Bytes, StoreError> {
         let reading = async {
             // The log may have the only sound copy of these bytes. If it is still unreadable, the rest will do.
             let _ = scan::reread_log_for(&self.disk, handle, position).await;
             let positions = position..position.saturating_add(length);
-            let read = read(&self.disk, handle, positions, Class::Repair, Source::Cache).await;
+            let deadline = Some(runtime::now() + PARTIAL_READ_TIME);
+            let read = read_until(&self.disk, handle, positions, class, Source::Cache, deadline).await;
             let bytes = self.count_read(read.joined());
             read.error.filter(|_| bytes.is_empty()).map_or(Ok(bytes), Err)
         };

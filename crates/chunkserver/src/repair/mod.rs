@@ -6,6 +6,8 @@
 mod checks;
 mod chunk_locks;
 mod copy;
+mod copy_jobs;
+mod frame_fetcher;
 mod scrub;
 
 use std::collections::BTreeMap;
@@ -25,6 +27,7 @@ use tokio::sync::Semaphore;
 
 use self::checks::CheckQueue;
 use self::chunk_locks::{ChunkGuard, ChunkLocks};
+use self::copy_jobs::CopyJobs;
 use crate::Config;
 use crate::server::Server;
 
@@ -35,6 +38,7 @@ pub(crate) struct RepairState {
     chunk_locks: ChunkLocks,
     /// Copies have connections of their own, so that no batch waits behind one.
     sources: Pool,
+    copy_jobs: CopyJobs,
     copy_permits: Semaphore,
     /// A chunk that is down to one copy doesn't wait for the others.
     urgent_copy_permits: Semaphore,
@@ -48,6 +52,7 @@ impl RepairState {
         Self {
             chunk_locks: ChunkLocks::new(config.adopts_remembered),
             sources: Pool::new(identity),
+            copy_jobs: CopyJobs::default(),
             copy_permits: Semaphore::new(config.copies_at_once),
             urgent_copy_permits: Semaphore::new(config.copies_at_once),
             scrubbed_to: Mutex::default(),

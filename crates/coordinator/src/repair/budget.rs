@@ -2,6 +2,9 @@
 //!
 //! Each budget is a token bucket that may go into debt, since a chunk can be larger than a second's worth.
 //! Its rate is the operator's limit. The budgets bound the network; it is each disk's queue that protects appends.
+//!
+//! Urgent transfers have a second set of buckets, so that a last copy never waits out a debt that other work has run up.
+//! They spend from both sets, and so the other work waits for them.
 
 use std::time::Duration;
 
@@ -50,7 +53,8 @@ struct Bucket {
 
 pub struct Budget {
     pub limits: Limits,
-    buckets: FxHashMap<Scope, Bucket>,
+    /// By scope, and by whether the bucket is for urgent transfers.
+    buckets: FxHashMap<(Scope, bool), Bucket>,
 }
 
 impl Budget {
@@ -68,28 +72,35 @@ impl Budget {
 
     pub fn spend(&mut self, transfer: &Transfer, bytes: u64, now: Instant) {
         for scope in transfer.scopes() {
-            if let Some(rate) = self.rate(scope, transfer.urgent) {
-                let credit_bytes = self.credit(scope, rate, now) - bytes as f64;
-                self.buckets.insert(scope, Bucket { credit_bytes, as_of: now });
+            for urgent in [false].into_iter().chain(transfer.urgent.then_some(true)) {
+                // Under a limit of zero, a debt would never be paid.
+                if let Some(rate) = self.rate(scope, urgent).filter(|rate| *rate > 0.0) {
+                    let credit_bytes = self.credit((scope, urgent), rate, now) - bytes as f64;
+                    self.buckets.insert((scope, urgent), Bucket { credit_bytes, as_of: now });
+                }
             }
         }
     }
 
+    /// The bytes a second of the tightest of a transfer's budgets, if it has any.
+    pub fn tightest_rate(&self, transfer: &Transfer) -> Option<f64> {
+        transfer.scopes().filter_map(|scope| self.rate(scope, transfer.urgent)).reduce(f64::min)
+    }
+
     /// How long `bytes` take at the tightest of the flow's budgets.
     pub fn duration_of(&self, transfer: &Transfer, bytes: u64) -> Duration {
-        let tightest =
-            transfer.scopes().filter_map(|scope| self.rate(scope, transfer.urgent)).reduce(f64::min);
-        tightest.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate.max(1.0)))
+        self.tightest_rate(transfer)
+            .map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate.max(1.0)))
     }
 
     fn has_credit(&self, scope: Scope, urgent: bool, now: Instant) -> bool {
-        self.rate(scope, urgent).is_none_or(|rate| self.credit(scope, rate, now) > 0.0)
+        self.rate(scope, urgent).is_none_or(|rate| self.credit((scope, urgent), rate, now) > 0.0)
     }
 
-    fn credit(&self, scope: Scope, rate: f64, now: Instant) -> f64 {
+    fn credit(&self, key: (Scope, bool), rate: f64, now: Instant) -> f64 {
         let full = rate * BURST.as_secs_f64();
         let refilled = |bucket: &Bucket| bucket.credit_bytes + rate * (now - bucket.as_of).as_secs_f64();
-        self.buckets.get(&scope).map_or(full, refilled).min(full)
+        self.buckets.get(&key).map_or(full, refilled).min(full)
     }
 
     fn rate(&self, scope: Scope, urgent: bool) -> Option<f64> {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use protocol::messages::chunkserver_control::{Adopt, Discard, MakeCopy};
-use protocol::{Addr, Handle, Refusal, Request, Version};
+use protocol::messages::chunkserver_control::{Adopt, CopyState, Discard, MakeCopy};
+use protocol::{Addr, DiskId, Handle, Refusal, Request, Version};
 use rpc::CallError;
 
 use super::plan::Move;
@@ -24,6 +24,8 @@ pub const NO_TARGET: &str = "no other server is up, in service and has room; add
 pub enum CopyError {
     #[error("the servers within reach don't have the whole chunk between them")]
     NoSource,
+    #[error("the servers that may have the chunk are slow or out of reach; repair keeps trying them")]
+    SourcesLate { lacking: Vec<DiskId> },
     #[error("the chunk, or the disk that it was to be copied to, is gone")]
     Gone,
     #[error("copying to {target} fails: {error}")]
@@ -64,7 +66,11 @@ impl AdoptRequest {
 
     /// Whether the disk has the chunk, or `None` if it didn't say.
     pub async fn send(&self, leader: &Leader) -> Option<bool> {
-        call(leader, &self.addr, self.receipt.disk, &self.adopt, Duration::ZERO).await.ok()
+        self.try_send(leader).await.ok()
+    }
+
+    pub async fn try_send(&self, leader: &Leader) -> Result<bool, CallError> {
+        call(leader, &self.addr, self.receipt.disk, &self.adopt, Duration::ZERO).await
     }
 }
 
@@ -116,14 +122,11 @@ pub async fn copy(
         });
         let request = request.ok_or(CopyError::Gone)?;
         let make_copy = MakeCopy { adopt: request.adopt.clone(), sources, spread_over, is_urgent };
-        if let Err(error) = call(leader, &request.addr, to.target, &make_copy, spread_over).await {
+        if let Err(error) = await_copy(leader, &request.addr, to.target, &make_copy).await {
             runtime::cover("a copy failed");
             tracing::debug!(%handle, to = %request.addr, %error, "a copy failed");
             leader.repair.totals.lock().failed_copies += 1;
-            return Err(match error {
-                CallError::Refused(Refusal::NoReplica) => CopyError::NoSource,
-                error => CopyError::Failed { target: request.addr, error },
-            });
+            return Err(error);
         }
         if attempt == 0 {
             let mut totals = leader.repair.totals.lock();
@@ -142,8 +145,32 @@ pub async fn copy(
     outcome.map_err(CopyError::NotCommitted)
 }
 
+/// Repeats the request for as long as the target is at work on it, and the chunk is still wanted.
+async fn await_copy(
+    leader: &Leader,
+    addr: &Addr,
+    target: DiskNumber,
+    request: &MakeCopy,
+) -> Result<(), CopyError> {
+    let Adopt { handle, version, .. } = request.adopt;
+    loop {
+        match call(leader, addr, target, request, MakeCopy::REPLY_DELAY_MAX).await {
+            Ok(CopyState::Done) => return Ok(()),
+            Ok(CopyState::UnderWay) => runtime::cover("a copy outlasts its request"),
+            Ok(CopyState::SourcesLate { lacking }) => return Err(CopyError::SourcesLate { lacking }),
+            Err(CallError::Refused(Refusal::NoReplica)) => return Err(CopyError::NoSource),
+            Err(error) => return Err(CopyError::Failed { target: addr.clone(), error }),
+        }
+        if leader.read(|catalog| catalog.row_of(handle).is_none_or(|row| row.version != version)) {
+            leader.repair.audits.lock().request_audit(target);
+            return Err(CopyError::Gone);
+        }
+    }
+}
+
 /// Gives up on `copy` once its target has spent a while stalled, if another disk could take it. The time allowed
-/// doubles with each of the chunk's `failures`, so that a copy still ends when every disk is slow.
+/// doubles with each of the chunk's `failures`, so that a copy still ends when every disk is slow. It also grows while a
+/// source is stalled, since another target would then be no faster.
 pub async fn unless_target_stalls(
     leader: &Leader,
     target: DiskNumber,
@@ -161,7 +188,13 @@ pub async fn unless_target_stalls(
             runtime::Backoff::new(config.retry_interval, config.retry_interval * 256).delay(failures);
         while !allowed.is_zero() || !leader.read(has_alternative) {
             runtime::sleep(config.tick_interval).await;
-            if leader.registry.read().is_stalled(target) {
+            let registry = leader.registry.read();
+            if sources
+                .iter()
+                .any(|disk| *disk != target && registry.is_up(*disk) && registry.is_stalled(*disk))
+            {
+                allowed += config.tick_interval;
+            } else if registry.is_stalled(target) {
                 allowed = allowed.saturating_sub(config.tick_interval);
             }
         }

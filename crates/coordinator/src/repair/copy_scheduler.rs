@@ -202,7 +202,10 @@ impl CopyScheduler {
             (status_table.status(sources[0]).location, status_table.status(to.target).location);
         let transfer = Transfer { from, to: Some(into), urgent: priority == Priority::LastCopy };
         if !has_capacity(sources[0]) || !has_capacity(to.target) || !cycle.budget.allows(&transfer, now) {
-            return NextAction::Wait;
+            // A failed disk may give nothing however often it is tried, so its chunks hold up no others. The next scan
+            // queues them again.
+            let has_failed = status_table.status(sources[0]).has_failed;
+            return if has_failed { NextAction::Dequeue } else { NextAction::Wait };
         }
         let bytes = row.digest().length.into();
         cycle.budget.spend(&transfer, bytes, now);

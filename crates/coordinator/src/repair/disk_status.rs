@@ -55,6 +55,8 @@ pub struct DiskStatus {
     /// Its server may leave at any moment, so nothing is moved off it just for balance.
     pub in_maintenance: bool,
     pub has_damage: bool,
+    /// Its server is up and reports it as failed. It may have only gone read-only.
+    pub has_failed: bool,
     /// Zero until it has reported.
     pub total_bytes: u64,
 }
@@ -95,6 +97,7 @@ impl DiskStatusTable {
                     && registry.has_space(number),
                 in_maintenance: matches!(server.mode, Mode::Maintenance { .. }),
                 has_damage: report.is_some_and(|report| !report.damaged.is_empty()),
+                has_failed: registry.has_failed(number),
                 total_bytes: report.map_or(0, |report| report.total_bytes),
             };
             status_table

@@ -1,28 +1,33 @@
 //! Finalizing a provisional seal: bringing the lease's last chunks to three holders at the seal's version (S11, S13).
 //!
 //! Nobody can read such a chunk until a holder has adopted it, and readers can't trust it against duplicates
-//! until three have. So this waits for no grace period or budget, but only lets the next lease's appends go first.
+//! until three have. So this waits for no grace period or budget, but only lets the next lease's appends go first,
+//! and takes turns at the disks that it copies from.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use protocol::messages::chunkserver_control::Examine;
 use protocol::{ChunkDigest, ChunkIndex, Handle, Incarnation, LeaseId, Version};
+use rpc::CallError;
 
+use super::adoptions::{AdoptReply, Adoptions};
 use super::chunkserver_calls::{self, AdoptRequest, CopyError};
 use super::disk_status::Liveness;
 use super::plan::Move;
 use super::priority::ChunkHealth;
 use super::propose;
+use super::source_turns::{Demand, Turn};
 use crate::catalog::{Catalog, DiskNumber, DiskState, HolderChange, Housekeeping, Reseal, Row};
 use crate::service::Leader;
 use crate::service::leases::{combined_prefix, follow_good_frames};
 
 const CONCURRENT_COPIES_PER_LEASE: usize = 4;
+const NO_HOLDER: &str = "no holder of a sealed chunk answers; bring one back, or `server forget` them";
 
 pub async fn finalize_loop(leader: Arc<Leader>) {
     let start = |lease| {
@@ -108,6 +113,9 @@ struct ChunkRecovery {
     confirmed: Vec<DiskNumber>,
     /// The disks that have replied that they lack the chunk, and the process that replied.
     lacking: BTreeMap<DiskNumber, Incarnation>,
+    adoptions: Adoptions,
+    /// The disks that answered their latest `Adopt` with a no or an error. Any other that hasn't confirmed may be just late.
+    answered: BTreeSet<DiskNumber>,
     /// Whether to try a copy that merges the partial replicas. Set when something has been learned since the last
     /// try.
     should_try_merge: bool,
@@ -124,6 +132,8 @@ impl ChunkRecovery {
             lease_disks,
             confirmed,
             lacking,
+            adoptions: Adoptions::default(),
+            answered: BTreeSet::new(),
             should_try_merge: false,
             failed_target: None,
             failed_copies: 0,
@@ -161,34 +171,76 @@ impl ChunkRecovery {
         requests.filter(is_worth_asking).collect()
     }
 
-    /// Asks every disk that may have the chunk to adopt it. A replica that missed the seal but matches it becomes a
-    /// holder, and a holder that doesn't match is removed.
+    /// Asks every disk that may have the chunk to adopt it, and waits a while for the replies.
     async fn request_adoption(&mut self, leader: &Arc<Leader>, timeout: Duration) {
         let Ok(row) = self.row(leader) else { return };
+        self.drop_lost_holders(leader, &row);
+        if self.confirmed.len() == 3 {
+            return;
+        }
+        for request in leader.read(|catalog| self.adopt_requests(catalog, &row)) {
+            self.adoptions.send(leader, request);
+        }
+        let replies = self.gather_adopt_replies(leader, timeout).await;
+        // A holder with a bad sector says neither yes nor no, and nor does one that can't write. Both may give frames.
+        let may_give_frames = |disk| self.is_damaged(leader, disk) || leader.registry.read().has_failed(disk);
+        let surviving: Vec<_> = leader.read(|catalog| catalog.surviving_holders(&row).collect());
+        self.should_try_merge |= surviving.into_iter().any(may_give_frames);
+        self.handle_adopt_replies(leader, replies).await;
+        // A copy verifies what it takes. So a last copy needn't wait for a holder that has many other chunks to verify.
+        let Demand { sources, is_urgent, .. } = self.demand(leader, &row);
+        let is_late = sources.iter().any(|disk| !self.answered.contains(disk));
+        self.should_try_merge |= is_urgent && is_late && self.confirmed.is_empty();
+    }
+
+    /// Nothing else repairs a provisional chunk, so a holder that has been lost since it confirmed is dropped here.
+    fn drop_lost_holders(&mut self, leader: &Leader, row: &Row) {
         if !self.confirmed.is_empty() {
-            // Nothing else repairs a provisional chunk, so a holder that has been lost since it confirmed is dropped
-            // here.
             let (_, status_table) = leader.repair.cached_disk_status(leader);
             let health =
                 ChunkHealth { status_table: &status_table, handle: self.handle, holders: row.holders };
             self.confirmed.retain(|disk| health.liveness(*disk) < Liveness::Lost);
         }
-        if self.confirmed.len() == 3 {
-            return;
+    }
+
+    fn is_damaged(&self, leader: &Leader, disk: DiskNumber) -> bool {
+        leader.registry.read().disk_report(disk).is_some_and(|it| it.damaged.contains(&self.handle))
+    }
+
+    /// Once there is a replica to copy from, the others get only as long again as that one took, plus `timeout`.
+    async fn gather_adopt_replies(&mut self, leader: &Leader, timeout: Duration) -> Vec<AdoptReply> {
+        let began = runtime::now();
+        let mut deadline = (!self.confirmed.is_empty()).then_some(began + timeout);
+        let mut replies = Vec::new();
+        let latest = began + leader.config.repair.request_timeout;
+        while let Ok(Some(reply)) =
+            runtime::timeout_at(deadline.unwrap_or(latest), self.adoptions.next()).await
+        {
+            if reply.1 == Ok(true) {
+                deadline.get_or_insert(runtime::now() + began.elapsed() + timeout);
+            }
+            replies.push(reply);
         }
-        let requests = leader.read(|catalog| self.adopt_requests(catalog, &row));
-        let mut replies = gather_adopt_replies(leader, &requests, !self.confirmed.is_empty(), timeout).await;
-        // A holder with a bad sector says neither yes nor no, but its other frames can be copied.
-        let is_damaged = |disk| {
-            leader.registry.read().disk_report(disk).is_some_and(|it| it.damaged.contains(&self.handle))
-        };
-        let surviving: Vec<_> = leader.read(|catalog| catalog.surviving_holders(&row).collect());
-        self.should_try_merge |= surviving.into_iter().any(is_damaged);
+        replies
+    }
+
+    /// A replica that missed the seal but matches it becomes a holder, and a holder that doesn't match is removed.
+    async fn handle_adopt_replies(&mut self, leader: &Arc<Leader>, mut replies: Vec<AdoptReply>) {
+        let Ok(row) = self.row(leader) else { return };
         // Holders first, so that a new holder never replaces one that has replied.
         replies.sort_by_key(|(request, _)| !row.holders.contains(request.receipt.disk));
-        for (request, has_chunk) in replies {
+        for (request, reply) in replies {
             let (disk, handle, version) = (request.receipt.disk, self.handle, self.version);
+            if matches!(reply, Ok(_) | Err(CallError::Refused(_))) {
+                self.answered.insert(disk);
+            } else {
+                self.answered.remove(&disk);
+            }
+            let Ok(has_chunk) = reply else { continue };
             let Ok(row) = self.row(leader) else { return };
+            if self.confirmed.len() == 3 {
+                return;
+            }
             let change = match (has_chunk, row.holders.contains(disk)) {
                 (true, true) => None,
                 (true, false) => {
@@ -207,6 +259,7 @@ impl ChunkRecovery {
                 continue;
             }
             if has_chunk {
+                self.answered.remove(&disk);
                 self.confirmed.push(disk);
             } else {
                 self.lacking.insert(disk, request.receipt.incarnation);
@@ -219,7 +272,8 @@ impl ChunkRecovery {
     fn holder_replaced_by(&self, leader: &Leader, disk: DiskNumber, row: &Row) -> Option<DiskNumber> {
         leader.read(|catalog| {
             let silent = catalog.surviving_holders(row).filter(|holder| !self.confirmed.contains(holder));
-            silent.max_by_key(|holder| catalog.disk(*holder).server == catalog.disk(disk).server)
+            let is_beside = |holder| catalog.disk(holder).server == catalog.disk(disk).server;
+            silent.max_by_key(|holder| (is_beside(*holder), !leader.registry.read().is_up(*holder)))
         })
     }
 
@@ -229,27 +283,93 @@ impl ChunkRecovery {
             let row = self.row(leader)?;
             match self.confirmed.len() {
                 3 => return Ok(row),
-                0 if !std::mem::take(&mut self.should_try_merge) => {
-                    return Err(self.reseal(leader, &row).await);
-                }
-                _ => self.copy(leader, &row).await?,
+                0 if !self.should_try_merge => return Err(self.reseal(leader, &row).await),
+                _ => {}
             }
+            let demand = self.demand(leader, &row);
+            let Some(turn) = self.wait_for_turn(leader, &demand).await else { continue };
+            let row = self.row(leader)?;
+            if self.confirmed.is_empty() {
+                self.should_try_merge = false;
+            }
+            self.copy(leader, &row, turn.as_ref().map(|turn| turn.source), demand.is_urgent).await?;
         }
     }
 
-    async fn copy(&mut self, leader: &Arc<Leader>, row: &Row) -> Result<(), String> {
+    fn demand(&self, leader: &Leader, row: &Row) -> Demand {
+        let is_up = |disk: &DiskNumber| leader.registry.read().is_up(*disk);
+        let sound_count = row.holders.iter().filter(|it| is_up(it) && !self.is_damaged(leader, *it)).count();
+        let mut sources =
+            if self.confirmed.is_empty() { row.holders.iter().collect() } else { self.confirmed.clone() };
+        sources.retain(is_up);
+        // A source that is suspected, or far slower than another, isn't worth a shorter queue.
+        let registry = leader.registry.read();
+        let best = sources.iter().map(|disk| registry.read_order(*disk)).min();
+        sources.retain(|disk| {
+            let (is_suspected, slowness) = registry.read_order(*disk);
+            best.is_some_and(|best| is_suspected == best.0 && slowness <= best.1.saturating_mul(2))
+        });
+        Demand { sources, bytes: row.digest().length, is_urgent: sound_count < 2 }
+    }
+
+    /// Waits for a turn at a source, if any is up. Meanwhile disks go on adopting the chunk, which may make the copy
+    /// needless. It gives `None` as soon as the demand is out of date.
+    async fn wait_for_turn(&mut self, leader: &Arc<Leader>, demand: &Demand) -> Option<Option<Turn>> {
+        let confirmed = self.confirmed.clone();
+        let mut turn = pin!(leader.repair.source_turns.wait(demand));
+        loop {
+            let reply = tokio::select! {
+                biased;
+                Some(reply) = self.adoptions.next() => Some(reply),
+                turn = &mut turn => return Some(turn),
+                () = runtime::sleep(leader.config.repair.retry_interval / 2) => None,
+            };
+            let row = self.row(leader).ok()?;
+            if let Some(reply) = reply {
+                self.handle_adopt_replies(leader, vec![reply]).await;
+            } else {
+                runtime::cover("a seal's copy waits for its turn");
+                self.drop_lost_holders(leader, &row);
+                let mut requests = leader.read(|catalog| self.adopt_requests(catalog, &row));
+                requests.retain(|AdoptRequest { receipt, .. }| {
+                    !self.answered.contains(&receipt.disk) && leader.registry.read().is_up(receipt.disk)
+                });
+                requests.into_iter().for_each(|request| self.adoptions.send(leader, request));
+            }
+            let row = self.row(leader).ok()?;
+            let now_wanted = self.demand(leader, &row);
+            let is_current = self.confirmed == confirmed
+                && now_wanted.is_urgent == demand.is_urgent
+                && demand.sources.iter().all(|disk| leader.registry.read().is_up(*disk));
+            is_current.then_some(())?;
+        }
+    }
+
+    async fn copy(
+        &mut self,
+        leader: &Arc<Leader>,
+        row: &Row,
+        source: Option<DiskNumber>,
+        is_urgent: bool,
+    ) -> Result<(), String> {
         let (target, sources) = leader.read(|catalog| {
             let registry = leader.registry.read();
-            let place =
-                |excluded| registry.place_copy(catalog, &self.confirmed, |disk| Some(disk) != excluded);
+            let place = |is_preferred: &dyn Fn(DiskNumber) -> bool| {
+                registry.place_copy(catalog, &self.confirmed, is_preferred)
+            };
+            // A copy to a disk that is still verifying its own replica would only wait for that.
+            let is_idle = |disk| !self.adoptions.is_waiting_for(disk);
+            let target = place(&|disk| Some(disk) != self.failed_target && is_idle(disk))
+                .or_else(|| place(&|disk| Some(disk) != self.failed_target))
+                .or_else(|| place(&|_| true));
             let mut sources = self.candidates(row);
-            sources.sort_by_key(|disk| registry.read_order(*disk));
-            (place(self.failed_target).or_else(|| place(None)), sources)
+            sources.sort_by_key(|disk| (Some(*disk) != source, registry.read_order(*disk)));
+            (target, sources)
         });
         let target = target.ok_or(chunkserver_calls::NO_TARGET)?;
         let to = Move { target, replaces: self.holder_replaced_by(leader, target, row) };
         self.failed_target = Some(target);
-        let is_urgent = self.confirmed.len() < 2;
+        self.adoptions.cancel(target);
         let copy = chunkserver_calls::copy(
             leader,
             self.handle,
@@ -259,22 +379,26 @@ impl ChunkRecovery {
             Duration::ZERO,
             is_urgent,
         );
-        let copied = chunkserver_calls::unless_target_stalls(
-            leader,
-            target,
-            &self.confirmed,
-            self.failed_copies,
-            copy,
-        )
-        .await;
+        let staying = if self.confirmed.is_empty() { source.as_slice() } else { &self.confirmed };
+        let copied =
+            chunkserver_calls::unless_target_stalls(leader, target, staying, self.failed_copies, copy).await;
         self.failed_copies += u32::from(copied.is_err());
-        if matches!(copied, Err(CopyError::NoSource)) {
-            // The holders that confirmed the chunk may have lost it since, and it can't be sealed again while they
-            // count.
-            self.confirmed.clear();
+        // A holder that confirmed the chunk may have lost it since, and it can't be sealed again while that one counts.
+        // One that is only late still counts.
+        let has_lost_chunk = |disk: DiskNumber| match &copied {
+            Err(CopyError::NoSource) => true,
+            Err(CopyError::SourcesLate { lacking }) => leader.read(|it| lacking.contains(&it.disk(disk).id)),
+            _ => false,
+        };
+        self.confirmed.retain(|disk| !has_lost_chunk(*disk));
+        let holders: Vec<_> = leader.read(|catalog| catalog.surviving_holders(row).collect());
+        let is_dead = |disk: &DiskNumber| has_lost_chunk(*disk) && leader.registry.read().has_failed(*disk);
+        if !holders.is_empty() && holders.iter().all(is_dead) {
+            return Err(NO_HOLDER.to_owned());
         }
         copied.map_err(|error| error.to_string())?;
         self.failed_target = None;
+        self.answered.remove(&target);
         self.confirmed.push(target);
         Ok(())
     }
@@ -282,8 +406,12 @@ impl ChunkRecovery {
     /// Seals the chunk again from its stale replicas, if all its holders are destroyed. Either way finalizing has to
     /// start over, and the reason is returned.
     async fn reseal(&mut self, leader: &Arc<Leader>, row: &Row) -> String {
-        if leader.read(|catalog| catalog.surviving_holders(row).next().is_some()) {
-            return "no holder of a sealed chunk answers; bring one back, or `server forget` them".to_owned();
+        let holders: Vec<_> = leader.read(|catalog| catalog.surviving_holders(row).collect());
+        if holders.iter().any(|disk| leader.registry.read().is_up(*disk) && !self.answered.contains(disk)) {
+            return "a disk that is up is slow to verify a sealed chunk; repair is waiting for it".to_owned();
+        }
+        if !holders.is_empty() {
+            return NO_HOLDER.to_owned();
         }
         let [a, b, c] = self.lease_disks.map(|disk| self.examine(leader, disk, row));
         let verified: [_; 3] = tokio::join!(a, b, c).into();
@@ -323,7 +451,10 @@ impl ChunkRecovery {
         }
         let mut disks = self.candidates(&row);
         disks.retain(|disk| leader.read(|catalog| catalog.disk(*disk).state != DiskState::Destroyed));
+        // The search reads the whole chunk on every disk, which would only add to the work of one that is late.
+        let is_late = |disk: &DiskNumber| !self.answered.contains(disk) && !self.is_damaged(leader, *disk);
         if !row.holders.iter().any(|disk| disks.contains(&disk))
+            || disks.iter().any(is_late)
             || !disks.iter().all(|disk| leader.registry.read().is_responsive(*disk))
         {
             return;
@@ -338,31 +469,4 @@ impl ChunkRecovery {
             Examine { log_position, disk: holder.disk, handle: self.handle, at_most: row.digest().length };
         chunkserver_calls::call(leader, &holder.addr, disk, &request, Duration::ZERO).await.ok()
     }
-}
-
-/// Sends the requests, and gathers the replies. Once there is a replica to copy from, the others get only as long
-/// again as that one took, plus `timeout`.
-async fn gather_adopt_replies<'a>(
-    leader: &Leader,
-    requests: &'a [AdoptRequest],
-    has_source: bool,
-    timeout: Duration,
-) -> Vec<(&'a AdoptRequest, bool)> {
-    let began = runtime::now();
-    let mut deadline = has_source.then_some(began + timeout);
-    let mut asking = FuturesUnordered::new();
-    for request in requests {
-        asking.push(async move { (request, request.send(leader).await) });
-    }
-    let mut replies = Vec::new();
-    let latest = began + leader.config.repair.request_timeout;
-    while let Ok(Some((request, reply))) =
-        runtime::timeout_at(deadline.unwrap_or(latest), asking.next()).await
-    {
-        replies.extend(reply.map(|has_chunk| (request, has_chunk)));
-        if reply == Some(true) {
-            deadline.get_or_insert(runtime::now() + began.elapsed() + timeout);
-        }
-    }
-    replies
 }

@@ -2,7 +2,7 @@
 //!
 //! | Task | Does |
 //! |---|---|
-//! | [`finalize_seals`] | Brings a chunk that was just sealed to three holders, at once |
+//! | [`finalize_seals`] | Brings a chunk that was just sealed to three holders, by [`adoptions`], and by copies in [`source_turns`] |
 //! | [`scan`], [`copy_scheduler`] | Find the chunks that need a copy, and copy them by [`priority`] within the [`budget`] |
 //! | [`audit`], [`reconcile`] | Compare each disk with the chunk table, and add or remove holders where they differ |
 //! | [`gc`] | Discards orphan and excess replicas |
@@ -14,6 +14,7 @@
 //!
 //! Locks are taken in this order: the catalog, `scheduler`, `budget`, the registry, then any other.
 
+mod adoptions;
 mod audit;
 mod budget;
 mod call_timeouts;
@@ -30,6 +31,7 @@ mod priority;
 mod reconcile;
 mod scan;
 mod scrub;
+mod source_turns;
 #[cfg(test)]
 mod tests;
 pub(crate) mod unreadable_frames;
@@ -52,6 +54,7 @@ use self::disk_status::{DiskStatusTable, LivenessClocks};
 use self::finalize_seals::PendingSeals;
 pub use self::scan::ReplicationScan;
 pub(crate) use self::scan::replication_stats;
+use self::source_turns::SourceTurns;
 use self::unreadable_frames::UnreadableFrames;
 use crate::catalog::{Answer, Catalog, Command, DiskNumber, Housekeeping};
 use crate::service::Leader;
@@ -66,6 +69,7 @@ pub(crate) struct Repair {
     call_timeouts: Mutex<CallTimeouts>,
     status_table: Mutex<Option<(Instant, Arc<DiskStatusTable>)>>,
     pending_seals: Mutex<PendingSeals>,
+    source_turns: SourceTurns,
     scheduler: Mutex<CopyScheduler>,
     scheduler_changed: Notify,
     budget: Mutex<Budget>,
@@ -86,6 +90,7 @@ impl Repair {
             call_timeouts: Mutex::new(CallTimeouts::new(config.request_timeout)),
             status_table: Mutex::default(),
             pending_seals: Mutex::default(),
+            source_turns: SourceTurns::default(),
             scheduler: Mutex::default(),
             scheduler_changed: Notify::new(),
             budget: Mutex::new(Budget::new(limits)),

@@ -73,6 +73,7 @@ pub fn sources(health: &ChunkHealth) -> Vec<DiskNumber> {
     sources.sort_by_cached_key(|disk| {
         (
             !status_table.status(*disk).liveness.is_up(),
+            !status_table.status(*disk).has_failed,
             status_table.is_damaged(handle, *disk),
             runtime::random(),
         )

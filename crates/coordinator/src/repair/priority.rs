@@ -34,8 +34,19 @@ pub struct ChunkHealth<'a> {
 }
 
 impl ChunkHealth<'_> {
-    /// A holder's liveness for this chunk. A damaged replica counts as lost.
+    /// A holder's liveness for this chunk. A damaged replica counts as lost. So does a second one on the same server, where
+    /// moving a disk can put it, since one failure would take both.
     pub fn liveness(&self, disk: DiskNumber) -> Liveness {
+        let liveness = self.replica_liveness(disk);
+        let server = |disk| self.status_table.status(disk).location.server;
+        let is_doubled_by =
+            |other| server(other) == server(disk) && (self.replica_liveness(other), other) < (liveness, disk);
+        let is_second =
+            liveness.is_up() && self.holders.iter().any(is_doubled_by) && self.holders.contains(disk);
+        if is_second { Liveness::Lost } else { liveness }
+    }
+
+    fn replica_liveness(&self, disk: DiskNumber) -> Liveness {
         let liveness = self.status_table.status(disk).liveness;
         if self.status_table.is_damaged(self.handle, disk) { liveness.max(Liveness::Lost) } else { liveness }
     }
@@ -61,11 +72,12 @@ impl ChunkHealth<'_> {
                 holder_liveness.contains(&Draining).then_some(Priority::Drain)
             }
             [Unknown, ..] => None,
-            // Damaged replicas may still have a whole chunk between them.
+            // Damaged replicas may still have a whole chunk between them, and a disk that takes no writes may be read.
             _ => self
                 .holders
                 .iter()
-                .any(|disk| self.status_table.status(disk).liveness.is_up())
+                .map(|disk| self.status_table.status(disk))
+                .any(|status| status.liveness.is_up() || status.has_failed)
                 .then_some(Priority::LastCopy),
         }
     }

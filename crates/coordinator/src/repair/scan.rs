@@ -135,8 +135,9 @@ pub async fn scan_loop(leader: Arc<Leader>) {
                 .await
         };
         let pause = began.elapsed() * SCAN_PAUSE_FACTOR;
-        idle_with_racks =
-            (is_fully_replicated && scan.replication.to_spread == 0).then_some(status_table.racks);
+        // Only a scan finds the chunks that have two holders on one server.
+        let is_placed_well = scan.replication.to_spread == 0 && scan.replication.under_replicated == 0;
+        idle_with_racks = (is_fully_replicated && is_placed_well).then_some(status_table.racks);
         let is_balanced =
             scan.replication.under_replicated == 0 && scan.queues.iter().all(VecDeque::is_empty);
         repair.scheduler.lock().replace_queues(scan.queues);

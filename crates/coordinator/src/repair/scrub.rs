@@ -69,7 +69,9 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
         due.sort_by_key(|(since, ..)| *since);
         for (_, disk, rate) in due {
             let transfer = Transfer { from: status_table.status(disk).location, to: None, urgent: false };
-            let bytes = (rate * config.tick_interval.as_secs_f64() * 2.0) as u64;
+            // Repair waits out whatever is charged in advance, so that is no more than the budget soon pays for.
+            let allowed_rate = leader.repair.budget.lock().tightest_rate(&transfer).unwrap_or(rate);
+            let bytes = (rate.min(allowed_rate) * config.tick_interval.as_secs_f64() * 2.0) as u64;
             if leader.repair.try_spend(&leader, &transfer, bytes) {
                 states.lock().insert(disk, ScrubState::Running);
                 let (task_leader, states) = (leader.clone(), states.clone());

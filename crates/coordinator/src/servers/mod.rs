@@ -152,6 +152,14 @@ impl ServerRegistry {
         })
     }
 
+    /// Whether the disk's server is up and reports it as failed. It takes no writes, but may still be read.
+    pub fn has_failed(&self, disk: DiskNumber) -> bool {
+        self.disk_entries.get(&disk).is_some_and(|entry| {
+            let failed = entry.report.as_ref().is_some_and(|report| report.health == DiskHealth::Failed);
+            failed && !self.states[&entry.server].missing
+        })
+    }
+
     /// Whether the disk is up, and its server isn't suspected.
     pub fn is_responsive(&self, disk: DiskNumber) -> bool {
         self.is_up(disk) && !self.states[&self.disk_entries[&disk].server].suspected

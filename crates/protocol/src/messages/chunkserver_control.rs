@@ -14,7 +14,7 @@ requests! {
     600: NotifyLease => (), |_| Coordinator;
     601: Fence => FenceReply, |_| Coordinator;
     602: Adopt => bool, |_| Coordinator;
-    603: MakeCopy => (), |_| Coordinator;
+    603: MakeCopy => CopyState, |_| Coordinator;
     604: Examine => ChunkDigest, |_| Coordinator;
     605: Discard => (), |_| Coordinator;
     606: Audit => Listing, |_| Coordinator;
@@ -70,16 +70,37 @@ pub struct Adopt {
     pub digest: ChunkDigest,
 }
 
-/// An [`Adopt`] that fetches the bytes if the disk lacks them. Succeeds once they are verified and synced (S21).
+/// An [`Adopt`] that fetches the bytes if the disk lacks them (S21). It is refused with `NoReplica` only if every source
+/// has answered that it can't give some frame.
+///
+/// A copy may take any time. The leader repeats the request for as long as the answer is [`CopyState::UnderWay`], and the
+/// server drops a copy that it is no longer asked about.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MakeCopy {
     pub adopt: Adopt,
-    /// The first is used until it fails or gives a bad frame, then the next, and so on in a cycle.
+    /// The first is used until it fails, is slow or gives a bad frame, and then the next.
     pub sources: Vec<Holder>,
     /// The copy takes at least this long, so that it keeps to repair's budgets and isn't a burst on the network.
     pub spread_over: Duration,
     /// The chunk has at most one good replica, so the copy doesn't wait for others that the server is making.
     pub is_urgent: bool,
+}
+
+impl MakeCopy {
+    /// A server answers within this time, whether or not the copy has ended.
+    pub const REPLY_DELAY_MAX: Duration = Duration::from_secs(5);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyState {
+    /// The replica is verified and synced.
+    Done,
+    UnderWay,
+    /// The copy has ended because some source was late or out of reach, which says nothing about that source's replica. The
+    /// disks in `lacking` have answered that they can't give the next frame.
+    SourcesLate {
+        lacking: Vec<DiskId>,
+    },
 }
 
 /// Asks for the verified prefix of a sealed chunk's replica, in order to seal it again (S13).

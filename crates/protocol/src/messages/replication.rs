@@ -1,5 +1,7 @@
 //! Chunkserver to chunkserver: primary to secondary, and a copy's target to its sources.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, DiskId, Handle, LeaseId, Offset, Request};
@@ -35,7 +37,8 @@ pub struct Probe {
     pub lease: LeaseId,
 }
 
-/// Reads part of a replica in order to copy it. The reply's payload stops short only where the replica does.
+/// Reads part of a replica in order to copy it. The reply's payload may stop short, since a slow disk answers with what
+/// it has read so far. It is empty only where the replica ends.
 ///
 /// Any version will do: all replicas of a handle are prefixes of the same bytes, and a copy counts only if the
 /// whole of it matches the table.
@@ -45,11 +48,16 @@ pub struct Fetch {
     pub handle: Handle,
     pub position: u32,
     pub length: u32,
+    /// If the disk has read nothing in this time, the read is dropped, and the request is refused with `Unavailable`.
+    pub timeout: Duration,
+    /// It is for a chunk's last copy, and so goes ahead of other repair in the disk's queue.
+    pub is_urgent: bool,
 }
 
 impl Request for Fetch {
     type Reply = ();
     const METHOD: u16 = 402;
+    const IS_READ_ONLY: bool = true;
 
     fn access(&self) -> Access<'_> {
         Access::Chunkserver

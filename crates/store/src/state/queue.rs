@@ -48,6 +48,7 @@ const IDLE_WINDOW_FACTOR_MAX: usize = 32;
 pub enum Class {
     /// A reader at a file's tail, or a seal, which those readers wait for.
     Tail,
+    /// Any other reader, or the rescue of a last copy.
     Scan,
     Repair,
     Drain,

@@ -13,7 +13,7 @@ use coordinator_client::CoordinatorClient;
 use parking_lot::Mutex;
 use protocol::inventory::{Bucket, Item, Listing};
 use protocol::messages::chunkserver_control::{
-    Adopt, Audit, Discard, Fence, FenceReply, MakeCopy, NotifyLease, Scrub, Scrubbed,
+    Adopt, Audit, CopyState, Discard, Fence, FenceReply, MakeCopy, NotifyLease, Scrub, Scrubbed,
 };
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, HeartbeatReply, Register};
 use protocol::{Addr, ChunkIndex, ChunkSize, DiskId, Handle, Incarnation, LogPosition, Offset, Refusal};
@@ -194,11 +194,11 @@ impl FakeChunkserver {
         Ok(self.items().iter().any(|item| (item.handle, item.version) == (order.handle, order.version)))
     }
 
-    async fn copy(self: Arc<Self>, order: MakeCopy) -> Result<(), Refusal> {
+    async fn copy(self: Arc<Self>, order: MakeCopy) -> Result<CopyState, Refusal> {
         let Adopt { handle, version, digest, .. } = order.adopt;
         runtime::sleep(order.spread_over).await;
         self.changes.lock().insert(handle, Some(Item { handle, version, length: digest.length }));
-        Ok(())
+        Ok(CopyState::Done)
     }
 
     async fn discard(self: Arc<Self>, order: Discard) -> Result<(), Refusal> {

@@ -1,0 +1,93 @@
+//! The copies that a server is making. A copy outlives the request that began it, so a slow one keeps its progress, and
+//! it is dropped once the leader has stopped asking about it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::messages::chunkserver_control::{CopyState, MakeCopy};
+use protocol::{DiskId, Handle, LogIndex, Refusal, Version};
+use runtime::Instant;
+use tokio::sync::SetOnce;
+
+/// A copy is dropped if no request has asked about it for this long. A starved server's requests are tens of seconds apart.
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Requests share a copy only if they cite the same log index, since the copy protects its replica against the discards
+/// before that index and no others (S20).
+type Key = (DiskId, Handle, Version, LogIndex);
+
+#[derive(Clone, Default)]
+pub struct CopyJobs(Arc<Mutex<BTreeMap<Key, Arc<Job>>>>);
+
+struct Job {
+    asked_at: Mutex<Instant>,
+    outcome: SetOnce<Result<CopyState, Refusal>>,
+    /// Set once a request has been given the outcome.
+    reported: SetOnce<()>,
+}
+
+impl CopyJobs {
+    /// Runs `copy` unless an earlier request has begun the same one, and waits a while for its outcome.
+    pub async fn begin_or_join(
+        &self,
+        request: &MakeCopy,
+        copy: impl Future<Output = Result<CopyState, Refusal>> + Send + 'static,
+    ) -> Result<CopyState, Refusal> {
+        let adopt = &request.adopt;
+        let key = (adopt.disk, adopt.handle, adopt.version, adopt.log_position.index);
+        let job = self.0.lock().entry(key).or_insert_with(|| self.begin(key, copy)).clone();
+        *job.asked_at.lock() = runtime::now();
+        let Ok(outcome) = runtime::timeout(MakeCopy::REPLY_DELAY_MAX, job.outcome.wait()).await else {
+            return Ok(CopyState::UnderWay);
+        };
+        self.remove(key, &job);
+        let _ = job.reported.set(());
+        outcome.clone()
+    }
+
+    fn begin(
+        &self,
+        key: Key,
+        copy: impl Future<Output = Result<CopyState, Refusal>> + Send + 'static,
+    ) -> Arc<Job> {
+        let job = Arc::new(Job {
+            asked_at: runtime::now().into(),
+            outcome: SetOnce::new(),
+            reported: SetOnce::new(),
+        });
+        let (jobs, running) = (self.clone(), job.clone());
+        runtime::spawn(async move {
+            let copying = async {
+                let _ = running.outcome.set(copy.await);
+                running.reported.wait().await;
+            };
+            tokio::select! {
+                biased;
+                () = copying => {}
+                () = running.until_abandoned() => {
+                    runtime::cover("a copy that nobody waits for is dropped");
+                    jobs.remove(key, &running);
+                }
+            }
+        });
+        job
+    }
+
+    fn remove(&self, key: Key, job: &Arc<Job>) {
+        let mut jobs = self.0.lock();
+        if jobs.get(&key).is_some_and(|listed| Arc::ptr_eq(listed, job)) {
+            jobs.remove(&key);
+        }
+    }
+}
+
+impl Job {
+    async fn until_abandoned(&self) {
+        let deadline = || *self.asked_at.lock() + ABANDON_TIMEOUT;
+        while runtime::now() < deadline() {
+            runtime::sleep_until(deadline()).await;
+        }
+    }
+}

@@ -1,0 +1,41 @@
+# H2: On spinning disks, one server's absence set repair into a loop that didn't end
+
+## How it showed
+
+Six servers with modelled spinning disks took 10 MB/s on 300 files. One was killed, and was back 10 s later. Ten minutes later none of its 159 open chunks had been repaired.
+Reads of those chunks failed, and the alarms advised forgetting healthy servers.
+
+## Cause
+
+Each timeout gave the disks more work, and nothing cancelled the work that had timed out.
+
+1. All of the seals' copies began at once.
+2. A fetch of 1 MiB had a fixed 3 s. When each source had been late once, the copy threw its progress away, and answered that no source had the chunk.
+3. The leader then forgot which holders had confirmed the chunk, and had them verify it again.
+4. With no holder confirmed, the leader looked for an unreadable frame, by reading the whole chunk on every disk. That made the verifications late in turn.
+
+## Fix
+
+- **Late is not missing.** A copy answers `NoReplica` only if every source has said that it can't give the frame. Otherwise it names those that did, and the leader forgets only those.
+  A holder that is up and has yet to answer is reported as slow, with no advice to forget it, and no search for an unreadable frame is made.
+- **A slow copy keeps its progress.** A fetch answers with what it has after half a second, and a late source gets longer (`chunkserver/src/repair/frame_fetcher.rs`).
+  The leader asks about a copy every 5 s, and sets it no deadline. A late reply to an `Adopt` still counts (`coordinator/src/repair/adoptions.rs`).
+- **Work whose caller has gone is dropped.** A source drops a fetch when its timeout passes, and a target drops a copy that nobody has asked about for a minute (`copy_jobs.rs`).
+- **Seals' copies take turns** at each source disk, four large ones or 16 small ones at a time (`source_turns.rs`).
+- **A last copy goes first.** No other seal's copy begins at a disk while a last copy is there. It doesn't wait for its holder to verify it, and its reads queue apart from other repair.
+
+## Test
+
+    cargo test --workspace --test crowded_seals --test slow_sources
+    tallyfs-lab run testing/lab/scenarios/disk/repair-spinning-many-files.toml
+
+## Cost
+
+`MakeCopy` and `Fetch` changed. A copy whose remaining sources are all silent takes 9 s for each of them to fail, where it took 3 s.
+The reads of last copies share a class of the disk's queue with batch readers, so those are slower during a rescue. That was not measured.
+
+## What is left
+
+- A disk's verifications for seals go ahead of its reads for last copies, two bytes to one, since readers wait for those. In the simulator, with every last copy on one overloaded disk, the last was rescued only when that disk had finished verifying.
+- When the leader gives up on a stalled target, the copy goes on for up to a minute.
+- An `Adopt` or an `ExamineRest` that has begun runs to its end, whether or not the leader is still waiting.
