@@ -812,3 +812,12 @@ No fault, timing or seed changed in any of these. None has had an independent re
 
 `giving_up_tells_a_record_that_left_from_one_that_did_not` ended by appending one more record and demanding that a flush succeed, although two earlier records had failed. That was the bug.
 It now demands that the record's own ack succeeds, and that the flush still fails. Its faults, timing and other checks are unchanged. This has yet to have an independent reading.
+## The last records of a wide file (W7)
+
+These expected the records with the highest offsets, which was the bug. No fault, timing or seed changed. None has had an independent reading yet.
+
+| Test | Change |
+|---|---|
+| `every_way_of_reading_sees_all_the_open_leases`, `the_end_and_the_last_records_leave_out_nothing…` | They demand the refusal where they took some of the last records, and make their other demands of a read of all the records. The second opens that read after the skipped lease's seal, since it has to cross that lease |
+| The warning's tests, in `e2e/wide_reads.rs` and `test_wide_files.py` | They ask for more records than the file has. New tests beside them demand the refusal |
+| `wide_random.rs`, the `reader` fuzzer and the simulator's readers | They accept the refusal. The first then starts at the end, and the other two demand that the file has been wide |

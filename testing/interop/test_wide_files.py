@@ -86,7 +86,7 @@ def test_the_gateway_gives_the_one_record_at_an_acknowledged_offset(wide):
 
 
 def test_reads_warn_that_offsets_are_not_in_order_of_time_unless_they_resume_from_a_cursor(wide):
-    assert "order of time" in wide.get("last=2").headers["Tallyfs-Warning"]
+    assert "order of time" in wide.get("last=999").headers["Tallyfs-Warning"]
     for read in [wide.fs.read, wide.fs.scan, wide.fs.splits]:
         with pytest.warns(tallyfs.WideFileWarning, match="order of time"):
             read(wide.path)
@@ -100,6 +100,17 @@ def test_reads_warn_that_offsets_are_not_in_order_of_time_unless_they_resume_fro
         for read in [wide.fs.read, wide.fs.scan]:
             read(wide.path, cursor=cursor)
             read(narrow)
+
+
+def test_the_last_records_are_refused_where_nobody_can_know_which_are_the_newest(wide):
+    wide.append_high_then_low()
+    refusal = wide.get("last=1")
+    assert refusal.status == 400 and "last=0" in refusal.text
+    with pytest.raises(tallyfs.AmbiguousOffset, match="newest"):
+        wide.read(last=1)
+    wide.narrow()
+    wide.low.append(b"newest").result()
+    assert wide.get("last=1").text == "newest\n"
 
 
 def test_python_does_not_take_the_end_of_a_wide_file_for_no_bound(wide):

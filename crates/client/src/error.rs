@@ -65,6 +65,13 @@ pub enum Error {
         /// The offset that was given.
         offset: Offset,
     },
+    /// A file's last records were asked for, and leases that were open together hold both some of them and others (W7).
+    #[error(
+        "the file was wide at its end, so nobody can know which of its records are the newest; to get what is new, \
+         start at the end (`tail -n 0`, or `last=0`) and follow it or keep a cursor, or keep the file in one order from \
+         now on with `tallyfs width PATH --max 1`"
+    )]
+    AmbiguousLast,
     /// The next record was resent, and its first copy may have been delivered from a part of the file that is gone
     /// (S16). See [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
     #[error(

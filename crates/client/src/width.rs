@@ -17,8 +17,8 @@ impl Client {
         let entry =
             self.call_within(&Stat { path: path.parse().ok()? }, self.config().ping_interval).await.ok()?;
         entry.file?.was_wide.then_some(
-            "the file is or was wide, so its offsets aren't in order of time: the last records may not be the newest, \
-             and newer ones may have lower offsets. To get what is new, keep a cursor, and never compare offsets",
+            "the file is or was wide, so its offsets aren't in order of time: newer records may have lower \
+             offsets. To get what is new, keep a cursor, and never compare offsets",
         )
     }
 

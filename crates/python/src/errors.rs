@@ -26,7 +26,7 @@ pub fn raise(error: Error) -> PyErr {
         Error::BadPath(_) | Error::EmptyRecord | Error::RecordTooLarge { .. } | Error::Invalid(_) => {
             class::Invalid::new_err(message)
         }
-        Error::AmbiguousOffset { .. } => class::AmbiguousOffset::new_err(message),
+        Error::AmbiguousOffset { .. } | Error::AmbiguousLast => class::AmbiguousOffset::new_err(message),
         Error::NotFound(_) | Error::Removed | Error::Replaced(_) => class::NotFound::new_err(message),
         Error::Exists(_) => class::Exists::new_err(message),
         Error::Unauthenticated(_) | Error::Forbidden(_) => class::Denied::new_err(message),

@@ -13,6 +13,7 @@ pub mod dedup;
 mod fetch;
 mod file_scan;
 mod history;
+mod last;
 mod lease_watch;
 mod locate;
 mod offset_set;
@@ -44,10 +45,10 @@ use self::dedup::provisional::ProvisionalDeliveries;
 use self::dedup::{DedupReader, RecordBatch};
 pub(crate) use self::fetch::ReplicaSelector;
 use self::file_scan::{FileScanner, Order};
+use self::last::LastRecords;
 pub use self::options::{ReadOptions, Start, Stop};
 use self::position::{Place, Position};
 pub use self::record::{Record, RecordKind};
-use self::seek::LastRecords;
 use self::source_file::SourceFile;
 pub use self::split::Split;
 use self::visibility::ReadMode;
@@ -88,7 +89,7 @@ impl Client {
     ///
     /// [`Error::NotFound`] if there is no such file, [`Error::Invalid`] for a cursor from another file or
     /// cluster, and
-    /// [`Error::AmbiguousOffset`] for a bare offset where the file was wide.
+    /// [`Error::AmbiguousOffset`] or [`Error::AmbiguousLast`] where the file was wide.
     pub async fn reader(&self, path: &str, options: ReadOptions) -> Result<Reader, Error> {
         if options.offset_order && !options.follow {
             return Err(Error::Invalid(

@@ -27,8 +27,8 @@ pub enum Start {
     Cursor(Cursor),
     /// After every record that has been acknowledged when the reader is opened.
     End,
-    /// That many records before the end. On a wide file they are those with the highest offsets, which needn't be the
-    /// newest.
+    /// That many records before the end. Where the file was wide, and some of them may be older than a record that is
+    /// left out, this is refused with [`Error::AmbiguousLast`](crate::Error::AmbiguousLast) (W7).
     Last(u64),
 }
 

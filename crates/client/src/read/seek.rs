@@ -1,17 +1,14 @@
-//! Seeking without reading the whole file: to its end, to its last records, and to one record.
+//! Seeking without reading the whole file: to its end, and to one record.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use futures::future::join_all;
 use protocol::frame::Kind;
 use protocol::messages::layout::{LayoutTail, LeaseList, ListLeases, UnsealedLease};
-use protocol::{ChunkIndex, Offset, Sequence, Version, WriterId};
+use protocol::{ChunkIndex, Offset, Version};
 
 use super::cursor::Origin;
 use super::decode::{Frame, FrameDecoder};
-use super::dedup::{DedupReader, RecordBatch};
-use super::file_scan::{FileScanner, Order};
 use super::locate::Locator;
 use super::position::{LeasePosition, Place, Position};
 use super::scan::FrameScanner;
@@ -19,15 +16,6 @@ use super::source_file::SourceFile;
 use super::visibility::ReadMode;
 use super::{Cursor, Record, RecordKind};
 use crate::{Client, Error};
-
-/// A file's last records, as they were when counted. A seal may be finalized, or made again, before they are read.
-#[derive(Default)]
-pub struct LastRecords {
-    pub start: Offset,
-    pub records: u64,
-    /// Those that were resent, and were counted as first copies.
-    pub resent: BTreeSet<(WriterId, Sequence)>,
-}
 
 impl SourceFile {
     /// Finds a position that is after every acknowledged record, and before every record that is appended later.
@@ -69,39 +57,6 @@ impl SourceFile {
         }
         end.leases.retain(|lease| !lease.is_finished());
         Ok(end)
-    }
-
-    /// Where the `count` records with the highest offsets before `end` start. It reads a chunk at a time, backwards.
-    pub async fn find_last(&self, count: u64, end: &Position) -> Result<LastRecords, Error> {
-        let (mut found, passed) =
-            (LastRecords { start: end.head.offset, ..Default::default() }, end.passed());
-        let mut until = end.head.offset;
-        while found.records < count
-            && let Some((from, _)) = self.chunk_before(passed.end_below(until)).await?
-        {
-            let to = end.clone().intersection(Position::before(until));
-            let scan = FileScanner::new(self, Order::Bounded, Position::new(Place::boundary(from)), Some(to));
-            let mut dedup = DedupReader::new(self, scan, None, Default::default());
-            // Each has its offset, and its writer and sequence too if it was resent.
-            let mut last = VecDeque::new();
-            loop {
-                let RecordBatch { records, resent, .. } = match dedup.next().await {
-                    Ok(Some(batch)) => batch,
-                    Ok(None) => break,
-                    Err(Error::Trimmed { .. }) => return Ok(found),
-                    Err(error) => return Err(error),
-                };
-                let with_ids = records.iter().map(|record| (record.offset, (record.writer, record.sequence)));
-                for (offset, id) in with_ids.filter(|(_, id)| !found.resent.contains(id)) {
-                    last.push_back((offset, resent.binary_search(&offset).is_ok().then_some(id)));
-                }
-                last.drain(..(last.len() as u64).saturating_sub(count - found.records) as usize);
-            }
-            found.records += last.len() as u64;
-            (found.start, until) = (last.front().map_or(found.start, |(offset, _)| *offset), from);
-            found.resent.extend(last.into_iter().filter_map(|(_, id)| id));
-        }
-        Ok(found)
     }
 
     /// The start of the last chunk that may hold something before `offset`, and its lease. Indices can skip by

@@ -133,7 +133,9 @@ fn every_way_of_reading_sees_all_the_open_leases() {
         let mut offsets = append_round(&writers).await;
         assert_eq!(leases(&cluster).await.len(), 3);
         assert_eq!(cluster.read(Start::Beginning).await, [0; WRITERS]);
-        assert_eq!(cluster.read(Start::Last(20)).await, [0; 20]);
+        assert_eq!(cluster.read(Start::Last(WRITERS as u64)).await, [0; WRITERS]);
+        let some = ReadOptions { from: Start::Last(20), ..Default::default() };
+        assert_eq!(cluster.client.reader(FILE, some).await.err(), Some(Error::AmbiguousLast));
         for offset in &offsets {
             assert_eq!(cluster.client.read_at(FILE, *offset).await.unwrap().offset, *offset);
         }

@@ -462,10 +462,12 @@ fn the_end_and_the_last_records_leave_out_nothing_that_a_lower_lease_takes_later
         cluster.file().append(b, "x0");
         cluster.file().end(skipped, Stage::Skipped);
         let mut from_end = cluster.follower(Start::End).await;
-        let mut from_last = cluster.follower(Start::Last(1)).await;
         cluster.file().seal(skipped);
-        assert_eq!(read(&cluster, Start::Last(3)).await, "y2 y3 x0");
-        assert_eq!(given(&mut from_last).await, "x0");
+        let mut from_last = cluster.follower(Start::Last(5)).await;
+        assert_eq!(read_last(&cluster, 3).await, Err(Error::AmbiguousLast));
+        let mut given_first = Vec::from_iter(given(&mut from_last).await.split(' ').map(str::to_owned));
+        given_first.sort();
+        assert_eq!(given_first, ["x0", "y0", "y1", "y2", "y3"]);
 
         let mut bounded = cluster.reader(Start::Last(9)).await;
         cluster.file().append(a, "y4");
@@ -473,6 +475,51 @@ fn the_end_and_the_last_records_leave_out_nothing_that_a_lower_lease_takes_later
         assert_eq!(given(&mut from_end).await, "y4");
         assert_eq!(given(&mut from_last).await, "y4");
         assert_eq!(read(&cluster, saved(&bounded)).await, "y4");
+    });
+}
+
+async fn read_last(cluster: &WideCluster, count: u64) -> Result<String, Error> {
+    let mut reader = cluster.open(ReadOptions { from: Start::Last(count), ..Default::default() }).await?;
+    Ok(given(&mut reader).await)
+}
+
+#[test]
+fn the_last_records_are_given_if_they_are_known_to_be_the_newest_and_refused_if_not() {
+    on_wide_cluster(async |cluster| {
+        let expect = async |answers: &[Option<&str>]| {
+            for (count, answer) in (1..).zip(answers) {
+                let answer = answer.map(str::to_owned).ok_or(Error::AmbiguousLast);
+                assert_eq!(read_last(&cluster, count).await, answer, "the last {count}");
+            }
+        };
+        // Leases that have taken nothing don't count.
+        let [a, empty, b, c] = cluster.grant();
+        cluster.file().seal(empty);
+        cluster.file().append(b, "x0");
+        cluster.file().append(b, "x1");
+        expect(&[Some("x1"), Some("x0 x1")]).await;
+        cluster.file().append(a, "y0");
+        expect(&[None, None, Some("y0 x0 x1")]).await;
+
+        // Lease d follows b, but a is still open.
+        cluster.file().seal(b);
+        let [d] = cluster.grant();
+        cluster.file().append(d, "x2");
+        expect(&[None, None, None, Some("y0 x0 x1 x2")]).await;
+
+        // Leases e and f follow them all.
+        [a, c, d].into_iter().for_each(|lease| cluster.file().seal(lease));
+        let [e, f] = cluster.grant();
+        cluster.file().append(e, "x3");
+        cluster.file().append(e, "x4");
+        expect(&[Some("x4"), Some("x3 x4"), None]).await;
+        cluster.file().append(f, "y1");
+        expect(&[None, None, Some("x3 x4 y1"), None]).await;
+
+        [e, f].into_iter().for_each(|lease| cluster.file().seal(lease));
+        let exclusive = cluster.file().grant_exclusive();
+        cluster.file().append(exclusive, "x5");
+        expect(&[Some("x5"), None, None, Some("x3 x4 y1 x5")]).await;
     });
 }
 

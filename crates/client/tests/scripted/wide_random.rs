@@ -164,7 +164,12 @@ async fn read_in_rounds(cluster: &WideCluster, writers: &RefCell<Writers>) {
 async fn follow_from_the_end(cluster: &WideCluster, writers: &RefCell<Writers>) {
     runtime::sleep(Duration::from_millis(random_below(300))).await;
     let from = [Start::End, Start::Last(random_below(9))][draw(2)].clone();
-    let mut reader = match cluster.open(ReadOptions { from, follow: true, ..Default::default() }).await {
+    let follow = |from| cluster.open(ReadOptions { from, follow: true, ..Default::default() });
+    let opened = match follow(from).await {
+        Err(Error::AmbiguousLast) => follow(Start::End).await,
+        opened => opened,
+    };
+    let mut reader = match opened {
         Err(Error::Unavailable(_) | Error::Unsealed { .. }) => return,
         opened => opened.unwrap(),
     };

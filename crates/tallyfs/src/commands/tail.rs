@@ -1,12 +1,13 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use client::{ReadOptions, Start};
+use client::{Error, ReadOptions, Start};
 use protocol::{FilePath, Offset};
 
 use crate::bounds::{Seek, advise, warn_of_order};
 use crate::cursor_file::CursorFile;
 use crate::cursor_output::print_and_save;
+use crate::output::say;
 use crate::records::{Format, Printer};
 use crate::{Global, units};
 
@@ -17,9 +18,12 @@ pub struct Tail {
     /// Keep printing records as they are acknowledged
     #[arg(short, long)]
     follow: bool,
-    /// How many of the last records to start with. Of a wide file these have the highest offsets, and may not be the newest
-    #[arg(short = 'n', long, value_name = "N", default_value_t = 10)]
-    records: u64,
+    /// How many of the last records to start with [default: 10]
+    ///
+    /// It is refused if the file was wide at its end, and nobody can know which are the newest. Without -n, -f then
+    /// starts at the end.
+    #[arg(short = 'n', long, value_name = "N")]
+    records: Option<u64>,
     /// Start at this offset instead
     #[arg(long, value_name = "OFFSET", value_parser = units::offset, conflicts_with = "records", group = "offsets")]
     from: Option<Offset>,
@@ -60,14 +64,20 @@ impl Tail {
         let saved = cursor_file.as_ref().and_then(CursorFile::saved).cloned();
         let from = saved.map(Start::Cursor).or(self.from.map(|offset| self.seek.start(offset)));
         let options = ReadOptions {
-            from: from.unwrap_or(Start::Last(self.records)),
+            from: from.unwrap_or(Start::Last(self.records.unwrap_or(10))),
             follow: self.follow,
             allow_repeats: self.allow_repeats,
             offset_order: self.order == Some(Order::Offset),
             ..global.cluster.read_options()
         };
         let (client, from) = (global.cluster.connect().await?, options.from.clone());
-        let reader = client.reader(self.path.as_str(), options).await;
+        let reader = match client.reader(self.path.as_str(), options.clone()).await {
+            Err(Error::AmbiguousLast) if self.follow && self.records.is_none() => {
+                say!("starting at the end, since the file was wide, and its newest records aren't known");
+                client.reader(self.path.as_str(), ReadOptions { from: Start::End, ..options }).await
+            }
+            opened => opened,
+        };
         let instead =
             "go back to --from 0 or an offset that was accepted, and keep the place with --cursor FILE";
         let mut reader = reader.map_err(|error| advise(error, instead))?;

@@ -126,13 +126,25 @@ fn a_bare_offset_is_refused_where_the_file_was_wide_unless_it_is_a_seek() {
 fn a_read_of_a_wide_file_warns_of_its_order_unless_it_resumes_from_a_cursor() {
     let file = WideFile::new();
     file.append_high_then_low();
-    for command in ["tail -n 1 /f", "cat /f", "cat /f --from 1 --seek", "cat /f --cursor $D/c"] {
+    for command in ["tail -n 999 /f", "cat /f", "cat /f --from 1 --seek", "cat /f --cursor $D/c"] {
         file.tallyfs(command).run().fails(0, "aren't in order of time");
     }
     file.tallyfs("append /narrow").feed("one\n").ok();
     for command in ["cat /f --cursor $D/c", "tail /f --cursor $D/c", "cat /narrow", "tail /narrow"] {
         assert_eq!(file.tallyfs(command).run().stderr, "");
     }
+}
+
+#[test]
+fn tail_refuses_to_guess_which_records_are_the_newest_but_still_follows() {
+    let file = WideFile::new();
+    file.append_high_then_low();
+    for command in ["tail -n 1 /f", "tail -f -n 1 /f"] {
+        file.tallyfs(command).run().fails(1, "which of its records are the newest");
+    }
+    (0..10).for_each(|_| _ = file.append_high_then_low());
+    let _following = file.tallyfs("tail -f --cursor $D/c /f").start();
+    eventually("it has begun at the end", || file.cluster.dir.path().join("c").exists().then_some(()));
 }
 
 #[test]

@@ -169,7 +169,12 @@ async fn read<'a>(
             (reader?, &all[before(from).min(end)..end])
         }
         Read::Last(count) => {
-            (open(Start::Last(count), None).await?, &all[all.len().saturating_sub(count as usize)..])
+            let reader = open(Start::Last(count), None).await;
+            if matches!(reader, Err(client::Error::AmbiguousLast)) {
+                assert!(client.stat(FILE).await?.file.unwrap().was_wide, "a narrow file was refused");
+                return Ok(None);
+            }
+            (reader?, &all[all.len().saturating_sub(count as usize)..])
         }
         Read::Splits(target_bytes) => {
             for split in client.splits(FILE, target_bytes).await? {

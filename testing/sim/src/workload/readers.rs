@@ -131,6 +131,9 @@ impl<'a> FileReader<'a> {
         let is_true = match error {
             Error::Trimmed { start } => *start <= released_below,
             Error::MayRepeat { .. } => released_below > Offset(0),
+            Error::AmbiguousLast => {
+                !self.cluster.wire_state.borrow_mut().file(self.file.id).concurrent.is_empty()
+            }
             Error::Removed | Error::NotFound(_) => released_below == crate::wire_state::FileWireState::ALL,
             _ => error.is_transient(),
         };
