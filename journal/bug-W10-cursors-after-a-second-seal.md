@@ -11,7 +11,7 @@ In each case the first copy was gone, the cursor had no note of having delivered
 
 ## Fix
 
-- A look-back tells the filter which offsets were trimmed, damaged or lost. If records may have been delivered from there, a resend that can't be accounted for is `MayRepeat`, as in [W1](bug-W01-trimming-to-a-cursor.md).
+- A look-back tells the filter which offsets were trimmed, damaged, given up on or lost. If records may have been delivered from there, a resend that can't be accounted for is `MayRepeat`, as in [W1](bug-W01-trimming-to-a-cursor.md).
   The cursor now also has the lowest offset that its readers can have delivered, which on a wide file is below its origin.
 - A cursor that evicts provisional deliveries keeps the last evicted offset in each chunk. While a frame is still there, a look-back finds those records. If it has been truncated, that is a hole like any other.
 - A cursor can have several runs of sequence numbers for one writer.

@@ -103,6 +103,7 @@ impl LivenessPhase<'_> {
                     may_be_torn || budget.has_lost(&frame.addr, frame.handle)
                 };
                 if is_counted {
+                    self.cluster.wire_state.borrow_mut().file(frame.handle.lease.file).has_voids = true;
                     let _ = self.client.change(&frame.give_up()).await;
                 }
             }

@@ -1,6 +1,7 @@
 //! Decoding a chunk's bytes into verified frames, however the bytes are divided as they arrive.
 
 use std::mem;
+use std::ops::Range;
 
 use bytes::{Buf, Bytes, BytesMut};
 use protocol::frame::{self, BadFrame, HEADER_BYTES, Header, Kind};
@@ -21,11 +22,20 @@ pub struct FrameDecoder {
     /// The start of the next frame, if the last input ended inside it. Only such frames are copied.
     partial_frame: BytesMut,
     padded: bool,
+    /// The offsets of the voids that have been decoded, until the caller takes them.
+    pub voids: Vec<Range<Offset>>,
 }
 
 impl FrameDecoder {
     pub fn new(handle: Handle, chunk_start: Offset, position: u32) -> Self {
-        Self { handle, chunk_start, position, partial_frame: BytesMut::new(), padded: false }
+        Self {
+            handle,
+            chunk_start,
+            position,
+            partial_frame: BytesMut::new(),
+            padded: false,
+            voids: Vec::new(),
+        }
     }
 
     /// Where the frames that have been decoded so far end.
@@ -77,6 +87,10 @@ impl FrameDecoder {
         self.padded = header.kind == Kind::Pad;
         bytes.advance(HEADER_BYTES);
         let payload = bytes.split_to(header.payload_bytes as usize);
-        (header.kind != Kind::Void).then_some(Frame { offset, header, payload })
+        if header.kind == Kind::Void {
+            self.voids.push(offset..self.offset());
+            return None;
+        }
+        Some(Frame { offset, header, payload })
     }
 }

@@ -35,7 +35,8 @@ pub struct Locator {
     pub mode: ReadMode,
     pub scope: Scope,
     pub history: Option<History>,
-    /// The offsets that it has met whose records have been trimmed, or are in a finalized chunk with no holder.
+    /// The offsets that its scan has met whose records have been trimmed or given up on, or are in a finalized chunk with
+    /// no holder.
     pub gone: OffsetSet,
     /// Spreads readers over the replicas.
     seed: u32,

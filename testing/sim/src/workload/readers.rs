@@ -130,7 +130,10 @@ impl<'a> FileReader<'a> {
         let released_below = self.cluster.wire_state.borrow_mut().file(self.file.id).released_below;
         let is_true = match error {
             Error::Trimmed { start } => *start <= released_below,
-            Error::MayRepeat { .. } => released_below > Offset(0),
+            Error::MayRepeat { .. } => {
+                released_below > Offset(0)
+                    || self.cluster.wire_state.borrow_mut().file(self.file.id).has_voids
+            }
             Error::AmbiguousLast => {
                 !self.cluster.wire_state.borrow_mut().file(self.file.id).concurrent.is_empty()
             }
