@@ -20,7 +20,10 @@ The rule is S22 in [the protocol](../docs/protocol.md).
 - The `requests!` macro doesn't compile a request to the coordinator unless it only reads, names its nonce, or says why it is safe to repeat.
 
 These twins were fixed too. A late `server forget` could declare the disks of a server destroyed that had been back since. Late limits on width went to whichever file had the name. The leader's own ending of a
-maintenance could call off a drain that had just replaced it.
+maintenance could call off a drain that had just replaced it. A removal, a rename or an undelete that was never answered could take effect after the same change had been made again and taken back. Each node now
+keeps the index of the entry that last moved it, and those requests say when their caller looked.
+
+The simulator's random runs have an operator who holds back copies of changes, delivers them after later ones, and checks that the later ones stand (`testing/sim/src/nemesis/late_copies.rs`).
 
 ## Test
 
@@ -31,9 +34,10 @@ maintenance could call off a drain that had just replaced it.
 
 ## Cost
 
-A change to a setting takes one more round trip, and a trim one more round trip and one more log entry. The time was not measured. Of two callers that set one setting to different values at once, one now gets an error.
-The requests' layouts changed, and a snapshot has a new kind of part, with one entry for each setting that has been set and two for each server.
+A change to a setting, a rename and an undelete each take one more round trip, as does `rm`, and a trim one more round trip and one more log entry. The time was not measured. Of two callers that set one setting to different values at once, one now gets an error.
+The requests' layouts changed, and a snapshot has a new kind of part, with one entry for each setting that has been set and two for each server. Each file and directory takes 8 more bytes of memory.
 
 ## What is left
 
 The requests that change the coordinators' membership have no nonce, since the catalog doesn't hold the membership. A late `member add` or `member remove` can undo a later one, though a removal is still refused if it would leave no quorum.
+`a_late_copy_of_a_removal_spares_a_coordinator…` shows it, and is marked as expected to fail. Comparing with the membership's own log index isn't enough, since the leader changes the membership by itself, and a removal takes two entries.

@@ -14,6 +14,7 @@ An undelete's preview applies to each file the rule that the file would be under
 Waiting for one heartbeat would have been simpler, but would have gone wrong whenever that heartbeat was late. A file that can't be counted within 4 s is reported as such, and `mv` and `undelete` then ask.
 
 A twin needed no race. A rule drops more once a file's leases end, since the open chunks then count towards its size, and a wide file's chunks are no longer held up. The preview now counts those records too, apart from the ones that go at once.
+And a move is now refused if a rule has come to its destination since its preview (S22).
 
 ## Test
 

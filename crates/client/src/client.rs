@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coordinator_client::{CoordinatorClient, FileTokenCache};
+use protocol::messages::changes::Revision;
 use protocol::messages::heartbeat::Cause;
 use protocol::messages::layout::CannotReach;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Remove, Rename, Stat};
@@ -181,13 +182,14 @@ impl Client {
     /// [`Error::Exists`] if `to` is taken and `replace` is false, [`Error::Replaced`] if something else takes either
     /// path during the call, and [`Error::Unknown`] if the rename may or may not have happened.
     pub async fn rename(&self, from: &str, to: &str, replace: bool) -> Result<(), Error> {
+        let seen = self.revision(Some(&from.parse()?)).await?.position.index;
         let Entry { id: node, file, .. } = self.stat(from).await?;
         if file.is_some() && to.ends_with('/') {
             return Err(Error::Invalid(format!("{to} names a directory; give the file's whole new path")));
         }
         let replace = if replace { self.look_up(to).await? } else { None };
         let nonce = Nonce(runtime::random());
-        self.change(&Rename { nonce, from: from.parse()?, node, to: to.parse()?, replace }).await
+        self.change(&Rename { nonce, seen, from: from.parse()?, node, to: to.parse()?, replace }).await
     }
 
     /// Removes a file or an empty directory, or with `recursive` a directory and all that is in it. Once this has
@@ -198,7 +200,10 @@ impl Client {
     /// [`Error::NotEmpty`] for a directory with entries unless `recursive` is set, [`Error::Replaced`] if something
     /// else takes the path during the call, and [`Error::Unknown`] if the removal may or may not have happened.
     pub async fn remove(&self, path: &str, recursive: bool) -> Result<(), Error> {
-        self.remove_exactly(path, self.look_up(path).await?, recursive).await
+        let path = path.parse()?;
+        let Revision { position, node } = self.revision(Some(&path)).await?;
+        self.change(&Remove { nonce: Nonce(runtime::random()), seen: position.index, path, node, recursive })
+            .await
     }
 
     /// Like [`remove`](Self::remove), for a caller that has examined what is at `path`, and gives its id. If anything
@@ -209,7 +214,9 @@ impl Client {
         node: Option<FileId>,
         recursive: bool,
     ) -> Result<(), Error> {
-        self.change(&Remove { nonce: Nonce(runtime::random()), path: path.parse()?, node, recursive }).await
+        let path = path.parse()?;
+        let seen = self.revision(Some(&path)).await?.position.index;
+        self.change(&Remove { nonce: Nonce(runtime::random()), seen, path, node, recursive }).await
     }
 
     /// Sends an idempotent request to the leading coordinator, with retries. This is for tools that need a message of

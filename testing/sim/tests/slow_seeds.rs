@@ -40,6 +40,7 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
         "a lease that can't be sealed is skipped",
         "a seal cut a replica short",
         "read errors last for hours",
+        "a late copy of a change arrives",
         "a seal waits for a frame that can't be read",
         "a byte of the log rots",
         "a sector of the log goes bad",

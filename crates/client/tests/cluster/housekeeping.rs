@@ -62,7 +62,13 @@ fn a_restored_file_is_served_at_once_though_an_old_appender_still_awaits_answers
         let path: FilePath = FILE.parse().unwrap();
         cluster
             .client
-            .change(&Undelete { nonce: Nonce(1), path: path.clone(), node: old.file(), to: path })
+            .change(&Undelete {
+                nonce: Nonce(1),
+                seen: LogIndex(u64::MAX),
+                path: path.clone(),
+                node: old.file(),
+                to: path,
+            })
             .await
             .unwrap();
         let new = cluster.appender(20 * SECOND).await;

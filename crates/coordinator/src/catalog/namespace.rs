@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use protocol::messages::namespace::{Entry, FileInfo, List, Page, Remove, Rename};
-use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, Offset, Refusal, Version};
+use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, LogIndex, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::housekeeping::PURGING;
@@ -21,6 +21,8 @@ pub const ROOT: FileId = FileId(0);
 pub struct Node {
     pub location: NodeLocation,
     pub created: SystemTime,
+    /// The entry that last changed its location, or 0 (S22).
+    pub moved: LogIndex,
     /// `None` for a directory.
     pub file: Option<File>,
 }
@@ -133,6 +135,13 @@ impl Catalog {
         (self.resolve(path)? == node).then_some(()).ok_or_else(|| Refusal::Replaced(path.clone()))
     }
 
+    /// The last of the nodes above `path` that exists.
+    pub(super) fn nearest_directory_above(&self, path: &FilePath) -> FileId {
+        let mut above = path.names();
+        above.next_back();
+        above.try_fold(ROOT, |id, name| self.child(id, name).ok_or(id)).unwrap_or_else(|id| id)
+    }
+
     pub fn resolve_file(&self, path: &FilePath) -> Result<FileId, Refusal> {
         let id = self.resolve(path)?;
         self.file(id).map(|_| id).ok_or_else(|| Refusal::IsADirectory(path.clone()))
@@ -232,8 +241,15 @@ impl Catalog {
             return Err(Refusal::Exists(FilePath::root()));
         }
         self.head.settings = settings;
-        self.nodes
-            .insert(ROOT, Arc::new(Node { location: NodeLocation::Root, created: self.now(), file: None }));
+        self.nodes.insert(
+            ROOT,
+            Arc::new(Node {
+                location: NodeLocation::Root,
+                created: self.now(),
+                moved: LogIndex(0),
+                file: None,
+            }),
+        );
         Ok(())
     }
 
@@ -279,8 +295,9 @@ impl Catalog {
     }
 
     pub(super) fn rename(&mut self, rename: &Rename) -> Result<(), Refusal> {
-        let &Rename { ref from, node: moving, ref to, replace, .. } = rename;
+        let &Rename { ref from, node: moving, ref to, replace, seen, .. } = rename;
         self.check_node_at(from, moving)?;
+        self.check_unmoved(from, moving, seen)?;
         if from == to {
             return Ok(());
         }
@@ -293,21 +310,26 @@ impl Catalog {
             return Err(Refusal::NotADirectory(above));
         }
         self.check_move(moving, to)?;
+        self.check_rule_is_known(to, seen)?;
         match self.child(directory, name) {
             None => {}
             Some(_) if replace.is_none() => return Err(Refusal::Exists(to.clone())),
             Some(old) if replace != Some(old) => return Err(Refusal::Replaced(to.clone())),
             Some(old) if self.file(old).is_none() => return Err(Refusal::IsADirectory(to.clone())),
             Some(_) if self.file(moving).is_none() => return Err(Refusal::NotADirectory(to.clone())),
-            Some(old) => self.move_to_trash(old, to)?,
+            Some(old) => self.check_unmoved(to, old, seen).and_then(|()| self.move_to_trash(old, to))?,
         }
         self.move_node(moving, NodeLocation::In { directory, name: name.into() });
         Ok(())
     }
 
-    pub(super) fn remove(&mut self, Remove { path, node, recursive, .. }: &Remove) -> Result<(), Refusal> {
+    pub(super) fn remove(
+        &mut self,
+        Remove { path, node, recursive, seen, .. }: &Remove,
+    ) -> Result<(), Refusal> {
         let id = node.ok_or_else(|| Refusal::NotFound(path.clone()))?;
         self.check_node_at(path, id)?;
+        self.check_unmoved(path, id, *seen)?;
         if id == ROOT {
             return Err(Refusal::Invalid("the root directory can't be removed".to_owned()));
         }
@@ -337,7 +359,7 @@ impl Catalog {
         let location = NodeLocation::In { directory, name: name.into() };
         self.indices.insert_node(id, &location);
         self.ledgers.names.charge(id, self.caller, location.quota_units());
-        self.nodes.insert(id, Arc::new(Node { location, created: self.now(), file }));
+        self.nodes.insert(id, Arc::new(Node { location, created: self.now(), moved: LogIndex(0), file }));
         id
     }
 
@@ -350,6 +372,7 @@ impl Catalog {
         self.indices.remove_node(id, &node.location);
         self.indices.insert_node(id, &location);
         node.location = location;
+        node.moved = self.head.applied;
         self.link_paths(id);
         if is_leased {
             self.list_as_leased(id);

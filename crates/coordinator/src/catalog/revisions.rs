@@ -4,10 +4,10 @@
 //! cleared. Comparing values would let a late change through once the old value had been put back.
 
 use protocol::messages::changes::Revision;
-use protocol::messages::housekeeping::SetRetention;
+use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::quotas::{Resource, SetQuota};
 use protocol::messages::width::SetWidth;
-use protocol::{FileId, FilePath, Refusal};
+use protocol::{FileId, FilePath, LogIndex, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, Catalog, Command, Housekeeping, ServerNumber};
@@ -67,8 +67,37 @@ impl Setting {
 }
 
 impl Catalog {
-    pub fn revision(&self, path: Option<&FilePath>) -> Result<Revision, Refusal> {
-        Ok(Revision { position: self.log_position(), node: path.map(|path| self.resolve(path)).transpose()? })
+    pub fn revision(&self, path: Option<&FilePath>) -> Revision {
+        Revision { position: self.log_position(), node: path.and_then(|path| self.resolve(path).ok()) }
+    }
+
+    /// Refuses to move or remove the node at `path` if it has been elsewhere since `seen`, as it may have by an earlier
+    /// try of the same change that was then taken back.
+    pub(super) fn check_unmoved(&self, path: &FilePath, node: FileId, seen: LogIndex) -> Result<(), Refusal> {
+        if seen < self.head.lost_history.abandoned_through {
+            return Err(history_lost());
+        }
+        if self.ancestors(node).any(|id| self.nodes[&id].moved > seen) {
+            return Err(Refusal::Replaced(path.clone()));
+        }
+        Ok(())
+    }
+
+    /// Refuses to put a node at `to` if it would inherit a retention rule that a preview at `seen` may have missed.
+    pub(super) fn check_rule_is_known(&self, to: &FilePath, seen: LogIndex) -> Result<(), Refusal> {
+        let nearest = self.nearest_directory_above(to);
+        let Some((set_on, rule)) = self.retention_of(nearest) else { return Ok(()) };
+        let below_rule = self.ancestors(nearest).take_while(|id| *id != set_on);
+        let is_new = below_rule.chain([set_on]).any(|id| self.is_set_since(Setting::Retention(id), seen))
+            || self.ancestors(nearest).any(|id| self.nodes[&id].moved > seen);
+        if is_new && rule != Retention::default() {
+            return Err(Setting::Retention(set_on).conflict());
+        }
+        Ok(())
+    }
+
+    fn is_set_since(&self, setting: Setting, seen: LogIndex) -> bool {
+        self.revisions.get(&setting).is_some_and(|set| *set > seen)
     }
 
     /// Notes that the entry being applied has set `setting`.
@@ -84,14 +113,12 @@ impl Catalog {
         command: Command,
         execute: impl FnOnce(&mut Self, Command) -> Result<Answer, Refusal>,
     ) -> Result<Answer, Refusal> {
-        // A history that was given up may have had any change in it (S19).
         if seen.position.index < self.head.lost_history.abandoned_through
             || !self.is_in_history(seen.position)
         {
-            let reason = "the coordinators have lost history since this change looked, so it was not made";
-            return Err(Refusal::Invalid(format!("{reason}; look, and try again")));
+            return Err(history_lost());
         }
-        let is_stale = |setting| self.revisions.get(&setting).is_some_and(|set| *set > seen.position.index);
+        let is_stale = |setting| self.is_set_since(setting, seen.position.index);
         match self.setting_of(&command, seen)? {
             Some((setting, false)) if is_stale(setting) => return Err(setting.conflict()),
             // Several callers may ask for the same at once, as producers do that each limit their file's width.
@@ -110,8 +137,8 @@ impl Catalog {
     /// The setting that a command depends on, and whether it already has the value that the command asks for.
     fn setting_of(&self, command: &Command, seen: Revision) -> Result<Option<(Setting, bool)>, Refusal> {
         let seen_at = |path: &FilePath| {
-            let node = seen.node.ok_or_else(|| Refusal::Replaced(path.clone()))?;
-            self.check_node_at(path, node).map(|()| node)
+            let node = self.resolve(path)?;
+            seen.node.filter(|seen| *seen == node).ok_or_else(|| Refusal::Replaced(path.clone()))
         };
         Ok(Some(match command {
             Command::Housekeeping(Housekeeping::SetRetention(SetRetention { path, node, retention })) => {
@@ -145,4 +172,10 @@ impl Catalog {
             _ => return Err(Refusal::Invalid("that command changes no setting".to_owned())),
         }))
     }
+}
+
+/// A history that was given up may have had any change in it (S19).
+fn history_lost() -> Refusal {
+    let reason = "the coordinators have lost history since this change looked, so it was not made";
+    Refusal::Invalid(format!("{reason}; look, and try again"))
 }

@@ -7,7 +7,7 @@ use protocol::messages::housekeeping::{Keep, PreviewDrop, Retention, SetRetentio
 use protocol::messages::layout::Locate;
 use protocol::messages::namespace::{List, Remove, Rename};
 use protocol::messages::width::SetWidth;
-use protocol::{FilePath, Offset, ReplicaSlot, Version};
+use protocol::{FilePath, LogIndex, Offset, ReplicaSlot, Version};
 
 use super::*;
 
@@ -74,12 +74,25 @@ impl Catalog {
 
     fn commit_removal(&mut self, name: &str) {
         let node = self.resolve(&path(name)).ok();
-        self.commit(Command::Remove(Remove { nonce: self.nonce(), path: path(name), node, recursive: true }));
+        self.commit(Command::Remove(Remove {
+            nonce: self.nonce(),
+            seen: LogIndex(u64::MAX),
+            path: path(name),
+            node,
+            recursive: true,
+        }));
     }
 
     fn commit_rename(&mut self, from: &str, to: &str) {
         let (node, replace) = (self.resolve(&path(from)).unwrap(), self.resolve(&path(to)).ok());
-        let rename = Rename { nonce: self.nonce(), from: path(from), node, to: path(to), replace };
+        let rename = Rename {
+            nonce: self.nonce(),
+            seen: LogIndex(u64::MAX),
+            from: path(from),
+            node,
+            to: path(to),
+            replace,
+        };
         self.commit(Command::Rename(rename));
     }
 
@@ -123,6 +136,7 @@ fn no_request_visits_more_for_the_files_and_leases_of_others() {
             let node = it.find_in_trash(&path("/t/f")).unwrap();
             it.commit(Command::Housekeeping(Housekeeping::Undelete {
                 nonce: it.nonce(),
+                seen: LogIndex(u64::MAX),
                 node,
                 to: path("/f"),
             }));

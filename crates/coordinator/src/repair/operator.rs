@@ -272,7 +272,7 @@ pub async fn list_trash(
 
 pub async fn undelete(
     leader: Arc<Leader>,
-    Undelete { nonce, path, node, to }: Undelete,
+    Undelete { nonce, seen, path, node, to }: Undelete,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
     leader.confirm().await?;
@@ -284,7 +284,7 @@ pub async fn undelete(
     };
     leader.query(check).await??;
     leader
-        .propose(Command::Housekeeping(Housekeeping::Undelete { nonce, node, to }).by(token))
+        .propose(Command::Housekeeping(Housekeeping::Undelete { nonce, seen, node, to }).by(token))
         .await
         .map(drop)
 }

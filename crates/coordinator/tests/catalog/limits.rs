@@ -57,7 +57,8 @@ fn neither_a_move_nor_an_undelete_makes_a_path_too_long() {
 
     log.remove("/b", true).unwrap();
     let node = log.find_in_trash(&path("/b")).unwrap();
-    let undelete = Housekeeping::Undelete { nonce: Nonce(log.entries), node, to: path("/new/b") };
+    let undelete =
+        Housekeeping::Undelete { nonce: Nonce(log.entries), seen: UP_TO_DATE, node, to: path("/new/b") };
     refused(log.apply_housekeeping(undelete), "at most 4096 bytes");
     assert_eq!(log.walk(ROOT), [ROOT]);
     log.undelete("/b").unwrap();
@@ -127,7 +128,8 @@ fn a_long_path_in_the_trash_counts_for_its_length() {
     log.set_quota(Resource::Names, 100, 25);
     let mut remove = |name: &str| {
         let node = log.resolve(&path(name)).ok();
-        let remove = Remove { nonce: Nonce(log.entries), path: path(name), node, recursive: false };
+        let remove =
+            Remove { nonce: Nonce(log.entries), seen: UP_TO_DATE, path: path(name), node, recursive: false };
         log.apply(Command::Remove(remove).by(Some(HOG)))
     };
     remove(&first).unwrap();
@@ -234,8 +236,13 @@ fn a_flood_of_long_answers_is_forgotten_before_another_tokens_answer() {
     log.create_by(OTHER, "/file").unwrap();
     let missing = path(&long_names(16));
     for _ in 0..6000 {
-        let remove =
-            Remove { nonce: Nonce(log.entries), path: missing.clone(), node: None, recursive: false };
+        let remove = Remove {
+            nonce: Nonce(log.entries),
+            seen: UP_TO_DATE,
+            path: missing.clone(),
+            node: None,
+            recursive: false,
+        };
         log.apply(Command::Remove(remove).by(Some(HOG))).unwrap_err();
     }
     assert!(log.answer_to(first_of_hog).is_none());

@@ -33,6 +33,8 @@ use tallyfs_coordinator::catalog::{Answer, Catalog, Command, LeaseTerms, Outcome
 /// So that offset 2300 reads as position 300 of chunk 2.
 const CHUNK: u64 = 1000;
 const CHUNK_ALLOWANCE: u32 = 500;
+/// What a caller has seen that no entry comes after.
+const UP_TO_DATE: LogIndex = LogIndex(u64::MAX);
 
 /// A catalog, and the log that feeds it. Server `n` starts as incarnation `n`, with disk `n`.
 #[derive(Clone)]
@@ -88,6 +90,7 @@ impl Log {
     fn rename(&mut self, from: &str, to: &str, replace: bool) -> Result<Answer, Refusal> {
         self.apply(Command::Rename(Rename {
             nonce: Nonce(self.entries),
+            seen: UP_TO_DATE,
             from: path(from),
             node: self.resolve(&path(from))?,
             to: path(to),
@@ -97,7 +100,13 @@ impl Log {
 
     fn remove(&mut self, name: &str, recursive: bool) -> Result<Answer, Refusal> {
         let node = self.resolve(&path(name)).ok();
-        self.apply(Command::Remove(Remove { nonce: Nonce(self.entries), path: path(name), node, recursive }))
+        self.apply(Command::Remove(Remove {
+            nonce: Nonce(self.entries),
+            seen: UP_TO_DATE,
+            path: path(name),
+            node,
+            recursive,
+        }))
     }
 
     fn grant(&mut self, file: FileId) -> LeaseId {

@@ -115,7 +115,13 @@ fn a_big_directorys_leases_end_a_few_at_a_time_and_none_is_left_out() {
 fn a_retried_removal_spares_the_file_that_has_since_taken_the_name() {
     let mut log = Log::new(0, 1);
     let node = Some(log.create("/file"));
-    let remove = Command::Remove(Remove { nonce: Nonce(77), path: path("/file"), node, recursive: false });
+    let remove = Command::Remove(Remove {
+        nonce: Nonce(77),
+        seen: UP_TO_DATE,
+        path: path("/file"),
+        node,
+        recursive: false,
+    });
     let first_answer = log.apply(remove.clone());
     let new_file = log.create("/file");
     assert_eq!(log.apply(remove), first_answer);
@@ -145,9 +151,16 @@ fn a_change_that_commits_after_a_rotation_spares_the_file_that_has_taken_the_nam
     let new_file = log.create("/file");
     let (file, retention) = (path("/file"), Some(Retention { age: None, bytes: Some(1) }));
     for late in [
-        Command::Remove(Remove { nonce: Nonce(77), path: file.clone(), node: Some(node), recursive: false }),
+        Command::Remove(Remove {
+            nonce: Nonce(77),
+            seen: UP_TO_DATE,
+            path: file.clone(),
+            node: Some(node),
+            recursive: false,
+        }),
         Command::Rename(Rename {
             nonce: Nonce(78),
+            seen: UP_TO_DATE,
             from: file.clone(),
             node,
             to: path("/to"),
@@ -155,6 +168,7 @@ fn a_change_that_commits_after_a_rotation_spares_the_file_that_has_taken_the_nam
         }),
         Command::Rename(Rename {
             nonce: Nonce(79),
+            seen: UP_TO_DATE,
             from: path("/staged"),
             node: staged,
             to: file.clone(),

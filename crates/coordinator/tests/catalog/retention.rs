@@ -45,7 +45,12 @@ impl Log {
 
     pub fn undelete(&mut self, name: &str) -> Result<Answer, Refusal> {
         let node = self.find_in_trash(&path(name)).ok_or(Refusal::Removed)?;
-        self.apply_housekeeping(Housekeeping::Undelete { nonce: Nonce(self.entries), node, to: path(name) })
+        self.apply_housekeeping(Housekeeping::Undelete {
+            nonce: Nonce(self.entries),
+            seen: UP_TO_DATE,
+            node,
+            to: path(name),
+        })
     }
 
     pub fn purge(&mut self, chunks_max: u32) -> usize {

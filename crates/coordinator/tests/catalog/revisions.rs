@@ -47,7 +47,7 @@ fn a_catalog_from_a_snapshot_refuses_an_overtaken_change_and_no_other() {
             set_mode(if n > 1 { Mode::Draining } else { Mode::InService }),
         ]
     };
-    let (seen, mut snapshot) = (log.revision(Some(&path("/file"))).unwrap(), Snapshot::default());
+    let (seen, mut snapshot) = (log.revision(Some(&path("/file"))), Snapshot::default());
     for (first, overtaken) in changes(1).into_iter().zip(changes(2)) {
         log.change_over(seen, first).unwrap();
         snapshot.update(&log);
@@ -60,10 +60,10 @@ fn a_catalog_from_a_snapshot_refuses_an_overtaken_change_and_no_other() {
 #[test]
 fn a_change_that_looked_before_a_loss_of_history_is_refused() {
     let mut log = Log::new(3, 1);
-    let seen = log.revision(None).unwrap();
+    let seen = log.revision(None);
     log.apply(Command::AcceptLoss(LogIndex(0))).unwrap();
     assert!(log.change_over(seen, set_limits(0)).is_err());
-    assert!(log.change_over(log.revision(None).unwrap(), set_limits(0)).is_ok());
+    assert!(log.change_over(log.revision(None), set_limits(0)).is_ok());
 }
 
 #[test]
@@ -73,5 +73,54 @@ fn the_end_of_a_maintenance_calls_off_no_drain_that_has_replaced_it() {
         log.apply(set_mode(mode)).unwrap();
         let _ = log.apply_housekeeping(Housekeeping::EndMaintenance { addr: "server0:1".into(), until });
         assert_eq!(log.servers().next().unwrap().1.mode, after);
+    }
+}
+
+#[test]
+fn a_late_removal_rename_or_undelete_does_not_repeat_one_that_has_been_taken_back() {
+    let mut log = Log::new(3, 1);
+    let (node, replaced) = (log.create("/dir/file"), Err(Refusal::Replaced(path("/dir/file"))));
+    let seen = log.log_position().index;
+    log.remove("/dir", true).unwrap();
+    let seen_in_trash = log.log_position().index;
+    log.undelete("/dir").unwrap();
+    let remove =
+        Remove { nonce: Nonce(1000), seen, path: path("/dir/file"), node: Some(node), recursive: false };
+    assert_eq!(log.apply(Command::Remove(remove)), replaced);
+
+    let seen = log.log_position().index;
+    log.rename("/dir/file", "/other", false).unwrap();
+    log.rename("/other", "/dir/file", false).unwrap();
+    let rename =
+        Rename { nonce: Nonce(1001), seen, from: path("/dir/file"), node, to: path("/other"), replace: None };
+    assert_eq!(log.apply(Command::Rename(rename)), replaced);
+
+    log.remove("/dir/file", false).unwrap();
+    let undelete =
+        Housekeeping::Undelete { nonce: Nonce(1002), seen: seen_in_trash, node, to: path("/dir/file") };
+    assert_eq!(log.apply_housekeeping(undelete), replaced);
+}
+
+#[test]
+fn a_move_is_refused_if_a_rule_has_come_to_its_destination_since_its_preview() {
+    let mut log = Log::new(3, 1);
+    let [node, removed, _] = ["/file", "/removed", "/short/other"].map(|name| log.create(name));
+    log.remove("/removed", false).unwrap();
+    let seen = log.revision(Some(&path("/short")));
+    let retention = Some(Retention { age: None, bytes: Some(1) });
+    let rule = SetRetention { path: path("/short"), node: seen.node.unwrap(), retention };
+    log.change_over(seen, Command::Housekeeping(Housekeeping::SetRetention(rule))).unwrap();
+
+    for (seen, is_allowed) in [(seen.position.index, false), (log.log_position().index, true)] {
+        let (nonce, to) = (Nonce(log.entries), path("/short/file"));
+        let rename = Rename { nonce, seen, from: path("/file"), node, to, replace: None };
+        assert_eq!(log.apply(Command::Rename(rename)).is_ok(), is_allowed);
+        let undelete = Housekeeping::Undelete {
+            nonce: Nonce(log.entries),
+            seen,
+            node: removed,
+            to: path("/short/new/file"),
+        };
+        assert_eq!(log.apply_housekeeping(undelete).is_ok(), is_allowed);
     }
 }

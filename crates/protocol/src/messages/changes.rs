@@ -8,7 +8,7 @@ requests! {
     750: GetRevision => Revision, |it| it.path.as_ref().map_or(Admin, |path| Path(Rights::ADMIN, path)), reads 0;
 }
 
-/// Asks for the present revision, before a change to a setting of `path`, or with `None` to one of the cluster.
+/// Asks for the present revision, before a change to `path`, or with `None` to a setting of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetRevision {
     pub path: Option<FilePath>,
@@ -18,7 +18,7 @@ pub struct GetRevision {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {
     pub position: LogPosition,
-    /// The id of what was at the path, if the caller gave one.
+    /// The id of what was at the path, if the caller gave one and anything was there.
     pub node: Option<FileId>,
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::Once;
 use super::heartbeat::DiskHealth;
-use crate::{Addr, DiskId, FileId, FilePath, Handle, Nonce, Offset, Rights};
+use crate::{Addr, DiskId, FileId, FilePath, Handle, LogIndex, Nonce, Offset, Rights};
 
 const HEARTBEAT_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Giving up reads and writes a whole replica, on a disk that may take seconds over each bad sector.
@@ -302,6 +302,9 @@ pub struct TrashEntry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Undelete {
     pub nonce: Nonce,
+    /// The index of the caller's [`Revision`](super::changes::Revision). It is refused if the node has been removed again
+    /// since, or if the retention rule at `to` has changed (S22).
+    pub seen: LogIndex,
     pub path: FilePath,
     /// The id that a [`PreviewDrop`] gave. Nothing else is brought back (S20).
     pub node: FileId,

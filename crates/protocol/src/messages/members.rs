@@ -8,8 +8,8 @@ use crate::{Addr, LogIndex};
 
 requests! {
     800: ListMembers => Vec<Member>, |_| Observer, waits Duration::from_secs(1), repeatable "it changes nothing";
-    801: AddMember => (), |_| Admin, waits Duration::from_secs(5), repeatable "it does nothing to a member";
-    802: RemoveMember => (), |_| Admin, waits Duration::from_secs(5), repeatable "it is refused unless a quorum of the rest is up";
+    801: AddMember => (), |_| Admin, waits Duration::from_secs(5), repeatable "a late copy can only add a learner";
+    802: RemoveMember => (), |_| Admin, waits Duration::from_secs(5), repeatable "a late copy is refused unless a quorum of the rest is up";
     803: ForgetMember => (), |_| Operator, waits Duration::from_secs(2), repeatable "it is refused for a member that has its data";
     804: FindLeader => Addr, |_| Anyone, repeatable "it changes nothing";
     806: CountServerCalls => u64, |_| Coordinator, repeatable "it changes nothing";

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkSize, ClusterId, FileId, FilePath, Nonce, Offset, Rights, Version};
+use crate::{ChunkSize, ClusterId, FileId, FilePath, LogIndex, Nonce, Offset, Rights, Version};
 
 requests! {
     100: Open => Opened, |it| Path(it.create.map_or(Rights::ANY, |_| Rights::APPEND), &it.path), once create;
@@ -104,6 +104,9 @@ pub struct MakeDirectory {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rename {
     pub nonce: Nonce,
+    /// The index of the caller's [`Revision`](super::changes::Revision). It is refused if the node has moved since, even
+    /// there and back, or if the retention rule at `to` has changed (S22).
+    pub seen: LogIndex,
     pub from: FilePath,
     /// The id of what the caller found at `from`. Nothing else is moved (S20).
     pub node: FileId,
@@ -117,6 +120,9 @@ pub struct Rename {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remove {
     pub nonce: Nonce,
+    /// The index of the caller's [`Revision`](super::changes::Revision). It is refused if the node has moved since, even
+    /// to the trash and back (S22).
+    pub seen: LogIndex,
     pub path: FilePath,
     /// The id of what the caller found at `path`. Nothing else is removed (S20). With `None` it found nothing, and only
     /// waits for the leases of an earlier removal.

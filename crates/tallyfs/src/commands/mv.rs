@@ -26,6 +26,7 @@ pub struct Mv {
 impl Mv {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
+        let seen = client.revision(Some(&self.from)).await?.position.index;
         let is_file = async |path: &FilePath| client.stat(path.as_str()).await.map(|it| it.file.is_some());
         let to = match is_file(&self.to.path).await {
             Ok(false) => self.to.inside(&self.from)?,
@@ -42,7 +43,7 @@ impl Mv {
         let change = PreviewDrop::Rename { from: self.from.clone(), to: to.clone() };
         let node = self.consent.ask_to_move(&client, &change, &to).await?;
         Ok(client
-            .change(&Rename { nonce: Nonce(runtime::random()), from: self.from, node, to, replace })
+            .change(&Rename { nonce: Nonce(runtime::random()), seen, from: self.from, node, to, replace })
             .await?)
     }
 }

@@ -27,9 +27,11 @@ impl Undelete {
             None => self.path.clone(),
         };
         let client = global.cluster.connect().await?;
+        let seen = client.revision(Some(&self.path)).await?.position.index;
         let change = PreviewDrop::Undelete { from: self.path.clone(), to: to.clone() };
         let node = self.consent.ask_to_move(&client, &change, &to).await?;
-        let request = housekeeping::Undelete { nonce: Nonce(runtime::random()), path: self.path, node, to };
+        let request =
+            housekeeping::Undelete { nonce: Nonce(runtime::random()), seen, path: self.path, node, to };
         Ok(client.change(&request).await?)
     }
 }

@@ -128,6 +128,7 @@ impl Log {
         })));
         log.apply(Command::Remove(Remove {
             nonce: log.nonce(),
+            seen: LogIndex(u64::MAX),
             path: "/c".parse().unwrap(),
             node: log.leader.resolve(&"/c".parse().unwrap()).ok(),
             recursive: true,

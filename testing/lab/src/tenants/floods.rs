@@ -23,7 +23,9 @@ use protocol::messages::namespace::{List, MakeDirectory, Open, Remove, Rename, S
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
 use protocol::messages::width::{self, GetWidth, WidthLimits};
 use protocol::messages::{Visitor, visit_requests};
-use protocol::{Access, ChunkIndex, FileId, FilePath, Nonce, Offset, Request, Sequence, Version, WriterId};
+use protocol::{
+    Access, ChunkIndex, FileId, FilePath, LogIndex, Nonce, Offset, Request, Sequence, Version, WriterId,
+};
 
 use self::draw::{Input, KnownValues};
 use super::attacker::{DIRECTORY, FULL_PAGE, Sender};
@@ -71,7 +73,7 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         Rename => {
             let (from, node) = create(it).await?;
-            it.call(Rename { nonce: nonce(), from, node, to: it.new_path(), replace: None }).await
+            it.call(Rename { nonce: nonce(), seen: LogIndex(u64::MAX), from, node, to: it.new_path(), replace: None }).await
         };
         Remove => remove(it, create(it).await?).await;
         Remove "leased" => remove(it, create_with_lease(it).await?).await;
@@ -119,7 +121,7 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         Undelete => {
             let (path, node) = remove(it, create(it).await?).await?;
-            it.call(Undelete { nonce: nonce(), path, node, to: it.new_path() }).await
+            it.call(Undelete { nonce: nonce(), seen: LogIndex(u64::MAX), path, node, to: it.new_path() }).await
         };
         EmptyTrash => {
             let (within, _) = remove(it, create(it).await?).await?;
@@ -236,7 +238,15 @@ async fn create_with_lease(sender: &Sender) -> Option<(FilePath, FileId)> {
 }
 
 async fn remove(sender: &Sender, (path, file): (FilePath, FileId)) -> Option<(FilePath, FileId)> {
-    sender.call(Remove { nonce: nonce(), path: path.clone(), node: Some(file), recursive: true }).await?;
+    sender
+        .call(Remove {
+            nonce: nonce(),
+            seen: LogIndex(u64::MAX),
+            path: path.clone(),
+            node: Some(file),
+            recursive: true,
+        })
+        .await?;
     Some((path, file))
 }
 

@@ -4,6 +4,7 @@
 //! Nothing bounds them but [`LossBudget`](crate::loss_budget::LossBudget): every node may be down or cut off together.
 
 mod faults;
+mod late_copies;
 mod operator;
 pub(crate) mod permanent;
 mod read_errors;
@@ -48,6 +49,7 @@ pub(crate) async fn run_safety_phase(cluster: &Rc<Cluster>) {
         nemesis.begin_read_errors(),
         nemesis_tasks,
         nemesis.change_widths(),
+        nemesis.deliver_late_copies(),
         nemesis.save_images_and_check_replicas()
     );
     nemesis.end_read_errors(&unreadable).await;

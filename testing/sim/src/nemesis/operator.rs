@@ -7,7 +7,7 @@ use client::Client;
 use protocol::messages::housekeeping::{
     Keep, Mode, Rebalance, Retention, SetMode, SetRetention, Trim, Undelete,
 };
-use protocol::{FilePath, Nonce, Offset};
+use protocol::{FilePath, LogIndex, Nonce, Offset};
 
 use super::Nemesis;
 use crate::wire_state::FileWireState;
@@ -74,8 +74,13 @@ async fn wind_down(cluster: &Cluster, client: &Client, file: &QueueFile, time: D
         }
         1 => {
             let _ = client.remove(&file.path, false).await;
-            let undelete =
-                Undelete { nonce: Nonce(runtime::random()), node: file.id, to: path.clone(), path };
+            let undelete = Undelete {
+                nonce: Nonce(runtime::random()),
+                seen: LogIndex(u64::MAX),
+                node: file.id,
+                to: path.clone(),
+                path,
+            };
             // An earlier removal no longer stands in the way of appends, from the moment that this may take effect.
             cluster.wire_state.borrow_mut().file(file.id).removed_at = None;
             cluster.wire_state.borrow_mut().file(file.id).undeletes_begun += 1;

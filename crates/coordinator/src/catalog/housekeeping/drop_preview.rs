@@ -6,7 +6,7 @@ use protocol::messages::housekeeping::{DropPreview, Keep, PreviewDrop, Retention
 use protocol::{FileId, FilePath, LeaseId, Offset, Refusal};
 
 use super::retention::DroppedChunks;
-use crate::catalog::{Catalog, ROOT, Uptime};
+use crate::catalog::{Catalog, Uptime};
 
 /// Bounds the work and the memory of one dry run. At 64 MiB a chunk, it counts up to 4 TiB.
 const PREVIEW_CHUNKS_MAX: u32 = 1 << 16;
@@ -80,11 +80,10 @@ impl Catalog {
         files.flat_map(|(file, _)| self.live_leases(file)).map(|grant| grant.lease.id).collect()
     }
 
-    /// The rule that a node at `path` would inherit. The directories above it needn't all exist.
+    /// The rule that a node at `path` would inherit.
     fn inherited_retention(&self, path: &FilePath) -> Option<Retention> {
-        let (above, _) = path.split_last()?;
-        let nearest = above.names().try_fold(ROOT, |id, name| self.child(id, name).ok_or(id));
-        self.retention_of(nearest.unwrap_or_else(|id| id)).map(|(_, retention)| retention)
+        path.split_last()?;
+        self.retention_of(self.nearest_directory_above(path)).map(|(_, retention)| retention)
     }
 
     /// The rule that a node would come under by moving to `to`, unless it is under the same limits already.

@@ -12,7 +12,7 @@ mod trash;
 use std::time::SystemTime;
 
 use protocol::messages::housekeeping::{Keep, Limits, Mode, SetRetention, TrimTo};
-use protocol::{Addr, DiskId, FileId, FilePath, Handle, LeaseId, Nonce, Refusal};
+use protocol::{Addr, DiskId, FileId, FilePath, Handle, LeaseId, LogIndex, Nonce, Refusal};
 use serde::{Deserialize, Serialize};
 
 pub use holders::{AdoptReceipt, HolderChange, ReplicaState};
@@ -59,6 +59,7 @@ pub enum Housekeeping {
     },
     Undelete {
         nonce: Nonce,
+        seen: LogIndex,
         node: FileId,
         to: FilePath,
     },
@@ -94,8 +95,8 @@ impl Catalog {
             Housekeeping::Trim { file, keep, chunks_max } => return self.trim(file, keep, chunks_max),
             Housekeeping::Expire { files, chunks_max } => return Ok(self.expire(&files, chunks_max)),
             Housekeeping::Purge { trash, chunks_max } => return Ok(self.purge(&trash, chunks_max)),
-            Housekeeping::Undelete { nonce, node, to } => {
-                return self.apply_once(nonce, |it| it.undelete(node, &to));
+            Housekeeping::Undelete { nonce, seen, node, to } => {
+                return self.apply_once(nonce, |it| it.undelete(node, &to, seen));
             }
             Housekeeping::SetRetention(request) => self.set_retention(request)?,
 

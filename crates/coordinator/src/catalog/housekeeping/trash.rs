@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use protocol::messages::housekeeping::{Keep, TrashEntry, TrashKey};
-use protocol::{ChunkIndex, FileId, FilePath, Offset, Refusal};
+use protocol::{ChunkIndex, FileId, FilePath, LogIndex, Offset, Refusal};
 
 use super::retention::DroppedChunks;
 use crate::catalog::revisions::Setting;
@@ -94,7 +94,7 @@ impl Catalog {
         }
     }
 
-    pub(super) fn undelete(&mut self, id: FileId, to: &FilePath) -> Result<Answer, Refusal> {
+    pub(super) fn undelete(&mut self, id: FileId, to: &FilePath, seen: LogIndex) -> Result<Answer, Refusal> {
         let Some(top) = self.trash_entry_above(id).filter(|top| self.expiry(*top) != Some(PURGING)) else {
             return Err(Refusal::Invalid("it is no longer in the trash".to_owned()));
         };
@@ -103,6 +103,8 @@ impl Catalog {
             return Err(Refusal::Exists(to.clone()));
         }
         self.check_move(id, to)?;
+        self.check_unmoved(to, id, seen)?;
+        self.check_rule_is_known(to, seen)?;
         let directory = self.make_directory(&above)?;
         self.move_node(id, NodeLocation::In { directory, name: name.into() });
         // The leases that were being ended may have left with the node, and then others under `top` take their turn.

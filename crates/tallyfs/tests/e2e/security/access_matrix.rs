@@ -13,7 +13,7 @@ use protocol::messages::changes::GetRevision;
 use protocol::messages::housekeeping::{EmptyTrash, ListTrash, PreviewDrop, Undelete};
 use protocol::messages::namespace::{List, Open, Rename};
 use protocol::messages::relay::{Hop, Relayed};
-use protocol::{FilePath, Nonce, TokenId};
+use protocol::{FilePath, LogIndex, Nonce, TokenId};
 use rpc::Pool;
 
 use self::draw::{Input, KnownValues};
@@ -104,8 +104,21 @@ impl Sweep<'_> {
             (OTHER, TARGET, Needs::AdminRoot),
             (TARGET, "/ab/x", Needs::AdminTarget),
         ] {
-            self.check(Rename { nonce, from: path(from), node, to: path(to), replace: Some(node) }, needs);
-            self.check(Undelete { nonce, path: path(from), node, to: path(to) }, needs);
+            self.check(
+                Rename {
+                    nonce,
+                    seen: LogIndex(u64::MAX),
+                    from: path(from),
+                    node,
+                    to: path(to),
+                    replace: Some(node),
+                },
+                needs,
+            );
+            self.check(
+                Undelete { nonce, seen: LogIndex(u64::MAX), path: path(from), node, to: path(to) },
+                needs,
+            );
             self.check(PreviewDrop::Rename { from: path(from), to: path(to) }, needs);
             self.check(PreviewDrop::Undelete { from: path(from), to: path(to) }, needs);
         }
