@@ -821,3 +821,4 @@ These expected the records with the highest offsets, which was the bug. No fault
 | `every_way_of_reading_sees_all_the_open_leases`, `the_end_and_the_last_records_leave_out_nothing…` | They demand the refusal where they took some of the last records, and make their other demands of a read of all the records. The second opens that read after the skipped lease's seal, since it has to cross that lease |
 | The warning's tests, in `e2e/wide_reads.rs` and `test_wide_files.py` | They ask for more records than the file has. New tests beside them demand the refusal |
 | `wide_random.rs`, the `reader` fuzzer and the simulator's readers | They accept the refusal. The first then starts at the end, and the other two demand that the file has been wide |
+Two tests in the catalog's `snapshots.rs` took a snapshot's last part for a page of the chunk table. A server's revisions now come after it, so they find the page by its kind, and assert what they did before.
