@@ -822,3 +822,13 @@ These expected the records with the highest offsets, which was the bug. No fault
 | The warning's tests, in `e2e/wide_reads.rs` and `test_wide_files.py` | They ask for more records than the file has. New tests beside them demand the refusal |
 | `wide_random.rs`, the `reader` fuzzer and the simulator's readers | They accept the refusal. The first then starts at the end, and the other two demand that the file has been wide |
 Two tests in the catalog's `snapshots.rs` took a snapshot's last part for a page of the chunk table. A server's revisions now come after it, so they find the page by its kind, and assert what they did before.
+## Demotion among three coordinators
+
+Two tests in `crates/consensus/tests/simulated/lost_state.rs` waited for one of three members to be demoted, which [no longer happens](bug-L15-demotion-shrinks-the-quorum.md).
+
+| Was | Is |
+|---|---|
+| `a_voter_that_stays_away_is_demoted_so_that_the_others_can_restart`, with three members | The same with five. The other four then also restart together, which only the demotion lets them survive |
+| `a_demotion_does_not_make_one_wipe_fatal` | `a_demotion_does_not_make_two_wipes_of_five_fatal`, which also wipes half of the voters, and `one_wipe_of_three_is_not_fatal_however_long_another_has_been_away`, which has the old faults |
+
+The simulator let only one of five coordinators lose its disk in runs with demotion. It now lets two, as in the other runs.

@@ -48,6 +48,9 @@ impl Leases {
 
     /// Gives a heartbeat reply to each disk's shard, and follows the changes that it makes.
     pub fn renew(&self, server: &Arc<Server>, renewal: &Renewal) {
+        if !renewal.reply.assignments.is_empty() {
+            server.note_log_position_in_memory(renewal.reply.log_position);
+        }
         for driver in server.disks.drivers() {
             // Locked first, so that whoever finds a lease in a shard finds it here too.
             let table = &mut *self.0.write();

@@ -148,10 +148,15 @@ impl Server {
     /// Records a log position in memory now, and on disk soon. One from a leader that has yet to check ours is ignored,
     /// or a leader that had lost history could overwrite the evidence of that.
     pub fn note_log_position(&self, log_position: LogPosition) {
+        self.note_log_position_in_memory(log_position);
+        self.log_position_unsaved.notify_one();
+    }
+
+    /// For a decision whose effects end with this process, such as forgetting a chunk that has been recorded.
+    pub fn note_log_position_in_memory(&self, log_position: LogPosition) {
         let mut newest = self.newest_log_position.lock();
-        if self.heartbeat.trusts(log_position.epoch) && Some(log_position) > *newest {
-            *newest = Some(log_position);
-            self.log_position_unsaved.notify_one();
+        if self.heartbeat.trusts(log_position.epoch) {
+            *newest = newest.max(Some(log_position));
         }
     }
 

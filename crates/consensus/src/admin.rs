@@ -93,7 +93,10 @@ async fn remove<M: StateMachine>(
     let Some(id) = current.membership.id_at(&addr) else { return Ok(()) };
     let (voters, mut members) = (current.membership.voters(), current.membership.members.clone());
     let staying = &voters - &MemberIds::from([id]);
-    if staying.iter().filter(|id| statuses.of(**id).is_some_and(|status| status.active)).count()
+    if staying
+        .iter()
+        .filter(|id| statuses.of(**id).is_some_and(|status| status.active && !status.is_disk_hung))
+        .count()
         < quorum(&staying)
     {
         return Err(Refusal::Invalid(format!(
@@ -119,25 +122,33 @@ async fn forget<M: StateMachine>(
     member: Arc<Member<M>>,
     ForgetMember { addr, accept_loss }: ForgetMember,
 ) -> Result<(), Refusal> {
-    let (statuses, membership) = newest_membership(&member).await?;
+    let (mut statuses, membership) = newest_membership(&member).await?;
     let unknown = || Refusal::Invalid(format!("{addr} is not a coordinator; see `tallyfs member list`"));
     let id = membership.id_at(&addr).ok_or_else(unknown)?;
-    if statuses.of(id).is_some() {
+    if statuses.of(id).is_some_and(|status| !status.is_disk_hung) {
         return Err(Refusal::Invalid(format!(
             "{addr} is running and has its data; to take it out, use `tallyfs member remove`"
         )));
     }
+    statuses.0.retain(|_, status| status.id != id);
+    announce(&member, &statuses, DiskDestroyed { member: id, loss_accepted: false }).await;
     if accept_loss {
-        let mut gone = member.peers.gone.lock().clone();
-        gone.insert(id);
-        check_loss_can_be_accepted(&statuses, &membership, &gone).map_err(Refusal::Invalid)?;
+        let gone = member.peers.gone.lock().clone();
+        check_loss_can_be_accepted(&statuses, &membership, &gone).map_err(|reason| {
+            Refusal::Invalid(format!("{addr} is forgotten, but no loss is accepted yet, since {reason}"))
+        })?;
+        // What is given up is whatever the survivors lack, whichever of the others held it.
+        let accept = |id| announce(&member, &statuses, DiskDestroyed { member: id, loss_accepted: true });
+        join_all(gone.into_iter().map(accept)).await;
     }
-    let (destroyed, timeout) =
-        (DiskDestroyed { member: id, loss_accepted: accept_loss }, member.config().status_timeout);
+    Ok(())
+}
+
+async fn announce<M: StateMachine>(member: &Member<M>, statuses: &MemberStatuses, destroyed: DiskDestroyed) {
     member.peers.forget(&destroyed);
+    let timeout = member.config().status_timeout;
     let others = statuses.0.keys().filter(|other| **other != member.options.addr);
     join_all(others.map(|other| member.peers.control.call(other, &destroyed, timeout))).await;
-    Ok(())
 }
 
 /// The survivors will rewrite history past their own logs, so no member may be left that could hold more of it.
@@ -148,7 +159,7 @@ fn check_loss_can_be_accepted(
 ) -> Result<(), String> {
     let newest = membership.voters().into_iter().filter_map(|id| statuses.of(id)?.last).max();
     membership.members.iter().try_for_each(|(id, addr)| match statuses.of(*id) {
-        None if !gone.contains(id) => Err(format!("{addr} may still have its data; start it, or forget it first")),
+        None if !gone.contains(id) => Err(format!("{addr} may still have its data; start it, or forget it too")),
         Some(learner) if learner.last > newest => Err(format!(
             "the learner at {addr} is ahead of every surviving voter; keep a copy of its directory, and empty it"
         )),

@@ -38,7 +38,8 @@ pub struct Config {
     pub old_images_tolerated: usize,
     /// How long a member may take to answer a status request.
     pub status_timeout: Duration,
-    /// A voter that has been silent for this long becomes a learner until it returns (S18).
+    /// A voter that has been silent for this long becomes a learner until it returns, unless that would make a
+    /// quorum smaller (S18).
     pub demotion_timeout: Duration,
     /// A snapshot is taken after at most this much log, or less if the last was smaller than this. As much again is
     /// kept, for members that are a little behind.

@@ -29,6 +29,7 @@ mod status;
 mod storage;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use protocol::messages::members;
@@ -77,11 +78,22 @@ impl<M: StateMachine> Consensus<M> {
         self.member.state.applied.subscribe()
     }
 
-    /// How much of `log_bytes_max` this member's log takes. It grows while a follower is behind or a snapshot is slow, and
-    /// the leader should then slow whatever proposals can wait. From 50%, it keeps no log for a slow follower. At 100%, a
-    /// follower takes no more entries.
+    /// Whether the caller of a leader has found its history complete, by evidence from outside Raft. It is kept only in
+    /// memory, and each leader passes it to its followers. So it is lost exactly when every member may have gone back to
+    /// older data, which takes a restart of each.
+    pub fn is_history_checked(&self) -> bool {
+        self.member.peers.is_history_checked.load(Ordering::Relaxed)
+    }
+
+    pub fn set_history_checked(&self, is_checked: bool) {
+        self.member.peers.is_history_checked.store(is_checked, Ordering::Relaxed);
+    }
+
+    /// How full the log is, here or on the followers that a quorum needs. It grows while a follower is behind or a snapshot is slow, and
+    /// the leader should then slow whatever proposals can wait. From 50%, it keeps no log for a slow follower. At 100%,
+    /// followers are close to taking no more entries.
     pub fn log_percent(&self) -> u64 {
-        self.member.peers.log.bytes() * 100 / self.member.config().log_bytes_max
+        self.member.peers.quorum_log_percent()
     }
 
     /// How long this member's log has lately taken to write and sync a batch.

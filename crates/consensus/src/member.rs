@@ -18,6 +18,7 @@ use crate::messages::MemberStatus;
 use crate::peers::Peers;
 use crate::raft::{self, Applier, LiveState, LogStore, Network, Raft, SnapshotReceiver};
 use crate::raft_types::{Entry, Generation};
+use crate::restart_recovery::WARN_INTERVAL;
 use crate::status::{MemberStatuses, StatusClient};
 use crate::storage::{self, Directory, MemberIdentity, Snapshots, Storage};
 use crate::{Config, Leadership, StartError, StartOptions, StateMachine};
@@ -114,6 +115,7 @@ impl<M: StateMachine> Member<M> {
             _ = self.failure.wait() => {}
             reason = self.peers.log.failed() => drop(self.failure.set(self.stopped_by(reason))),
             Err(failure) = self.run_raft(restarted, raft_config) => drop(self.failure.set(failure)),
+            never = self.watch_for_hangs() => match never {},
             Err(error) = self.scrub_periodically() => drop(self.failure.set(self.stopped_by(error))),
         }
         self.leadership.send_replace(None);
@@ -148,7 +150,6 @@ impl<M: StateMachine> Member<M> {
             biased;
             reason = until_raft_stops(raft) => Err(self.stopped_by(reason)),
             never = self.lead_when_elected(raft) => match never {},
-            never = self.watch_for_hangs() => match never {},
             never = self.compact(raft) => match never {},
             failure = self.poll_while_leaderless(raft, cluster) => Err(failure),
         }
@@ -171,6 +172,7 @@ impl<M: StateMachine> Member<M> {
     ///
     /// Its syncs also save the commit index of an idle log.
     async fn watch_for_hangs(&self) -> Infallible {
+        self.cluster.wait().await;
         let timeout = self.config().log_stall_timeout;
         loop {
             runtime::sleep(timeout / 8).await;
@@ -198,7 +200,7 @@ impl<M: StateMachine> Member<M> {
                 drop(raft.trigger().snapshot().await);
             }
             let snapshot = raft.metrics().borrow_watched().snapshot;
-            if snapshot != purged_for {
+            if snapshot != purged_for && !self.peers.keeps_log_for_snapshot() {
                 // The log is kept in memory, and there is little use in its being longer than the snapshot.
                 let Ok(disk) = self.disk() else { continue };
                 let limit_bytes =
@@ -216,6 +218,7 @@ impl<M: StateMachine> Member<M> {
     /// log that set it has been lost (S18).
     async fn poll_while_leaderless(&self, raft: &Raft<M>, cluster: ClusterId) -> StartError {
         let timeout = self.config().check_quorum_timeout;
+        let mut last_warning = runtime::now();
         loop {
             runtime::sleep(timeout / 2).await;
             let has_leader = self.has_leader(raft);
@@ -229,7 +232,16 @@ impl<M: StateMachine> Member<M> {
             match self.poll_recovery_bound(cluster).await {
                 // A member that knows of no others has polled nobody, which is no reason to lower its bound.
                 Ok(Some(bound)) if is_below_bound && self.addrs().len() > 1 => {
-                    *self.peers.log_bound.lock() = bound.last
+                    // Both are bounds on what this member acknowledged, so the lower will do.
+                    let mut log_bound = self.peers.log_bound.lock();
+                    *log_bound = bound.last.min(*log_bound);
+                    if last_warning.elapsed() > WARN_INTERVAL {
+                        last_warning = runtime::now();
+                        tracing::warn!(
+                            "this coordinator has restarted, and votes only for a log as new as the newest that it \
+                             heard of; if `tallyfs member list` shows a hung disk, use `tallyfs member forget`"
+                        );
+                    }
                 }
                 Ok(_) => {}
                 Err(failure) => return failure,
@@ -304,6 +316,8 @@ impl<M: StateMachine> Member<M> {
         addrs.remove(&self.options.addr);
         let mut statuses = self.status_client.ask(addrs).await;
         statuses.disregard_logs_outside(self.generation());
+        // A member that an operator has forgotten stays so for as long as its disk is hung.
+        statuses.0.retain(|_, status| !(status.is_disk_hung && self.peers.gone.lock().contains(&status.id)));
         statuses.0.insert(self.options.addr.clone(), self.status());
         if let Some(newest) = self.cluster.get().and_then(|cluster| statuses.newest_membership(*cluster)) {
             let members = &newest.membership.members;

@@ -69,12 +69,18 @@ raft_messages! {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ToMember<T> {
     pub member: RaftId,
+    /// The sender's [`is_history_checked`](crate::Consensus::is_history_checked).
+    pub is_history_checked: bool,
     pub message: T,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum MemberReply<T> {
-    Reply(T),
+    Reply {
+        reply: T,
+        /// How much of `log_bytes_max` that member's log takes.
+        log_percent: u64,
+    },
     /// That member's data is no longer at this address (S17).
     DiskGone,
 }

@@ -1,6 +1,9 @@
 //! Raft's calls to the other members, and the conditions on which their replies count.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -10,7 +13,7 @@ use rpc::{CallError, Identity, Pool};
 use runtime::Instant;
 
 use crate::Config;
-use crate::membership::MemberIds;
+use crate::membership::{MemberIds, quorum};
 use crate::messages::{
     AppendEntries, AppendEntriesReply, DiskDestroyed, MemberReply, RaftMessage, RequestVote, ToMember,
     VoteReply,
@@ -23,12 +26,17 @@ use crate::storage::Log;
 /// our own sync took.
 const SYNCS_PER_ELECTION: u32 = 3;
 
+/// A follower's log counts as full to its leader at this share of its limit. The rest is room for what can't wait.
+const FOLLOWER_FULL_PERCENT: u64 = 75;
+
 /// The kinds of traffic between members. Each has its own connections, so that a heartbeat never waits behind entries
 /// or a snapshot.
 #[derive(Clone, Copy)]
 pub enum Channel {
     Control,
     Entries,
+    /// Other calls time out while a member loads a snapshot, and would close the connection that it came by.
+    Snapshots,
 }
 
 pub struct PeerAddress {
@@ -53,6 +61,13 @@ pub struct Peers {
     pub config: Config,
     pub control: Pool,
     entries: Pool,
+    snapshots: Pool,
+    /// Each snapshot that is being sent holds a clone.
+    pub snapshot_transfers: Arc<()>,
+    /// How full each other member's log was when it last answered, and when that was.
+    log_percents: Mutex<BTreeMap<RaftId, (u64, Instant)>>,
+    /// See [`Consensus::is_history_checked`](crate::Consensus::is_history_checked).
+    pub is_history_checked: AtomicBool,
     /// Members whose disks are gone: another Raft id answers at the address, or an operator has said so (S17, S18).
     pub gone: Mutex<MemberIds>,
     /// The gone members for which an operator accepts the loss of entries that only they held.
@@ -75,6 +90,10 @@ impl Peers {
             config,
             control: Pool::new(identity.clone()),
             entries: Pool::new(identity.clone()),
+            snapshots: Pool::new(identity.clone()),
+            snapshot_transfers: Arc::default(),
+            log_percents: Mutex::default(),
+            is_history_checked: AtomicBool::new(false),
             gone: Mutex::default(),
             loss_accepted: Mutex::default(),
             log_bound: Mutex::default(),
@@ -201,6 +220,28 @@ impl Peers {
             && self.log.bytes() >= self.config.log_bytes_max / 2
     }
 
+    /// Whether to put off purging, so that a member that is being sent a snapshot finds the log that follows it.
+    pub fn keeps_log_for_snapshot(&self) -> bool {
+        Arc::strong_count(&self.snapshot_transfers) > 1 && self.log_percent() < 50
+    }
+
+    pub fn log_percent(&self) -> u64 {
+        self.log.bytes() * 100 / self.config.log_bytes_max
+    }
+
+    /// How full the fullest log is, in the emptiest quorum of this member and those that are answering it.
+    pub fn quorum_log_percent(&self) -> u64 {
+        let voters = self.log.membership().map(|logged| logged.membership.voters()).unwrap_or_default();
+        let mut reported = self.log_percents.lock();
+        reported.retain(|id, (_, at)| voters.contains(id) && at.elapsed() < self.config.check_quorum_timeout);
+        let mut followers: Vec<_> = reported
+            .values()
+            .map(|(percent, _)| percent.saturating_mul(100) / FOLLOWER_FULL_PERCENT)
+            .collect();
+        followers.sort();
+        followers.into_iter().take(quorum(&voters) - 1).fold(self.log_percent(), u64::max)
+    }
+
     /// Whether a follower must apply its log and take a snapshot before it takes more. Only committed entries count,
     /// since the rest might never be applied without further entries.
     pub fn is_log_full(&self) -> bool {
@@ -271,9 +312,17 @@ impl Peers {
         let pool = match channel {
             Channel::Control => &self.control,
             Channel::Entries => &self.entries,
+            Channel::Snapshots => &self.snapshots,
         };
-        match pool.call(&target.addr, &ToMember { member: target.id, message }, timeout).await? {
-            MemberReply::Reply(reply) => Ok(reply),
+        let is_history_checked = self.is_history_checked.load(Ordering::Relaxed);
+        match pool
+            .call(&target.addr, &ToMember { member: target.id, is_history_checked, message }, timeout)
+            .await?
+        {
+            MemberReply::Reply { reply, log_percent } => {
+                self.log_percents.lock().insert(target.id, (log_percent, runtime::now()));
+                Ok(reply)
+            }
             MemberReply::DiskGone => {
                 self.gone.lock().insert(target.id);
                 Err(PeerError::DiskGone)

@@ -17,7 +17,7 @@ use runtime::Instant;
 use crate::StateMachine;
 use crate::leadership::Term;
 use crate::member::Member;
-use crate::membership::{MemberIds, Membership};
+use crate::membership::{MemberIds, Membership, quorum};
 use crate::messages::JoinCluster;
 use crate::raft_types::RaftId;
 use crate::status::MemberStatuses;
@@ -49,9 +49,9 @@ pub fn next_membership(
     let deserves_vote =
         |id: &RaftId| (voters.contains(id) || liveness.caught_up.contains(id)) && !liveness.gone.contains(id);
     let mut wanted: MemberIds = membership.members.keys().copied().filter(deserves_vote).collect();
-    // A lone voter would be a single point of failure for as long as the others stayed away.
-    if wanted.difference(&liveness.absent).count() >= 2 {
-        wanted = &wanted - &liveness.absent;
+    let present = &wanted - &liveness.absent;
+    if may_demote_to(&present, membership) {
+        wanted = present;
     }
     if wanted != *voters {
         return with(vec![voters.clone(), wanted]);
@@ -62,6 +62,13 @@ pub fn next_membership(
     };
     let members = membership.members.iter().map(|(id, addr)| (occupant(id, addr), addr.clone())).collect();
     (members != membership.members).then(|| Membership { members, ..membership.clone() })
+}
+
+/// Whether absence may leave only these voters. Their quorum must be as large as that of all the members, so that a
+/// change is on as many disks as the operator chose. They must also be able to lose one more, which rules out two.
+fn may_demote_to(voters: &MemberIds, membership: &Membership) -> bool {
+    let everyone = membership.members.keys().copied().collect();
+    quorum(voters) >= quorum(&everyone) && quorum(voters) < voters.len()
 }
 
 pub struct Follower {

@@ -17,7 +17,7 @@ use crate::status::MemberStatuses;
 use crate::{StartError, StateMachine};
 
 /// How often a member that is still recovering logs which members it is waiting for.
-const WARN_INTERVAL: Duration = Duration::from_secs(10);
+pub const WARN_INTERVAL: Duration = Duration::from_secs(10);
 
 /// An upper bound on every vote and acknowledgement from this member that a quorum may have counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,6 +1,7 @@
 //! The handlers of the RPCs between members.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use protocol::Refusal;
 use rpc::Router;
@@ -47,7 +48,11 @@ fn add_raft<
         }
         let waiting = || Refusal::Unavailable("this coordinator isn't taking part yet".to_owned());
         let raft = member.raft.get().ok_or_else(waiting)?.clone();
-        handler(member, raft, request.message).await.map(MemberReply::Reply)
+        let reply = handler(member.clone(), raft, request.message).await?;
+        if T::METHOD == AppendEntries::METHOD {
+            member.peers.is_history_checked.store(request.is_history_checked, Ordering::Relaxed);
+        }
+        Ok(MemberReply::Reply { reply, log_percent: member.peers.log_percent() })
     });
 }
 

@@ -96,7 +96,9 @@ impl<A, B> Shard<A, B> {
         let &Renewal { reply, asked, renews_all, chunk_size } = renewal;
         let mut changes = Changes::default();
         let follows_on = reply.since.is_none() || reply.since == self.complete_as_of;
-        if reply.log_position.index < self.as_of || !follows_on {
+        // A later leader's index is lower only if entries were lost, and it has checked that we acted on none (S19).
+        let is_same_leader = self.complete_as_of.is_some_and(|last| last.epoch == reply.log_position.epoch);
+        if (is_same_leader && reply.log_position.index < self.as_of) || !follows_on {
             return changes;
         }
         self.as_of = reply.log_position.index;

@@ -7,7 +7,7 @@ use protocol::{Addr, Handle};
 use sim_runtime::Image;
 
 use crate::damage::Loss;
-use crate::settings::{NEVER, Settings};
+use crate::settings::Settings;
 use crate::{Cluster, Node, Stop};
 
 /// An acknowledged record survives the loss of any two of its three replicas.
@@ -58,13 +58,11 @@ impl LossBudget {
         tolerated
     }
 
-    /// A minority of the voters may lose their disks, and some of those without being able to tell (S18). Where
-    /// absent members are demoted, the voters may be down to two, and the other then stands in for one.
+    /// A minority of the voters may lose their disks, and some of those without being able to tell (S18).
     pub fn try_lose_coordinator(&mut self, addr: &Addr, is_undetectable: bool, settings: &Settings) -> bool {
         let others = || self.coordinators.iter().filter(|(lost, _)| *lost != addr);
         let config = &settings.coordinator.consensus;
-        let most = if config.demotion_timeout == NEVER { settings.coordinators / 2 } else { 1 };
-        let tolerated = others().count() < most
+        let tolerated = others().count() < settings.coordinators / 2
             && (!is_undetectable
                 || others().filter(|(_, is_undetectable)| **is_undetectable).count()
                     < config.old_images_tolerated);

@@ -37,13 +37,14 @@ pub async fn send<M: StateMachine>(
     let piece = |number, bytes, continues| {
         peers.call_within(
             target,
-            Channel::Entries,
+            Channel::Snapshots,
             InstallSnapshotPiece { transfer, number, bytes, continues },
             PIECE_TIMEOUT,
         )
     };
     // An absent member is tried again and again, so nothing is encoded until it has answered.
     piece(0, Bytes::new(), true).await?;
+    let _keeps_log = peers.snapshot_transfers.clone();
     let (encoded, mut to_send) = mpsc::channel(2);
     let _encoding = runtime::on_disk_thread(async move {
         for parts in pieces(machine.parts(None), piece_bytes) {
@@ -68,7 +69,7 @@ pub async fn send<M: StateMachine>(
     peers
         .call_within(
             target,
-            Channel::Entries,
+            Channel::Snapshots,
             InstallSnapshotEnd { transfer, pieces: number, vote, meta },
             timeout,
         )

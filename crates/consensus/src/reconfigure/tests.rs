@@ -52,6 +52,20 @@ fn absence_never_leaves_a_lone_voter() {
 }
 
 #[test]
+fn absence_never_makes_a_quorum_smaller() {
+    for (members, absent, voters_left) in [(3, 1, 3), (4, 1, 4), (5, 1, 4), (5, 2, 5), (7, 1, 6), (7, 2, 7)] {
+        let all = Membership {
+            voter_sets: vec![(1..=members).map(RaftId).collect()],
+            members: (1..=members).map(|id| (RaftId(id), id.to_string().into())).collect(),
+        };
+        let liveness =
+            MemberLiveness { absent: (2..2 + absent).map(RaftId).collect(), ..MemberLiveness::default() };
+        let last = steps(all.clone(), &liveness).pop().unwrap_or(all);
+        assert_eq!(last.voters().len(), voters_left, "{absent} of {members} are absent");
+    }
+}
+
+#[test]
 fn a_leader_takes_back_its_own_half_finished_demotion() {
     assert_eq!(
         steps(membership(&[&[1, 2, 3], &[2, 3]]), &MemberLiveness::default()),

@@ -188,6 +188,22 @@ fn the_survivors_of_a_destroyed_majority_go_on_only_when_the_loss_is_accepted() 
 }
 
 #[test]
+fn one_survivor_of_five_goes_on_once_each_of_the_others_is_forgotten_with_its_loss() {
+    sim_runtime::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 5).await;
+        cluster.converge().await;
+        let destroyed = &cluster.nodes[1..];
+        destroyed.iter().for_each(wipe);
+        for (node, is_last) in destroyed.iter().zip([false, false, false, true]) {
+            cluster.stays_leaderless().await;
+            let outcome = cluster.call(&ForgetMember { addr: node.addr.clone(), accept_loss: true }).await;
+            assert_eq!(outcome.is_ok(), is_last);
+        }
+        cluster.commit(1).await;
+    });
+}
+
+#[test]
 fn an_old_image_does_not_help_a_stale_member_to_win() {
     sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
@@ -422,8 +438,8 @@ fn three_members_wait_for_a_silent_one_until_it_is_declared_destroyed() {
 #[test]
 fn a_voter_that_stays_away_is_demoted_so_that_the_others_can_restart() {
     sim_runtime::run(1, |world| async move {
-        let cluster = Cluster::new(&world, 3).await;
-        let [leader, second, away] = cluster.roles().await;
+        let cluster = Cluster::new(&world, 5).await;
+        let [leader, second, third, fourth, away] = cluster.roles().await;
         away.machine.cut_power();
         cluster
             .until("a demotion", async || cluster.member(&away).await.unwrap().role == Role::Learner)
@@ -433,22 +449,40 @@ fn a_voter_that_stays_away_is_demoted_so_that_the_others_can_restart() {
             cluster.start(node);
             cluster.commit(1).await;
         }
+        [&leader, &second, &third, &fourth].into_iter().for_each(|node| node.machine.cut_power());
+        [&leader, &second, &third, &fourth].into_iter().for_each(|node| cluster.start(node));
+        cluster.commit(1).await;
         cluster.start(&away);
         cluster.converge().await;
     });
 }
 
 #[test]
-fn a_demotion_does_not_make_one_wipe_fatal() {
+fn a_demotion_does_not_make_two_wipes_of_five_fatal() {
     sim_runtime::run(1, |world| async move {
-        let cluster = Cluster::new(&world, 3).await;
-        let [leader, _, away] = cluster.roles().await;
+        let cluster = Cluster::new(&world, 5).await;
+        let [leader, second, _, _, away] = cluster.roles().await;
         away.machine.cut_power();
         cluster
             .until("a demotion", async || cluster.member(&away).await.unwrap().role == Role::Learner)
             .await;
         cluster.commit(5).await;
-        // One of two voters is left, which is no majority.
+        // Two of four voters are left, which is no majority.
+        wipe(&leader);
+        wipe(&second);
+        cluster.start_all();
+        cluster.converge().await;
+    });
+}
+
+#[test]
+fn one_wipe_of_three_is_not_fatal_however_long_another_has_been_away() {
+    sim_runtime::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 3).await;
+        let [leader, _, away] = cluster.roles().await;
+        away.machine.cut_power();
+        runtime::sleep(2 * cluster.config.demotion_timeout).await;
+        cluster.commit(5).await;
         wipe(&leader);
         cluster.start_all();
         cluster.converge().await;

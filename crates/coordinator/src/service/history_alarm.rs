@@ -2,16 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use protocol::messages::recovery::{AcceptLoss, GetLoss, Loss};
 use protocol::{Addr, LogPosition, Refusal};
 use runtime::Instant;
+use tokio::sync::SetOnce;
 
 use super::Leader;
 use crate::catalog::{Catalog, Command};
 
 /// With no more servers silent than this, one of every lease's three servers has reported.
 const UNREPORTED_SERVERS_MAX: usize = 2;
+const HISTORY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct HistoryAlarm {
     /// When the alarm was raised. No lease has been renewed since.
@@ -47,7 +51,42 @@ impl HistoryAlarm {
     }
 }
 
+/// Coordinators that have all restarted may all be on old data, and only the servers can show that.
+pub(super) struct HistoryCheck {
+    /// The servers that have shown a log position in our history, until the check is done.
+    heard: Mutex<BTreeSet<Addr>>,
+    done: SetOnce<()>,
+}
+
+impl HistoryCheck {
+    pub fn new(is_done: bool) -> Self {
+        Self { heard: Mutex::default(), done: SetOnce::new_with(is_done.then_some(())) }
+    }
+}
+
 impl Leader {
+    /// Like [`confirm`](Self::confirm), for an answer that tells a reader what exists or where a file ends. After all
+    /// the coordinators have restarted, it also waits until the servers have had their say.
+    pub async fn confirm_for_reader(&self) -> Result<(), Refusal> {
+        self.history_check.done.wait().await;
+        self.confirm().await
+    }
+
+    /// Waits for one of every three servers to be heard, for the others to be missed, or for the alarm.
+    pub(super) async fn finish_history_check(self: Arc<Self>) {
+        let is_waiting = || {
+            let (registry, heard) = (self.registry.read(), self.history_check.heard.lock());
+            let unheard = || registry.states().filter(|(_, state)| !heard.contains(&state.server.addr));
+            unheard().count() > UNREPORTED_SERVERS_MAX && unheard().any(|(_, state)| !state.missing)
+        };
+        while !self.history_check.done.initialized() && self.check_history().is_ok() && is_waiting() {
+            runtime::sleep(HISTORY_CHECK_INTERVAL).await;
+        }
+        let alarm = self.history_alarm.lock();
+        self.consensus.set_history_checked(alarm.is_none());
+        let _ = self.history_check.done.set(());
+    }
+
     /// Checks that what a server has acted on is in our history. The caller has confirmed since it heard of that.
     pub(super) fn check_log_position(
         &self,
@@ -57,6 +96,7 @@ impl Leader {
         if let Some(log_position) = has_seen.filter(|it| !self.read(|catalog| catalog.is_in_history(*it))) {
             runtime::cover("a server shows a log position that isn't in the leader's history");
             let mut alarm = self.history_alarm.lock();
+            self.consensus.set_history_checked(false);
             let is_new = alarm.is_none();
             let alarm = alarm.get_or_insert_with(|| HistoryAlarm::new(false));
             let newest = alarm.shown.map_or(log_position, |(earlier, _)| earlier.max(log_position));
@@ -65,12 +105,17 @@ impl Leader {
                 tracing::error!("{}", alarm.refusal());
             }
         }
-        self.check_history().inspect_err(|_| {
+        let checked = self.check_history();
+        if checked.is_err() {
             let server = self.read(server);
             if let Some(alarm) = &mut *self.history_alarm.lock() {
                 alarm.heard.extend(server);
             }
-        })
+        } else if !self.history_check.done.initialized() {
+            let server = self.read(server);
+            self.history_check.heard.lock().extend(server);
+        }
+        checked
     }
 
     /// The alarm lasts for as long as some server keeps raising it, and a while after.

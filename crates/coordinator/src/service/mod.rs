@@ -74,6 +74,7 @@ pub(crate) struct Leader {
     history_alarm: Mutex<Option<history_alarm::HistoryAlarm>>,
     /// The processes that have been refused for having a copy of another's disk, by their addresses.
     clones: Mutex<BTreeMap<Addr, registration::RefusedClone>>,
+    history_check: history_alarm::HistoryCheck,
     accepting_loss: tokio::sync::Mutex<()>,
     /// Each proposal holds a receiver until it has its outcome.
     proposals_under_way: watch::Sender<()>,
@@ -112,6 +113,7 @@ impl Leader {
             elected: began,
         };
         let manager = LeaseManager::new(cx);
+        let history_check = history_alarm::HistoryCheck::new(consensus.is_history_checked());
         Ok(Arc::new(Self {
             config: config.clone(),
             registry: RwLock::new(registry),
@@ -126,6 +128,7 @@ impl Leader {
             stepped_down: SetOnce::new(),
             history_alarm: Mutex::new(history_alarm::HistoryAlarm::from_catalog(&catalog)),
             clones: Mutex::default(),
+            history_check,
             accepting_loss: Default::default(),
             proposals_under_way: watch::Sender::new(()),
             backup: Default::default(),
@@ -144,6 +147,7 @@ impl Leader {
     pub async fn run(self: &Arc<Self>) {
         tracing::info!("leading the cluster");
         self.spawn(self.clone().expire_missing_servers());
+        self.spawn(self.clone().finish_history_check());
         self.spawn(leases::run(self.clone()));
         self.spawn(self.clone().record_uptime());
         self.spawn(self.clone().watch_log());

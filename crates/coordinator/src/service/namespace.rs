@@ -22,7 +22,7 @@ impl Leader {
                 _ => return Err(nonce_reused()),
             },
             None => {
-                self.confirm().await?;
+                self.confirm_for_reader().await?;
                 self.read(|catalog| catalog.resolve_file(&path))?
             }
         };
@@ -34,12 +34,17 @@ impl Leader {
     }
 
     pub async fn stat(self: Arc<Self>, Stat { path }: Stat) -> Result<Entry, Refusal> {
-        self.confirm().await?;
+        // The root is in every history, and clients ask for it to learn whether anybody answers.
+        if path.split_last().is_none() {
+            self.confirm().await?;
+        } else {
+            self.confirm_for_reader().await?;
+        }
         self.read(|catalog| catalog.stat(&path))
     }
 
     pub async fn list(self: Arc<Self>, list: List) -> Result<Page, Refusal> {
-        self.confirm().await?;
+        self.confirm_for_reader().await?;
         self.read(Catalog::clone).list(&list, self.config.entries_per_page)
     }
 

@@ -35,9 +35,11 @@ impl LocalCluster {
         cluster.start_all(Role::Chunkserver)?;
         cluster.start_all(Role::Gateway)?;
         cluster.await_ready(START_TIMEOUT)?;
-        let coordinators = cluster.indices(Role::Coordinator).len();
+        let planned = cluster.indices(Role::Coordinator).len() as u64;
+        // An operator may have added or removed members since the cluster was planned.
         cluster.await_status(START_TIMEOUT, |status| {
-            status["coordinators_up"].as_u64() >= Some(coordinators as u64)
+            let (up, members) = (status["coordinators_up"].as_u64(), status["coordinators"].as_u64());
+            members.is_some_and(|members| up >= Some(members.min(planned)))
         })?;
         crate::write_json(&Manifest::path_in(&cluster.plan.dir), &cluster.manifest())?;
         Ok(cluster)

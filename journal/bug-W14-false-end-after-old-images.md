@@ -1,0 +1,28 @@
+# W14: Coordinators that all returned on old images gave a false end of file
+
+## How it showed
+
+Every coordinator restarted on an image from before a file's only record. A reader that came at once was told that the file ended at 0.
+
+## Cause
+
+The leader stopped only once a server had shown it a log position outside its history, and answered readers until then.
+
+## Fix
+
+The members keep a flag in memory, which says that their history has been checked against the servers. Each leader passes it to its followers, so only a restart of them all loses it, and the alarm clears it.
+A leader without it answers no reader until all but two servers have been checked, or the rest are missing. Every lease has three servers, so one of them is among those checked.
+
+## Test
+
+```sh
+cargo test --workspace --test known_faults go_back_in_time
+```
+
+## Cost
+
+Raft's messages have one flag more. After all coordinators restart, reads wait for the servers' first heartbeats, and for about 6 s if more than two servers are down. An ordinary election costs nothing.
+
+## What is left
+
+If all three servers of the lost lease are down as well, nothing that is running knows of it, and the reader gets the old answer. Waiting longer would let any three dead servers stop every read after a power cut.
