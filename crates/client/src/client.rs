@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coordinator_client::{CoordinatorClient, FileTokenCache};
+use coordinator_client::{CoordinatorClient, FileTokenCache, Purpose};
 use protocol::messages::changes::Revision;
 use protocol::messages::heartbeat::Cause;
 use protocol::messages::layout::CannotReach;
@@ -216,7 +216,10 @@ impl Client {
     ) -> Result<(), Error> {
         let path = path.parse()?;
         let seen = self.revision(Some(&path)).await?.position.index;
-        self.change(&Remove { nonce: Nonce(runtime::random()), seen, path, node, recursive }).await
+        // No attempt can remove anything without a node, so a refusal of any is the truth about all.
+        let purpose = if node.is_some() { Purpose::Change } else { Purpose::Query };
+        let request = Remove { nonce: Nonce(runtime::random()), seen, path, node, recursive };
+        self.send_change_as(purpose, &request).await
     }
 
     /// Sends an idempotent request to the leading coordinator, with retries. This is for tools that need a message of
@@ -228,7 +231,11 @@ impl Client {
     /// Like [`call`](Self::call), for a request that changes the cluster. If it fails but may have taken effect, the
     /// error is [`Error::Unknown`].
     pub(crate) async fn send_change<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
-        match self.shared.coordinators.call(request, self.config().timeout).await {
+        self.send_change_as(Purpose::Change, request).await
+    }
+
+    async fn send_change_as<R: Request>(&self, purpose: Purpose, request: &R) -> Result<R::Reply, Error> {
+        match self.shared.coordinators.call_as(purpose, request, self.config().timeout).await {
             Err(error @ CallError::Refused(_)) if error.is_in_doubt() => {
                 Err(Error::Unknown(error.to_string()))
             }

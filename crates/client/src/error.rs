@@ -171,6 +171,17 @@ impl Error {
         matches!(self.kind(), ErrorKind::Unhealthy | ErrorKind::Unreachable)
     }
 
+    /// This error as the outcome of work that had already changed the cluster, in the way that `made` says. It is
+    /// [`Unknown`](Self::Unknown), since every other kind tells the caller that nothing was changed.
+    pub fn after(self, made: &str) -> Self {
+        match self {
+            Self::Unknown(reason) | Self::Unreachable(reason) => {
+                Self::Unknown(format!("{made}, but then: {reason}"))
+            }
+            other => Self::Unknown(format!("{made}, but then: {other}")),
+        }
+    }
+
     pub(crate) fn check_record(bytes: usize, limit: usize) -> Result<(), Self> {
         match bytes {
             0 => Err(Self::EmptyRecord),

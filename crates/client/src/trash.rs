@@ -24,9 +24,12 @@ impl Client {
 
     /// Gives up for good these entries of a [listing](Self::list_trash) of `within`, and nothing that was removed since.
     pub async fn empty_trash(&self, within: &str, entries: &[TrashEntry]) -> Result<(), Error> {
-        for batch in entries.chunks(EmptyTrash::ENTRIES_MAX) {
+        for (index, batch) in entries.chunks(EmptyTrash::ENTRIES_MAX).enumerate() {
             let entries = batch.iter().map(|entry| entry.key).collect();
-            self.change(&EmptyTrash { within: within.parse()?, entries }).await?;
+            match self.change(&EmptyTrash { within: within.parse()?, entries }).await {
+                Err(error) if index > 0 => return Err(error.after("some of the entries were given up")),
+                emptied => emptied?,
+            }
         }
         Ok(())
     }

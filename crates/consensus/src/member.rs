@@ -378,8 +378,10 @@ impl<M: StateMachine> Member<M> {
         self.leadership.borrow().clone().filter(|leadership| !leadership.is_lost())
     }
 
+    /// Names a leader only while this member hears from it. An older name would send callers away from its successor.
     pub fn not_leader(&self) -> Refusal {
-        Refusal::NotLeader { leader: self.peers.leader(), members: self.addrs() }
+        let is_in_touch = self.raft.get().is_some_and(|raft| self.has_leader(raft));
+        Refusal::NotLeader { leader: self.peers.leader().filter(|_| is_in_touch), members: self.addrs() }
     }
 
     pub fn config(&self) -> &Config {

@@ -4,6 +4,7 @@
 
 use std::convert::Infallible;
 use std::mem;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -13,7 +14,9 @@ use protocol::messages::members::FindLeader;
 use protocol::messages::relay::{Hop, Relayed, can_be_relayed};
 use protocol::{Access, Addr, Refusal, Request};
 use rpc::{CallError, Connection, Identity, Pending, Pool};
-use runtime::{Backoff, Instant};
+use runtime::{Backoff, Instant, Task};
+
+use crate::members::{self, Members};
 
 /// The timeout of a call's first attempt. Each attempt that times out lengthens the next, in case the leader is just
 /// slow.
@@ -23,19 +26,34 @@ const DISCOVERY_DELAY: Duration = Duration::from_millis(400);
 /// How long a leader that is out of reach has to answer a probe, before another is sent.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(150));
+/// How often a client asks who the members are.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// The same for a chunkserver. There are fewer of them, and the whole cluster stops if they can't find a leader.
+const SERVER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a call is for, which decides how it ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// It doesn't matter to the caller whether an unanswered attempt arrived.
+    Query,
+    /// Once any attempt is in doubt, so is every failure. A refusal speaks only for the attempt that it answers.
+    Change,
+}
 
 /// Sends calls to whichever coordinator leads.
 pub struct CoordinatorClient {
     identity: Identity,
-    pool: Pool,
-    members: Mutex<Members>,
+    pool: Arc<Pool>,
+    members: Arc<Mutex<Members>>,
+    /// Keeps `members` up to date, from the first call on.
+    refreshing: OnceLock<Task>,
+    route: Mutex<Route>,
     /// Held by the one overdue call that looks for a new leader on behalf of all.
     discovering: tokio::sync::Mutex<()>,
 }
 
-struct Members {
-    known: Vec<Addr>,
-    likely_leader: usize,
+#[derive(Default)]
+struct Route {
     /// The last member that didn't answer, unless it has since.
     unreachable: Option<Addr>,
     relay: Option<Relay>,
@@ -49,31 +67,15 @@ struct Relay {
     probed_at: Instant,
 }
 
-impl Members {
-    fn add(&mut self, addr: &Addr) -> usize {
-        self.known.iter().position(|known| known == addr).unwrap_or_else(|| {
-            self.known.push(addr.clone());
-            self.known.len() - 1
-        })
-    }
-
-    /// Moves on from `from`, which didn't lead, to the hinted or the next member, unless another call already has.
-    fn advance_leader(&mut self, from: &Addr, hint: Option<&Addr>) {
-        if self.known[self.likely_leader] == *from {
-            let next = (self.likely_leader + 1) % self.known.len();
-            self.likely_leader = hint.filter(|hint| *hint != from).map_or(next, |hint| self.add(hint));
-        }
-    }
-}
-
 impl CoordinatorClient {
     /// Any one live member among `seeds` is enough to find the rest.
     pub fn new(seeds: Vec<Addr>, identity: Identity) -> Self {
-        assert!(!seeds.is_empty(), "a cluster has at least one coordinator");
         Self {
             identity: identity.to_coordinators(),
-            pool: Pool::new(identity.to_coordinators()),
-            members: Mutex::new(Members { known: seeds, likely_leader: 0, unreachable: None, relay: None }),
+            pool: Arc::new(Pool::new(identity.to_coordinators())),
+            members: Arc::new(Mutex::new(Members::new(seeds))),
+            refreshing: OnceLock::new(),
+            route: Mutex::default(),
             discovering: Default::default(),
         }
     }
@@ -84,6 +86,21 @@ impl CoordinatorClient {
     /// On a timeout, the error is the most informative one seen: an attempt in doubt, then a member that answered but
     /// didn't lead, then an unreachable member.
     pub async fn call<R: Request>(&self, request: &R, timeout: Duration) -> Result<R::Reply, CallError> {
+        self.call_as(Purpose::Query, request, timeout).await
+    }
+
+    /// Like [`call`](Self::call), for any purpose.
+    pub async fn call_as<R: Request>(
+        &self,
+        purpose: Purpose,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Reply, CallError> {
+        self.refreshing.get_or_init(|| {
+            let is_server = request.access() == Access::Chunkserver;
+            let interval = if is_server { SERVER_REFRESH_INTERVAL } else { REFRESH_INTERVAL };
+            Task::spawn(members::refresh(self.members.clone(), self.pool.clone(), interval))
+        });
         let deadline = runtime::now() + timeout;
         let mut attempt_timeout = FIRST_ATTEMPT_TIMEOUT;
         let mut backoffs = 0;
@@ -113,12 +130,20 @@ impl CoordinatorClient {
             let hinted = match &error {
                 CallError::Refused(Refusal::NotLeader { leader, members }) => {
                     let mut ours = self.members.lock();
-                    members.iter().for_each(|member| _ = ours.add(member));
+                    ours.learn(members);
                     ours.advance_leader(&addr, leader.as_ref());
                     leader.is_some()
                 }
                 CallError::Refused(Refusal::InDoubt) => false,
-                CallError::Refused(_) => return Err(error),
+                CallError::Refused(refusal) => {
+                    let is_in_doubt = best_error.as_ref().is_some_and(CallError::is_in_doubt);
+                    if purpose == Purpose::Change && is_in_doubt {
+                        let reason =
+                            format!("one attempt had no clear outcome, and the next was refused: {refusal}");
+                        return Err(CallError::Lost { addr, reason });
+                    }
+                    return Err(error);
+                }
                 CallError::Unreachable { .. } | CallError::Lost { .. } => {
                     self.members.lock().advance_leader(&addr, None);
                     false
@@ -142,11 +167,11 @@ impl CoordinatorClient {
 
     /// The follower to call, and the leader that it is to relay to, while that leader still doesn't answer.
     fn relay(&self) -> Option<(Addr, Addr)> {
-        let mut members = self.members.lock();
-        let relay = members.relay.as_mut()?;
+        let mut route = self.route.lock();
+        let relay = route.relay.as_mut()?;
         let probe_again = match (&mut relay.probe).now_or_never() {
             Some(Ok(_) | Err(CallError::Refused(_))) => {
-                (members.relay, members.unreachable) = (None, None);
+                (route.relay, route.unreachable) = (None, None);
                 return None;
             }
             Some(Err(_)) => true,
@@ -165,25 +190,25 @@ impl CoordinatorClient {
 
     /// Starts relaying when a member names a leader that has just failed to answer, and stops if the relay fails.
     fn update_relay(&self, tried: &Addr, was_relayed: bool, error: Option<&CallError>) {
-        let mut members = self.members.lock();
+        let mut route = self.route.lock();
         match error {
             Some(CallError::Refused(Refusal::NotLeader { .. } | Refusal::InDoubt))
             | Some(CallError::Unreachable { .. } | CallError::Lost { .. })
                 if was_relayed =>
             {
-                members.relay = None;
+                route.relay = None;
             }
             Some(CallError::Unreachable { .. } | CallError::Lost { .. }) => {
-                members.unreachable = Some(tried.clone())
+                route.unreachable = Some(tried.clone())
             }
             Some(CallError::Refused(Refusal::NotLeader { leader: Some(leader), .. }))
-                if members.unreachable.as_ref() == Some(leader) && leader != tried =>
+                if route.unreachable.as_ref() == Some(leader) && leader != tried =>
             {
                 let (probe, probed_at) = (self.probe(leader), runtime::now());
-                members.relay =
+                route.relay =
                     Some(Relay { follower: tried.clone(), leader: leader.clone(), probe, probed_at });
             }
-            _ => _ = members.unreachable.take_if(|unreachable| unreachable == tried),
+            _ => _ = route.unreachable.take_if(|unreachable| unreachable == tried),
         }
     }
 
@@ -254,14 +279,11 @@ impl CoordinatorClient {
     }
 
     fn any_member_but(&self, addr: &Addr) -> Option<Addr> {
-        let members = self.members.lock();
-        let others: Vec<_> = members.known.iter().filter(|known| *known != addr).collect();
-        others.get(runtime::random_below(others.len().max(1) as u64) as usize).copied().cloned()
+        self.members.lock().any_but(addr)
     }
 
     pub fn likely_leader(&self) -> Addr {
-        let members = self.members.lock();
-        members.known[members.likely_leader].clone()
+        self.members.lock().likely_leader().clone()
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod client;
 mod file_tokens;
+mod members;
 
-pub use client::CoordinatorClient;
+pub use client::{CoordinatorClient, Purpose};
 pub use file_tokens::FileTokenCache;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use protocol::messages::members::GetMembers;
 use protocol::{Access, Addr, Refusal, Request};
 use rpc::{CallError, Identity, Router};
 use runtime::Task;
@@ -30,6 +31,7 @@ impl Request for Echo {
 struct Member {
     addr: Addr,
     refusal: Arc<Mutex<Option<Refusal>>>,
+    members: Arc<Mutex<Vec<Addr>>>,
     _serving: Task,
 }
 
@@ -40,9 +42,16 @@ impl Member {
         router.call(&refusal, async |refusal: Arc<Mutex<Option<Refusal>>>, Echo(number)| {
             refusal.lock().clone().map_or(Ok(number), Err)
         });
+        let members = Arc::new(Mutex::new(Vec::new()));
+        router.call(&members, async |members: Arc<Mutex<Vec<Addr>>>, GetMembers| Ok(members.lock().clone()));
         let listener = runtime::net::listen(&format!("{host}:0")).await.unwrap();
         let addr = listener.addr().into();
-        Self { addr, refusal, _serving: Task::spawn(rpc::serve(listener, Identity::default(), router)) }
+        Self {
+            addr,
+            refusal,
+            members,
+            _serving: Task::spawn(rpc::serve(listener, Identity::default(), router)),
+        }
     }
 }
 
@@ -84,5 +93,22 @@ fn a_members_refusal_is_reported_rather_than_an_unreachable_member() {
         *member.refusal.lock() = Some(refusal.clone());
         let coordinators = CoordinatorClient::new(vec![member.addr.clone()], Identity::client());
         assert_eq!(coordinators.call(&Echo(1), A_WHILE).await, Err(CallError::Refused(refusal)));
+    });
+}
+
+#[test]
+fn an_idle_caller_that_has_met_only_the_leader_finds_a_successor_that_joined_later() {
+    sim_runtime::run(0, async |world| {
+        let story = async {
+            let (first, next) = (Member::start("node").await, Member::start("node").await);
+            let coordinators = CoordinatorClient::new(vec![first.addr.clone()], Identity::client());
+            assert_eq!(coordinators.call(&Echo(1), TIMEOUT).await, Ok(1));
+            runtime::sleep(TIMEOUT).await;
+            first.members.lock().push(next.addr.clone());
+            runtime::sleep(Duration::from_secs(7)).await;
+            drop(first);
+            assert_eq!(coordinators.call(&Echo(2), TIMEOUT).await, Ok(2));
+        };
+        world.machine("node").run(story).await
     });
 }

@@ -14,7 +14,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::wire::{BadWire, decode_message};
 use protocol::{Addr, Refusal, Request};
-use runtime::Task;
 use rustc_hash::FxHashMap;
 use tokio::sync::{SetOnce, oneshot};
 
@@ -25,11 +24,13 @@ use crate::{CallError, Identity};
 
 /// One TCP connection, which is never reopened: what arrives is a prefix of what was sent, in that order.
 ///
-/// It can be used at once, while it is still being opened. It closes when the last clone is dropped.
+/// It can be used at once, while it is still being opened. It closes when the last clone is dropped, which fails any
+/// call that is still waiting.
 #[derive(Clone)]
 pub struct Connection {
     shared: Arc<Shared>,
-    _driver: Arc<Task>,
+    /// Dropping this has the connection's task close it. Callbacks must not run in the drop, whose caller may hold a lock.
+    _in_use: Arc<oneshot::Sender<()>>,
 }
 
 struct Shared {
@@ -69,14 +70,16 @@ impl Connection {
             closed: SetOnce::new(),
         });
         let driven = shared.clone();
-        let driver = Task::spawn(async move {
+        let (in_use, dropped) = oneshot::channel();
+        runtime::spawn(async move {
             tokio::select! {
                 biased;
                 _ = driven.closed.wait() => {}
+                _ = dropped => driven.close("the connection was dropped"),
                 Err(error) = driven.drive() => driven.fail(&error),
             }
         });
-        Self { shared, _driver: Arc::new(driver) }
+        Self { shared, _in_use: Arc::new(in_use) }
     }
 
     /// Has each reply from now on add one to `count`, which may outlive the connection.

@@ -46,6 +46,15 @@ impl From<ErrorKind> for Exit {
     }
 }
 
+/// The outcome of the rest of a command that has made a change, which `made` describes. A call to the cluster that fails
+/// then must not pass for a failure of the change.
+pub fn after_change<T>(made: &str, rest: Result<T, impl Into<anyhow::Error>>) -> anyhow::Result<T> {
+    rest.map_err(|error| match error.into().downcast::<client::Error>() {
+        Ok(error) => error.after(made).into(),
+        Err(other) => other,
+    })
+}
+
 pub fn code_of(error: &anyhow::Error) -> Exit {
     if let Some(Coded { exit, .. }) = error.downcast_ref() {
         *exit

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use consensus::Consensus;
 use parking_lot::RwLock;
-use protocol::messages::members::CountServerCalls;
+use protocol::messages::members::{CountServerCalls, GetMembers};
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::stats::CoordinatorStats;
 use protocol::{Access, Addr, Authorization, Principal, Refusal, Request, TokenId};
@@ -39,6 +39,7 @@ impl CoordinatorService {
     pub fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.call(self, |service, CountServerCalls| async move { Ok(service.server_call_count()) });
         self.route(router, Leader::find_leader);
+        self.route(router, |leader, GetMembers| async move { Ok(leader.consensus.members()) });
 
         self.route_with_token(router, Leader::open);
         self.route(router, Leader::stat);

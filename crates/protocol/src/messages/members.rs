@@ -13,12 +13,18 @@ requests! {
     803: ForgetMember => (), |_| Operator, waits Duration::from_secs(2), repeatable "it is refused for a member that has its data";
     804: FindLeader => Addr, |_| Anyone, repeatable "it changes nothing";
     806: CountServerCalls => u64, |_| Coordinator, repeatable "it changes nothing";
+    807: GetMembers => Vec<Addr>, |_| Anyone, reads 0;
 }
 
 /// Asks which member leads. A leader that its quorum confirms gives its own address, and other members refuse with a
 /// hint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FindLeader;
+
+/// Asks the leader for the members' addresses, so that the caller can find its successor. Other members refuse with the
+/// addresses that they know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetMembers;
 
 /// How many calls for the leader have come to a member from chunkservers since it started. A leader asks the other
 /// members this, to learn whether servers reach them and not it.

@@ -9,7 +9,7 @@ use protocol::messages::members::{
 use serde_json::json;
 
 use crate::consent::Consent;
-use crate::exit::Exit;
+use crate::exit::{Exit, after_change};
 use crate::output::{self, say};
 use crate::{Global, units};
 
@@ -60,7 +60,8 @@ impl Member {
             Action::List => list(&client.call(&ListMembers).await?, global.json)?,
             Action::Add { addr } => {
                 client.change(&AddMember { addr: addr.clone() }).await?;
-                await_vote(&client, &addr, global.cluster.timeout().unwrap_or(CATCH_UP_TIMEOUT)).await?;
+                let timeout = global.cluster.timeout().unwrap_or(CATCH_UP_TIMEOUT);
+                after_change(&format!("{addr} was added"), await_vote(&client, &addr, timeout).await)?;
             }
             Action::Remove { addr } => {
                 let listed = client.call(&ListMembers).await?;

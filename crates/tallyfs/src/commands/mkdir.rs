@@ -16,8 +16,13 @@ pub struct Mkdir {
 impl Mkdir {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
-        for path in &self.paths {
-            client.make_directory(path.as_str()).await?;
+        for (index, path) in self.paths.iter().enumerate() {
+            match client.make_directory(path.as_str()).await {
+                Err(error) if index > 0 && error.is_transient() => {
+                    return Err(error.after(&format!("the directories before {path} were made")).into());
+                }
+                made => made?,
+            }
         }
         Ok(())
     }

@@ -2,6 +2,7 @@ use anyhow::Result;
 use protocol::messages::quotas::{GetQuotas, QuotaReport, QuotaUsage, Resource, SetQuota};
 use serde_json::{Value, json};
 
+use crate::exit::after_change;
 use crate::units::show_count;
 use crate::{Global, output};
 
@@ -31,16 +32,25 @@ pub struct Quota {
 impl Quota {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
+        let mut is_changed = false;
         for (resource, cluster, per_token) in [
             (Resource::Names, self.names, self.names_per_token),
             (Resource::Leases, self.leases, self.leases_per_token),
             (Resource::Chunks, self.chunks, self.chunks_per_token),
         ] {
             if cluster.or(per_token).is_some() {
-                client.change(&SetQuota { resource, cluster, per_token }).await?;
+                let set = client.change(&SetQuota { resource, cluster, per_token }).await;
+                if is_changed {
+                    after_change("a quota was changed", set)?
+                } else {
+                    set?
+                }
+                is_changed = true;
             }
         }
-        let QuotaReport { names, leases, chunks } = client.call(&GetQuotas).await?;
+        let report = client.call(&GetQuotas).await;
+        let QuotaReport { names, leases, chunks } =
+            if is_changed { after_change("the quotas were changed", report)? } else { report? };
         if global.json {
             return output::json(
                 &json!({ "names": describe(&names), "leases": describe(&leases), "chunks": describe(&chunks) }),

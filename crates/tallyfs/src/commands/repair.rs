@@ -7,7 +7,7 @@ use protocol::{DiskId, Handle};
 use serde_json::{Value, json};
 
 use crate::consent::Consent;
-use crate::exit::Exit;
+use crate::exit::{Exit, after_change};
 use crate::output::say;
 use crate::progress::{Progress, describe_stuck};
 use crate::units::{self, show_bytes, show_count};
@@ -90,7 +90,8 @@ impl Repair {
             Self::Limit(limit) => limit.run(&client, global.json).await,
             Self::Rebalance { no_wait } => {
                 client.change(&Rebalance).await?;
-                follow(&client, |info| no_wait || !info.rebalancing).await.map(drop)
+                let followed = follow(&client, |info| no_wait || !info.rebalancing).await;
+                after_change("the rebalancing was begun", followed).map(drop)
             }
             Self::GiveUp { chunks, disk, consent } => give_up(&client, &chunks, disk, consent).await,
         }
@@ -113,8 +114,13 @@ async fn give_up(client: &Client, chunks: &[Handle], disk: DiskId, consent: Cons
                 skip it even if its writer sent it again. If one of the lease's disks ends before the frame, all that \
                 follows it in the lease goes too. Those records may have been acknowledged.";
     consent.ask(&warning)?;
-    for request in requests {
-        client.change(&request).await?;
+    for (index, request) in requests.iter().enumerate() {
+        let given_up = client.change(request).await;
+        if index > 0 {
+            after_change("a frame was given up", given_up)?
+        } else {
+            given_up?
+        }
         say!("The seal of chunk {} no longer waits for disk {disk}.", request.handle);
     }
     Ok(())

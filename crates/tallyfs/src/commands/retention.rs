@@ -6,6 +6,7 @@ use protocol::messages::housekeeping::{self, GetRetention, PreviewDrop, Retentio
 use serde_json::json;
 
 use crate::consent::{Consent, show_drop, show_retention};
+use crate::exit::after_change;
 use crate::output::{self, show};
 use crate::{Global, units};
 
@@ -36,7 +37,8 @@ pub struct Retention {
 impl Retention {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
-        if self.age.is_some() || self.size.is_some() || self.forever || self.clear {
+        let is_change = self.age.is_some() || self.size.is_some() || self.forever || self.clear;
+        if is_change {
             let retention =
                 (!self.clear).then_some(housekeeping::Retention { age: self.age, bytes: self.size });
             let seen = client.revision(Some(&self.path)).await?;
@@ -49,7 +51,8 @@ impl Retention {
             let change = SetRetention { path: self.path.clone(), node: preview.node, retention };
             client.change_over(seen, change).await?;
         }
-        let info = client.call(&GetRetention { path: self.path.clone() }).await?;
+        let info = client.call(&GetRetention { path: self.path.clone() }).await;
+        let info = if is_change { after_change("the rule was changed", info)? } else { info? };
         let housekeeping::Retention { age, bytes } = info.as_ref().map(|it| it.retention).unwrap_or_default();
         let set_on = info.map(|RetentionInfo { set_on, .. }| set_on);
         if global.json {

@@ -3,6 +3,7 @@ use protocol::FilePath;
 
 use crate::Global;
 use crate::consent::Consent;
+use crate::exit::after_change;
 
 /// Remove files or directories. Once this returns, nothing more can be appended to them
 ///
@@ -39,15 +40,21 @@ impl Rm {
                 "This gives up {paths} for good, with all that was removed from there before."
             ))?;
         }
+        let mut has_removed = false;
         for (path, node, mut trash) in found {
             match client.remove_exactly(path, node, self.recursive).await {
                 Err(client::Error::NotFound(_)) if self.force => {}
+                Err(error) if has_removed && error.is_transient() => {
+                    return Err(error.after(&format!("the paths before {path} were removed")).into());
+                }
                 removed => removed?,
             }
+            has_removed = true;
             if self.purge {
-                let now_in_trash = client.list_trash(path).await?.into_iter();
+                let made = format!("{path} was removed");
+                let now_in_trash = after_change(&made, client.list_trash(path).await)?.into_iter();
                 trash.extend(now_in_trash.filter(|entry| Some(entry.key.node) == node));
-                client.empty_trash(path, &trash).await?;
+                after_change(&made, client.empty_trash(path, &trash).await)?;
             }
         }
         Ok(())

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::Global;
 use crate::consent::Consent;
-use crate::exit::Exit;
+use crate::exit::{Exit, after_change};
 use crate::output::{self, say};
 use crate::progress::Progress;
 use crate::units::{self, show_bytes, show_count, show_time};
@@ -65,9 +65,17 @@ impl Server {
             Self::List => list(&client.call(&ListServers).await?, global.json),
             Self::Drain { addr, no_wait } => {
                 client.change(&SetMode { addr: addr.clone(), mode: Mode::Draining }).await?;
-                if no_wait { Ok(()) } else { follow_drain(&client, &addr).await }
+                if no_wait {
+                    Ok(())
+                } else {
+                    after_change("the drain was begun", follow_drain(&client, &addr).await)
+                }
             }
-            Self::Maintain { addr, time } => maintain(&client, &addr, SystemTime::now() + time).await,
+            Self::Maintain { addr, time } => {
+                let until = SystemTime::now() + time;
+                client.change(&SetMode { addr: addr.clone(), mode: Mode::Maintenance { until } }).await?;
+                after_change("the maintenance was begun", follow_maintenance(&client, &addr, until).await)
+            }
             Self::Resume { addr } => Ok(client.change(&SetMode { addr, mode: Mode::InService }).await?),
             Self::Forget { addr, disk, consent } => {
                 let seen = client.revision(None).await?;
@@ -103,8 +111,7 @@ async fn follow_drain(client: &Client, addr: &Addr) -> Result<()> {
     }
 }
 
-async fn maintain(client: &Client, addr: &Addr, until: SystemTime) -> Result<()> {
-    client.change(&SetMode { addr: addr.clone(), mode: Mode::Maintenance { until } }).await?;
+async fn follow_maintenance(client: &Client, addr: &Addr, until: SystemTime) -> Result<()> {
     let mut progress = Progress::new();
     loop {
         let server = find(client, addr).await?;

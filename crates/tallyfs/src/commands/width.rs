@@ -5,6 +5,7 @@ use protocol::messages::width::{MAX_SUCCESSORS, MAX_WIDTH, SetWidth};
 use serde_json::json;
 
 use crate::Global;
+use crate::exit::after_change;
 use crate::output::{self, show};
 
 /// Show or limit how many primaries a file may have at once. A directory's limits apply to each file beneath it that has none nearer
@@ -36,8 +37,11 @@ impl Width {
             let limits = Some(before.with(self.min, self.max));
             client.change_over(seen, SetWidth { path: self.path.clone(), limits }).await?;
         }
-        let WidthInfo { limits, set_on } = client.width_limits(path).await?;
-        let width = client.stat(path).await?.file.map(|file| file.width);
+        let is_change = self.clear || self.max.is_some() || self.min.is_some();
+        let found = futures::try_join!(client.width_limits(path), client.stat(path));
+        let (WidthInfo { limits, set_on }, entry) =
+            if is_change { after_change("the limits were changed", found)? } else { found? };
+        let width = entry.file.map(|file| file.width);
         if global.json {
             let max = Some(limits.max).filter(|max| *max < MAX_WIDTH);
             return output::json(

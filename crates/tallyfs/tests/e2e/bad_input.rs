@@ -2,8 +2,12 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
 
+use protocol::messages::changes::{GetRevision, Once, Revision};
+use protocol::messages::quotas::{GetQuotas, SetQuota};
 use protocol::wire::Hello;
+use protocol::{LeaderEpoch, LogIndex, LogPosition, Refusal};
 
 use crate::harness::{Cluster, TIMEOUT, tallyfs};
 
@@ -237,4 +241,21 @@ fn garbage_or_a_huge_length_on_any_port_costs_only_that_connection() {
         }
     }
     assert_unharmed(&mut cluster);
+}
+
+#[test]
+fn a_command_that_fails_after_its_change_was_made_exits_5() {
+    let mut router = rpc::Router::default();
+    router.call(&Arc::new(()), async |_, _: Once<SetQuota>| Ok(()));
+    router.call(&Arc::new(()), async |_, _: GetRevision| {
+        Ok(Revision { position: LogPosition { epoch: LeaderEpoch(1), index: LogIndex(1) }, node: None })
+    });
+    router.call(&Arc::new(()), async |_, GetQuotas| Err(Refusal::Unavailable("it is busy".to_owned())));
+    let coordinator = tokio::runtime::Runtime::new().unwrap();
+    let listener = coordinator.block_on(async { runtime::net::listen("127.0.0.1:0").await }).unwrap();
+    let addr = listener.addr();
+    coordinator.spawn(rpc::serve(listener, rpc::Identity::default(), router));
+
+    tallyfs(&format!("quota --cluster {addr}")).run().fails(3, "it is busy");
+    tallyfs(&format!("quota --names 9 --cluster {addr}")).run().fails(5, "the quotas were changed");
 }

@@ -18,7 +18,7 @@ use protocol::messages::layout::{
     AwaitBarrier, AwaitFence, AwaitLease, CannotReach, FindResendHorizon, ListLeases, Locate, TailViaLeader,
     Watch,
 };
-use protocol::messages::members::FindLeader;
+use protocol::messages::members::{FindLeader, GetMembers};
 use protocol::messages::namespace::{List, MakeDirectory, Open, Remove, Rename, Stat};
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
 use protocol::messages::width::{self, GetWidth, WidthLimits};
@@ -61,6 +61,7 @@ macro_rules! floods {
 pub fn all() -> Result<Vec<Flood>> {
     let floods = floods! { it;
         FindLeader => it.call(FindLeader).await;
+        GetMembers => it.call(GetMembers).await;
         Stat => it.call(Stat { path: it.attacker.data.0.clone() }).await;
         List => it.call(List { path: path(FULL_PAGE), after: None }).await;
         Open => create(it).await;

@@ -40,7 +40,7 @@ enum Needs {
 
 fn needs(method: u16) -> Needs {
     match method {
-        303 | 804 => Needs::Nothing,
+        303 | 804 | 807 => Needs::Nothing,
         100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
         102 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
         103 | 200 | 206 | 220 | 300 | 770 => Needs::AppendTarget,
