@@ -6,14 +6,11 @@ use std::time::Duration;
 
 use coordinator_client::{CoordinatorClient, FileTokenCache, Purpose};
 use protocol::messages::changes::Revision;
-use protocol::messages::heartbeat::Cause;
-use protocol::messages::layout::CannotReach;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Remove, Rename, Stat};
-use protocol::{Access, Addr, FileId, FilePath, Lease, Nonce, Request, Token};
-use rpc::{CallError, Credentials, Identity, Keepalive, Pool};
-use runtime::FailureDetector;
+use protocol::{Access, Addr, FileId, FilePath, Incarnation, Nonce, Request, Token};
+use rpc::{CallError, Credentials, Identity, Pool, WeakMap};
 
-use crate::append::FileSenders;
+use crate::append::{FileSenders, PrimaryCheck};
 use crate::read::ReplicaSelector;
 use crate::{Config, Error};
 
@@ -46,6 +43,7 @@ pub(crate) struct Shared {
     /// Connections for tail reads, pings and other small requests, which must not wait behind bulk data.
     pub control: Pool,
     pub senders: FileSenders,
+    pub primary_checks: WeakMap<Incarnation, PrimaryCheck>,
     pub replica_selector: ReplicaSelector,
 }
 
@@ -118,6 +116,7 @@ impl Client {
             reads: Pool::new(identity.clone()),
             control: Pool::new(identity),
             senders: FileSenders::default(),
+            primary_checks: WeakMap::default(),
             replica_selector: ReplicaSelector::default(),
         };
         Self { shared: Arc::new(shared) }
@@ -253,7 +252,7 @@ impl Client {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Reply, Error> {
-        self.prepare(request.access(), self.config().timeout).await?;
+        self.prepare(Purpose::Query, request.access(), self.config().timeout).await?;
         Ok(self.shared.control.call(addr, request, timeout).await?)
     }
 
@@ -262,8 +261,17 @@ impl Client {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Reply, Error> {
-        self.prepare(request.access(), timeout).await?;
-        Ok(self.shared.coordinators.call(request, timeout).await?)
+        self.call_as(Purpose::Query, request, timeout).await
+    }
+
+    pub(crate) async fn call_as<R: Request>(
+        &self,
+        purpose: Purpose,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Reply, Error> {
+        self.prepare(purpose, request.access(), timeout).await?;
+        Ok(self.shared.coordinators.call_as(purpose, request, timeout).await?)
     }
 
     pub(crate) fn has_token(&self) -> bool {
@@ -272,11 +280,16 @@ impl Client {
 
     /// Fetches the file token that a request about a file needs, and checks that it grants `access`. Chunkservers
     /// accept only file tokens, and a caller that asks the coordinator about a file is about to go to them.
-    pub(crate) async fn prepare(&self, access: Access<'_>, timeout: Duration) -> Result<(), Error> {
+    pub(crate) async fn prepare(
+        &self,
+        purpose: Purpose,
+        access: Access<'_>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
         let (Some(file_tokens), Access::File(needed, file)) = (&self.shared.file_tokens, access) else {
             return Ok(());
         };
-        let file_token = file_tokens.get(file, timeout).await?;
+        let file_token = file_tokens.get_as(purpose, file, timeout).await?;
         let forbidden = || {
             Error::Forbidden(format!(
                 "token {} doesn't allow that: it has {}",
@@ -284,22 +297,6 @@ impl Client {
             ))
         };
         file_token.rights.cover_one_of(needed).then_some(()).ok_or_else(forbidden)
-    }
-
-    /// Whether a lease's primary answers a ping. If it doesn't, the coordinator is told.
-    pub(crate) async fn check_primary(&self, lease: &Lease, detector: &mut FailureDetector) -> bool {
-        let mut keepalive = Keepalive::send(&self.shared.control, lease.primary(), detector);
-        let mut outcome = keepalive.next().await;
-        if outcome == Err(Cause::Late) {
-            outcome = keepalive.next().await;
-        }
-        drop(keepalive);
-        if outcome.is_err() {
-            runtime::cover("a client can't reach a primary");
-            self.deprioritize(&lease.primary().addr);
-            let _ = self.call_within(&CannotReach { lease: lease.id }, 2 * self.config().ping_delay).await;
-        }
-        outcome.is_ok()
     }
 }
 

@@ -1,6 +1,7 @@
 //! Finding the coordinators' leader, and following it as it moves.
 //!
-//! A client that can't reach the leader, while a follower can, has that follower relay its calls.
+//! A client that can't reach the leader, while a follower can, has that follower relay its calls. One whose calls are
+//! answered late makes fewer, as its [`Window`] allows.
 
 use std::convert::Infallible;
 use std::mem;
@@ -13,18 +14,16 @@ use protocol::messages::layout::AwaitLease;
 use protocol::messages::members::FindLeader;
 use protocol::messages::relay::{Hop, Relayed, can_be_relayed};
 use protocol::{Access, Addr, Refusal, Request};
-use rpc::{CallError, Connection, Identity, Pending, Pool};
-use runtime::{Backoff, Instant, Task};
+use rpc::{CallError, Connection, Identity, Pool};
+use runtime::{Backoff, Task};
 
 use crate::members::{self, Members};
+use crate::window::{Signal, TIMEOUT_MIN, Window};
 
-/// The timeout of a call's first attempt. Each attempt that times out lengthens the next, in case the leader is just
-/// slow.
-const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long an answer may take before the other members are asked whether there is a new leader.
 const DISCOVERY_DELAY: Duration = Duration::from_millis(400);
-/// How long a leader that is out of reach has to answer a probe, before another is sent.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A call that has backed off this often has met an outage, and not just a change of leader.
+const OUTAGE_BACKOFFS: u32 = 3;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(150));
 /// How often a client asks who the members are.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
@@ -38,16 +37,20 @@ pub enum Purpose {
     Query,
     /// Once any attempt is in doubt, so is every failure. A refusal speaks only for the attempt that it answers.
     Change,
+    /// A query that no user is waiting on, and that will be made again if it fails. An attempt that has been sent gets
+    /// all the time that the leader has lately needed, even past the call's timeout, so that it isn't wasted.
+    Background,
 }
 
 /// Sends calls to whichever coordinator leads.
 pub struct CoordinatorClient {
-    identity: Identity,
     pool: Arc<Pool>,
     members: Arc<Mutex<Members>>,
     /// Keeps `members` up to date, from the first call on.
     refreshing: OnceLock<Task>,
     route: Mutex<Route>,
+    /// For clients' calls. Those of chunkservers are few, and keep leases alive, so they never wait.
+    window: Window,
     /// Held by the one overdue call that looks for a new leader on behalf of all.
     discovering: tokio::sync::Mutex<()>,
 }
@@ -57,25 +60,26 @@ struct Route {
     /// The last member that didn't answer, unless it has since.
     unreachable: Option<Addr>,
     relay: Option<Relay>,
+    /// Why the attempts since the leader's last answer have failed, for calls that get no turn to find out.
+    trouble: Option<CallError>,
 }
 
 /// A route through a follower, which calls take until the leader that it named answers directly.
 struct Relay {
     follower: Addr,
     leader: Addr,
-    probe: Pending<FindLeader>,
-    probed_at: Instant,
+    probe: Task<Result<Addr, CallError>>,
 }
 
 impl CoordinatorClient {
     /// Any one live member among `seeds` is enough to find the rest.
     pub fn new(seeds: Vec<Addr>, identity: Identity) -> Self {
         Self {
-            identity: identity.to_coordinators(),
             pool: Arc::new(Pool::new(identity.to_coordinators())),
             members: Arc::new(Mutex::new(Members::new(seeds))),
             refreshing: OnceLock::new(),
             route: Mutex::default(),
+            window: Window::default(),
             discovering: Default::default(),
         }
     }
@@ -101,32 +105,65 @@ impl CoordinatorClient {
             let interval = if is_server { SERVER_REFRESH_INTERVAL } else { REFRESH_INTERVAL };
             Task::spawn(members::refresh(self.members.clone(), self.pool.clone(), interval))
         });
-        let deadline = runtime::now() + timeout;
-        let mut attempt_timeout = FIRST_ATTEMPT_TIMEOUT;
+        let began = runtime::now();
+        let deadline = began + timeout;
+        let is_from_client = can_be_relayed(request);
+        // Each attempt that times out lengthens the next, in case this request is just slow.
+        let mut attempt_timeout = TIMEOUT_MIN;
         let mut backoffs = 0;
         let mut best_error: Option<CallError> = None;
         let (mut followed_hint, mut is_past_deadline) = (false, false);
         loop {
-            let is_relayable = can_be_relayed(request);
-            let (addr, relay_to) = match is_relayable.then(|| self.relay()).flatten() {
+            // A long poll that only reads may be held with nothing wrong, and would keep other calls out meanwhile.
+            let is_idle_poll = R::IS_READ_ONLY && !R::MAX_WAIT.is_zero();
+            let _slot = if is_from_client && !is_idle_poll && !is_past_deadline {
+                match runtime::timeout_at(deadline.max(began + TIMEOUT_MIN), self.window.enter()).await {
+                    Ok(slot) => Some(slot),
+                    Err(_) => return Err(most_informative(best_error, self.why_no_room())),
+                }
+            } else {
+                None
+            };
+            let (addr, relay_to) = match is_from_client.then(|| self.relay()).flatten() {
                 Some((follower, leader)) => (follower, Some(leader)),
                 None => (self.likely_leader(), None),
             };
-            let began = runtime::now();
-            let limit = attempt_timeout.min((deadline - began).max(FIRST_ATTEMPT_TIMEOUT));
-            let outcome = self.attempt(&addr, relay_to.as_ref(), request, limit).await;
-            if is_relayable {
-                self.update_relay(&addr, relay_to.is_some(), outcome.as_ref().err());
+            let sent = runtime::now();
+            let needed = if is_from_client { self.window.timeout() } else { TIMEOUT_MIN };
+            let at_least = if purpose == Purpose::Background { needed } else { TIMEOUT_MIN };
+            let limit = attempt_timeout.max(needed).min(deadline - sent).max(at_least);
+            let connection = self.pool.get(&addr);
+            let outcome = self.attempt(&connection, relay_to.as_ref(), request, limit).await;
+            let delay = sent.elapsed().saturating_sub(R::MAX_WAIT);
+
+            let failure = outcome.as_ref().err();
+            let is_unanswered =
+                matches!(failure, Some(CallError::Unreachable { .. } | CallError::Lost { .. }));
+            let has_timed_out = is_unanswered && delay >= limit;
+            // A member whose connection has outlasted a timeout has answered something else. It is slow, not out of reach.
+            let is_slow = has_timed_out && connection.is_established() && !connection.is_closed();
+            if is_from_client {
+                let is_redirect = matches!(failure, Some(CallError::Refused(Refusal::NotLeader { .. })));
+                let trouble = failure.filter(|_| is_unanswered || is_redirect);
+                match trouble {
+                    None => self.window.handle(Signal::Answered(delay)),
+                    Some(_) if has_timed_out => self.window.handle(Signal::TimedOut(limit)),
+                    Some(_) if backoffs >= OUTAGE_BACKOFFS => self.window.handle(Signal::Absent),
+                    Some(_) => {}
+                }
+                self.note_trouble(trouble);
+                if !is_slow {
+                    self.update_relay(&addr, relay_to.is_some(), failure);
+                }
             }
             let error = match outcome {
                 Ok(reply) => return Ok(reply),
                 Err(error) => error,
             };
-            if began.elapsed() >= limit {
+            if sent.elapsed() >= limit {
                 attempt_timeout += attempt_timeout / 2;
             }
-            let was_redirected =
-                relay_to.is_none() && self.likely_leader() != addr && began.elapsed() < limit;
+            let was_redirected = relay_to.is_none() && self.likely_leader() != addr && sent.elapsed() < limit;
             let hinted = match &error {
                 CallError::Refused(Refusal::NotLeader { leader, members }) => {
                     let mut ours = self.members.lock();
@@ -145,12 +182,13 @@ impl CoordinatorClient {
                     return Err(error);
                 }
                 CallError::Unreachable { .. } | CallError::Lost { .. } => {
-                    self.members.lock().advance_leader(&addr, None);
+                    if !is_slow {
+                        self.members.lock().advance_leader(&addr, None);
+                    }
                     false
                 }
             };
-            let error =
-                best_error.into_iter().chain([error]).max_by_key(informativeness).expect("there is one");
+            let error = most_informative(best_error, error);
             // An attempt that was aborted for a new leader is followed by one at that leader, even past the deadline.
             if runtime::now() >= deadline && (!was_redirected || mem::replace(&mut is_past_deadline, true)) {
                 return Err(error);
@@ -165,27 +203,41 @@ impl CoordinatorClient {
         }
     }
 
+    /// Takes why an attempt found no leader, or `None` if the leader answered it.
+    fn note_trouble(&self, trouble: Option<&CallError>) {
+        // Those who are given this have sent nothing, so it must not leave them in doubt.
+        let unsent = trouble.cloned().map(|trouble| match trouble {
+            CallError::Lost { addr, reason } => CallError::Unreachable { addr, reason },
+            other => other,
+        });
+        let mut route = self.route.lock();
+        route.trouble = unsent.map(|unsent| most_informative(route.trouble.take(), unsent));
+    }
+
+    fn why_no_room(&self) -> CallError {
+        let behind = "the coordinators' leader is behind, and has yet to answer this client's earlier calls";
+        self.route.lock().trouble.clone().unwrap_or_else(|| Refusal::Unavailable(behind.to_owned()).into())
+    }
+
     /// The follower to call, and the leader that it is to relay to, while that leader still doesn't answer.
     fn relay(&self) -> Option<(Addr, Addr)> {
         let mut route = self.route.lock();
         let relay = route.relay.as_mut()?;
-        let probe_again = match (&mut relay.probe).now_or_never() {
+        match (&mut relay.probe).now_or_never() {
             Some(Ok(_) | Err(CallError::Refused(_))) => {
                 (route.relay, route.unreachable) = (None, None);
                 return None;
             }
-            Some(Err(_)) => true,
-            None => relay.probed_at.elapsed() >= PROBE_TIMEOUT,
-        };
-        if probe_again {
-            (relay.probe, relay.probed_at) = (self.probe(&relay.leader), runtime::now());
+            Some(Err(_)) => relay.probe = self.probe(&relay.leader),
+            None => {}
         }
         Some((relay.follower.clone(), relay.leader.clone()))
     }
 
-    /// Pings the leader on a connection of its own, so that dropping an overdue probe fails no call.
-    fn probe(&self, leader: &Addr) -> Pending<FindLeader> {
-        Connection::open(leader.clone(), self.identity.clone()).send(&FindLeader, &[])
+    /// Pings the leader, on the connection that calls will take once it answers.
+    fn probe(&self, leader: &Addr) -> Task<Result<Addr, CallError>> {
+        let (connection, timeout) = (self.pool.get(leader), self.window.timeout().max(2 * TIMEOUT_MIN));
+        Task::spawn(async move { connection.call(&FindLeader, timeout).await })
     }
 
     /// Starts relaying when a member names a leader that has just failed to answer, and stops if the relay fails.
@@ -204,9 +256,9 @@ impl CoordinatorClient {
             Some(CallError::Refused(Refusal::NotLeader { leader: Some(leader), .. }))
                 if route.unreachable.as_ref() == Some(leader) && leader != tried =>
             {
-                let (probe, probed_at) = (self.probe(leader), runtime::now());
-                route.relay =
-                    Some(Relay { follower: tried.clone(), leader: leader.clone(), probe, probed_at });
+                let under_way = route.relay.take().filter(|relay| relay.leader == *leader);
+                let probe = under_way.map_or_else(|| self.probe(leader), |relay| relay.probe);
+                route.relay = Some(Relay { follower: tried.clone(), leader: leader.clone(), probe });
             }
             _ => _ = route.unreachable.take_if(|unreachable| unreachable == tried),
         }
@@ -214,7 +266,7 @@ impl CoordinatorClient {
 
     async fn attempt<R: Request>(
         &self,
-        addr: &Addr,
+        connection: &Connection,
         relay_to: Option<&Addr>,
         request: &R,
         limit: Duration,
@@ -226,7 +278,6 @@ impl CoordinatorClient {
             _ if R::METHOD == AwaitLease::METHOD => DISCOVERY_DELAY,
             _ => R::MAX_WAIT + DISCOVERY_DELAY,
         };
-        let connection = self.pool.get(addr);
         if let Some(leader) = relay_to {
             // The follower aborts this call by itself if its leader changes.
             let relayed =
@@ -235,7 +286,7 @@ impl CoordinatorClient {
         }
         let discovery = async {
             runtime::sleep(discovery_delay).await;
-            Box::pin(self.discover_leader(&connection)).await
+            Box::pin(self.discover_leader(connection)).await
         };
         tokio::select! {
             biased;
@@ -268,6 +319,11 @@ impl CoordinatorClient {
                     runtime::sleep(RETRY_BACKOFF.delay(0)).await;
                     Some(leader)
                 }
+                // The member is in touch with it, so it is probably just behind, and every client is asking this.
+                Ok(Err(CallError::Refused(Refusal::NotLeader { leader: Some(_), .. }))) => {
+                    runtime::sleep_until(began + runtime::jitter(self.window.timeout() / 10)).await;
+                    self.any_member_but(unresponsive.addr())
+                }
                 _ => {
                     runtime::sleep_until(began + runtime::jitter(DISCOVERY_DELAY / 4)).await;
                     self.any_member_but(unresponsive.addr())
@@ -287,6 +343,8 @@ impl CoordinatorClient {
     }
 }
 
-fn informativeness(error: &CallError) -> (bool, bool) {
-    (error.is_in_doubt(), matches!(error, CallError::Refused(_)))
+/// An attempt in doubt says most, and then a refusal. Of equals, the later is taken.
+fn most_informative(earlier: Option<CallError>, later: CallError) -> CallError {
+    let rank = |error: &CallError| (error.is_in_doubt(), matches!(error, CallError::Refused(_)));
+    earlier.filter(|earlier| rank(earlier) > rank(&later)).unwrap_or(later)
 }

@@ -11,7 +11,7 @@ use rpc::{AuthorizationSource, CallError};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
-use crate::CoordinatorClient;
+use crate::{CoordinatorClient, Purpose};
 
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// However often chunkservers refuse a file token, the coordinator is asked no more often than this.
@@ -38,27 +38,37 @@ impl FileTokenCache {
 
     /// A file token for the file, from the coordinator unless a valid one is cached.
     pub async fn get(&self, file: FileId, timeout: Duration) -> Result<FileToken, CallError> {
+        self.get_as(Purpose::Query, file, timeout).await
+    }
+
+    /// Like [`get`](Self::get), for any purpose.
+    pub async fn get_as(
+        &self,
+        purpose: Purpose,
+        file: FileId,
+        timeout: Duration,
+    ) -> Result<FileToken, CallError> {
         let valid = |entry: &Entry| entry.file_token.filter(|_| entry.expires_at > runtime::now());
         let cached = self.entries.lock().get(&file).and_then(valid);
         match cached {
             Some(file_token) => Ok(file_token),
-            None => self.fetch(file, timeout).await,
+            None => self.fetch(purpose, file, timeout).await,
         }
     }
 
     async fn renew(&self, file: FileId) {
         runtime::cover("a client renews a file token");
-        if self.fetch(file, RENEWAL_TIMEOUT).await.is_err()
+        if self.fetch(Purpose::Background, file, RENEWAL_TIMEOUT).await.is_err()
             && let Some(entry) = self.entries.lock().get_mut(&file)
         {
             entry.renew_at = Some(runtime::now() + FETCH_INTERVAL_MIN * 5);
         }
     }
 
-    async fn fetch(&self, file: FileId, timeout: Duration) -> Result<FileToken, CallError> {
+    async fn fetch(&self, purpose: Purpose, file: FileId, timeout: Duration) -> Result<FileToken, CallError> {
         let fetched_at = runtime::now();
         let GrantedFileToken { file_token, lifetime } =
-            self.coordinators.call(&GetFileToken { token: self.token, file }, timeout).await?;
+            self.coordinators.call_as(purpose, &GetFileToken { token: self.token, file }, timeout).await?;
         let mut entries = self.entries.lock();
         if entries.len() == entries.capacity() {
             entries.retain(|_, entry| entry.expires_at > fetched_at);

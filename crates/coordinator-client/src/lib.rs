@@ -4,6 +4,7 @@
 mod client;
 mod file_tokens;
 mod members;
+mod window;
 
 pub use client::{CoordinatorClient, Purpose};
 pub use file_tokens::FileTokenCache;

@@ -40,10 +40,14 @@ struct Shared {
     calls: Mutex<Calls>,
     /// Set under the lock of `calls`, so that no call starts to wait after the others were failed.
     closed: SetOnce<CallError>,
+    /// Set when the handshake is done, or the connection has closed without one.
+    opened: SetOnce<()>,
 }
 
 #[derive(Default)]
 struct Calls {
+    /// The server's machine has accepted the TCP connection.
+    connected: bool,
     /// The handshake is done, so requests may have left this process.
     established: bool,
     sent: u64,
@@ -68,6 +72,7 @@ impl Connection {
             outbox: Outbox::default(),
             calls: Mutex::default(),
             closed: SetOnce::new(),
+            opened: SetOnce::new(),
         });
         let driven = shared.clone();
         let (in_use, dropped) = oneshot::channel();
@@ -152,23 +157,35 @@ impl Connection {
 
     /// A call with payloads both ways, which may take `timeout` beyond the request's `MAX_WAIT`.
     ///
-    /// If no reply at all arrives in that time, the connection is closed: after a partition, a new one works
-    /// long before TCP's back-off would revive the old.
+    /// If the server shows no sign of life in that time, the connection is closed: after a partition, a new one works
+    /// long before TCP's back-off would revive the old. A slow handshake goes on for the next call, since starting
+    /// again would take as long, and would add to the load of a server that is behind.
     pub async fn transfer<R: Request>(
         &self,
         request: &R,
         payload: &[Bytes],
         timeout: Duration,
     ) -> Result<(R::Reply, Bytes), CallError> {
-        let answered_before = self.shared.calls.lock().answered;
-        let outcome = runtime::timeout(R::MAX_WAIT + timeout, self.send(request, payload)).await;
-        outcome.unwrap_or_else(|_| {
-            if self.shared.calls.lock().answered == answered_before {
-                self.close("timed out");
-            }
-            let lost = || CallError::Lost { addr: self.addr().clone(), reason: "timed out".to_owned() };
-            Err(self.shared.closed.get().cloned().unwrap_or_else(lost))
-        })
+        let (was_established, answered_before) = (self.is_established(), self.answered());
+        let mut is_sent = false;
+        let calling = async {
+            // A request that was queued during the handshake would be sent even if its caller had gone by then.
+            self.shared.opened.wait().await;
+            is_sent = true;
+            self.send(request, payload).await
+        };
+        if let Ok(outcome) = runtime::timeout(R::MAX_WAIT + timeout, calling).await {
+            return outcome;
+        }
+        let is_alive = match was_established {
+            true => self.answered() != answered_before,
+            false => self.shared.calls.lock().connected,
+        };
+        if !is_alive {
+            self.close("timed out");
+        }
+        let (addr, reason) = (self.addr().clone(), "timed out".to_owned());
+        Err(if is_sent { CallError::Lost { addr, reason } } else { CallError::Unreachable { addr, reason } })
     }
 
     pub async fn call<R: Request>(&self, request: &R, timeout: Duration) -> Result<R::Reply, CallError> {
@@ -198,7 +215,9 @@ impl Connection {
 impl Shared {
     async fn drive(&self) -> io::Result<Infallible> {
         let opening = runtime::timeout(HANDSHAKE_TIMEOUT, async {
-            self.identity.handshake_as_caller(runtime::net::connect(&self.addr).await?).await
+            let stream = runtime::net::connect(&self.addr).await?;
+            self.calls.lock().connected = true;
+            self.identity.handshake_as_caller(stream).await
         });
         let stream = opening.await.map_err(|_| io::ErrorKind::TimedOut)??;
         self.calls.lock().established = true;
@@ -206,6 +225,7 @@ impl Shared {
             // Callers have been told that their requests never left.
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
+        let _ = self.opened.set(());
         tokio::select! {
             biased;
             error = self.outbox.drain_into(stream.writer, |_| false) => Err(error),
@@ -257,6 +277,7 @@ impl Shared {
         let _ = self.closed.set(error.clone());
         let waiting = mem::take(&mut calls.waiting);
         drop(calls);
+        let _ = self.opened.set(());
         for waiter in waiting.into_values() {
             if let Waiter::Callback(then) = waiter {
                 then(Err(error.clone()), self);

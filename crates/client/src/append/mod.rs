@@ -10,6 +10,7 @@ mod file_sender;
 mod flood;
 mod lease_sender;
 mod offers;
+mod primary_check;
 mod queue;
 mod route;
 mod supervisor;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coordinator_client::Purpose;
 use protocol::messages::tokens::GetWriterId;
 use protocol::{Access, ChunkSize, FileId, Rights, WriterId};
 use tokio::sync::{Semaphore, oneshot};
@@ -30,6 +32,7 @@ pub use self::acks::Ack;
 use self::acks::AckSender;
 use self::file_sender::FileSender;
 pub(crate) use self::file_sender::FileSenders;
+pub(crate) use self::primary_check::PrimaryCheck;
 use crate::{AppendError, Client, Error};
 
 /// What a record counts for against [`AppendOptions::max_outstanding_bytes`] beyond its payload, so that the number
@@ -84,7 +87,8 @@ impl Client {
     pub async fn appender_with(&self, path: &str, options: AppendOptions) -> Result<Appender, Error> {
         let opened = self.open(path, options.create).await?;
         let writer = WriterId(runtime::random());
-        let preparing = self.prepare(Access::File(Rights::APPEND, opened.file), self.config().timeout);
+        let preparing =
+            self.prepare(Purpose::Query, Access::File(Rights::APPEND, opened.file), self.config().timeout);
         let (prepared, stored_writer) =
             futures::future::join(preparing, self.stored_writer(opened.file, writer)).await;
         let stored_writer = prepared.and(stored_writer)?;

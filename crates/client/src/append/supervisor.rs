@@ -3,15 +3,19 @@
 
 use std::sync::Arc;
 
+use coordinator_client::Purpose;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 use protocol::messages::layout::{AwaitFence, AwaitLease};
 use protocol::{LeaseId, Version};
 use rpc::Connection;
-use runtime::{FailureDetector, Instant};
+use runtime::{Backoff, FailureDetector, Instant};
 use tokio::sync::Notify;
 
 use super::file_sender::{FileSender, NextAction};
+
+/// How many times a primary that is out of reach is reported before the reports back off.
+const QUICK_REPORTS: u32 = 4;
 
 pub async fn supervise(sender: Arc<FileSender>, version: Version, wake: Arc<Notify>) {
     // These futures are boxed, so that the task of a healthy lease stays small.
@@ -75,11 +79,15 @@ async fn await_lease(sender: &FileSender, past: Version) -> Option<ReplyCount> {
     // `AwaitLease` is answered at once if the successors are known, and then only a fence would be news.
     if sender.inspect(past, |lease| lease.route.successors().is_some()) {
         let lease = LeaseId { file: sender.file, version: past };
-        while let Ok(false) = client.call_within(&AwaitFence { lease }, config.connect_timeout).await {}
+        while let Ok(false) =
+            client.call_as(Purpose::Background, &AwaitFence { lease }, config.connect_timeout).await
+        {}
     }
     let began = runtime::now();
     let before = ReplyCount::of(sender, past);
-    let reply = client.call_within(&AwaitLease { file: sender.file, past }, config.connect_timeout).await;
+    let reply = client
+        .call_as(Purpose::Background, &AwaitLease { file: sender.file, past }, config.connect_timeout)
+        .await;
     if sender.handle_offers(past, reply) {
         return before;
     }
@@ -115,10 +123,13 @@ async fn close_if_silent(count: ReplyCount, deadline: Instant) {
 async fn check_primary(sender: &FileSender, version: Version) {
     let (client, config) = (&sender.client, sender.client.config());
     let Some(lease) = sender.inspect(version, |lease| lease.route.lease().cloned()) else { return };
-    let mut detector = FailureDetector::new(config.ping_delay, config.ping_delay / 5);
-    let before = ReplyCount::of(sender, version);
+    let new_detector = || FailureDetector::new(config.ping_delay, config.ping_delay / 5);
+    let mut detector = new_detector();
+    let shared_check = client.shared.primary_checks.get(lease.primary().incarnation);
+    let mut before = ReplyCount::of(sender, version);
+    let mut failures: u32 = 0;
     loop {
-        let answers = client.check_primary(&lease, &mut detector).await;
+        let answers = shared_check.answers(client, lease.primary(), &mut detector).await;
         let silent = before.as_ref().filter(|count| count.is_unchanged());
         if let Some(count) = silent
             && (!answers || count.at.elapsed() >= config.silence_timeout)
@@ -126,9 +137,20 @@ async fn check_primary(sender: &FileSender, version: Version) {
             runtime::cover("an appender replaces a silent connection");
             count.connection.close("timed out");
         }
-        runtime::sleep(if answers { config.ping_interval } else { config.stall_timeout }).await;
-        if silent.is_none_or(|count| count.connection.is_closed()) {
-            return;
+        let was_silent = silent.is_some();
+        if answers {
+            failures = 0;
+            runtime::sleep(config.ping_interval).await;
+        } else {
+            shared_check.report(client, lease.id).await;
+            // The leader acts on a second report soon after the first. If that hasn't helped, more of them won't.
+            let backoff = Backoff::new(config.stall_timeout, config.ping_interval);
+            runtime::sleep(backoff.delay(failures.saturating_sub(QUICK_REPORTS))).await;
+            failures = failures.saturating_add(1);
+        }
+        if !was_silent || before.as_ref().is_some_and(|count| count.connection.is_closed()) {
+            before = ReplyCount::of(sender, version);
+            detector = new_detector();
         }
     }
 }

@@ -5,6 +5,7 @@
 mod direct;
 mod disk;
 mod held_dirs;
+mod names;
 mod net;
 
 use std::pin::pin;

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use futures::future::BoxFuture;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
-use super::Linux;
+use super::{Linux, names};
 use crate::net::{Listener, Net, Stream};
 
 /// The length of the accept queue. Thousands of writers connect to a new primary in the same millisecond.
@@ -15,7 +15,7 @@ const BACKLOG: u32 = 8192;
 impl Net for Linux {
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
         let addr = addr.to_owned();
-        Box::pin(async move { split(TcpStream::connect(addr).await?) })
+        Box::pin(async move { split(TcpStream::connect(&*names::resolve(&addr).await?).await?) })
     }
 
     fn listen(&self, addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {

@@ -1,0 +1,110 @@
+//! Resolving host names, in a way that outlasts a dead name server.
+//!
+//! The C library waits five seconds for one before it asks the next, which is longer than most calls may take. So a look-up
+//! goes on after its caller has given up, and the last answer is used while a look-up is slow or fails.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, timeout_at};
+
+/// How long a look-up is waited for, if there is an earlier answer.
+const PATIENCE: Duration = Duration::from_millis(50);
+
+/// The key has the process's id, since a child of a fork lacks the threads that its parent's look-ups are on.
+static NAMES: Mutex<BTreeMap<(u32, String), Name>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone, Default)]
+struct Name {
+    last_answer: Option<Vec<SocketAddr>>,
+    under_way: Option<Arc<LookUp>>,
+}
+
+struct LookUp {
+    began: Instant,
+    answer: SetOnce<io::Result<Vec<SocketAddr>>>,
+}
+
+pub async fn resolve(addr: &str) -> io::Result<Vec<SocketAddr>> {
+    match addr.parse() {
+        Ok(numeric) => Ok(vec![numeric]),
+        Err(_) => resolve_with(addr, |addr| Ok(addr.to_socket_addrs()?.collect())).await,
+    }
+}
+
+type Ask = fn(&str) -> io::Result<Vec<SocketAddr>>;
+
+async fn resolve_with(addr: &str, ask: Ask) -> io::Result<Vec<SocketAddr>> {
+    let (look_up, last_answer) = begin(addr, ask)?;
+    match last_answer {
+        Some(last_answer) => match timeout_at(look_up.began + PATIENCE, look_up.answer.wait()).await {
+            Ok(Ok(answer)) => Ok(answer.clone()),
+            _ => Ok(last_answer),
+        },
+        None => match look_up.answer.wait().await {
+            Ok(answer) => Ok(answer.clone()),
+            Err(error) => Err(io::Error::new(error.kind(), error.to_string())),
+        },
+    }
+}
+
+/// Joins the look-up of a name that is under way, or begins one. It also gives the last answer.
+fn begin(addr: &str, ask: Ask) -> io::Result<(Arc<LookUp>, Option<Vec<SocketAddr>>)> {
+    let key = (std::process::id(), addr.to_owned());
+    let mut all = names();
+    let name = all.entry(key.clone()).or_default();
+    if let Some(look_up) = &name.under_way {
+        return Ok((look_up.clone(), name.last_answer.clone()));
+    }
+    let look_up = Arc::new(LookUp { began: Instant::now(), answer: SetOnce::new() });
+    let answered = look_up.clone();
+    std::thread::Builder::new().name("resolver".to_owned()).spawn(move || {
+        let answer = ask(&key.1);
+        let mut all = names();
+        let name = all.entry(key).or_default();
+        name.under_way = None;
+        if let Ok(answer) = &answer {
+            name.last_answer = Some(answer.clone());
+        }
+        drop(all);
+        let _ = answered.answer.set(answer);
+    })?;
+    name.under_way = Some(look_up.clone());
+    Ok((look_up, name.last_answer.clone()))
+}
+
+fn names() -> MutexGuard<'static, BTreeMap<(u32, String), Name>> {
+    NAMES.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[test]
+fn a_slow_look_up_outlives_its_caller_and_the_last_answer_serves_meanwhile() {
+    static GATE: Mutex<()> = Mutex::new(());
+    fn at<const PORT: u16>(_: &str) -> io::Result<Vec<SocketAddr>> {
+        drop(GATE.lock());
+        Ok(vec![([127, 0, 0, 1], PORT).into()])
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let port_within = |limit, ask: Ask| {
+        let resolved =
+            runtime.block_on(async { tokio::time::timeout(limit, resolve_with("a:1", ask)).await });
+        resolved.ok().map(|answer| answer.unwrap()[0].port())
+    };
+    let long = Duration::from_secs(60);
+
+    let slow = GATE.lock().unwrap();
+    assert_eq!(port_within(PATIENCE, at::<1>), None);
+    drop(slow);
+    while names().values().any(|name| name.under_way.is_some()) {
+        std::thread::yield_now();
+    }
+    let slow = GATE.lock().unwrap();
+    assert_eq!(port_within(long, at::<2>), Some(1));
+    drop(slow);
+    while port_within(long, at::<2>) != Some(2) {}
+    assert_eq!(port_within(long, |_| Err(io::Error::other("no name server answers"))), Some(2));
+}
