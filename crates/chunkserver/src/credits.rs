@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// A holder never waits while it has less than this fraction of the whole, however many others are stuck.
+/// Below the ceiling, a holder never waits while it has less than this fraction of the whole, though others are stuck.
 const GUARANTEED_PARTS: usize = 128;
 
 /// Credits in bytes, which are shared between holders of type `K`.
@@ -18,15 +18,24 @@ pub(crate) struct Credits<K: Ord + Copy>(Mutex<Ledger<K>>);
 
 struct Ledger<K: Ord + Copy> {
     capacity: usize,
+    /// While this much is held, nobody is given more.
+    ceiling: usize,
     held: usize,
     accounts: BTreeMap<K, Account<K>>,
-    /// The holders that are waiting, by how much they hold. The first is the next to be given more.
-    line: BTreeSet<(usize, K)>,
+    /// The holders that are waiting, by how much they hold and then by ticket. The first is the next to be given more.
+    line: BTreeSet<(usize, u64, K)>,
+    tickets: u64,
 }
 
 struct Account<K: Ord + Copy> {
     held: usize,
-    waiting: VecDeque<(usize, oneshot::Sender<Credit<K>>)>,
+    waiting: VecDeque<Waiter<K>>,
+}
+
+struct Waiter<K: Ord + Copy> {
+    ticket: u64,
+    bytes: usize,
+    granted: oneshot::Sender<Credit<K>>,
 }
 
 /// It is given back when it is dropped.
@@ -37,12 +46,24 @@ pub(crate) struct Credit<K: Ord + Copy> {
 }
 
 impl<K: Ord + Copy> Credits<K> {
+    /// For a few holders, each of which keeps its guarantee whatever the others hold.
     pub fn new(capacity: usize) -> Arc<Self> {
+        Self::with_ceiling(capacity, usize::MAX)
+    }
+
+    /// For holders whose number is up to clients, so that their guarantees together would have no limit.
+    pub fn for_many(capacity: usize) -> Arc<Self> {
+        Self::with_ceiling(capacity, capacity.saturating_add(capacity / 2))
+    }
+
+    fn with_ceiling(capacity: usize, ceiling: usize) -> Arc<Self> {
         Arc::new(Self(Mutex::new(Ledger {
             capacity,
+            ceiling,
             held: 0,
             accounts: BTreeMap::new(),
             line: BTreeSet::new(),
+            tickets: 0,
         })))
     }
 
@@ -54,12 +75,14 @@ impl<K: Ord + Copy> Credits<K> {
     ) -> Result<Credit<K>, oneshot::Receiver<Credit<K>>> {
         let mut ledger = self.0.lock();
         let may_take = |account: &Account<K>| account.waiting.is_empty() && account.held < ledger.threshold();
-        if bytes == 0 || ledger.accounts.get(&holder).is_none_or(may_take) {
+        if bytes == 0 || ledger.accounts.get(&holder).map_or(ledger.threshold() > 0, may_take) {
             ledger.change(holder, |account| account.held += bytes);
             return Ok(Credit { credits: self.clone(), holder, bytes });
         }
         let (granted, grant) = oneshot::channel();
-        ledger.change(holder, |account| account.waiting.push_back((bytes, granted)));
+        ledger.tickets += 1;
+        let waiter = Waiter { ticket: ledger.tickets, bytes, granted };
+        ledger.change(holder, |account| account.waiting.push_back(waiter));
         Err(grant)
     }
 
@@ -75,6 +98,9 @@ impl<K: Ord + Copy> Credits<K> {
 
 impl<K: Ord + Copy> Ledger<K> {
     fn threshold(&self) -> usize {
+        if self.held >= self.ceiling {
+            return 0;
+        }
         self.capacity.saturating_sub(self.held).max(self.capacity.div_ceil(GUARANTEED_PARTS))
     }
 
@@ -82,12 +108,14 @@ impl<K: Ord + Copy> Ledger<K> {
     fn change<T>(&mut self, holder: K, change: impl FnOnce(&mut Account<K>) -> T) -> T {
         let account =
             self.accounts.entry(holder).or_insert_with(|| Account { held: 0, waiting: VecDeque::new() });
-        self.line.remove(&(account.held, holder));
+        if let Some(first) = account.waiting.front() {
+            self.line.remove(&(account.held, first.ticket, holder));
+        }
         self.held -= account.held;
         let changed = change(account);
         self.held += account.held;
-        if !account.waiting.is_empty() {
-            self.line.insert((account.held, holder));
+        if let Some(first) = account.waiting.front() {
+            self.line.insert((account.held, first.ticket, holder));
         } else if account.held == 0 {
             self.accounts.remove(&holder);
         }
@@ -100,9 +128,10 @@ impl<K: Ord + Copy> Drop for Credit<K> {
         let mut grants = Vec::new();
         let mut ledger = self.credits.0.lock();
         ledger.change(self.holder, |account| account.held -= self.bytes);
-        while let Some(&(_, holder)) = ledger.line.first().filter(|(held, _)| *held < ledger.threshold()) {
+        while let Some(&(.., holder)) = ledger.line.first().filter(|(held, ..)| *held < ledger.threshold()) {
             ledger.change(holder, |account| {
-                if let Some((bytes, granted)) = account.waiting.pop_front().filter(|(_, it)| !it.is_closed())
+                if let Some(Waiter { bytes, granted, .. }) =
+                    account.waiting.pop_front().filter(|it| !it.granted.is_closed())
                 {
                     account.held += bytes;
                     grants.push((granted, Self { credits: self.credits.clone(), holder, bytes }));
@@ -132,4 +161,16 @@ fn stuck_holders_leave_credit_for_a_quiet_one_and_the_smallest_is_served_first()
     assert!(matches!(large.try_recv(), Err(oneshot::error::TryRecvError::Closed)));
     drop(held);
     assert_eq!(credits.held_bytes(), 0);
+}
+
+#[test]
+fn many_holders_stop_at_the_ceiling_and_are_then_served_in_order_of_arrival() {
+    let credits = Credits::for_many(1280);
+    let mut held = Vec::from_iter((100..10_000).map_while(|holder| credits.acquire(holder, 5).ok()));
+    assert_eq!(credits.held_bytes(), 1920);
+
+    let [mut first, mut second] = [2, 1].map(|holder| credits.acquire(holder, 5).err().unwrap());
+    held.pop();
+    let granted = first.try_recv();
+    assert!(granted.is_ok() && second.try_recv().is_err());
 }

@@ -76,7 +76,7 @@ impl Server {
             heartbeat: HeartbeatState::default(),
             repair: RepairState::new(identity.clone(), &options.config),
             meter: Mutex::new(AppendMeter::new(runtime::now())),
-            append_credits: Credits::new(options.config.primary_queue_bytes),
+            append_credits: Credits::for_many(options.config.primary_queue_bytes),
             batch_credits: Credits::new(options.config.secondary_queue_bytes),
             writer_table_pool: MemoryBudget::new(options.config.server_writer_table_entries),
             newest_log_position: Mutex::new(disks.iter().filter_map(Store::log_position).max()),
