@@ -26,8 +26,11 @@ pub trait Request: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
     /// How long the receiver may delay its reply on purpose, as in a long poll. Callers add it to their timeouts.
     const MAX_WAIT: Duration = Duration::ZERO;
 
-    /// Answering changes nothing and can stop at any point, so it is cancelled if the caller hangs up.
+    /// Answering changes nothing.
     const IS_READ_ONLY: bool = false;
+
+    /// Answering can stop at any point, and is of no use to anyone but the caller, so it is cancelled if that hangs up.
+    const IS_CANCELLABLE: bool = Self::IS_READ_ONLY;
 
     /// Who may ask this. There is no default, so that no request is left open by accident.
     fn access(&self) -> Access<'_>;
@@ -114,6 +117,8 @@ pub struct Envelope {
 
 impl Envelope {
     pub const BYTES: usize = 22;
+    /// The `call` of a message that answers nothing. A server sends one to find out whether a caller is still there.
+    pub const NO_CALL: u64 = u64::MAX;
 
     /// Appends an envelope and `message` to `out`.
     pub fn write(out: &mut BytesMut, call: u64, method: u16, message: &impl Serialize, payload_bytes: usize) {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use protocol::wire::{BadWire, decode_message};
+use protocol::wire::{BadWire, Envelope, decode_message};
 use protocol::{Addr, Refusal, Request};
 use rustc_hash::FxHashMap;
 use tokio::sync::{SetOnce, oneshot};
@@ -238,6 +238,9 @@ impl Shared {
             let envelope = inbox.peek().await?;
             let message = inbox.take_message(envelope).await?;
             let payload = inbox.take(envelope.payload_bytes).await?;
+            if envelope.call == Envelope::NO_CALL {
+                continue;
+            }
             let mut calls = self.calls.lock();
             calls.answered += 1;
             if let Some(count) = &calls.shared_count {

@@ -70,6 +70,11 @@ impl IncomingConnection {
         Self { peer, permit, inbox: Inbox::new(reader), replies, payloads, scheduler }
     }
 
+    /// Waits for a request to begin to arrive, and gives the connection's replies.
+    pub async fn await_request(&mut self) -> io::Result<Arc<Replies>> {
+        self.inbox.peek().await.map(|_| self.replies.clone())
+    }
+
     /// The next envelope and its message, with the reservation that a long message took.
     pub async fn next(&mut self) -> io::Result<(Envelope, BytesMut, Option<Reservation>)> {
         let envelope = self.inbox.peek().await?;

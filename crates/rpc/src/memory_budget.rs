@@ -37,6 +37,8 @@ struct Usage {
     held: usize,
     by_principal: FxHashMap<Principal, usize>,
     by_account: FxHashMap<Account, usize>,
+    /// How many requests of each principal are going on although their connections have ended.
+    orphans: FxHashMap<Principal, usize>,
     /// Each account's waiters, by ticket.
     waiting: BTreeMap<Account, BTreeMap<u64, Waiter>>,
     tickets: u64,
@@ -59,6 +61,15 @@ pub struct Reservation {
     ticket: Option<u64>,
 }
 
+/// A request that has outlived its connection, and is counted until this is dropped.
+pub(crate) struct Orphan(Reservation);
+
+impl Drop for Orphan {
+    fn drop(&mut self) {
+        subtract(&mut self.0.budget.0.lock().orphans, self.0.account.principal, 1);
+    }
+}
+
 impl MemoryBudget {
     pub fn new(capacity: usize) -> Arc<Self> {
         Arc::new(Self(Mutex::new(Usage {
@@ -66,6 +77,7 @@ impl MemoryBudget {
             held: 0,
             by_principal: FxHashMap::default(),
             by_account: FxHashMap::default(),
+            orphans: FxHashMap::default(),
             waiting: BTreeMap::new(),
             tickets: 0,
             newest_first_until: Instant::BOOT,
@@ -106,6 +118,18 @@ impl MemoryBudget {
     pub fn overdraw(self: &Arc<Self>, account: Account, bytes: usize) -> Reservation {
         self.0.lock().charge(account, bytes);
         Reservation { budget: self.clone(), account, bytes, ticket: None }
+    }
+
+    /// Takes over a request whose connection has ended, with the `bytes` that the connection's allowance had paid.
+    pub(crate) fn adopt(self: &Arc<Self>, account: Account, bytes: usize) -> Orphan {
+        *self.0.lock().orphans.entry(account.principal).or_default() += 1;
+        Orphan(self.overdraw(account, bytes.max(1)))
+    }
+
+    /// Whether the account has had its share, and its principal has left requests behind.
+    pub(crate) fn is_full_of_orphans(&self, account: Account) -> bool {
+        let usage = self.0.lock();
+        usage.orphans.contains_key(&account.principal) && !usage.has_room_for(account)
     }
 
     /// Whether a stalled connection of this principal must be closed, because someone who holds no more is waiting.

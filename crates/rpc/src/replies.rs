@@ -1,6 +1,7 @@
 //! A connection's replies, and backpressure on them: each request is charged for its reply's memory from when it is
 //! read until the reply is written.
 
+use std::convert::Infallible;
 use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use serde::Serialize;
 use tokio::sync::{Notify, SetOnce};
 
 use crate::Principal;
-use crate::memory_budget::{ALLOWANCE_BYTES, Account, MemoryBudget, Reservation};
+use crate::memory_budget::{ALLOWANCE_BYTES, Account, MemoryBudget, Orphan, Reservation};
 use crate::outbox::Outbox;
 
 /// A connection isn't read while replies this large are being made, or are waiting for the caller to read them.
@@ -27,6 +28,8 @@ const BACKLOG_BYTES_MAX: usize = 64 << 20;
 const UNREAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same, while others are waiting for the memory that it holds.
 const CONTENDED_UNREAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often the caller of a connection that isn't being read is probed.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Replies {
     outbox: Outbox,
@@ -76,7 +79,9 @@ impl ReplyWindow {
         while self.held.load(Relaxed) + bytes > limit {
             self.released.notified().await;
         }
-        let funding = match self.use_allowance(account, bytes + work_bytes) {
+        // Otherwise a caller could hang up on its requests, and get a new allowance with each new connection.
+        let indebted = account.filter(|account| work_bytes > 0 && self.budget.is_full_of_orphans(*account));
+        let funding = match indebted.map_or_else(|| self.use_allowance(account, bytes + work_bytes), Err) {
             Ok(funding) => funding,
             Err(account) => {
                 Funding::MemoryBudget { _reservation: self.budget.reserve(account, bytes + work_bytes).await }
@@ -163,6 +168,18 @@ impl Replies {
         self.outbox.drain_into(writer, |stall| self.window.should_disconnect(stall)).await
     }
 
+    /// Writes to the caller now and then, while its next request is waiting for room. The connection isn't read
+    /// meanwhile, so only a write that fails can show that the caller has hung up.
+    pub async fn probe_caller(&self) -> Infallible {
+        loop {
+            runtime::sleep(PROBE_INTERVAL).await;
+            if self.outbox.backlog_bytes() == 0 {
+                self.outbox.push(Envelope::NO_CALL, 0, &(), &[]);
+                self.outbox.send(false);
+            }
+        }
+    }
+
     pub fn refuse(&self, to: Envelope, refusal: Refusal, charge: Charge) {
         self.push(to, &Err::<(), _>(refusal), &[], charge);
         self.outbox.send(false);
@@ -227,6 +244,16 @@ impl<R: Request> Responder<R> {
 
     pub(crate) fn account(&self) -> Option<Account> {
         self.charge.as_ref()?.account
+    }
+
+    /// Counts the request against its principal, for as long as it goes on after its connection has ended.
+    pub(crate) fn orphan(&self) -> Option<Orphan> {
+        let charge = self.charge.as_ref()?;
+        let uncharged_bytes = match charge.funding {
+            Funding::Allowance(bytes) => bytes,
+            Funding::MemoryBudget { .. } => 0,
+        };
+        Some(charge.window.budget.adopt(charge.account?, uncharged_bytes))
     }
 
     pub(crate) fn call(&self) -> Call {

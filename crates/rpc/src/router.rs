@@ -45,7 +45,7 @@ pub trait InOrder<R: Request>: Send + Sync + 'static {
 
 impl Router {
     /// Answers each `R` in a task of its own. If the caller goes away, the task runs to its end unless `R` is
-    /// [read-only](Request::IS_READ_ONLY).
+    /// [cancellable](Request::IS_CANCELLABLE).
     pub fn call<S, R, F>(
         &mut self,
         service: &Arc<S>,
@@ -190,6 +190,15 @@ impl Router {
     }
 
     pub(crate) async fn dispatch_next(&self, incoming: &mut IncomingConnection) -> io::Result<()> {
+        let replies = incoming.await_request().await?;
+        tokio::select! {
+            biased;
+            dispatched = self.dispatch(incoming) => dispatched,
+            never = replies.probe_caller() => match never {},
+        }
+    }
+
+    async fn dispatch(&self, incoming: &mut IncomingConnection) -> io::Result<()> {
         let (envelope, message, _reservation) = incoming.next().await?;
         if let Some(route) = self.routes.get(&envelope.method) {
             return route(incoming, envelope, message).await;
@@ -220,10 +229,17 @@ async fn respond<R: Request>(
     answering: impl Future<Output = Result<(R::Reply, Bytes), Refusal>>,
     responder: Responder<R>,
 ) {
+    let mut answering = pin!(answering);
     let answer = tokio::select! {
         biased;
-        _ = responder.replies.closed.wait(), if R::IS_READ_ONLY => return,
-        answer = answering => answer,
+        _ = responder.replies.closed.wait() => {
+            if !R::IS_CANCELLABLE {
+                let _orphan = responder.orphan();
+                drop(answering.await);
+            }
+            return;
+        }
+        answer = &mut answering => answer,
     };
     match answer {
         Ok((reply, payload)) => responder.send(Ok(reply), &[payload]),

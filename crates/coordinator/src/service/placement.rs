@@ -71,9 +71,7 @@ fn place(
 
 /// Proposes a command that may start or finish one of a file's leases, and updates the load that results.
 pub async fn propose_placed(leader: &Arc<Leader>, file: FileId, command: Command) -> Result<(), Refusal> {
-    let answer = leader.propose(command).await;
-    refresh_lease_rates(leader, file);
-    answer.map(drop)
+    leader.propose_then(command, move |leader| refresh_lease_rates(leader, file)).await.map(drop)
 }
 
 pub fn refresh_lease_rates(leader: &Leader, file: FileId) {

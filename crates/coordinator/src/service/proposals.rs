@@ -39,13 +39,26 @@ fn in_flight_max(log_percent: u64) -> usize {
 
 impl Leader {
     /// Commits a command, in the share of the client whose request is being answered, if there is one. Dropping the
-    /// future doesn't withdraw it.
+    /// future withdraws it only if it is a client's, and is still waiting for its turn.
     pub async fn propose(self: &Arc<Self>, command: Command) -> Result<Answer, Refusal> {
-        self.check_history()?;
+        self.propose_then(command, |_| {}).await
+    }
+
+    /// Like [`propose`](Self::propose), and runs `then` once the command has committed or failed, even if the future has
+    /// been dropped.
+    pub async fn propose_then(
+        self: &Arc<Self>,
+        command: Command,
+        then: impl FnOnce(&Self) + Send + 'static,
+    ) -> Result<Answer, Refusal> {
         let (leader, principal) = (self.clone(), rpc::current_principal());
-        let (reply, answer) = oneshot::channel();
+        let (mut reply, answer) = oneshot::channel();
         // The request's own task may be waiting for a thread, and mustn't hold a turn meanwhile.
-        self.spawn(async move { _ = reply.send(leader.commit(command, principal).await) });
+        self.spawn(async move {
+            let outcome = leader.commit(command, principal, reply.closed()).await;
+            then(&leader);
+            let _ = reply.send(outcome);
+        });
         answer.await.unwrap_or(Err(Refusal::InDoubt))
     }
 
@@ -55,9 +68,19 @@ impl Leader {
         self.spawn(async move { drop(leader.propose(command).await) });
     }
 
-    async fn commit(&self, command: Command, principal: Option<Principal>) -> Result<Answer, Refusal> {
+    async fn commit(
+        &self,
+        command: Command,
+        principal: Option<Principal>,
+        withdrawn: impl Future<Output = ()>,
+    ) -> Result<Answer, Refusal> {
+        self.check_history()?;
         let turn = match principal {
-            Some(principal) => Some(self.proposal_turn(principal).await?),
+            Some(principal) => tokio::select! {
+                biased;
+                turn = self.proposal_turn(principal) => Some(turn?),
+                () = withdrawn => return Err(Refusal::Unavailable("the change was withdrawn".to_owned())),
+            },
             None => None,
         };
         let _under_way = self.proposals_under_way.subscribe();

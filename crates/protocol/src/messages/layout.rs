@@ -12,10 +12,10 @@ use super::data::CommitMark;
 use crate::{Chunk, ChunkIndex, ClusterId, ConcurrentLease, FileId, Lease, LeaseId, Offset, Rights, Version};
 
 requests! {
-    200: AwaitLease => Vec<LeaseOffer>, |it| File(Rights::APPEND, it.file), waits LONG_POLL;
+    200: AwaitLease => Vec<LeaseOffer>, |it| File(Rights::APPEND, it.file), waits LONG_POLL, cancellable true;
     201: Locate => Layout, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
     202: Watch => Version, |it| File(Rights::READ, it.file), waits LONG_POLL, reads 0;
-    203: CannotReach => (), |it| File(Rights::ANY, it.lease.file);
+    203: CannotReach => (), |it| File(Rights::ANY, it.lease.file), cancellable true;
     204: TailViaLeader => CommitMark, |it| File(Rights::READ, it.lease.file), waits LONG_POLL, reads 0;
     205: ListLeases => LeaseList, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
     206: AwaitFence => bool, |it| File(Rights::APPEND, it.lease.file), waits LONG_POLL, reads 0;

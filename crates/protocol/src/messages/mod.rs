@@ -20,12 +20,12 @@
 //! | [`relay`] | client | follower, and on to the leader | 10,000 more than the request's own |
 
 /// Gives each request its method number, its reply and its [`Access`](crate::Access), and a long poll its `MAX_WAIT`.
-/// One that `reads` is read-only, and its reply takes up to that many bytes.
+/// One that `reads` is read-only, and its reply takes up to that many bytes. Any other says if it is `cancellable`.
 ///
 /// A request to a coordinator may arrive twice, or late (S22). So unless it only reads, it has to name the field with its
 /// nonce, after `once`, or say why it needs none, after `repeatable`. Methods 200 to 699 go by leases and log positions.
 macro_rules! requests {
-    ($($method:literal: $request:ty => $reply:ty, |$it:pat_param| $access:expr $(, waits $hold:expr)? $(, reads $bytes:expr)? $(, once $nonce:ident)? $(, repeatable $why:literal)?;)*) => {$(
+    ($($method:literal: $request:ty => $reply:ty, |$it:pat_param| $access:expr $(, waits $hold:expr)? $(, reads $bytes:expr)? $(, once $nonce:ident)? $(, repeatable $why:literal)? $(, cancellable $cancellable:literal)?;)*) => {$(
         const _: () = {
             $(let _: fn(&$request) -> Option<$crate::Nonce> = |request| request.$nonce.into();)?
             let choices: &[&str] = &[$(stringify!($bytes),)? $(stringify!($nonce),)? $($why,)?];
@@ -39,6 +39,7 @@ macro_rules! requests {
             type Reply = $reply;
             const METHOD: u16 = $method;
             $(const MAX_WAIT: std::time::Duration = $hold;)?
+            $(const IS_CANCELLABLE: bool = $cancellable;)?
 
             fn access(&self) -> $crate::Access<'_> {
                 use $crate::Access::*;

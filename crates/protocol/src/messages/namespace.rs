@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ChunkSize, ClusterId, FileId, FilePath, LogIndex, Nonce, Offset, Rights, Version};
 
 requests! {
-    100: Open => Opened, |it| Path(it.create.map_or(Rights::ANY, |_| Rights::APPEND), &it.path), once create;
+    100: Open => Opened, |it| Path(it.create.map_or(Rights::ANY, |_| Rights::APPEND), &it.path), once create, cancellable true;
     101: Stat => Entry, |it| Path(Rights::ANY, &it.path), reads 0;
     102: List => Page, |it| Path(Rights::READ, &it.path), reads super::PAGE_BYTES;
     103: MakeDirectory => (), |it| Path(Rights::APPEND, &it.path), once nonce;

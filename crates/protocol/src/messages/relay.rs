@@ -38,6 +38,7 @@ impl<R: Request> Request for Relayed<R> {
     const METHOD: u16 = 10_000 + R::METHOD;
     const MAX_WAIT: Duration = R::MAX_WAIT;
     const IS_READ_ONLY: bool = R::IS_READ_ONLY;
+    const IS_CANCELLABLE: bool = R::IS_CANCELLABLE;
 
     fn access(&self) -> Access<'_> {
         match self.hop {

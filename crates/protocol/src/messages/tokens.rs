@@ -11,9 +11,9 @@ requests! {
     760: CreateToken => (), |_| Admin, repeatable "the caller draws the id, which stays taken when the token is revoked";
     761: RevokeToken => (), |_| Admin, repeatable "nothing undoes a revocation";
     762: ListTokens => Vec<TokenInfo>, |_| Admin, reads super::REPORT_BYTES;
-    763: GetFileToken => GrantedFileToken, |it| File(Rights::ANY, it.file), repeatable "it changes nothing";
+    763: GetFileToken => GrantedFileToken, |it| File(Rights::ANY, it.file), reads 0;
     764: Once<RotateSigningKey> => (), |_| Admin, once nonce;
-    770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file), repeatable "it changes nothing";
+    770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file), reads 0;
 }
 
 /// Creates a token. The caller draws the id and the secret, so this is safe to repeat, and the secret is in no log.
