@@ -832,3 +832,9 @@ Two tests in `crates/consensus/tests/simulated/lost_state.rs` waited for one of 
 | `a_demotion_does_not_make_one_wipe_fatal` | `a_demotion_does_not_make_two_wipes_of_five_fatal`, which also wipes half of the voters, and `one_wipe_of_three_is_not_fatal_however_long_another_has_been_away`, which has the old faults |
 
 The simulator let only one of five coordinators lose its disk in runs with demotion. It now lets two, as in the other runs.
+## Callers that hang up (H12)
+
+| Test | Change |
+|---|---|
+| `hanging_up_cancels_what_only_reads_and_nothing_else` | It demanded that an `AwaitLease` outlive its caller, which was the bug. `hanging_up_cancels_reads_and_requests_for_leases_but_no_change` demands that it be cancelled with the `Watch`, and that a `MakeDirectory` go on |
+| The simulator's wiretap, `interop/wire.py` and the lab's raw connection | They pass over the message that probes a caller, which answers no request. They check every other reply as before |

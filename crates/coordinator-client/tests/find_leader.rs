@@ -112,3 +112,26 @@ fn an_idle_caller_that_has_met_only_the_leader_finds_a_successor_that_joined_lat
         world.machine("node").run(story).await
     });
 }
+
+#[test]
+fn calls_to_a_leader_that_is_too_late_are_resent_one_at_a_time_and_still_end_by_their_deadlines() {
+    sim_runtime::run(0, async |world| {
+        let story = async {
+            let (arrivals, mut router) = (Arc::new(Mutex::new(0)), Router::default());
+            router.call(&arrivals, async |arrivals: Arc<Mutex<u32>>, Echo(_)| {
+                *arrivals.lock() += 1;
+                std::future::pending().await
+            });
+            let listener = runtime::net::listen("node:1").await.unwrap();
+            let _serving = Task::spawn(rpc::serve(listener, Identity::default(), router));
+            let coordinators = CoordinatorClient::new(vec!["node:1".into()], Identity::client());
+
+            let began = runtime::now();
+            let call = async |number| coordinators.call(&Echo(number), TIMEOUT).await.unwrap_err();
+            assert!(futures::future::join_all((0..100).map(call)).await.iter().all(CallError::is_in_doubt));
+            assert!(began.elapsed() <= TIMEOUT + Duration::from_secs(2), "{:?}", began.elapsed());
+            assert!((101..=110).contains(&*arrivals.lock()), "{arrivals:?}");
+        };
+        world.machine("node").run(story).await
+    });
+}

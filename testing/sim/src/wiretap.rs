@@ -120,7 +120,7 @@ impl Wiretap {
         while let Some((Envelope { call, method, .. }, message)) = stream.next() {
             if from_caller {
                 self.unanswered.insert((connection, call), (self.world.now(), message));
-            } else {
+            } else if call != Envelope::NO_CALL {
                 let (asked_at, request) =
                     self.unanswered.remove(&(connection, call)).expect("a reply has a request");
                 let (caller, callee) = (caller.clone(), callee.clone());

@@ -11,7 +11,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use protocol::messages::data::{Append, Appended, Check};
 use protocol::messages::layout::{AwaitLease, Watch};
-use protocol::messages::namespace::Stat;
+use protocol::messages::namespace::{MakeDirectory, Stat};
 use protocol::messages::recovery::ReadBackup;
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{
@@ -90,6 +90,7 @@ fn with_node(limits: Limits, test: impl AsyncFnOnce(World, Arc<Service>) + 'stat
         router.call(&service, async |_, Echo(number)| Ok(number));
         router.call(&service, |service, _: Check| service.hold());
         router.call(&service, |service, _: Stat| service.hold());
+        router.call(&service, |service, _: MakeDirectory| service.hold());
         router.call(&service, |service, _: Watch| service.hold());
         router.call(&service, |service, _: AwaitLease| service.hold());
         router.call(&service, async |_, _: ReadBackup| Ok(Some(vec![0; MAX_MESSAGE_BYTES].into())));
@@ -293,13 +294,14 @@ fn a_small_payload_counts_for_as_long_as_its_request_is_in_flight() {
 }
 
 #[test]
-fn hanging_up_cancels_what_only_reads_and_nothing_else() {
+fn hanging_up_cancels_reads_and_requests_for_leases_but_no_change() {
     with_node(Limits::default(), async |_, service| {
         let connection = connect();
         drop(connection.send(&watch(), &[]));
         drop(connection.send(&AwaitLease { file: FileId(1), past: Version(0) }, &[]));
+        drop(connection.send(&MakeDirectory { nonce: Nonce(0), path: FilePath::root() }, &[]));
         runtime::sleep(A_WHILE).await;
-        assert_eq!(service.polls(), 2);
+        assert_eq!(service.polls(), 3);
         drop(connection);
         runtime::sleep(A_WHILE).await;
         assert_eq!(service.polls(), 1);

@@ -69,8 +69,13 @@ impl<'a> RawConnection<'a> {
     pub async fn reply(&mut self) -> io::Result<bool> {
         self.send(&[]).await?;
         let mut header = [0; Envelope::BYTES];
-        self.stream.read_exact(&mut header).await?;
-        let envelope = Envelope::decode(&header).map_err(io::Error::other)?;
+        let envelope = loop {
+            self.stream.read_exact(&mut header).await?;
+            let envelope = Envelope::decode(&header).map_err(io::Error::other)?;
+            if envelope.call != Envelope::NO_CALL {
+                break envelope;
+            }
+        };
         let mut rest = vec![0; envelope.message_bytes + envelope.payload_bytes];
         self.stream.read_exact(&mut rest).await?;
         let is_granted = rest.first() == Some(&0);
