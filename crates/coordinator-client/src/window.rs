@@ -1,8 +1,9 @@
 //! Congestion control for one client's calls to the leader, as in TCP.
 //!
 //! A client makes a call for each file that is in trouble, and the leader answers in order of arrival. If the calls of all
-//! clients take it longer than a timeout, every answer comes too late, and the retries keep it so. So a client whose call
-//! has timed out makes one at a time, gives each longer, and makes more again only as answers come in time.
+//! clients take it longer than a timeout, every answer comes too late, and the retries keep it so. So a client makes
+//! fewer calls when answers are late. After a timeout it makes one at a time, gives each longer, and makes more again only
+//! as answers come in time.
 
 use std::time::Duration;
 
@@ -13,10 +14,12 @@ pub(crate) const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const TIMEOUT_MAX: Duration = Duration::from_secs(8);
 /// The timeout is at least this many times the latest delay.
 const HEADROOM: u32 = 3;
-/// An answer that is no later than this shows that the leader has time to spare.
+/// An answer that is no later than this shows that the leader has time to spare. It is well short of a timeout, since
+/// a leader with a longer queue is late with servers' heartbeats too, and then can't give out the leases that clients wait for.
 const PROMPT_DELAY: Duration = Duration::from_millis(250);
-/// An answer that is this late shows that the queue is too long.
-const LATE_DELAY: Duration = Duration::from_secs(2);
+/// Late answers leave a window this wide, since their cause may be a long link or a slow disk, which fewer calls
+/// wouldn't help.
+const LATE_CALLS_MAX: f64 = 4.0;
 /// The window of a client that has met no trouble, which is more than a leader would let it have in flight.
 const CALLS_MAX: f64 = 65_536.0;
 /// The window while there is no leader, so that the next one doesn't get all of a client's waiting calls at once.
@@ -49,13 +52,14 @@ impl Allowance {
             Signal::TimedOut(limit) => (1.0, self.timeout.max(2 * limit)),
             Signal::Absent => (self.calls_max.min(LEADERLESS_CALLS_MAX), self.timeout),
             Signal::Answered(delay) => {
-                let growth = match delay {
-                    _ if delay <= PROMPT_DELAY => 1.0,
-                    // The delay may be that of a long link or a slow disk, which fewer calls wouldn't shorten.
-                    _ if delay < LATE_DELAY => 1.0 / self.calls_max,
-                    _ => -self.calls_max / 2.0,
+                let calls_max = match self.calls_max {
+                    calls_max if delay <= PROMPT_DELAY => calls_max + 1.0,
+                    calls_max if calls_max < LATE_CALLS_MAX => {
+                        (calls_max + 1.0 / calls_max).min(LATE_CALLS_MAX)
+                    }
+                    calls_max => (calls_max / 2.0).max(LATE_CALLS_MAX),
                 };
-                (self.calls_max + growth, (self.timeout * 7 / 8).max(HEADROOM * delay))
+                (calls_max, (self.timeout * 7 / 8).max(HEADROOM * delay))
             }
         };
         Self { calls_max: calls_max.clamp(1.0, CALLS_MAX), timeout: timeout.clamp(TIMEOUT_MIN, TIMEOUT_MAX) }
@@ -135,7 +139,7 @@ fn timeouts_narrow_the_window_and_answers_widen_it_by_how_prompt_they_are() {
         (&[timed_out(1), prompt], 2.0, 1750),
         (&[timed_out(1), slow, slow], 2.5, 1531),
         (&[Signal::Absent, late], 8.0, 6000),
-        (&[timed_out(1), late], 1.0, 6000),
+        (&[Signal::Absent, slow, slow, slow], 4.0, 1500),
     ];
     for (signals, calls_max, timeout_ms) in cases {
         let allowance = signals.iter().fold(Allowance::INITIAL, |allowance, signal| allowance.after(*signal));
