@@ -1,0 +1,38 @@
+# H1: After a short outage, clients' retries buried the leader
+
+## How it showed
+
+A secured cluster had 3,000 clients, which each appended to any of 300 files. All three coordinators were killed, and restarted 3 s later. Appends never resumed, and 64,175
+records were never acknowledged. There was one steady leader throughout, and it ran flat out. An outage of the servers did the same.
+
+## Cause
+
+Nothing in a client slowed down when the leader was behind. It made a call for each stalled file, with no limit, and reported each file's primary ten times a second. Every call began
+with a timeout of 1 s, so once the leader's queue was longer than that, every answer came too late and every call was made again. A timeout also made more work: the client
+closed its connection, took the leader for unreachable, and made new TLS connections to a follower and to the leader. And the leader did all the dead work ([H12](bug-H12-callers-that-hung-up-kept-their-places.md)).
+
+## Fix
+
+- Each client has a congestion window for its calls to the leader (`coordinator-client/src/window.rs`, and [the rule](../docs/protocol.md)). Late answers narrow it, a timeout
+  narrows it to one call, and prompt answers widen it. All of the client's calls share one timeout, which doubles up to 8 s.
+- A call that a user waits on still ends by its own deadline. Only the calls of background tasks, such as `AwaitLease`, get the whole shared timeout however late they are sent.
+  Long polls that only read take no place in the window.
+- A leader that has answered anything during a timeout counts as slow, so the client stays with it. A handshake that is under way outlives a call's timeout
+  ([H11](bug-H11-a-dead-name-server-stopped-elections.md)). A client that does relay has one probe of the leader, on the connection that its calls will then use.
+- A client's stalled leases on one server share one ping, and report that server one at a time (`client/src/append/primary_check.rs`). A lease's reports back off to one a second.
+
+An answer counts as late after 250 ms. We first tried 2 s, and the simulated cluster stayed down: with that long a queue the leader also missed servers' heartbeats, so it
+couldn't give out the leases that the clients were waiting for.
+
+## Test
+
+`cargo test -p tallyfs-sim --test retry_storms`, `cargo test -p tallyfs-coordinator-client`, and with real processes `testing/lab/retry_storm.py target/release/tallyfs [TRIGGER]`.
+
+## Cost
+
+A client whose answers all take over 250 ms, as on a very long link, has only four calls to the leader in flight. While its window is narrow, a file that must wait for a
+lease can hold up that client's other calls for a second at a time. After timeouts, a client may take up to 8 s to give up on a dead connection. No format changed.
+
+## What is left
+
+The window is the client's own courtesy. A hostile client is held only by the leader's fair queue and its limits on memory.
