@@ -11,8 +11,8 @@ A caller learned of other members only from a follower's `NotLeader` refusal. On
 
 ## Fix
 
-From its first call on, a `CoordinatorClient` has a task that asks for the members with the new request `GetMembers`. A chunkserver asks every second, and
-a client every five, even while it is idle. If the member that it asks no longer leads, it tries the others, so an idle client also follows the leader.
+Each heartbeat's reply has the members' addresses. From its first call on, a client has a task that asks for them every five seconds with the new request `GetMembers`,
+even while it is idle. If the member that it asks no longer leads, it tries the others, so an idle client also follows the leader.
 
 ## Test
 
@@ -20,8 +20,8 @@ a client every five, even while it is idle. If the member that it asks no longer
 
 ## Cost
 
-The protocol has one more request, method 807, which anyone may make, as anyone could already get the addresses from a follower. The leader answers it from
-memory: 600 times a second for 3,000 clients, and 1,000 times a second for 1,000 servers. Its CPU time was not measured apart.
+A heartbeat's reply is longer by the addresses. The protocol has one more request, method 807, which anyone may make, as anyone could already get the addresses from a follower. The leader answers it from
+memory: 600 times a second for 3,000 clients. Its CPU time was not measured apart.
 
 ## What is left
 

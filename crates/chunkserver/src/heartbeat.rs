@@ -189,6 +189,7 @@ fn apply_reply(
     renews_all: bool,
     chunk_size: ChunkSize,
 ) {
+    server.coordinators.learn_members(&reply.members);
     server.authorizer.set_rules(reply.file_tokens.take(), asked);
     *server.heartbeat.trusted.lock() = Some(reply.log_position.epoch);
     server.note_log_position_if_far_behind(reply.log_position);

@@ -25,10 +25,6 @@ const DISCOVERY_DELAY: Duration = Duration::from_millis(400);
 /// A call that has backed off this often has met an outage, and not just a change of leader.
 const OUTAGE_BACKOFFS: u32 = 3;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(150));
-/// How often a client asks who the members are.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-/// The same for a chunkserver. There are fewer of them, and the whole cluster stops if they can't find a leader.
-const SERVER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a call is for, which decides how it ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +42,7 @@ pub enum Purpose {
 pub struct CoordinatorClient {
     pool: Arc<Pool>,
     members: Arc<Mutex<Members>>,
-    /// Keeps `members` up to date, from the first call on.
+    /// Keeps `members` up to date, from the first call on. A chunkserver has no need of it, since heartbeats' replies do that.
     refreshing: OnceLock<Task>,
     route: Mutex<Route>,
     /// For clients' calls. Those of chunkservers are few, and keep leases alive, so they never wait.
@@ -100,11 +96,10 @@ impl CoordinatorClient {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
-        self.refreshing.get_or_init(|| {
-            let is_server = request.access() == Access::Chunkserver;
-            let interval = if is_server { SERVER_REFRESH_INTERVAL } else { REFRESH_INTERVAL };
-            Task::spawn(members::refresh(self.members.clone(), self.pool.clone(), interval))
-        });
+        if request.access() != Access::Chunkserver {
+            self.refreshing
+                .get_or_init(|| Task::spawn(members::refresh(self.members.clone(), self.pool.clone())));
+        }
         let began = runtime::now();
         let deadline = began + timeout;
         let is_from_client = can_be_relayed(request);
@@ -336,6 +331,10 @@ impl CoordinatorClient {
 
     fn any_member_but(&self, addr: &Addr) -> Option<Addr> {
         self.members.lock().any_but(addr)
+    }
+
+    pub fn learn_members(&self, addrs: &[Addr]) {
+        self.members.lock().learn(addrs);
     }
 
     pub fn likely_leader(&self) -> Addr {

@@ -8,6 +8,8 @@ use protocol::messages::members::GetMembers;
 use protocol::{Addr, Refusal};
 use rpc::{CallError, Pool};
 
+/// How often a client asks who the members are.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// It is long because a timeout may close a connection that other calls are waiting on.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -64,7 +66,7 @@ impl Members {
 
 /// Learns of members while the leader is there to ask. A caller that it always answers would otherwise know only the
 /// addresses that it was given, which may all be gone by the time that it needs another.
-pub(crate) async fn refresh(members: Arc<Mutex<Members>>, pool: Arc<Pool>, interval: Duration) {
+pub(crate) async fn refresh(members: Arc<Mutex<Members>>, pool: Arc<Pool>) {
     let is_leader = async |addr: &Addr| {
         let answer = pool.call(addr, &GetMembers, REFRESH_TIMEOUT).await;
         if let Ok(addrs) | Err(CallError::Refused(Refusal::NotLeader { members: addrs, .. })) = &answer {
@@ -76,7 +78,7 @@ pub(crate) async fn refresh(members: Arc<Mutex<Members>>, pool: Arc<Pool>, inter
         let likely_leader = members.lock().likely_leader().clone();
         if !is_leader(&likely_leader).await {
             // An idle caller doesn't notice that the leader has changed, and the one that it knew may be gone for good.
-            runtime::sleep(runtime::jitter(interval)).await;
+            runtime::sleep(runtime::jitter(REFRESH_INTERVAL)).await;
             let other = members.lock().any_but(&likely_leader);
             let is_idle = *members.lock().likely_leader() == likely_leader;
             match other.filter(|_| is_idle) {
@@ -86,7 +88,7 @@ pub(crate) async fn refresh(members: Arc<Mutex<Members>>, pool: Arc<Pool>, inter
                 _ => continue,
             }
         }
-        runtime::sleep(runtime::jitter(interval)).await;
+        runtime::sleep(runtime::jitter(REFRESH_INTERVAL)).await;
     }
 }
 

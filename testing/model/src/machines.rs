@@ -161,6 +161,7 @@ pub fn gives_mark(confirmed: [bool; 2], is_fenced: bool, has_expired: bool) -> b
         lease_duration,
         interval: lease_duration,
         file_tokens: None,
+        members: Vec::new(),
     };
     let mut shard = Shard::<(), ()>::new(Incarnation(0), DiskId(0), Config::default(), lease_duration);
     shard.handle_renewal(

@@ -44,6 +44,7 @@ impl Leader {
             // Once the leader has stopped for lost history, an unknown server is told to register, and so says who it is.
             checked?;
         }
+        let members = self.consensus.members();
         leases::step(&self, |manager, cx| {
             let catalog = cx.catalog;
             let server = catalog.server_of_incarnation(heartbeat.incarnation).filter(|_| is_known);
@@ -60,6 +61,7 @@ impl Leader {
                     .identity
                     .credentials()
                     .and_then(|_| catalog.file_token_rules(runtime::wall_time())),
+                members,
             })
         })
     }

@@ -152,6 +152,8 @@ pub struct HeartbeatReply {
     pub interval: Duration,
     /// `None` in a cluster without credentials.
     pub file_tokens: Option<FileTokenRules>,
+    /// The coordinators' addresses, at which the server can look for the next leader.
+    pub members: Vec<Addr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -89,6 +89,7 @@ impl Cluster {
             lease_duration: LEASE_DURATION,
             interval: Duration::from_secs(1),
             file_tokens: None,
+            members: Vec::new(),
         };
         let renewal = Renewal { reply: &reply, asked: self.now, renews_all: true, chunk_size: chunk_size() };
         self.shards[server].handle_renewal(&renewal, self.now);

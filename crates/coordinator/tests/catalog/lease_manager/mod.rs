@@ -142,6 +142,7 @@ impl Leader {
             lease_duration: Duration::ZERO,
             interval: Duration::ZERO,
             file_tokens: None,
+            members: Vec::new(),
         }
     }
 
