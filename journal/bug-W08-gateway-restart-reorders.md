@@ -26,7 +26,10 @@ The probe `shipper` of `testing/promises` is the case that first showed it.
 ## Cost
 
 There is one more request, in wire version 5, which a gateway makes once for each token and file. On a wide file it moves every lease, which pauses the file's writers as a merge does, and a file of over 16 leases restarts from 16.
-The moves count against the token's limit, of which barriers may use 50 at once and then two a second. So when many gateways start together, a first batch may wait or get 503. It also waits for any lease of the file that is being failed over. None of this was measured.
+The moves count against the token's limit, of which barriers may use 50 at once and then two a second. So when many gateways start together, a first batch may wait or get 503. It also waits for any lease of the file that is being failed over.
+
+In one run of a debug build on a busy machine, a gateway was restarted 20 times in quick succession, on a file of 8 leases with 16 other writers, and a chunkserver was killed along the way.
+The first seven batches took under 0.1 s each, and the rest 3 to 4 s, which is the limit on moves. A follower and a later read both gave all 20 in order.
 
 ## What is left
 
