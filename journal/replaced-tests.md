@@ -838,3 +838,8 @@ The simulator let only one of five coordinators lose its disk in runs with demot
 |---|---|
 | `hanging_up_cancels_what_only_reads_and_nothing_else` | It demanded that an `AwaitLease` outlive its caller, which was the bug. `hanging_up_cancels_reads_and_requests_for_leases_but_no_change` demands that it be cancelled with the `Watch`, and that a `MakeDirectory` go on |
 | The simulator's wiretap, `interop/wire.py` and the lab's raw connection | They pass over the message that probes a caller, which answers no request. They check every other reply as before |
+
+## A story that took a lease's servers for its chunk's holders
+
+The two `a_finished_chunk_survives_rot_in_all_three_replicas_…` tests rotted the chunk on the servers of its lease. Once a new task at the leader had changed the seeds' draws, seed 2 granted that lease
+in two racks, repair moved a replica to the third, and the story panicked before its fault. It now stops and rots the three servers that have the chunk. Where no replica has moved, the run is the same. The seeds and checks haven't changed.

@@ -94,6 +94,11 @@ async fn adopt_locked(server: &Server, request: &Adopt, guard: &ChunkGuard<'_>) 
     let store = server.disk(request.disk)?;
     guard.note_adopt(request.log_position.index);
     server.quiesce_chunk(request.handle).await;
+    // Only a seal cuts a replica. A request to copy a part of an unsealed lease may come late, when there is more here.
+    let is_unsealed = request.version == request.handle.lease.version && !request.digest.padded;
+    if is_unsealed && store.replica(request.handle).is_some_and(|it| it.length > request.digest.length) {
+        return Err(Refusal::Invalid(format!("the disk already has more of chunk {}", request.handle)));
+    }
     if store.replica(request.handle).is_none() {
         server.note_log_position(request.log_position);
         return Ok(false);

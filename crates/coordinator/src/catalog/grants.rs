@@ -100,6 +100,7 @@ impl Catalog {
             follows_every_end: true,
             follows_hand_over: false,
             succession: Succession { group: vec![id.version], successors: 1 },
+            copies: Vec::new(),
         };
         self.indices.insert_lease(&grant);
         self.leases.insert(id, Arc::new(grant));

@@ -20,7 +20,7 @@ use protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::quotas::Owner;
-use super::{Catalog, Change, DiskNumber, LeaseTerms, Provisional, Row, Succession};
+use super::{Catalog, Change, DiskNumber, LeaseCopy, LeaseTerms, Provisional, Row, Succession};
 use crate::lease::seal::SealDecision;
 
 /// A lease that isn't sealed.
@@ -43,6 +43,8 @@ pub struct Grant {
     /// It was granted at a hand-over.
     pub follows_hand_over: bool,
     pub succession: Succession,
+    /// The other disks that its chunks were copied to while it couldn't be sealed, longest first.
+    pub copies: Vec<LeaseCopy>,
 }
 
 impl Grant {
@@ -255,7 +257,7 @@ impl Catalog {
         next: Vec<LeaseTerms>,
     ) -> Result<(), Refusal> {
         let grant = self.lease(id).filter(|grant| !grant.stage.is_open()).ok_or(Refusal::NoLease)?;
-        let (from, limit, disks) = (grant.lease.unrecorded, grant.lease.limit, grant.disks);
+        let (from, limit, disks) = (grant.lease.unrecorded, grant.lease.limit, self.seal_disks(grant));
         let until = index_after(from, decision.chunks.len() as u32);
         if decision.end < grant.commit || until > grant.lease.limit {
             return Err(Refusal::Invalid(format!("lease {id} can't end at offset {}", decision.end)));

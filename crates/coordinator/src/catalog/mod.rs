@@ -50,7 +50,9 @@ pub use chunks::Provisional;
 pub use command::{Answer, Change, Command, LeaseTerms, Outcome, Proposal};
 pub use failover_stats::STORM_WINDOW;
 pub use grants::MAX_LEASES_PER_SERVER;
-pub use housekeeping::{AdoptReceipt, HolderChange, Holdings, Housekeeping, ReplicaState, Reseal};
+pub use housekeeping::{
+    AdoptReceipt, HolderChange, Holdings, Housekeeping, LEASE_COPIES_MAX, LeaseCopy, ReplicaState, Reseal,
+};
 pub use lease_index::LeaseCounts;
 pub use leases::{Grant, Stage};
 pub use namespace::{File, Node, NodeLocation, ROOT, Totals};

@@ -5,12 +5,12 @@
 use std::time::Duration;
 
 use protocol::messages::chunkserver_control::{Fence, FenceReply};
-use protocol::{Chunk, ChunkDigest, ChunkIndex, Incarnation};
+use protocol::{Chunk, ChunkDigest, ChunkIndex, Incarnation, ReplicaSlot};
 use runtime::Instant;
 
 use super::seal::{self, ReplicaReport, SealInput};
 use super::{Call, Context, LeaseAction};
-use crate::catalog::{DiskState, Grant, Stage};
+use crate::catalog::{DiskNumber, DiskState, Grant, Stage};
 
 const FENCE_BACKOFF_MAX: Duration = Duration::from_millis(250);
 const FENCE_BACKOFF: runtime::Backoff = runtime::Backoff::new(Duration::from_millis(5), FENCE_BACKOFF_MAX);
@@ -19,6 +19,8 @@ pub struct Failover {
     pub began: Instant,
     /// What the replicas have verified, once the lease is skipped.
     pub verified: Vec<Chunk>,
+    /// The disk that each fence was sent to.
+    disks: [DiskNumber; 3],
     fences: [FenceState; 3],
     /// The replicas worth a brief wait: not the suspect, not known to be down, and with their first fence still out.
     is_expected: [bool; 3],
@@ -59,14 +61,15 @@ enum Step {
 
 impl Failover {
     pub fn start(grant: &Grant, cx: Context, actions: &mut Vec<LeaseAction>) -> Self {
+        let disks = cx.catalog.seal_disks(grant);
         let is_expected = |slot: usize| {
-            grant.suspect() != Some(&grant.lease.replicas[slot])
-                && cx.servers.is_responsive(grant.disks[slot])
+            grant.suspect() != Some(&grant.lease.replicas[slot]) && cx.servers.is_responsive(disks[slot])
         };
         Self {
             began: cx.now,
             verified: Vec::new(),
-            fences: std::array::from_fn(|slot| fence(grant, slot, 0, cx, actions)),
+            disks,
+            fences: std::array::from_fn(|slot| fence(grant, disks, slot, 0, cx, actions)),
             is_expected: std::array::from_fn(is_expected),
             wait_deadline: None,
             expiry: expiry_of(grant, cx),
@@ -89,7 +92,7 @@ impl Failover {
                 if was_expected {
                     self.wait_deadline.get_or_insert(cx.now + cx.config.seal_delay_max);
                 }
-                FenceState::Replied { reply, run_by: cx.catalog.incarnation_of(grant.disks[slot]) }
+                FenceState::Replied { reply, run_by: cx.catalog.incarnation_of(self.disks[slot]) }
             }
             None => FenceState::BackingOff {
                 failures: failures.saturating_add(1),
@@ -104,7 +107,7 @@ impl Failover {
             if let FenceState::BackingOff { failures, until } = *state
                 && until <= cx.now
             {
-                *state = fence(grant, slot, failures, cx, actions);
+                *state = fence(grant, self.disks, slot, failures, cx, actions);
             }
         }
         if matches!(self.step, Step::Collecting { check_at } if check_at <= cx.now) {
@@ -162,7 +165,7 @@ impl Failover {
         }
         // With no live replica, the seal mustn't stop at a bad frame which another disk has whole.
         let replied = (0..3).filter(|slot| matches!(input.reports[*slot], ReplicaReport::Replied(_)));
-        let disks = replied.map(|slot| grant.disks[slot]).collect();
+        let disks = replied.map(|slot| self.disks[slot]).collect();
         self.step = Step::Merging(input.reports.clone());
         actions.push(LeaseAction::Call(Call::Merge { input, disks }));
     }
@@ -189,7 +192,7 @@ impl Failover {
     ) {
         self.keep_collecting(cx.now);
         if grant.stage == Stage::Skipped {
-            self.verified = verified_chunks(grant, input, cx);
+            self.verified = verified_chunks(grant, self.disks, input, cx);
         } else if cx.now >= self.expiry {
             runtime::cover("a lease that can't be sealed is skipped");
             self.step = Step::Skipping;
@@ -206,21 +209,28 @@ impl Failover {
         self.is_expected.contains(&true) && self.wait_deadline.is_none_or(|end| now < end)
     }
 
-    /// Asks a restarted replica again if it has restarted again, since its disk may now hold more, or less.
+    /// Asks a restarted replica again if it has restarted again, since its disk may now hold more, or less. And asks a
+    /// copy in place of a disk that has been destroyed, once no reply can come from that.
     fn withdraw_outdated_replies(&mut self, grant: &Grant, cx: Context, actions: &mut Vec<LeaseAction>) {
+        let wanted = cx.catalog.seal_disks(grant);
         for (slot, state) in self.fences.iter_mut().enumerate() {
-            if let FenceState::Replied { reply: FenceReply::Restarted { .. }, run_by } = *state
-                && cx.catalog.incarnation_of(grant.disks[slot]).is_some_and(|now| Some(now) != run_by)
+            if self.disks[slot] != wanted[slot] && !matches!(state, FenceState::Sent { .. }) {
+                runtime::cover("a copy of a lease stands in for a destroyed disk");
+                self.disks[slot] = wanted[slot];
+                *state = fence(grant, self.disks, slot, 0, cx, actions);
+            } else if let FenceState::Replied { reply: FenceReply::Restarted { .. }, run_by } = *state
+                && cx.catalog.incarnation_of(self.disks[slot]).is_some_and(|now| Some(now) != run_by)
             {
                 runtime::cover("a replica that restarts again is asked again");
-                *state = fence(grant, slot, 0, cx, actions);
+                *state = fence(grant, self.disks, slot, 0, cx, actions);
             }
         }
     }
 
     fn seal_input(&self, grant: &Grant, cx: Context) -> SealInput {
+        let wanted = cx.catalog.seal_disks(grant);
         let reports = std::array::from_fn(|slot| {
-            let is_destroyed = cx.catalog.disk(grant.disks[slot]).state == DiskState::Destroyed;
+            let is_destroyed = cx.catalog.disk(wanted[slot]).state == DiskState::Destroyed;
             match &self.fences[slot] {
                 FenceState::Replied { reply: reply @ FenceReply::Live { .. }, .. } => {
                     ReplicaReport::Replied(reply.clone())
@@ -234,7 +244,7 @@ impl Failover {
         SealInput {
             chunk_size,
             from: grant.lease.unrecorded,
-            commit: grant.commit,
+            commit: cx.catalog.least_seal_end(grant),
             reports,
             merged: Vec::new(),
         }
@@ -243,16 +253,17 @@ impl Failover {
 
 fn fence(
     grant: &Grant,
+    disks: [DiskNumber; 3],
     slot: usize,
     failures: u32,
     cx: Context,
     actions: &mut Vec<LeaseAction>,
 ) -> FenceState {
     assert!(!grant.stage.is_open(), "a lease is fenced only once its end is committed");
-    let replica = grant.lease.replicas[slot].clone();
+    // A copy is on a server that the lease doesn't name, so it answers as a restarted replica does.
+    let replica = ReplicaSlot { disk: cx.catalog.disk(disks[slot]).id, ..grant.lease.replicas[slot].clone() };
     // The disk may have moved to another address since.
-    let addr =
-        cx.catalog.holder(grant.disks[slot]).map_or_else(|| replica.addr.clone(), |holder| holder.addr);
+    let addr = cx.catalog.holder(disks[slot]).map_or_else(|| replica.addr.clone(), |holder| holder.addr);
     let log_position = cx.catalog.log_position();
     let request = Fence { log_position, lease: grant.lease.id, replica, from: grant.lease.unrecorded };
     actions.push(LeaseAction::Call(Call::Fence { slot, addr, request }));
@@ -269,7 +280,7 @@ fn expiry_of(grant: &Grant, cx: Context) -> Instant {
     renewed + cx.catalog.settings().lease_duration_max()
 }
 
-fn verified_chunks(grant: &Grant, input: &SealInput, cx: Context) -> Vec<Chunk> {
+fn verified_chunks(grant: &Grant, disks: [DiskNumber; 3], input: &SealInput, cx: Context) -> Vec<Chunk> {
     let lease = &grant.lease;
     let describe = |(index, chunk): (u32, seal::SealedChunk)| Chunk {
         handle: lease.id.handle(ChunkIndex(index)),
@@ -277,7 +288,7 @@ fn verified_chunks(grant: &Grant, input: &SealInput, cx: Context) -> Vec<Chunk> 
         digest: chunk.digest,
         holders: (0..3)
             .filter(|slot| chunk.held[*slot])
-            .filter_map(|slot| cx.catalog.holder(grant.disks[slot]))
+            .filter_map(|slot| cx.catalog.holder(disks[slot]))
             .collect(),
         provisional: true,
     };

@@ -146,7 +146,7 @@ pub async fn copy(
 }
 
 /// Repeats the request for as long as the target is at work on it, and the chunk is still wanted.
-async fn await_copy(
+pub async fn await_copy(
     leader: &Leader,
     addr: &Addr,
     target: DiskNumber,
@@ -161,7 +161,11 @@ async fn await_copy(
             Err(CallError::Refused(Refusal::NoReplica)) => return Err(CopyError::NoSource),
             Err(error) => return Err(CopyError::Failed { target: addr.clone(), error }),
         }
-        if leader.read(|catalog| catalog.row_of(handle).is_none_or(|row| row.version != version)) {
+        let is_wanted = |catalog: &Catalog| match catalog.row_of(handle) {
+            Some(row) => row.version == version,
+            None => catalog.lease(handle.lease).is_some_and(|grant| handle.index >= grant.lease.unrecorded),
+        };
+        if !leader.read(is_wanted) {
             leader.repair.audits.lock().request_audit(target);
             return Err(CopyError::Gone);
         }

@@ -3,6 +3,7 @@
 //! | Task | Does |
 //! |---|---|
 //! | [`finalize_seals`] | Brings a chunk that was just sealed to three holders, by [`adoptions`], and by copies in [`source_turns`] |
+//! | [`lease_copies`] | Copies what is left of a lease whose seal is waiting for absent servers |
 //! | [`scan`], [`copy_scheduler`] | Find the chunks that need a copy, and copy them by [`priority`] within the [`budget`] |
 //! | [`audit`], [`reconcile`] | Compare each disk with the chunk table, and add or remove holders where they differ |
 //! | [`gc`] | Discards orphan and excess replicas |
@@ -25,6 +26,7 @@ pub mod disk_status;
 mod expiry;
 mod finalize_seals;
 mod gc;
+mod lease_copies;
 pub(crate) mod operator;
 mod plan;
 mod priority;
@@ -159,6 +161,7 @@ impl Repair {
 /// Starts repair's tasks, which end with the leader epoch.
 pub(crate) fn start(leader: &Arc<Leader>) {
     leader.spawn(finalize_seals::finalize_loop(leader.clone()));
+    leader.spawn(lease_copies::copy_loop(leader.clone()));
     leader.spawn(scan::scan_loop(leader.clone()));
     leader.spawn(copy_scheduler::scheduler_loop(leader.clone()));
     leader.spawn(audit::audit_loop(leader.clone()));

@@ -107,6 +107,10 @@ async fn resolve_replica(leader: &Arc<Leader>, disk: DiskNumber, item: &Item) ->
     let (replica, is_provisional) =
         leader.read(|it| (it.classify_replica(disk, handle), it.is_provisional(handle)));
     match replica {
+        // No seal has this disk audited, since the lease doesn't name it.
+        ReplicaState::Undecided if leader.read(|it| is_lease_copy(it, disk, handle)) => {
+            Resolution::RetryLater
+        }
         // An audit follows the end of each provisional seal, and of each lease that a disk was audited in.
         _ if is_provisional => Resolution::Done,
         ReplicaState::Undecided => Resolution::Done,
@@ -118,6 +122,12 @@ async fn resolve_replica(leader: &Arc<Leader>, disk: DiskNumber, item: &Item) ->
         ReplicaState::Counted(row) => verify_holder(leader, disk, handle, &row).await,
         ReplicaState::Excess(row) => try_reuse_excess(leader, disk, item, &row).await,
     }
+}
+
+fn is_lease_copy(catalog: &Catalog, disk: DiskNumber, handle: Handle) -> bool {
+    let unsealed = catalog.lease(handle.lease).map(|grant| grant.disks);
+    let disks = unsealed.or_else(|| Some(catalog.provisional(handle.lease)?.disks));
+    disks.is_some_and(|disks| !disks.contains(&disk))
 }
 
 /// Asks a holder whose listed replica doesn't match the table. The listing may be older than the row, so only the

@@ -220,7 +220,7 @@ fn is_destroyed(catalog: &Catalog, disk: DiskNumber) -> bool {
 }
 
 fn is_lost(catalog: &Catalog, grant: &Grant) -> bool {
-    grant.disks.iter().all(|disk| is_destroyed(catalog, *disk))
+    catalog.seal_disks(grant).iter().all(|disk| is_destroyed(catalog, *disk))
 }
 
 fn describe_unreadable(frame: &UnreadableFrame) -> String {
@@ -250,10 +250,14 @@ fn describe_unreadable(frame: &UnreadableFrame) -> String {
 fn describe_unsealed(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant) -> String {
     let (file, limit) = (grant.lease.id.file, grant.lease.limit);
     let (path, end) = (catalog.path_of(file), catalog.chunk_size().start_of(limit));
-    let [a, b, c] = grant.lease.replicas.each_ref().map(|replica| &replica.addr);
+    let asked = catalog.seal_disks(grant);
+    let [a, b, c] = std::array::from_fn(|slot| match catalog.holder(asked[slot]) {
+        Some(copy) if asked[slot] != grant.disks[slot] => copy.addr,
+        _ => grant.lease.replicas[slot].addr.clone(),
+    });
     let trouble = if is_lost(catalog, grant) {
         format!("is lost, with the disks of {a}, {b} and {c}")
-    } else if grant.disks.iter().all(|disk| registry.is_up(*disk)) {
+    } else if asked.iter().all(|disk| registry.is_up(*disk)) {
         format!(
             "can't be sealed until {a}, {b} and {c}, which are up, have read back all that was acknowledged"
         )
@@ -265,7 +269,9 @@ fn describe_unsealed(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant
     // A trim drops everything before its offset too.
     let earlier_rows = catalog.table().rows(file, ChunkIndex(0)).take_while(|row| row.index < limit);
     let up_to_this = catalog.leases_of(file).take_while(|other| other.lease.id <= grant.lease.id);
-    let mut disks = up_to_this.flat_map(|it| it.disks).chain(earlier_rows.flat_map(|row| row.holders.iter()));
+    let mut disks = up_to_this
+        .flat_map(|it| catalog.seal_disks(it))
+        .chain(earlier_rows.flat_map(|row| row.holders.iter()));
     let advice = if disks.all(|disk| is_destroyed(catalog, disk)) {
         format!(
             "nothing before that is left, and `tallyfs trim {path} --before {end}{seek}` clears this alarm"

@@ -84,7 +84,7 @@ pub(crate) struct Leader {
     query_queue: Arc<FairQueue>,
     file_watchers: FileWatchers,
     balancer: balancer::BalancerHandle,
-    leases: LeaseDriver,
+    pub leases: LeaseDriver,
     traffic_history: Mutex<TrafficHistory>,
     /// When this leader was elected, by the wall clock.
     elected: SystemTime,

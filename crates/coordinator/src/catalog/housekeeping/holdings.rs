@@ -20,7 +20,9 @@ impl Catalog {
     pub fn holdings(&self) -> Holdings<'_> {
         let mut holdings = Holdings { catalog: self, ended: BTreeMap::new(), stale: BTreeMap::new() };
         for grant in self.unsealed_leases() {
-            grant.disks.iter().for_each(|disk| holdings.ended.entry(*disk).or_default().push(grant));
+            for disk in grant.disks.into_iter().chain(grant.copies.iter().map(|copy| copy.disk)) {
+                holdings.ended.entry(disk).or_default().push(grant);
+            }
         }
         for (lease, seal) in self.provisional_seals() {
             for row in self.table.rows(lease.file, seal.first).take_while(|row| row.lease == lease.version) {

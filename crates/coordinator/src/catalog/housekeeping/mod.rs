@@ -4,6 +4,7 @@ mod decommission;
 mod drop_preview;
 mod holders;
 mod holdings;
+mod lease_copies;
 mod provisional_seals;
 mod resend_horizon;
 mod retention;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use holders::{AdoptReceipt, HolderChange, ReplicaState};
 pub use holdings::Holdings;
+pub use lease_copies::{LEASE_COPIES_MAX, LeaseCopy};
 pub use provisional_seals::Reseal;
 pub(super) use trash::PURGING;
 
@@ -80,6 +82,11 @@ pub enum Housekeeping {
         addr: Addr,
         until: SystemTime,
     },
+    /// Records that a disk has a copy of a skipped lease's chunks.
+    AddLeaseCopy {
+        lease: LeaseId,
+        copy: LeaseCopy,
+    },
 }
 
 impl Catalog {
@@ -91,6 +98,7 @@ impl Catalog {
             }
             Housekeeping::FinalizeSeal { lease, rows } => self.finalize_seal(lease, &rows)?,
             Housekeeping::Reseal(reseal) => self.reseal(&reseal)?,
+            Housekeeping::AddLeaseCopy { lease, copy } => self.add_lease_copy(lease, copy)?,
 
             Housekeeping::Trim { file, keep, chunks_max } => return self.trim(file, keep, chunks_max),
             Housekeeping::Expire { files, chunks_max } => return Ok(self.expire(&files, chunks_max)),

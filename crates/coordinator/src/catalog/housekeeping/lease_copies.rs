@@ -1,0 +1,51 @@
+//! Copies of a skipped lease's chunks, which stand in for its disks if those are destroyed before its seal (S12).
+
+use protocol::{LeaseId, Offset, Refusal};
+use serde::{Deserialize, Serialize};
+
+use super::stale_command;
+use crate::catalog::{Catalog, DiskNumber, DiskState, Grant, Stage};
+
+/// The most copies that a lease keeps. Those on destroyed disks don't count.
+pub const LEASE_COPIES_MAX: usize = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseCopy {
+    pub disk: DiskNumber,
+    /// The disk has the lease's unrecorded chunks up to here.
+    pub end: Offset,
+}
+
+impl Catalog {
+    /// The disks that a lease's seal asks, by slot. A copy is a prefix of the same bytes as any replica (S2), so it can
+    /// answer in place of a destroyed disk. It never answers for a silent one, which may have more.
+    pub fn seal_disks(&self, grant: &Grant) -> [DiskNumber; 3] {
+        let mut copies = grant.copies.iter().map(|copy| copy.disk).filter(|disk| !self.is_destroyed(*disk));
+        grant.disks.map(|disk| if self.is_destroyed(disk) { copies.next().unwrap_or(disk) } else { disk })
+    }
+
+    /// The offset that a lease's seal must reach. A seal from copies alone must find all that was copied.
+    pub fn least_seal_end(&self, grant: &Grant) -> Offset {
+        let has_only_copies = grant.disks.iter().all(|disk| self.is_destroyed(*disk));
+        grant.copies.iter().filter(|_| has_only_copies).map(|copy| copy.end).fold(grant.commit, Offset::max)
+    }
+
+    pub(super) fn add_lease_copy(&mut self, id: LeaseId, copy: LeaseCopy) -> Result<(), Refusal> {
+        let grant = self.lease(id).filter(|grant| grant.stage == Stage::Skipped).ok_or(Refusal::NoLease)?;
+        let is_outdone = grant.copies.iter().any(|it| it.disk == copy.disk && it.end > copy.end);
+        let mut copies = grant.copies.clone();
+        copies.retain(|it| it.disk != copy.disk && !self.is_destroyed(it.disk));
+        let is_spare = self.disks.contains_key(&copy.disk) && !grant.disks.contains(&copy.disk);
+        if is_outdone || !is_spare || copies.len() >= LEASE_COPIES_MAX {
+            return Err(stale_command("the lease has no use for that copy"));
+        }
+        copies.push(copy);
+        copies.sort_by_key(|it| std::cmp::Reverse(it.end));
+        self.grant_mut(id).copies = copies;
+        Ok(())
+    }
+
+    fn is_destroyed(&self, disk: DiskNumber) -> bool {
+        self.disk(disk).state == DiskState::Destroyed
+    }
+}

@@ -1,0 +1,97 @@
+//! Copying what is left of a lease whose seal waits for absent servers, so that one more failure can't lose it (S12).
+//!
+//! A copy decides nothing about where the lease ends. It only answers in place of a disk that is destroyed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use protocol::messages::chunkserver_control::{Adopt, ExamineRest, MakeCopy, Rest};
+use protocol::{Chunk, ChunkDigest, Holder, LeaseId};
+
+use super::budget::Transfer;
+use super::disk_status::Liveness;
+use super::{chunkserver_calls, propose};
+use crate::catalog::{DiskNumber, Housekeeping, LEASE_COPIES_MAX, LeaseCopy, Stage};
+use crate::service::Leader;
+
+const CONCURRENT_LEASES: usize = 16;
+
+pub async fn copy_loop(leader: Arc<Leader>) {
+    loop {
+        runtime::sleep(leader.config.repair.retry_interval / 2).await;
+        let skipped: Vec<_> = leader.read(|catalog| {
+            let skipped = catalog.unsealed_leases().filter(|grant| grant.stage == Stage::Skipped);
+            skipped.map(|grant| grant.lease.id).collect()
+        });
+        let copying = stream::iter(skipped).for_each_concurrent(CONCURRENT_LEASES, |lease| {
+            let leader = leader.clone();
+            async move { _ = copy_lease(&leader, lease).await }
+        });
+        copying.await;
+    }
+}
+
+/// Whether disks in these states need another copy, and if so whether it is urgent. As for a recorded chunk, a last copy
+/// gets no grace period. A lease whose disks are all up or destroyed isn't waiting for any of them.
+fn needs_copy(replicas: [Liveness; 3], copies: &[Liveness]) -> Option<bool> {
+    let count = |wanted| replicas.iter().chain(copies).filter(|it| **it == wanted).count();
+    let is_waiting = replicas.iter().any(|it| matches!(it, Liveness::InGrace | Liveness::Lost));
+    let is_last = count(Liveness::Up) < 2;
+    let is_short = count(Liveness::Up) + count(Liveness::InGrace) < 3;
+    (is_waiting && count(Liveness::Unknown) == 0 && (is_last || is_short)).then_some(is_last)
+}
+
+/// Makes one more copy of what a lease's replicas have verified, if it needs one.
+async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
+    let chunks = leader.leases.manager().verified_chunks(lease).to_vec();
+    let (catalog, status_table) = leader.repair.cached_disk_status(leader);
+    let (grant, last) = (catalog.lease(lease)?.clone(), chunks.last()?);
+    let end = catalog.chunk_size().end_of(last.handle.index, &last.digest);
+    let liveness = |disk: DiskNumber| status_table.status(disk).liveness;
+    let mut sources = last.holders.iter().filter_map(|holder| catalog.disk_number(holder.disk));
+    let source = sources.find(|disk| liveness(*disk).is_up())?;
+    let source_holder = catalog.holder(source)?;
+    let (current, outdated): (Vec<LeaseCopy>, Vec<_>) = grant.copies.iter().partition(|copy| copy.end >= end);
+    let current: Vec<_> = current.iter().map(|copy| liveness(copy.disk)).collect();
+    let is_urgent = needs_copy(grant.disks.map(liveness), &current)?;
+
+    let accepts_copies = |disk| status_table.status(disk).accepts_copies;
+    let mut taken: Vec<_> = grant.copies.iter().map(|copy| copy.disk).collect();
+    taken.retain(|disk| liveness(*disk) != Liveness::Destroyed);
+    let has_room = taken.len() < LEASE_COPIES_MAX;
+    taken.extend(grant.disks);
+    let place = || leader.registry.read().place_copy(&catalog, &taken, accepts_copies).filter(|_| has_room);
+    let target = outdated.iter().map(|copy| copy.disk).find(|disk| accepts_copies(*disk)).or_else(place)?;
+    let (holder, log_position) = (catalog.holder(target)?, catalog.log_position());
+    drop(catalog);
+
+    let (from, to) = (status_table.status(source).location, status_table.status(target).location);
+    let transfer = Transfer { from, to: Some(to), urgent: is_urgent };
+    let bytes = chunks.iter().map(|chunk| u64::from(chunk.digest.length)).sum();
+    let may_copy = is_all_there_is(leader, &source_holder, last).await
+        && leader.repair.wait_for_budget(leader, &transfer, bytes).await;
+    may_copy.then_some(())?;
+    for Chunk { handle, version, digest, holders, .. } in chunks {
+        let adopt = Adopt { log_position, disk: holder.disk, handle, version, digest };
+        let request = MakeCopy { adopt, sources: holders, spread_over: Duration::ZERO, is_urgent };
+        let copied = chunkserver_calls::await_copy(leader, &holder.addr, target, &request).await;
+        leader.repair.audits.lock().request_audit(target);
+        copied.ok()?;
+    }
+    runtime::cover("an unsealed lease is copied");
+    let copy = LeaseCopy { disk: target, end };
+    propose(leader, Housekeeping::AddLeaseCopy { lease, copy }).await.ok().map(drop)
+}
+
+/// Whether a holder of the last verified chunk says that nothing follows it. A copy of a replica that stops at a rotten
+/// frame would later say that the lease ends there (S10).
+async fn is_all_there_is(leader: &Leader, holder: &Holder, last: &Chunk) -> bool {
+    let (handle, after) = match last.digest.padded {
+        true => (last.handle.lease.handle(last.handle.index + 1), ChunkDigest::default()),
+        false => (last.handle, last.digest),
+    };
+    let request = ExamineRest { disk: holder.disk, handle, after, at_most: u32::MAX };
+    let reply = leader.repair.connections.call(&holder.addr, &request, leader.config.repair.request_timeout);
+    reply.await.is_ok_and(|rest| rest == Rest::Verified(after))
+}

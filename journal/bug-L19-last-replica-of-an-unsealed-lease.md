@@ -1,0 +1,29 @@
+# L19: The only surviving replica of an unsealed lease was never copied
+
+## How it showed
+
+A lease's three servers stopped together, and one came back. With a grace period of 3 s, its records were still on one disk 50 s later. Losing that disk would have lost them.
+
+## Cause
+
+Repair copied only chunks that are in the table, and a lease's last chunks get there with its seal. The seal rightly waits for the silent servers, since the one that is back may be an old image.
+
+## Fix
+
+The leader copies what a skipped lease's replicas have verified to other servers: at once if it is on one disk, and to three disks after the grace period. The catalog lists the copies with the lease.
+A copy answers the seal in place of a disk that is destroyed, and never in place of a silent one, so it decides nothing that its source wouldn't have. Audits remove the copies that the seal doesn't use.
+
+## Test
+
+    cargo test -p tallyfs-sim --test hidden_losses unsealed_lease
+    testing/promises/check/run.py target/debug/tallyfs --duration 0 --probes silence,old_survivor
+
+## Cost
+
+An outage of two of a lease's servers for longer than the lease lasts now costs a copy of its unrecorded chunks, within repair's budgets. If a copy stands in for a destroyed disk, the seal also waits for that copy's server.
+A lease in the catalog has one more field, and there is one more kind of log entry. Speed wasn't measured.
+
+## What is left
+
+- Readers still get an error at the lease's end until its absent servers return or are forgotten, since nothing else can show where it ends. They read from a copy only once it stands in for a disk.
+- A survivor that stops at a rotten or unreadable frame isn't copied, since its copy would say that the lease ends there.
