@@ -843,3 +843,10 @@ The simulator let only one of five coordinators lose its disk in runs with demot
 
 The two `a_finished_chunk_survives_rot_in_all_three_replicas_…` tests rotted the chunk on the servers of its lease. Once a new task at the leader had changed the seeds' draws, seed 2 granted that lease
 in two racks, repair moved a replica to the third, and the story panicked before its fault. It now stops and rots the three servers that have the chunk. Where no replica has moved, the run is the same. The seeds and checks haven't changed.
+
+## A story that needed a seal to drop a record, and left that to a race
+
+`replicas_beyond_a_seal_at_a_chunks_edge_…` needs a seal that drops a record which only the primary stored. It failed with "the seal kept the chunk" at two commits, and passed at the next.
+The protocol allows that outcome, since a seal waits for neither the suspect nor a disk that is known to have failed. That this race was the cause is inferred from the code, since the failing run wasn't traced.
+The primary's sync now takes 50 ms, so the empty replicas answer first. The seeds and checks are the same, and the story also passed 100 seeds.
+Without the change, seed 54 of those still had the dropped replica after the story's 2 s, which wasn't traced either.

@@ -155,6 +155,12 @@ fn replicas_beyond_a_seal_at_a_chunks_edge_do_not_wait_for_a_periodic_audit() {
         for secondary in lease.secondaries() {
             cluster.world.machine(secondary.addr.trim_end_matches(":1")).disk().fail_writes(1);
         }
+        // Nor does it wait for one whose disk is known to have failed, so the primary has to be the last to answer.
+        let latency = sim_runtime::DiskLatency {
+            sync: SECOND / 20..=SECOND / 20,
+            ..sim_runtime::DiskLatency::default()
+        };
+        cluster.world.machine(lease.primary().addr.trim_end_matches(":1")).disk().set_latency(latency);
         append(&appender, 1).await;
 
         let orphan = format!("/data/chunks/{}.", lease.id.handle(lease.first));
