@@ -28,3 +28,4 @@ The reserve is 256 KiB larger while the log holds data.
 ## What is left
 
 A program that is still writing when the reserve is given up can take that room before the drain does. The log then stays as it is until something else on the file system is removed.
+`deleting_half_of_the_replicas_frees_their_space_though_another_program_is_still_writing` shows it, and is expected to fail.

@@ -850,3 +850,7 @@ in two racks, repair moved a replica to the third, and the story panicked before
 The protocol allows that outcome, since a seal waits for neither the suspect nor a disk that is known to have failed. That this race was the cause is inferred from the code, since the failing run wasn't traced.
 The primary's sync now takes 50 ms, so the empty replicas answer first. The seeds and checks are the same, and the story also passed 100 seeds.
 Without the change, seed 54 of those still had the dropped replica after the story's 2 s, which wasn't traced either.
+## A lost sync now fails its disk
+
+`one_commit_group_that_does_not_return_makes_a_disk_silent…` demanded that every other call succeed until the disk was silent. Since [H9](bug-H09-one-call-that-never-returns.md) the disk is hung at that same moment, so
+the call that is then under way fails. The test excuses only that call, keeps its bounds of 7 and 9 s, and also demands that the disk has failed. This has yet to have an independent reading.
