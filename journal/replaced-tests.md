@@ -854,3 +854,8 @@ Without the change, seed 54 of those still had the dropped replica after the sto
 
 `one_commit_group_that_does_not_return_makes_a_disk_silent…` demanded that every other call succeed until the disk was silent. Since [H9](bug-H09-one-call-that-never-returns.md) the disk is hung at that same moment, so
 the call that is then under way fails. The test excuses only that call, keeps its bounds of 7 and 9 s, and also demands that the disk has failed. This has yet to have an independent reading.
+
+## Stories that relied on the moment of a heartbeat
+
+The stories in `sim/tests/unreadable_frames.rs` need their last four appends to be unreported. They left that to chance, though they may wait most of a second for a drain, and five of them failed once a heartbeat fell in that wait. The coordinator was then right to refuse
+to give up on an acknowledged frame. The servers are now kept from the coordinators from those appends until the story begins. No check, sleep or seed changed. This has yet to have an independent reading.
