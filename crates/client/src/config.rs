@@ -48,7 +48,7 @@ pub struct Config {
     pub read_bytes: u32,
     /// How many read requests a reader keeps in flight.
     pub reads_ahead: usize,
-    /// How long one read may take.
+    /// How long a server may be silent during a read. One that answers pings gets up to 30 times as long.
     pub read_timeout: Duration,
     /// The least delay before a slow read is also sent to another replica. The delay is longer when all reads are
     /// slow.

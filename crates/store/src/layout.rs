@@ -8,6 +8,7 @@ use protocol::{Handle, Version};
 pub(crate) const LOCK: &str = "lock";
 pub(crate) const IDENTITY: &str = "identity";
 pub(crate) const RESERVE: &str = "reserve";
+pub(crate) const SCRUBBED: &str = "scrubbed";
 pub const CHUNKS: &str = "chunks";
 pub const LOG: &str = "log";
 pub const QUARANTINE: &str = "quarantine";

@@ -30,6 +30,7 @@ mod quarantine;
 mod read;
 mod receive;
 mod scan;
+mod scrub_place;
 mod seal;
 mod span;
 mod state;

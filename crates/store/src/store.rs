@@ -293,6 +293,23 @@ impl Store {
         self.unless_hung(scan::verify(self.disk.clone(), handle, Class::Repair)).await
     }
 
+    /// The last replica that a routine scrub verified, if any process has saved that.
+    pub async fn scrub_place(&self) -> Option<Handle> {
+        self.unless_hung::<_, StoreError>(async { Ok(crate::scrub_place::load(&self.disk).await) })
+            .await
+            .ok()?
+    }
+
+    pub async fn save_scrub_place(&self, handle: Handle) {
+        let saving = crate::scrub_place::save(self.disk.clone(), handle);
+        let _ = self
+            .run(async move {
+                saving.await;
+                Ok(())
+            })
+            .await;
+    }
+
     /// Like [`verify`](Self::verify), but it takes very little of a disk that has appends to write.
     pub async fn scrub(&self, handle: Handle) -> Result<ChunkDigest, StoreError> {
         self.unless_hung(scan::verify(self.disk.clone(), handle, Class::Scrub)).await

@@ -20,7 +20,7 @@ use protocol::inventory::{Bucket, Item, Listing};
 use protocol::messages::chunkserver_control::{
     Adopt, Audit, Discard, DiscardMode, Examine, ExamineRest, FillHole, Rest, SetAside,
 };
-use protocol::{ChunkDigest, DiskId, Handle, Refusal};
+use protocol::{ChunkDigest, DiskId, Refusal};
 use rpc::{Call, Identity, Pool, Router};
 use store::StoreError;
 use tokio::sync::Semaphore;
@@ -42,8 +42,8 @@ pub(crate) struct RepairState {
     copy_permits: Semaphore,
     /// A chunk that is down to one copy doesn't wait for the others.
     urgent_copy_permits: Semaphore,
-    /// The last replica scrubbed on each disk, locked for as long as a scrub of it is under way.
-    scrubbed_to: Mutex<BTreeMap<DiskId, Arc<tokio::sync::Mutex<Option<Handle>>>>>,
+    /// The scrubber's place on each disk, locked for as long as a scrub of it is under way.
+    scrubbed_to: Mutex<BTreeMap<DiskId, Arc<tokio::sync::Mutex<scrub::Place>>>>,
     checks: CheckQueue,
 }
 

@@ -8,9 +8,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use protocol::frame::{self, BadFrame, Header};
-use protocol::messages::data::{Read, ReportDamage};
+use protocol::messages::data::{Ping, Read, ReportDamage};
 use protocol::{Addr, Handle, Holder, Incarnation, Offset, Version};
-use rpc::CallError;
+use rpc::{CallError, Connection};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
@@ -21,6 +21,8 @@ use crate::{Client, Error};
 const FIRST_READ_BYTES: u32 = 16 << 10;
 /// A read is hedged once it has taken this many times the average latency.
 const HEDGE_FACTOR: u32 = 4;
+/// A read is given up on after this many pings, though all were answered. That is five minutes by default.
+const PINGS_PER_READ_MAX: u32 = 60;
 
 /// The replicas of one chunk, and the version to ask them for.
 #[derive(Debug, PartialEq, Eq)]
@@ -146,8 +148,7 @@ impl Client {
         let request = Read { disk: holder.disk, handle, version, position, length };
         let (connection, began) = (self.shared.reads.get(&holder.addr), runtime::now());
         let _in_flight = self.shared.replica_selector.begin_read(&holder.addr);
-        let ((), mut bytes) = connection
-            .transfer(&request, &[], self.config().read_timeout)
+        let mut bytes = read_while_alive(&connection, &request, self.config().read_timeout)
             .await
             .map_err(FetchFailure::Call)?;
         let mut state = self.shared.replica_selector.0.lock();
@@ -247,6 +248,31 @@ impl Client {
         let (connection, timeout) = (self.shared.control.get(&holder.addr), self.config().read_timeout);
         let reply = connection.send(&ReportDamage { disk: holder.disk, handle }, &[]);
         runtime::spawn(runtime::timeout(timeout, reply).map(drop));
+    }
+}
+
+/// Waits for a read for as long as its server answers pings, within a limit. The server goes on with a read that has been
+/// given up on, so asking a slow disk again would only make it slower.
+async fn read_while_alive(
+    connection: &Connection,
+    request: &Read,
+    timeout: Duration,
+) -> Result<Bytes, CallError> {
+    let server_falls_silent = async {
+        for _ in 0..PINGS_PER_READ_MAX {
+            runtime::sleep(timeout / 2).await;
+            if let Err(error @ (CallError::Lost { .. } | CallError::Unreachable { .. })) =
+                connection.call(&Ping, timeout / 2).await
+            {
+                return error;
+            }
+        }
+        CallError::Lost { addr: connection.addr().clone(), reason: "timed out".to_owned() }
+    };
+    tokio::select! {
+        biased;
+        reply = connection.send(request, &[]) => Ok(reply?.1),
+        error = server_falls_silent => Err(error),
     }
 }
 

@@ -65,7 +65,7 @@ pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, items: &[I
     let incarnation = || leader.read(|catalog| catalog.incarnation_of(disk));
     let (audited, mut is_clean) = (incarnation(), true);
     for batch in items.chunks(leader.config.repair.chunks_per_entry.max(GROUP_REPLICAS_MAX) as usize) {
-        let mut unwanted = Vec::new();
+        let (mut unwanted, mut discarded_at) = (Vec::new(), runtime::now());
         for group in batch.chunks(group_size(batch)) {
             // Every open lease's replica is among the orphans, and none of those gives this anything to wait for.
             runtime::yield_now().await;
@@ -80,14 +80,26 @@ pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, items: &[I
                     Resolution::Discard => unwanted.push(item.handle),
                 }
             }
+            // A slow server may go missing before the batch ends, and its next audit would begin again.
+            if discarded_at.elapsed() >= leader.config.repair.retry_interval {
+                is_clean &= discard(leader, disk, &std::mem::take(&mut unwanted)).await;
+                discarded_at = runtime::now();
+            }
         }
-        let per_step = gc::DISCARD_BATCH_BYTES / leader.read(Catalog::chunk_size).bytes();
-        for step in unwanted.chunks(per_step.max(1) as usize) {
-            gc::throttle_discards(leader, disk, step).await;
-            is_clean &= gc::discard_replicas(leader, disk, step).await;
-        }
+        is_clean &= discard(leader, disk, &unwanted).await;
     }
     is_clean
+}
+
+/// Returns whether all were discarded.
+async fn discard(leader: &Arc<Leader>, disk: DiskNumber, unwanted: &[Handle]) -> bool {
+    let per_step = gc::DISCARD_BATCH_BYTES / leader.read(Catalog::chunk_size).bytes();
+    let mut is_all = true;
+    for step in unwanted.chunks(per_step.max(1) as usize) {
+        gc::throttle_discards(leader, disk, step).await;
+        is_all &= gc::discard_replicas(leader, disk, step).await;
+    }
+    is_all
 }
 
 fn group_size(items: &[Item]) -> usize {

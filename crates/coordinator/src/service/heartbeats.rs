@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use protocol::Refusal;
-use protocol::messages::heartbeat::{Heartbeat, HeartbeatReply};
+use protocol::messages::heartbeat::{DiskHealth, Heartbeat, HeartbeatReply};
 
 use super::{Leader, leases};
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, DiskState};
 
 /// Routine heartbeats share this many quorum rounds in each interval, however many servers there are.
 const QUORUM_ROUNDS_PER_INTERVAL: u32 = 50;
@@ -47,7 +47,9 @@ impl Leader {
         let members = self.consensus.members();
         leases::step(&self, |manager, cx| {
             let catalog = cx.catalog;
-            let server = catalog.server_of_incarnation(heartbeat.incarnation).filter(|_| is_known);
+            // Only a registration takes a forgotten disk back.
+            let is_registered = is_known && !has_working_forgotten_disk(catalog, &heartbeat);
+            let server = catalog.server_of_incarnation(heartbeat.incarnation).filter(|_| is_registered);
             let (since, changes) =
                 manager.handle_heartbeat(server.ok_or(Refusal::NotRegistered)?, &heartbeat, cx);
             Ok(HeartbeatReply {
@@ -78,4 +80,10 @@ impl Leader {
             runtime::sleep(interval).await;
         }
     }
+}
+
+fn has_working_forgotten_disk(catalog: &Catalog, heartbeat: &Heartbeat) -> bool {
+    let working = heartbeat.disks.iter().filter(|report| report.health != DiskHealth::Failed);
+    let mut disks = working.filter_map(|report| catalog.disk_number(report.disk));
+    disks.any(|disk| catalog.disk(disk).state == DiskState::Destroyed)
 }

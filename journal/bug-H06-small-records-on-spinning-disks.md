@@ -1,0 +1,27 @@
+# H6: Small records in the log of a spinning disk could be neither read nor repaired
+
+## How it showed
+
+A file of 1 KiB records that shares a disk with a busier file lies in the log as a thousand extents for each MiB, and each costs a seek. On the lab's modelled disks, `cat` failed with no bytes, and
+13.5 MiB were still under-replicated after two minutes. In the simulator, a last copy on a disk that read 250 kB/s wasn't copied in 30 minutes.
+
+## Cause
+
+A copy gave a read of 1 MiB a fixed 3 s, and a reader gave it 10 s. Each then asked again, while the disk went on with the read that had been given up on.
+
+## Fix
+
+Copies keep their progress ([H2](bug-H02-repair-loop-on-spinning-disks.md)). A reader waits for a read for as long as the server answers pings on the same connection, up to 30 times its timeout.
+A server that is silent is left as soon as before, and other replicas are still asked meanwhile.
+
+## Test
+
+    cargo test --workspace --test slow_sources
+
+## Cost
+
+A read that is slow sends a ping every 5 s. A reader whose replicas all answer pings but no reads fails after five minutes, where it failed after 10 s.
+
+## What is left
+
+The seeks are still there, so such chunks are read and repaired slowly until the log is drained. Removing them means writing a replica's short extents to its file from the cache, which was not attempted.
