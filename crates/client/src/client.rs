@@ -201,8 +201,14 @@ impl Client {
     pub async fn remove(&self, path: &str, recursive: bool) -> Result<(), Error> {
         let path = path.parse()?;
         let Revision { position, node } = self.revision(Some(&path)).await?;
-        self.change(&Remove { nonce: Nonce(runtime::random()), seen: position.index, path, node, recursive })
-            .await
+        self.send_removal(Remove {
+            nonce: Nonce(runtime::random()),
+            seen: position.index,
+            path,
+            node,
+            recursive,
+        })
+        .await
     }
 
     /// Like [`remove`](Self::remove), for a caller that has examined what is at `path`, and gives its id. If anything
@@ -215,9 +221,12 @@ impl Client {
     ) -> Result<(), Error> {
         let path = path.parse()?;
         let seen = self.revision(Some(&path)).await?.position.index;
+        self.send_removal(Remove { nonce: Nonce(runtime::random()), seen, path, node, recursive }).await
+    }
+
+    async fn send_removal(&self, request: Remove) -> Result<(), Error> {
         // No attempt can remove anything without a node, so a refusal of any is the truth about all.
-        let purpose = if node.is_some() { Purpose::Change } else { Purpose::Query };
-        let request = Remove { nonce: Nonce(runtime::random()), seen, path, node, recursive };
+        let purpose = if request.node.is_some() { Purpose::Change } else { Purpose::Query };
         self.send_change_as(purpose, &request).await
     }
 
