@@ -35,4 +35,7 @@ lease can hold up that client's other calls for a second at a time. After timeou
 
 ## What is left
 
+The runs with real processes are still to be made on a quiet machine. Two were made on one with a load of 60 to 160 on 32 cores, which didn't carry the load even before the outage. They
+left 11,389 and 34,325 records unacknowledged, and prove nothing either way. The slower recovery from a burst of opens since `c92d183` has not been traced.
+
 The window is the client's own courtesy. A hostile client is held only by the leader's fair queue and its limits on memory.
