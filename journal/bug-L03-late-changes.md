@@ -39,5 +39,23 @@ The requests' layouts changed, and a snapshot has a new kind of part, with one e
 
 ## What is left
 
-The requests that change the coordinators' membership have no nonce, since the catalog doesn't hold the membership. A late `member add` or `member remove` can undo a later one, though a removal is still refused if it would leave no quorum.
-`a_late_copy_of_a_removal_spares_a_coordinator…` shows it, and is marked as expected to fail. Comparing with the membership's own log index isn't enough, since the leader changes the membership by itself, and a removal takes two entries.
+These changes can still take effect when their only copy arrives late, after their caller was told that the outcome is unknown. No command takes any of them back, so none undoes a later one of its kind.
+
+- `member forget` and `accept-loss` are checked against the state in which they arrive, and not the one that their caller saw.
+- `server forget` is refused if the server has registered since. A server that was only cut off, came back and fell silent again has not registered.
+
+A `mkdir` or a create whose only copy arrives after the same path was made again and removed makes an empty directory or file there.
+The simulator's random runs deliver no late trims, modes or `forget`s. Only the scripted tests in `late_copies.rs` do.
+
+## Review
+
+An independent review read the catalog's revisions, the handlers and the declaration of every request to a coordinator. It found no order of arrival in which the exception for an equal value lets a change undo a later one.
+
+- **A late `member add` or `member remove` undid a later one.** Both now give the place in Raft's log at which their caller looked. The leader remembers when it last changed each address, and commits even a change that has nothing to do.
+  A new leader counts the membership that it inherits as a change to every address. The cost is one more round trip, and a removal whose leader dies between its two entries now fails and has to be typed again.
+- Requests from clients about leases, and from chunkservers, were exempt from saying why a repeat is safe. They now have to say so. The reasons were checked by reading alone.
+
+The tests of the first are:
+
+    cargo test -p tallyfs-consensus --test simulated membership
+    cargo test -p tallyfs-client --test cluster late_copies

@@ -24,3 +24,7 @@ A drain says which file's seal it is waiting for, and which disks that seal need
 
 A drain now waits for as long as such a seal does, which may be until another server returns or is forgotten. `status` and `server list` walk the leases that have ended and the provisional seals; the time was not measured.
 The reply to `ListServers` has two more fields.
+
+## Review
+
+An independent review read `Catalog::holdings` and the commands that use it, and ran the tests above. It found no replica that the count leaves out.

@@ -31,3 +31,15 @@ Under a rule on size, these commands make one call for each open lease, and wait
 ## What is left
 
 The preview is of the moment at which it was made. A rule goes on to drop records as more are appended, and as they age.
+
+## Review
+
+An independent review read the previews, including `drop_later`, and found no record that they leave out. It found two more ways in which a rule that is set between a preview and its change dropped records that nobody was asked about.
+Each was shown by a test that failed, and is fixed.
+
+- `retention --clear` on a file found no rule above it, and a directory's new rule then passed over the file because of the file's own. The clearing is now refused.
+- `mv` found that the file's own rule went along, or that both ends had the same rule, and the rule at the source was then changed. The move is now refused.
+
+A rule that is cleared further down within a directory, while that directory is being moved, is still not noticed.
+
+    cargo test -p tallyfs-coordinator --test catalog revisions

@@ -22,3 +22,7 @@ The command keeps the slash. A file is then moved only into a directory that exi
 ## Cost
 
 A script that relied on the slash being ignored now fails, or for `undelete` gets another path. No format changed.
+
+## Review
+
+An independent review read `mv`, `undelete` and `Destination`, ran the tests above, and found nothing.

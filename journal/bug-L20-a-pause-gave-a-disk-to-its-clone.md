@@ -23,4 +23,11 @@ A disk that moves to another address within 3 s of its server's last heartbeat w
 
 ## What is left
 
-Nothing on a disk shows that it is a copy, and only the leader remembers a refusal. So a clone that starts, or meets a new leader, while the original has been silent for over 3 s is taken for a disk that has moved.
+A clone that first starts while its original has been silent for over 3 s is taken for a disk that has moved. No fix is possible, since an old image that is restored on another machine is the same bytes, and has to be taken.
+It is treated as any old image is. When the original returns, it is refused with its data intact, and the alarm names both servers.
+
+## Review
+
+An independent review ran the case that only the leader remembered a refusal: after the coordinators restarted during the original's outage, the clone took the disk, and the original was refused.
+The refusal is now an entry in the log, and the catalog keeps it until another process registers at the clone's address. That adds a command, and a field to the first part of a snapshot.
+The test is `a_clone_that_has_been_refused_stays_refused_by_a_new_leader…`.

@@ -773,6 +773,14 @@ A change to a setting now asks for a revision first, and a trim for an offset ([
 would have held up only that question: `a_retention_rule_that_was_taken_back_does_not_return…` and `a_trim_that_has_returned_does_not_drop_later_records…` in the client's `late_copies.rs`, and
 `a_late_copy_of_a_request_does_not_bring_back_a_retention_rule` in the simulator's `operators.rs`. Each now asks before the cut, so it is still the change that arrives late. Their timing and assertions are unchanged.
 The hostile client's extreme numbers and the lab's floods send the new forms of the same requests.
+An independent review read these diffs, and found each test as strict as before. It read four more that the same fixes changed, with the same result:
+
+- The helper in `cloned_disks.rs` gained a case in which the clone starts during the pause. Its two earlier tests run the same steps with the same times.
+- The catalog's `work_tests.rs` calls the preview's new functions under the same bound on visits.
+- The fake coordinator in the client's `scripted/changes.rs` answers the question that now comes before a removal. Its script of refusals is unchanged.
+- The tests of the hello expect wire version 5.
+
+The consensus crate's tests of `member add` and `member remove` now look before they send, through `Cluster::change_members`, and assert what they did. That change has had no independent reading.
 ## Tests that disk format 3 changed
 
 [The log's new format](bug-L02-rot-in-the-last-group.md) repeats each table within its group, and never uses a segment again. No limit, timing or seed changed. These have yet to have an independent reading.

@@ -6,7 +6,7 @@ use protocol::messages::housekeeping::{
     EmptyTrash, Forget, GiveUp, PreviewDrop, Rebalance, SetLimits, SetMode, SetRetention, Trim, TrimTo,
     Undelete,
 };
-use protocol::messages::members::{AddMember, ForgetMember, RemoveMember};
+use protocol::messages::members::{AddMember, ForgetMember, GetMembersRevision, OverMembers, RemoveMember};
 use protocol::messages::namespace::{MakeDirectory, Remove, Rename};
 use protocol::messages::quotas::SetQuota;
 use protocol::messages::recovery::AcceptLoss;
@@ -53,8 +53,22 @@ macro_rules! sent_once {
     )*};
 }
 
+/// The changes to the coordinators' membership, which the catalog doesn't hold.
+macro_rules! sent_over_members {
+    ($($change:ty),*) => {$(
+        impl Change for $change {
+            type Request = OverMembers<Self>;
+
+            async fn prepare(&self, client: &Client) -> Result<Self::Request, Error> {
+                Ok(OverMembers { seen: client.call(&GetMembersRevision).await?, change: self.clone() })
+            }
+        }
+    )*};
+}
+
 sent_as_they_are!(MakeDirectory, Rename, Remove, Undelete, EmptyTrash, TrimTo, GiveUp, FailOver);
-sent_as_they_are!(CreateToken, RevokeToken, AcceptLoss, AddMember, RemoveMember, ForgetMember);
+sent_as_they_are!(CreateToken, RevokeToken, AcceptLoss, ForgetMember);
+sent_over_members!(AddMember, RemoveMember);
 
 sent_once! {
     SetRetention: |it| Some(&it.path);

@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use protocol::messages::members::{
-    self, AddMember, Condition, ForgetMember, ListMembers, RemoveMember, Role,
+    self, AddMember, Condition, ForgetMember, GetMembersRevision, ListMembers, MembersRevision, OverMembers,
+    RemoveMember, Role,
 };
 use protocol::{Addr, LogIndex, Refusal, Request};
 use rpc::Router;
 
+use crate::leadership::Term;
 use crate::member::Member;
+use crate::member_revisions::{MemberRevisions, revision_at};
 use crate::membership::{MemberIds, Membership, quorum};
 use crate::messages::{DiskDestroyed, GetStatus};
 use crate::raft_types::{LoggedMembership, RaftId};
@@ -20,7 +23,12 @@ use crate::{Leadership, StateMachine};
 pub const MAX_MEMBERS: usize = 9;
 
 pub fn add_routes<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
-    router.call(member, list).call(member, add).call(member, remove).call(member, forget);
+    router
+        .call(member, list)
+        .call(member, get_revision)
+        .call(member, add)
+        .call(member, remove)
+        .call(member, forget);
 }
 
 pub async fn list<M: StateMachine>(
@@ -50,19 +58,34 @@ pub async fn list<M: StateMachine>(
     Ok(listed)
 }
 
-async fn add<M: StateMachine>(member: Arc<Member<M>>, AddMember { addr }: AddMember) -> Result<(), Refusal> {
+async fn get_revision<M: StateMachine>(
+    member: Arc<Member<M>>,
+    _: GetMembersRevision,
+) -> Result<MembersRevision, Refusal> {
+    member.leadership().ok_or_else(|| member.not_leader())?.confirm().await?;
+    Ok(revision_at(member.state.live.read().meta.last))
+}
+
+async fn add<M: StateMachine>(
+    member: Arc<Member<M>>,
+    OverMembers { seen, change: AddMember { addr } }: OverMembers<AddMember>,
+) -> Result<(), Refusal> {
     let Leadership(term) = member.leadership().ok_or_else(|| member.not_leader())?;
     let get_status = || member.status_client.pool.call(&addr, &GetStatus, member.peers.call_timeout());
     // A coordinator that was started a moment ago turns callers away until its directory is ready.
-    let (mut found, deadline) = (get_status().await, runtime::now() + AddMember::MAX_WAIT / 2);
+    let (mut found, deadline) = (get_status().await, runtime::now() + OverMembers::<AddMember>::MAX_WAIT / 2);
     while found.is_err() && runtime::now() < deadline {
         runtime::sleep(member.config().heartbeat_interval).await;
         found = get_status().await;
     }
-    let _changing = term.changing_membership.lock().await;
+    let mut revisions = term.changing_membership.lock().await;
     let current = stable_membership(&member)?;
-    if current.membership.id_at(&addr).is_some() {
-        return Ok(());
+    let is_member = current.membership.id_at(&addr).is_some();
+    if revisions.is_set_since(&addr, seen) {
+        return answer_overtaken(term.clone(), is_member).await;
+    }
+    if is_member {
+        return set_member(&member, &term, &mut revisions, addr, &current, current.membership.clone()).await;
     }
     let found = found
         .map_err(|error| Refusal::Unavailable(format!("{error}; start a coordinator at {addr} first")))?;
@@ -76,21 +99,27 @@ async fn add<M: StateMachine>(member: Arc<Member<M>>, AddMember { addr }: AddMem
         format!("a cluster has at most {MAX_MEMBERS} coordinators; remove one first")
     } else {
         let mut membership = current.membership.clone();
-        membership.members.insert(found.id, addr);
-        return term.replace_membership(&current, membership).await;
+        membership.members.insert(found.id, addr.clone());
+        return set_member(&member, &term, &mut revisions, addr, &current, membership).await;
     };
     Err(Refusal::Invalid(reason))
 }
 
 async fn remove<M: StateMachine>(
     member: Arc<Member<M>>,
-    RemoveMember { addr }: RemoveMember,
+    OverMembers { seen, change: RemoveMember { addr } }: OverMembers<RemoveMember>,
 ) -> Result<(), Refusal> {
     let Leadership(term) = member.leadership().ok_or_else(|| member.not_leader())?;
     let statuses = member.poll_statuses().await;
-    let _changing = term.changing_membership.lock().await;
+    let mut revisions = term.changing_membership.lock().await;
     let mut current = stable_membership(&member)?;
-    let Some(id) = current.membership.id_at(&addr) else { return Ok(()) };
+    let id = current.membership.id_at(&addr);
+    if revisions.is_set_since(&addr, seen) {
+        return answer_overtaken(term.clone(), id.is_none()).await;
+    }
+    let Some(id) = id else {
+        return set_member(&member, &term, &mut revisions, addr, &current, current.membership.clone()).await;
+    };
     let (voters, mut members) = (current.membership.voters(), current.membership.members.clone());
     let staying = &voters - &MemberIds::from([id]);
     if staying
@@ -113,7 +142,28 @@ async fn remove<M: StateMachine>(
         current = member.peers.log.membership().ok_or(Refusal::InDoubt)?;
     }
     members.remove(&id);
-    term.replace_membership(&current, Membership { voter_sets: vec![staying], members }).await
+    let membership = Membership { voter_sets: vec![staying], members };
+    set_member(&member, &term, &mut revisions, addr, &current, membership).await
+}
+
+/// Commits an operator's change to `addr`. One that changes nothing is committed too, since it has to shut out an opposite
+/// change that was sent earlier and has yet to arrive.
+async fn set_member<M: StateMachine>(
+    member: &Member<M>,
+    term: &Term<M>,
+    revisions: &mut MemberRevisions,
+    addr: Addr,
+    current: &LoggedMembership,
+    new: Membership,
+) -> Result<(), Refusal> {
+    let outcome = term.replace_membership(current, new).await;
+    outcome.map(|()| revisions.revise(addr, member.peers.log.membership()))
+}
+
+async fn answer_overtaken<M: StateMachine>(term: Arc<Term<M>>, is_as_asked: bool) -> Result<(), Refusal> {
+    Leadership(term).confirm().await?;
+    let reason = "the coordinators' membership has changed since this change looked, so it was not made";
+    is_as_asked.then_some(()).ok_or_else(|| Refusal::Invalid(format!("{reason}; look, and try again")))
 }
 
 /// Declares a member's disk destroyed. The running members keep that in memory, until they have a leader and it changes

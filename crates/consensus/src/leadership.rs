@@ -15,6 +15,7 @@ use runtime::Instant;
 use tokio::sync::{Notify, SetOnce, watch};
 
 use crate::member::Member;
+use crate::member_revisions::MemberRevisions;
 use crate::membership::{MemberIds, Membership};
 use crate::messages::RequestVote;
 use crate::peers::Peers;
@@ -39,7 +40,7 @@ pub(crate) struct Term<M: StateMachine> {
     rounds_begun: AtomicU64,
     rounds_confirmed: watch::Sender<u64>,
     /// Held across the steps of one change to the membership.
-    pub changing_membership: tokio::sync::Mutex<()>,
+    pub changing_membership: tokio::sync::Mutex<MemberRevisions>,
 }
 
 impl<M: StateMachine> Leadership<M> {
@@ -251,7 +252,7 @@ impl<M: StateMachine> Member<M> {
             round_wanted: Notify::new(),
             rounds_begun: AtomicU64::new(0),
             rounds_confirmed: watch::Sender::new(0),
-            changing_membership: Default::default(),
+            changing_membership: MemberRevisions::new(self.peers.log.membership()).into(),
         });
         let lost_on_drop = LostOnDrop(term.clone());
         let serving = async {

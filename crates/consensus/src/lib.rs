@@ -13,6 +13,7 @@ mod error;
 mod init;
 mod leadership;
 mod member;
+mod member_revisions;
 mod membership;
 mod messages;
 mod peers;

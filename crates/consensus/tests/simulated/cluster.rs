@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use coordinator_client::CoordinatorClient;
-use protocol::messages::members::{Condition, ListMembers, Member, Role};
+use protocol::messages::members::{Condition, GetMembersRevision, ListMembers, Member, OverMembers, Role};
 use protocol::{Addr, Refusal, Request};
 use rpc::{CallError, Identity, Router};
 use sim_runtime::{Machine, World};
@@ -251,6 +251,13 @@ impl Cluster {
 
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, CallError> {
         CoordinatorClient::new(self.addrs(), Identity::client()).call(request, seconds(10)).await
+    }
+
+    pub async fn change_members<C: Clone>(&self, change: &C) -> Result<(), CallError>
+    where
+        OverMembers<C>: Request<Reply = ()>,
+    {
+        self.call(&OverMembers { seen: self.call(&GetMembersRevision).await?, change: change.clone() }).await
     }
 
     pub async fn member(&self, node: &Node) -> Option<Member> {

@@ -280,7 +280,7 @@ fn an_old_image_of_a_lone_voter_does_not_elect_itself() {
         cluster.nodes.push(newcomer.clone());
         cluster.start(&newcomer);
         let add = AddMember { addr: newcomer.addr.clone() };
-        cluster.until("it to be added", async || cluster.call(&add).await.is_ok()).await;
+        cluster.until("it to be added", async || cluster.change_members(&add).await.is_ok()).await;
         cluster.converge().await;
 
         founder.machine.cut_power();

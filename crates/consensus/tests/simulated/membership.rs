@@ -1,11 +1,11 @@
 //! What an operator does to the membership, on purpose or by mistake.
 
 use protocol::Refusal;
-use protocol::messages::members::{AddMember, RemoveMember};
+use protocol::messages::members::{AddMember, GetMembersRevision, ListMembers, OverMembers, RemoveMember};
 use rpc::CallError;
 use tallyfs_consensus::{Config, StartError};
 
-use crate::cluster::{Cluster, Node};
+use crate::cluster::{Cluster, Node, seconds};
 
 #[test]
 fn a_cluster_grows_from_one_member_and_sheds_its_leader() {
@@ -14,20 +14,23 @@ fn a_cluster_grows_from_one_member_and_sheds_its_leader() {
         for name in ["b", "c", "d"] {
             let node = Node::new(&world, name);
             let add = AddMember { addr: node.addr.clone() };
-            assert!(matches!(cluster.call(&add).await, Err(CallError::Refused(Refusal::Unavailable(_)))));
+            assert!(matches!(
+                cluster.change_members(&add).await,
+                Err(CallError::Refused(Refusal::Unavailable(_)))
+            ));
             cluster.nodes.push(node.clone());
             cluster.start(&node);
-            cluster.until("it to be added", async || cluster.call(&add).await.is_ok()).await;
+            cluster.until("it to be added", async || cluster.change_members(&add).await.is_ok()).await;
             cluster.converge().await;
         }
         while cluster.nodes.len() > 1 {
             let addr = cluster.leader().await.addr;
-            cluster.call(&RemoveMember { addr: addr.clone() }).await.unwrap();
+            cluster.change_members(&RemoveMember { addr: addr.clone() }).await.unwrap();
             cluster.nodes.retain(|node| node.addr != addr);
             cluster.converge().await;
         }
         let last = RemoveMember { addr: cluster.nodes[0].addr.clone() };
-        assert!(matches!(cluster.call(&last).await, Err(CallError::Refused(Refusal::Invalid(_)))));
+        assert!(matches!(cluster.change_members(&last).await, Err(CallError::Refused(Refusal::Invalid(_)))));
     });
 }
 
@@ -37,8 +40,8 @@ fn a_removal_that_would_leave_no_quorum_is_refused() {
         let cluster = Cluster::new(&world, 3).await;
         let [_, up, down] = cluster.roles().await;
         down.machine.crash();
-        assert!(cluster.call(&RemoveMember { addr: up.addr }).await.is_err());
-        cluster.call(&RemoveMember { addr: down.addr.clone() }).await.unwrap();
+        assert!(cluster.change_members(&RemoveMember { addr: up.addr }).await.is_err());
+        cluster.change_members(&RemoveMember { addr: down.addr.clone() }).await.unwrap();
         assert!(cluster.member(&down).await.is_none());
     });
 }
@@ -78,6 +81,67 @@ fn a_member_that_is_still_starting_can_be_added() {
             cluster.start(&node);
         };
         let add = AddMember { addr: node.addr.clone() };
-        futures::future::join(cluster.call(&add), starting).await.0.unwrap();
+        futures::future::join(cluster.change_members(&add), starting).await.0.unwrap();
+    });
+}
+
+/// Each late request was sent before the opposite change, which may have had nothing to do.
+#[test]
+fn no_late_request_undoes_a_later_change_under_the_same_leader_or_the_next() {
+    for (changes_leader, is_first_made) in [(false, false), (false, true), (true, false), (true, true)] {
+        sim_runtime::run(1, move |world| async move {
+            let cluster = Cluster::new(&world, 5).await;
+            let leader = cluster.leader().await;
+            let node = cluster.nodes.iter().find(|node| node.addr != leader.addr).unwrap();
+            let add = AddMember { addr: node.addr.clone() };
+            let remove = RemoveMember { addr: node.addr.clone() };
+            let look = async || cluster.call(&GetMembersRevision).await.unwrap();
+            let expect_the_change_to_stand = async |late: Result<(), CallError>, is_member: bool| {
+                assert!(matches!(late, Err(CallError::Refused(Refusal::Invalid(_)))), "{late:?}");
+                let listed = cluster.call(&ListMembers).await.unwrap();
+                assert_eq!(listed.iter().any(|member| member.addr == node.addr), is_member);
+            };
+            let pass_time = async || {
+                runtime::sleep(seconds(5)).await;
+                if changes_leader {
+                    let leader = cluster.leader().await;
+                    leader.machine.crash();
+                    cluster.start(&leader);
+                    runtime::sleep(seconds(5)).await;
+                }
+            };
+
+            let late = OverMembers { seen: look().await, change: remove.clone() };
+            if is_first_made {
+                cluster.call(&late).await.unwrap();
+                cluster.call(&late).await.expect("a resend finds it done");
+            }
+            cluster.change_members(&add).await.unwrap();
+            pass_time().await;
+            expect_the_change_to_stand(cluster.call(&late).await, true).await;
+
+            cluster.change_members(&remove).await.unwrap();
+            let late = OverMembers { seen: look().await, change: add.clone() };
+            if is_first_made {
+                cluster.call(&late).await.unwrap();
+            }
+            cluster.change_members(&remove).await.unwrap();
+            pass_time().await;
+            expect_the_change_to_stand(cluster.call(&late).await, false).await;
+        });
+    }
+}
+
+#[test]
+fn two_addresses_can_be_removed_at_once() {
+    sim_runtime::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 5).await;
+        let (leader, seen) = (cluster.leader().await, cluster.call(&GetMembersRevision).await.unwrap());
+        for node in cluster.nodes.iter().filter(|node| node.addr != leader.addr).take(2) {
+            cluster
+                .call(&OverMembers { seen, change: RemoveMember { addr: node.addr.clone() } })
+                .await
+                .unwrap();
+        }
     });
 }

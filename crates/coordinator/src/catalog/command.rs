@@ -15,8 +15,8 @@ use protocol::messages::quotas::SetQuota;
 use protocol::messages::tokens::CreateToken;
 use protocol::messages::width::SetWidth;
 use protocol::{
-    Addr, ChunkIndex, FileId, FilePath, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce, Offset, Refusal,
-    ReplicaSlot, Secret, TokenId, Version,
+    Addr, ChunkIndex, DiskId, FileId, FilePath, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce, Offset,
+    Refusal, ReplicaSlot, Secret, TokenId, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -128,6 +128,8 @@ pub enum Command {
         seen: Revision,
         command: Result<Box<Command>, Refusal>,
     },
+    /// Remembers that the process at this address has a copy of a disk that another server was running.
+    RefuseClone(Addr, Incarnation, DiskId),
 }
 
 impl Command {
@@ -244,6 +246,9 @@ impl Catalog {
             Command::Once { nonce, seen, command } => {
                 let execute = |catalog: &mut Self, command| catalog.execute(command, previous);
                 return self.apply_once(nonce, |catalog| catalog.apply_over(seen, *command?, execute));
+            }
+            Command::RefuseClone(addr, incarnation, disk) => {
+                self.head.refused_clones.insert(addr, (incarnation, disk));
             }
             Command::SetWriterKey(key) => _ = self.writer_key.get_or_insert(key),
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use protocol::messages::namespace::{Entry, FileInfo, List, Page, Remove, Rename};
+use protocol::messages::namespace::{Entry, FileInfo, FilesPage, List, ListFiles, Page, Remove, Rename};
 use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, LogIndex, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,9 @@ use super::{Catalog, Change, Settings, Uptime};
 
 /// Directories draw their ids from the same counter as files.
 pub const ROOT: FileId = FileId(0);
+
+/// Bounds the work for one page of a tree's files, which are picked out of all the cluster's.
+const VISITS_PER_PAGE: usize = 100_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
@@ -192,6 +195,27 @@ impl Catalog {
         Ok(Page { entries, more: children.next().is_some() })
     }
 
+    pub fn list_files(&self, list: &ListFiles, limit: usize) -> Result<FilesPage, Refusal> {
+        let &ListFiles { ref path, node: top, from } = list;
+        self.check_node_at(path, top)?;
+        let mut page = FilesPage { files: Vec::new(), next: None, chunk_size: self.chunk_size() };
+        if self.file(top).is_some() {
+            page.files.push((top, path.clone()));
+            return Ok(page);
+        }
+        let mut visits = 0;
+        for (&id, node) in self.nodes.range(from..) {
+            if page.files.len() >= limit || visits >= VISITS_PER_PAGE {
+                return Ok(FilesPage { next: Some(id), ..page });
+            }
+            let is_in_tree = self.ancestors(id).inspect(|_| visits += 1).any(|above| above == top);
+            if is_in_tree && node.file.is_some() {
+                page.files.push((id, self.path_of(id).parse().unwrap_or_else(|_| path.clone())));
+            }
+        }
+        Ok(page)
+    }
+
     fn entry(&self, id: FileId) -> Entry {
         let node = &self.nodes[&id];
         let name = match &node.location {
@@ -310,7 +334,7 @@ impl Catalog {
             return Err(Refusal::NotADirectory(above));
         }
         self.check_move(moving, to)?;
-        self.check_rule_is_known(to, seen)?;
+        self.check_rule_is_known(moving, to, seen)?;
         match self.child(directory, name) {
             None => {}
             Some(_) if replace.is_none() => return Err(Refusal::Exists(to.clone())),

@@ -10,7 +10,7 @@ use protocol::messages::width::SetWidth;
 use protocol::{FileId, FilePath, LogIndex, Refusal};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Catalog, Command, Housekeeping, ServerNumber};
+use super::{Answer, Catalog, Command, Housekeeping, ROOT, ServerNumber};
 
 /// Something that an operator's change replaces, or is decided on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,12 +83,19 @@ impl Catalog {
         Ok(())
     }
 
-    /// Refuses to put a node at `to` if it would inherit a retention rule that a preview at `seen` may have missed.
-    pub(super) fn check_rule_is_known(&self, to: &FilePath, seen: LogIndex) -> Result<(), Refusal> {
+    /// Refuses to bring `node` under the retention rule that `to` inherits, if a preview at `seen` may have missed that
+    /// rule, or have counted on one at or above `node` that has been set since.
+    pub(super) fn check_rule_is_known(
+        &self,
+        node: FileId,
+        to: &FilePath,
+        seen: LogIndex,
+    ) -> Result<(), Refusal> {
         let nearest = self.nearest_directory_above(to);
         let Some((set_on, rule)) = self.retention_of(nearest) else { return Ok(()) };
         let below_rule = self.ancestors(nearest).take_while(|id| *id != set_on);
-        let is_new = below_rule.chain([set_on]).any(|id| self.is_set_since(Setting::Retention(id), seen))
+        let mut deciding = below_rule.chain([set_on]).chain(self.ancestors(node));
+        let is_new = deciding.any(|id| self.is_set_since(Setting::Retention(id), seen))
             || self.ancestors(nearest).any(|id| self.nodes[&id].moved > seen);
         if is_new && rule != Retention::default() {
             return Err(Setting::Retention(set_on).conflict());
@@ -124,6 +131,13 @@ impl Catalog {
             // Several callers may ask for the same at once, as producers do that each limit their file's width.
             Some((setting, true)) if is_stale(setting) => {}
             setting => {
+                if let Command::Housekeeping(Housekeeping::SetRetention(change)) = &command
+                    && change.retention.is_none()
+                    && change.node != ROOT
+                    && self.retentions.contains_key(&change.node)
+                {
+                    self.check_rule_is_known(change.node, &change.path, seen.position.index)?;
+                }
                 execute(self, command)?;
                 // A disk that is forgotten leaves its server's others as they were.
                 if let Some((setting, _)) = setting.filter(|it| !matches!(it.0, Setting::Registration(_))) {

@@ -129,6 +129,12 @@ impl Catalog {
         self.servers[&number].addr == register.addr && register.disks.iter().all(is_here)
     }
 
+    /// The disk of which this process has been found to have a copy.
+    pub fn cloned_disk(&self, register: &Register) -> Option<DiskId> {
+        let (incarnation, disk) = self.head.refused_clones.get(&register.addr)?;
+        (*incarnation == register.incarnation).then_some(*disk)
+    }
+
     pub(super) fn register(&mut self, register: Register, has_unopened_disk: bool) -> Result<(), Refusal> {
         self.validate_registration(&register)?;
         let Register { addr, rack, incarnation, disks, .. } = register;
@@ -137,6 +143,7 @@ impl Catalog {
             self.head.last_server
         });
         self.down_since.remove(&number);
+        self.head.refused_clones.remove(&addr);
         let before = self.take_server(number);
         self.revise(Setting::Registration(number));
         if before.is_none() {

@@ -30,7 +30,6 @@ mod tokens;
 mod uptime;
 mod width;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -72,8 +71,8 @@ pub(crate) struct Leader {
     stepped_down: SetOnce<()>,
     /// Set while history is known to be lost (S19).
     history_alarm: Mutex<Option<history_alarm::HistoryAlarm>>,
-    /// The processes that have been refused for having a copy of another's disk, by their addresses.
-    clones: Mutex<BTreeMap<Addr, registration::RefusedClone>>,
+    /// When a server was last refused for having a copy of another's disk, and what it was told.
+    last_cloned_disk: Mutex<Option<(Instant, String)>>,
     history_check: history_alarm::HistoryCheck,
     accepting_loss: tokio::sync::Mutex<()>,
     /// Each proposal holds a receiver until it has its outcome.
@@ -127,7 +126,7 @@ impl Leader {
             leadership,
             stepped_down: SetOnce::new(),
             history_alarm: Mutex::new(history_alarm::HistoryAlarm::from_catalog(&catalog)),
-            clones: Mutex::default(),
+            last_cloned_disk: Mutex::default(),
             history_check,
             accepting_loss: Default::default(),
             proposals_under_way: watch::Sender::new(()),

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
-use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Page, Remove, Rename, Stat};
+use protocol::messages::namespace::{
+    Entry, FilesPage, List, ListFiles, MakeDirectory, Open, Opened, Page, Remove, Rename, Stat,
+};
 use protocol::{FilePath, Refusal, TokenId};
 
 use super::Leader;
@@ -46,6 +48,12 @@ impl Leader {
     pub async fn list(self: Arc<Self>, list: List) -> Result<Page, Refusal> {
         self.confirm_for_reader().await?;
         self.read(Catalog::clone).list(&list, self.config.entries_per_page)
+    }
+
+    pub async fn list_files(self: Arc<Self>, list: ListFiles) -> Result<FilesPage, Refusal> {
+        self.confirm_for_reader().await?;
+        let limit = self.config.entries_per_page;
+        self.query(move |catalog| catalog.list_files(&list, limit)).await?
     }
 
     pub async fn make_directory(

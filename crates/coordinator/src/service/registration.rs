@@ -4,19 +4,10 @@ use std::sync::Arc;
 
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Register, RegisterPartial, Registered};
-use protocol::{Addr, DiskId, Incarnation, Refusal};
-use runtime::Instant;
+use protocol::{Addr, Refusal};
 
 use super::Leader;
 use crate::catalog::{Catalog, Command, DiskState};
-
-/// A process that had a disk while the disk's server was running it too.
-pub(super) struct RefusedClone {
-    incarnation: Incarnation,
-    disk: DiskId,
-    refused: Instant,
-    alarm: String,
-}
 
 impl Leader {
     pub async fn register(self: Arc<Self>, register: Register) -> Result<Registered, Refusal> {
@@ -68,10 +59,9 @@ impl Leader {
 
     /// A disk may move to another server. But if the last one is still running it, this is a copy, and each would
     /// take the disk from the other for ever. A copy is stale, so it stays refused if that server later falls silent.
-    async fn check_for_cloned_disks(&self, register: &Register) -> Result<(), Refusal> {
+    async fn check_for_cloned_disks(self: &Arc<Self>, register: &Register) -> Result<(), Refusal> {
         let Register { addr, incarnation, .. } = register;
-        let known =
-            self.clones.lock().get(addr).filter(|it| it.incarnation == *incarnation).map(|it| it.disk);
+        let known = self.read(|catalog| catalog.cloned_disk(register));
         for &id in &register.disks {
             let owner = self.read(|catalog| {
                 let number = catalog.disk_number(id)?;
@@ -85,7 +75,7 @@ impl Leader {
             if known != Some(id) {
                 match self.leases.fences.call(&owner.addr, &Ping, self.config.notify_timeout).await {
                     Ok(answering) if answering != owner.incarnation => continue,
-                    Ok(_) => {}
+                    Ok(_) => _ = self.propose(Command::RefuseClone(addr.clone(), *incarnation, id)).await?,
                     Err(_) => {
                         return Err(Refusal::Unavailable(format!(
                             "disk {id} was on {} a moment ago; it can move once that server has missed its heartbeats",
@@ -99,22 +89,14 @@ impl Leader {
                  the server that has the older data, set its directory aside, and restart {addr}",
                 owner.addr
             );
-            let clone = RefusedClone {
-                incarnation: *incarnation,
-                disk: id,
-                refused: runtime::now(),
-                alarm: alarm.clone(),
-            };
-            self.clones.lock().insert(addr.clone(), clone);
+            *self.last_cloned_disk.lock() = Some((runtime::now(), alarm.clone()));
             return Err(Refusal::Invalid(alarm));
         }
-        self.clones.lock().remove(addr);
         Ok(())
     }
 
     pub(super) fn cloned_disk_alarm(&self) -> Option<String> {
-        let clones = self.clones.lock();
-        let latest = clones.values().max_by_key(|clone| clone.refused)?;
-        (latest.refused.elapsed() < self.config.heartbeat_timeout).then(|| latest.alarm.clone())
+        let (refused, alarm) = self.last_cloned_disk.lock().clone()?;
+        (refused.elapsed() < self.config.heartbeat_timeout).then_some(alarm)
     }
 }

@@ -44,6 +44,7 @@ impl CoordinatorService {
         self.route_with_token(router, Leader::open);
         self.route(router, Leader::stat);
         self.route(router, Leader::list);
+        self.route(router, Leader::list_files);
         self.route_with_token(router, Leader::make_directory);
         self.route_with_token(router, Leader::rename);
         self.route_with_token(router, Leader::remove);

@@ -184,3 +184,24 @@ fn a_change_that_commits_after_a_rotation_spares_the_file_that_has_taken_the_nam
         assert_eq!((log.resolve(&file), log.retention_of(new_file)), (Ok(new_file), None));
     }
 }
+
+#[test]
+fn renames_between_the_pages_of_a_trees_files_hide_none_of_them() {
+    let mut log = Log::new(3, 1);
+    log.create("/outside");
+    let files = ["/top/z/1", "/top/z/2", "/top/z/3"].map(|name| log.create(name));
+    log.create("/top/removed");
+    log.remove("/top/removed", false).unwrap();
+    let node = log.resolve(&path("/top")).unwrap();
+    let (mut names, mut listed, mut next) = (["/top/z", "/top/a"], Vec::new(), Some(FileId(0)));
+    while let Some(from) = next {
+        let list = protocol::messages::namespace::ListFiles { path: path("/top"), node, from };
+        let page = log.list_files(&list, 1).unwrap();
+        assert!(page.files.iter().all(|(id, path)| log.resolve(path) == Ok(*id)));
+        listed.extend(page.files.iter().map(|(id, _)| *id));
+        next = page.next;
+        log.rename(names[0], names[1], false).unwrap();
+        names.reverse();
+    }
+    assert_eq!(listed, files);
+}

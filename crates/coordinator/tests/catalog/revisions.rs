@@ -124,3 +124,52 @@ fn a_move_is_refused_if_a_rule_has_come_to_its_destination_since_its_preview() {
         assert_eq!(log.apply_housekeeping(undelete).is_ok(), is_allowed);
     }
 }
+
+impl Log {
+    fn set_rule(
+        &mut self,
+        seen: Revision,
+        at: &str,
+        retention: Option<Retention>,
+    ) -> Result<Answer, Refusal> {
+        let rule = SetRetention { path: path(at), node: seen.node.unwrap(), retention };
+        self.change_over(seen, Command::Housekeeping(Housekeeping::SetRetention(rule)))
+    }
+
+    fn set_rule_now(&mut self, at: &str, retention: Option<Retention>) {
+        self.set_rule(self.revision(Some(&path(at))), at, retention).unwrap();
+    }
+}
+
+const ONE_BYTE: Option<Retention> = Some(Retention { age: None, bytes: Some(1) });
+const FOREVER: Option<Retention> = Some(Retention { age: None, bytes: None });
+
+/// Neither preview has anything to drop: the first finds no rule above the file, and the second finds the file's own.
+#[test]
+fn a_rule_is_not_cleared_if_a_directory_above_has_been_given_one_since_the_preview() {
+    let mut log = Log::new(3, 1);
+    log.create("/dir/file");
+    log.set_rule_now("/dir/file", FOREVER);
+    let seen = log.revision(Some(&path("/dir/file")));
+    log.set_rule_now("/dir", ONE_BYTE);
+    assert!(matches!(log.set_rule(seen, "/dir/file", None), Err(Refusal::Invalid(_))));
+    log.set_rule_now("/dir/file", None);
+}
+
+/// The move's preview has nothing to drop, since it finds a rule that goes along, or the same rule at both ends.
+#[test]
+fn a_move_under_a_rule_is_refused_if_the_rules_at_its_source_have_changed_since_its_preview() {
+    for (at, before, after) in [("/dir/file", FOREVER, None), ("/dir", ONE_BYTE, FOREVER)] {
+        let mut log = Log::new(3, 1);
+        let [node, _] = ["/dir/file", "/short/other"].map(|name| log.create(name));
+        log.set_rule_now("/short", ONE_BYTE);
+        log.set_rule_now(at, before);
+        let seen = log.log_position().index;
+        log.set_rule_now(at, after);
+        for (seen, is_allowed) in [(seen, false), (log.log_position().index, true)] {
+            let (nonce, from, to) = (Nonce(log.entries), path("/dir/file"), path("/short/file"));
+            let rename = Rename { nonce, seen, from, node, to, replace: None };
+            assert_eq!(log.apply(Command::Rename(rename)).is_ok(), is_allowed, "{at}");
+        }
+    }
+}

@@ -11,12 +11,12 @@ use crate::{
 };
 
 requests! {
-    500: Register => Registered, |_| Chunkserver;
-    501: Heartbeat => HeartbeatReply, |_| Chunkserver;
-    502: ReportFailure => (), |_| Chunkserver;
-    503: Release => (), |_| Chunkserver;
-    504: RegisterPartial => Registered, |_| Chunkserver;
-    505: Close => (), |_| Chunkserver;
+    500: Register => Registered, |_| Chunkserver, repeatable "a running process that it displaces registers again";
+    501: Heartbeat => HeartbeatReply, |_| Chunkserver, repeatable "it names its process, and commit marks only rise";
+    502: ReportFailure => (), |_| Chunkserver, repeatable "it names its lease, which ends only once";
+    503: Release => (), |_| Chunkserver, repeatable "it names its lease, which ends only once";
+    504: RegisterPartial => Registered, |_| Chunkserver, repeatable "a running process that it displaces registers again";
+    505: Close => (), |_| Chunkserver, repeatable "it names its lease, which ends only once";
 }
 
 /// A server process introduces itself: at start, and whenever it is told `NotRegistered`.

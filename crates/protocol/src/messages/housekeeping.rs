@@ -22,7 +22,7 @@ requests! {
     726: TrimTo => Offset, |it| Path(Rights::ADMIN, &it.path), waits HEARTBEAT_WAIT_MAX, once nonce;
     727: Once<SetRetention> => (), |it| Path(Rights::ADMIN, &it.change.path), once nonce;
     728: GetRetention => Option<RetentionInfo>, |it| Path(Rights::READ, &it.path), reads 0;
-    729: ListTrash => TrashPage, |it| Path(Rights::ADMIN, &it.within), reads super::TRASH_BYTES;
+    729: ListTrash => TrashPage, |it| Path(Rights::ADMIN, &it.within), reads super::PATHS_BYTES;
     730: Undelete => (), |it| Move(&it.path, &it.to), once nonce;
     731: EmptyTrash => (), |it| Path(Rights::ADMIN, &it.within), repeatable "each key names one removal";
     732: PreviewDrop => DropPreview, |it| match it {

@@ -12,15 +12,15 @@ use super::data::CommitMark;
 use crate::{Chunk, ChunkIndex, ClusterId, ConcurrentLease, FileId, Lease, LeaseId, Offset, Rights, Version};
 
 requests! {
-    200: AwaitLease => Vec<LeaseOffer>, |it| File(Rights::APPEND, it.file), waits LONG_POLL, cancellable true;
+    200: AwaitLease => Vec<LeaseOffer>, |it| File(Rights::APPEND, it.file), waits LONG_POLL, repeatable "a lease that nobody uses ends by itself", cancellable true;
     201: Locate => Layout, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
     202: Watch => Version, |it| File(Rights::READ, it.file), waits LONG_POLL, reads 0;
-    203: CannotReach => (), |it| File(Rights::ANY, it.lease.file), cancellable true;
+    203: CannotReach => (), |it| File(Rights::ANY, it.lease.file), repeatable "it names its lease, which ends only once", cancellable true;
     204: TailViaLeader => CommitMark, |it| File(Rights::READ, it.lease.file), waits LONG_POLL, reads 0;
     205: ListLeases => LeaseList, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
     206: AwaitFence => bool, |it| File(Rights::APPEND, it.lease.file), waits LONG_POLL, reads 0;
     207: FindResendHorizon => Offset, |it| File(Rights::READ, it.file), reads 0;
-    220: AwaitBarrier => Option<Version>, |it| File(Rights::APPEND, it.file), waits LONG_POLL;
+    220: AwaitBarrier => Option<Version>, |it| File(Rights::APPEND, it.file), waits LONG_POLL, repeatable "it can only hand over leases up to the version that it names";
 }
 
 /// Asks whom to append to, and has a lease granted if there is none that the writer may use.

@@ -8,12 +8,13 @@ use crate::{Addr, LogIndex};
 
 requests! {
     800: ListMembers => Vec<Member>, |_| Observer, waits Duration::from_secs(1), repeatable "it changes nothing";
-    801: AddMember => (), |_| Admin, waits Duration::from_secs(5), repeatable "a late copy can only add a learner";
-    802: RemoveMember => (), |_| Admin, waits Duration::from_secs(5), repeatable "a late copy is refused unless a quorum of the rest is up";
+    801: OverMembers<AddMember> => (), |_| Admin, waits Duration::from_secs(5), repeatable "it is made only over what its caller saw";
+    802: OverMembers<RemoveMember> => (), |_| Admin, waits Duration::from_secs(5), repeatable "it is made only over what its caller saw";
     803: ForgetMember => (), |_| Operator, waits Duration::from_secs(2), repeatable "it is refused for a member that has its data";
     804: FindLeader => Addr, |_| Anyone, repeatable "it changes nothing";
     806: CountServerCalls => u64, |_| Coordinator, repeatable "it changes nothing";
     807: GetMembers => Vec<Addr>, |_| Anyone, reads 0;
+    808: GetMembersRevision => MembersRevision, |_| Admin, waits Duration::from_secs(5), reads 0;
 }
 
 /// Asks which member leads. A leader that its quorum confirms gives its own address, and other members refuse with a
@@ -62,6 +63,25 @@ pub enum Condition {
     Unreachable,
     /// It answers, but can't write its log, and so counts toward no quorum.
     DiskHung,
+}
+
+/// Asks the leader for the present revision, before a change to the membership.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetMembersRevision;
+
+/// A place in Raft's log. A restore starts the indices again, but in a later term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MembersRevision {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// A change to the membership, which is refused if its address may have been added or removed since `seen`, unless the
+/// address already is as asked (S22).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OverMembers<C> {
+    pub seen: MembersRevision,
+    pub change: C,
 }
 
 /// Adds a running coordinator as a learner. It is no error if it is a member already.

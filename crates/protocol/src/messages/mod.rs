@@ -23,14 +23,14 @@
 /// One that `reads` is read-only, and its reply takes up to that many bytes. Any other says if it is `cancellable`.
 ///
 /// A request to a coordinator may arrive twice, or late (S22). So unless it only reads, it has to name the field with its
-/// nonce, after `once`, or say why it needs none, after `repeatable`. Methods 200 to 699 go by leases and log positions.
+/// nonce, after `once`, or say why it needs none, after `repeatable`. Requests to chunkservers go by leases and log positions.
 macro_rules! requests {
     ($($method:literal: $request:ty => $reply:ty, |$it:pat_param| $access:expr $(, waits $hold:expr)? $(, reads $bytes:expr)? $(, once $nonce:ident)? $(, repeatable $why:literal)? $(, cancellable $cancellable:literal)?;)*) => {$(
         const _: () = {
             $(let _: fn(&$request) -> Option<$crate::Nonce> = |request| request.$nonce.into();)?
             let choices: &[&str] = &[$(stringify!($bytes),)? $(stringify!($nonce),)? $($why,)?];
             assert!(
-                choices.len() == 1 || matches!($method, 200..700),
+                choices.len() == 1 || matches!($method, 300..500 | 600..700),
                 concat!("say whether ", stringify!($request), " `reads`, is made `once`, or is `repeatable`")
             );
         };
@@ -87,8 +87,8 @@ pub const LONG_POLL: std::time::Duration = std::time::Duration::from_secs(1);
 const PAGE_BYTES: usize = 320 << 10;
 /// The largest `Locate` reply: a thousand chunks, their holders, and their leases.
 const LAYOUT_BYTES: usize = 288 << 10;
-/// The largest listing of the trash: a thousand of the longest paths.
-const TRASH_BYTES: usize = 4 << 20;
+/// The largest listing of the trash or of a tree: a thousand of the longest paths.
+const PATHS_BYTES: usize = 4 << 20;
 /// The largest report: a line for each server or token of a large cluster.
 const REPORT_BYTES: usize = 1 << 20;
 

@@ -13,6 +13,7 @@ requests! {
     103: MakeDirectory => (), |it| Path(Rights::APPEND, &it.path), once nonce;
     104: Rename => (), |it| Move(&it.from, &it.to), once nonce;
     105: Remove => (), |it| Path(Rights::ADMIN, &it.path), once nonce;
+    106: ListFiles => FilesPage, |it| Path(Rights::READ, &it.path), reads super::PATHS_BYTES;
 }
 
 /// Finds a file's id, which is all that appenders and readers use from then on.
@@ -91,6 +92,23 @@ pub struct List {
 pub struct Page {
     pub entries: Vec<Entry>,
     pub more: bool,
+}
+
+/// The files at or beneath a path in order of id, a page at a time. A rename within that tree hides no file from it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListFiles {
+    pub path: FilePath,
+    /// The id of what the caller found at `path`.
+    pub node: FileId,
+    pub from: FileId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FilesPage {
+    pub files: Vec<(FileId, FilePath)>,
+    /// Where to ask from next, unless this is the last page. An empty page need not be the last.
+    pub next: Option<FileId>,
+    pub chunk_size: ChunkSize,
 }
 
 /// Makes a directory and those above it. It is no error if it is already there.

@@ -128,7 +128,7 @@ proptest! {
         let bytes = runs.concat();
         let _ = (bytes.first_chunk().map(Hello::decode), bytes.first_chunk().map(Envelope::decode), Envelope::verify(&bytes));
         for decode in decoders! {
-            namespace: Open Stat List MakeDirectory Rename Remove;
+            namespace: Open Stat List ListFiles MakeDirectory Rename Remove;
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBarrier;
             width: GetWidth;
             changes: GetRevision;

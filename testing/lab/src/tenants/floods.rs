@@ -19,7 +19,7 @@ use protocol::messages::layout::{
     Watch,
 };
 use protocol::messages::members::{FindLeader, GetMembers};
-use protocol::messages::namespace::{List, MakeDirectory, Open, Remove, Rename, Stat};
+use protocol::messages::namespace::{List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
 use protocol::messages::width::{self, GetWidth, WidthLimits};
 use protocol::messages::{Visitor, visit_requests};
@@ -64,6 +64,10 @@ pub fn all() -> Result<Vec<Flood>> {
         GetMembers => it.call(GetMembers).await;
         Stat => it.call(Stat { path: it.attacker.data.0.clone() }).await;
         List => it.call(List { path: path(FULL_PAGE), after: None }).await;
+        ListFiles => {
+            let node = it.call(Stat { path: path(FULL_PAGE) }).await?.id;
+            it.call(ListFiles { path: path(FULL_PAGE), node, from: FileId(0) }).await
+        };
         Open => create(it).await;
         MakeDirectory "same" => {
             it.call(MakeDirectory { nonce: nonce(), path: it.path(vec!["x".repeat(255); 15].join("/")) }).await

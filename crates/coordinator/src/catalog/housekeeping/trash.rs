@@ -104,7 +104,7 @@ impl Catalog {
         }
         self.check_move(id, to)?;
         self.check_unmoved(to, id, seen)?;
-        self.check_rule_is_known(to, seen)?;
+        self.check_rule_is_known(id, to, seen)?;
         let directory = self.make_directory(&above)?;
         self.move_node(id, NodeLocation::In { directory, name: name.into() });
         // The leases that were being ended may have left with the node, and then others under `top` take their turn.

@@ -11,7 +11,7 @@ use std::process::Command;
 use protocol::messages::Visitor;
 use protocol::messages::changes::GetRevision;
 use protocol::messages::housekeeping::{EmptyTrash, ListTrash, PreviewDrop, Undelete};
-use protocol::messages::namespace::{List, Open, Rename};
+use protocol::messages::namespace::{List, ListFiles, Open, Rename};
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::{FilePath, LogIndex, Nonce, TokenId};
 use rpc::Pool;
@@ -42,11 +42,13 @@ fn needs(method: u16) -> Needs {
     match method {
         303 | 804 | 807 => Needs::Nothing,
         100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
-        102 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
+        102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
         103 | 200 | 206 | 220 | 300 | 770 => Needs::AppendTarget,
         104 | 105 | 726 | 727 | 729..=732 | 740 => Needs::AdminTarget,
         700 | 701 | 704 | 720 | 723 | 800 => Needs::Observer,
-        706 | 721 | 722 | 724 | 725 | 733 | 750 | 760..=762 | 764 | 780 | 781 | 801 | 802 => Needs::AdminRoot,
+        706 | 721 | 722 | 724 | 725 | 733 | 750 | 760..=762 | 764 | 780 | 781 | 801 | 802 | 808 => {
+            Needs::AdminRoot
+        }
         702 | 703 | 705 | 803 | 900 | 901 => Needs::Operator,
         400..=403 | 500..=505 => Needs::Chunkserver,
         600..=609 | 620 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
@@ -92,6 +94,7 @@ impl Sweep<'_> {
         self.check(stat("/"), Needs::ReadRoot);
         self.check(List { path: path("/"), after: None }, Needs::ReadRoot);
         self.check(List { path: path("/ab"), after: None }, Needs::ReadTarget);
+        self.check(ListFiles { path: path("/"), node, from: node }, Needs::ReadRoot);
         for (within, needs) in [("/", Needs::AdminRoot), ("/ab", Needs::AdminTarget)] {
             self.check(ListTrash { within: path(within), after: None }, needs);
             self.check(GetRevision { path: Some(path(within)) }, needs);
@@ -134,7 +137,7 @@ impl Sweep<'_> {
         };
         let is_allowed = needs == Needs::Nothing || is_taken_here && self.principal.may.contains(&needs);
         // Members answer these themselves, so there is nothing to relay.
-        let has_relay = !is_for_chunkservers && !matches!(R::METHOD, 800..=803 | 806 | 900..);
+        let has_relay = !is_for_chunkservers && !matches!(R::METHOD, 800..=803 | 806 | 808 | 900..);
         let relayed = |hop| Relayed { hop, request: request.clone() };
 
         if let Some(principal) = self.principal.relays_for.map(protocol::Principal::Token) {

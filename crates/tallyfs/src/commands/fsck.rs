@@ -1,5 +1,3 @@
-mod walk;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -8,11 +6,11 @@ use client::{ChunkState, Client, Location};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use protocol::messages::data::{CHECK_QUEUE_TIMEOUT, Check, Checked};
-use protocol::{Addr, ChunkIndex, FilePath, Handle, Holder, LeaseId};
+use protocol::messages::namespace::ListFiles;
+use protocol::{Addr, ChunkIndex, ChunkSize, FileId, FilePath, Handle, Holder, LeaseId};
 use serde::Serialize;
 use serde_json::json;
 
-use self::walk::FoundFile;
 use crate::Global;
 use crate::exit::Exit;
 use crate::output::{self, show};
@@ -69,7 +67,7 @@ impl Fsck {
             progress: Progress::new(),
             seal_timeout: SEAL_TIMEOUT,
         };
-        for file in walk::files_at(&client, &self.path).await? {
+        for file in files_at(&client, &self.path).await? {
             checker.check_file(&file).await?;
         }
         let Checker { report, progress, .. } = checker;
@@ -81,6 +79,27 @@ impl Fsck {
             Err(Exit::Unhealthy.because("see `tallyfs repair status`"))
         }
     }
+}
+
+struct FoundFile {
+    id: FileId,
+    /// Where it was when it was listed.
+    path: FilePath,
+    chunk_size: ChunkSize,
+}
+
+/// The files at or beneath `top`, in order of path.
+async fn files_at(client: &Client, top: &FilePath) -> Result<Vec<FoundFile>> {
+    let node = client.stat(top.as_str()).await?.id;
+    let (mut files, mut next) = (Vec::new(), Some(FileId(0)));
+    while let Some(from) = next {
+        let page = client.call(&ListFiles { path: top.clone(), node, from }).await?;
+        let chunk_size = page.chunk_size;
+        files.extend(page.files.into_iter().map(|(id, path)| FoundFile { id, path, chunk_size }));
+        next = page.next;
+    }
+    files.sort_by(|a, b| a.path.names().cmp(b.path.names()));
+    Ok(files)
 }
 
 struct Checker<'a> {
@@ -150,20 +169,11 @@ impl Checker<'_> {
         file: &FoundFile,
         checked: Vec<CheckedChunk>,
     ) -> Result<Option<Vec<CheckedChunk>>> {
-        let (mut results, faulty): (Vec<_>, Vec<_>) = checked.into_iter().partition(|(_, it)| it.is_empty());
-        let mut faulty: BTreeMap<Handle, CheckedChunk> =
-            faulty.into_iter().map(|it| (it.0.handle, it)).collect();
-        let unended = faulty.values().filter(|(chunk, _)| has_unknown_end(chunk));
-        let unended: BTreeSet<LeaseId> = unended.map(|(chunk, _)| chunk.handle.lease).collect();
-        let clean: BTreeSet<Handle> = results.iter().map(|(chunk, _)| chunk.handle).collect();
-        let is_in_doubt = |handle: &Handle| {
-            faulty.contains_key(handle) || unended.contains(&handle.lease) && !clean.contains(handle)
-        };
-
+        let doubts = Doubts::of(&checked);
         let deadline = runtime::now() + self.seal_timeout;
         let chunks_now = loop {
             let Some(mut chunks) = self.locate(file).await? else { return Ok(None) };
-            chunks.retain(|chunk| is_in_doubt(&chunk.handle));
+            chunks.retain(|chunk| doubts.cover(chunk));
             if !chunks.iter().any(has_unknown_end) {
                 break chunks;
             }
@@ -174,6 +184,9 @@ impl Checker<'_> {
             runtime::sleep(SEAL_POLL_INTERVAL).await;
         };
 
+        let (mut results, faulty): (Vec<_>, Vec<_>) = checked.into_iter().partition(|(_, it)| it.is_empty());
+        let mut faulty: BTreeMap<Handle, CheckedChunk> =
+            faulty.into_iter().map(|it| (it.0.handle, it)).collect();
         let mut changed = Vec::new();
         for now in chunks_now {
             match faulty.remove(&now.handle).filter(|(before, _)| is_same(before, &now)) {
@@ -182,8 +195,43 @@ impl Checker<'_> {
             }
         }
         results.extend(self.check_chunks(file, changed).await);
-        results.sort_by_key(|(chunk, _)| chunk.index());
-        Ok(Some(results))
+        // A chunk that was checked twice keeps its later result.
+        let results: BTreeMap<_, _> = results.into_iter().map(|it| (it.0.index(), it)).collect();
+        Ok(Some(results.into_values().collect()))
+    }
+}
+
+/// What a file's first check has left open.
+#[derive(Default)]
+struct Doubts {
+    clean: BTreeSet<Handle>,
+    faulty: BTreeSet<Handle>,
+    leases_with_faults: BTreeSet<LeaseId>,
+    unended_leases: BTreeSet<LeaseId>,
+}
+
+impl Doubts {
+    fn of(checked: &[CheckedChunk]) -> Self {
+        let mut doubts = Self::default();
+        for (chunk, faults) in checked {
+            if faults.is_empty() {
+                doubts.clean.insert(chunk.handle);
+            } else {
+                doubts.faulty.insert(chunk.handle);
+                doubts.leases_with_faults.insert(chunk.handle.lease);
+                doubts.unended_leases.extend(has_unknown_end(chunk).then_some(chunk.handle.lease));
+            }
+        }
+        doubts
+    }
+
+    /// A chunk with an unknown end stands for the rest of its lease, so a faulty chunk that is no longer listed may be
+    /// behind it.
+    fn cover(&self, chunk: &Location) -> bool {
+        let handle = chunk.handle;
+        self.faulty.contains(&handle)
+            || self.unended_leases.contains(&handle.lease) && !self.clean.contains(&handle)
+            || self.leases_with_faults.contains(&handle.lease) && has_unknown_end(chunk)
     }
 }
 
@@ -271,5 +319,31 @@ impl Report {
         });
         output::listing(["FILE", "CHUNK", "SERVER", "PROBLEM"], rows)?;
         show!("{} problems in {}", show_count(self.problems.len() as u64), self.digest())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::Version;
+
+    use super::*;
+
+    /// The lease's servers stop after its first chunk has been read, and before the coordinator has recorded that one.
+    #[test]
+    fn a_fault_is_not_dropped_because_its_lease_is_now_listed_only_as_far_as_a_clean_chunk() {
+        let lease = LeaseId { file: FileId(1), version: Version(1) };
+        let chunk = |index, state| Location {
+            handle: lease.handle(ChunkIndex(index)),
+            version: lease.version,
+            length: 1,
+            length_error: None,
+            holders: Vec::new(),
+            state,
+        };
+        let open = chunk(1, ChunkState::Open { primary: "server:1".into() });
+        let fault = (None, "no answer".to_owned());
+        let doubts = Doubts::of(&[(chunk(0, ChunkState::Finished), Vec::new()), (open, vec![fault])]);
+        assert!(doubts.cover(&chunk(0, ChunkState::Unsealed)));
+        assert!(!doubts.cover(&chunk(0, ChunkState::Finished)));
     }
 }
