@@ -29,7 +29,15 @@ Each timeout gave the disks more work, and nothing cancelled the work that had t
     cargo test --workspace --test crowded_seals --test slow_sources
     tallyfs-lab run testing/lab/scenarios/disk/repair-spinning-many-files.toml
 
+The scenario was run three times as the fix took shape, with debug builds on a busy machine. Repair took 148, 112 and 93 s, and no run broke a rule.
+The second run failed, with a stall of 1,539 ms against a limit of 1,000, while a compiler and the simulator had the same cores. The others' longest stalls were 772 and 240 ms.
+
+In a variant, one server died for good at 60 s and a second at 180 s. With 700 s of load it passed, and repair took 545 s, which includes the second server's grace period of 300 s.
+Shorter runs, of 300 and 520 s with an earlier build, ended with 110 and 26 breaches of rule 5, for chunks that were not yet repaired.
+
 ## Cost
+
+Repair on fast disks is no slower. Under `bench` at 60 MB/s on 300 files, with the data in memory, the 150 seals of one killed server of six (300 MB) were finalized in 0.92, 0.97 and 1.01 s before, and in 1.10, 0.83 and 0.86 s after.
 
 `MakeCopy` and `Fetch` changed. A copy whose remaining sources are all silent takes 9 s for each of them to fail, where it took 3 s.
 The reads of last copies share a class of the disk's queue with batch readers, so those are slower during a rescue. That was not measured.

@@ -25,3 +25,5 @@ A read that is slow sends a ping every 5 s. A reader whose replicas all answer p
 ## What is left
 
 The seeks are still there, so such chunks are read and repaired slowly until the log is drained. Removing them means writing a replica's short extents to its file from the cache, which was not attempted.
+
+**Both of the lab's scenarios still fail.** `repair-of-small-records-spinning` repairs every chunk, but in 70 s against a limit of 60. In `scans-of-small-records-spinning` the readers get no bytes in their 30 s.
