@@ -26,8 +26,6 @@ use crate::session::Admitted;
 const PIECE_BYTES: usize = 128 << 10;
 /// How long a tail's headers wait for its first record, in case there is a failure to give a status for instead.
 const FIRST_RECORD_TIMEOUT: Duration = Duration::from_millis(100);
-/// How long a tail waits for a seal to be finalized. An offset can't say which records came from a chunk that then shrank.
-const FINALIZE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -93,7 +91,8 @@ impl Options {
             _ => return Err(Failure::bad("give only one of 'to' and 'to_cursor'")),
         };
         let hold_back_for = match (format, cursors) {
-            (Format::Json, false) => FINALIZE_TIMEOUT,
+            // It may be resumed from an offset, which can't say which records came from a chunk that then shrank.
+            (Format::Json, false) if !allow_repeats => Duration::MAX,
             (Format::Json, true) | (_, false) => Duration::ZERO,
             (_, true) => return Err(Failure::bad("'cursors' needs 'format=json'")),
         };
@@ -252,4 +251,15 @@ impl Format {
             }
         }
     }
+}
+
+#[test]
+fn a_tail_that_gives_only_offsets_to_resume_from_never_reads_a_chunk_that_could_shrink() {
+    let hold_back_for = |cursors, allow_repeats| {
+        let options =
+            Options { follow: true, format: Format::Json, cursors, allow_repeats, ..Options::default() };
+        options.into_read_options(Duration::ZERO).ok().map(|options| options.hold_back_for)
+    };
+    assert_eq!(hold_back_for(false, false), Some(Duration::MAX));
+    assert_eq!([hold_back_for(true, false), hold_back_for(false, true)], [Some(Duration::ZERO); 2]);
 }

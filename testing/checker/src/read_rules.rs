@@ -39,8 +39,6 @@ struct Delivered {
     sequences: SequenceSet,
     /// The record that came first, and its offset.
     first: (u32, Offset),
-    /// Those that may come again, because the reader allows repeats and the copies that it got are gone (S16).
-    repeatable: SequenceSet,
 }
 
 /// How far a reader has got in one segment.
@@ -277,36 +275,28 @@ impl<'a> ReadCheck<'a> {
             || self.first_delivery_at.is_some_and(|at| checker.history().sent_at(id) > at + checker.skew_s)
     }
 
-    /// A record comes once, from its first copy, and after its writer's earlier ones. The only excuse is what became of
-    /// that very record's earlier copy.
+    /// A record comes once, from its first copy, and after its writer's earlier ones. The only excuse for disorder is what
+    /// became of that very record's earlier copy, and there is none for a repeat.
     fn check_once_in_order(&mut self, id: AppendId, offset: Offset, report: &mut impl Report) {
         let (checker, read) = (self.checker, self.read);
         let trimmed_below = checker.exemptions.trimmed_below;
         let earlier_copy =
             checker.first_copies.get(&id).filter(|first| (trimmed_below..offset).contains(first));
         let is_passed_over = earlier_copy.is_some_and(|first| self.may_pass_over(*first));
-        let delivered = self.delivered.entry(id.writer).or_insert_with(|| Delivered {
-            sequences: SequenceSet::default(),
-            first: (id.sequence, offset),
-            repeatable: SequenceSet::default(),
-        });
+        let delivered = self
+            .delivered
+            .entry(id.writer)
+            .or_insert_with(|| Delivered { sequences: SequenceSet::default(), first: (id.sequence, offset) });
         let later_record = delivered.sequences.max().filter(|newest| *newest >= id.sequence);
         let is_new = delivered.sequences.insert(id.sequence);
         let is_excused = || {
-            if !is_new {
-                return delivered.repeatable.contains(id.sequence);
-            }
             // The reader began after this record's first copy, and a look-back couldn't count on that. A second seal that
             // cut the copy also cut the one that the reader began with.
             let (first_sequence, first_offset) = delivered.first;
             let was_cut = read.from != ReadStart::Offset(Offset(0)) && checker.was_cut(first_offset);
             id.sequence < first_sequence && (was_cut || is_passed_over || checker.may_have_trimmed_copy(id))
         };
-        let unexcused = later_record.filter(|_| !is_excused());
-        // Only a reader from the end or the last records allows repeats. Any other fails if it can't tell.
-        if offset < trimmed_below && !matches!(read.from, ReadStart::Offset(_)) {
-            delivered.repeatable.insert(id.sequence);
-        }
+        let unexcused = later_record.filter(|_| !(is_new && is_excused()));
 
         let record = checker.history().describe(id);
         if let Some(newest) = unexcused {

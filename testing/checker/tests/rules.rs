@@ -306,10 +306,10 @@ fn a_reader_from_the_end_may_pass_over_a_first_copy_only_while_its_own_chunk_is_
 }
 
 #[test]
-fn a_trim_excuses_a_repeat_or_disorder_only_of_a_record_that_it_may_have_taken() {
+fn a_trim_excuses_no_repeat_and_disorder_only_of_a_record_that_it_may_have_taken() {
     let mut checker = checker(&[]);
     checker.exemptions.trimmed_below = Offset(1000);
-    assert_eq!(read(&checker, FROM_THE_END, &[(0, 0), (0, 2000)]), []);
+    assert_eq!(read(&checker, FROM_THE_END, &[(0, 0), (0, 2000)]), [Repeated]);
     assert_eq!(read(&checker, from(0), &[(0, 0), (0, 2000)]), [Repeated]);
     assert_eq!(read(&checker, from(0), &[(0, 1000), (0, 2000)]), [Repeated]);
 

@@ -171,6 +171,7 @@ impl Reader {
         scan.may_skip_below = may_skip_below;
         let mut dedup = DedupReader::new(source, scan, cursor.origin, cursor.provisional_deliveries.clone());
         dedup.keeps_all_frames = options.frames;
+        dedup.are_repeats_implied = source.allows_repeats && !options.allow_repeats;
         dedup.look_backs.delivered_mode = delivered_mode;
         dedup.expected = last;
         let mut reader = Self {

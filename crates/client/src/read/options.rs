@@ -70,7 +70,8 @@ pub struct ReadOptions {
     /// A resent record's first copy may be just before the reader's start, in a chunk whose seal isn't finalized.
     /// With this set, the reader waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) and then returns
     /// the record. A look-back also goes no further than [`Config::look_back_bytes_max`](crate::Config::look_back_bytes_max).
-    /// [`Start::End`] and [`Start::Last`] imply it, since they continue from no other reader.
+    /// [`Start::End`] and [`Start::Last`] imply it, since they continue from no other reader, but never for a record that
+    /// the reader has returned itself.
     pub allow_repeats: bool,
 }
 

@@ -184,7 +184,11 @@ impl FrameScanner {
         let is_whole = bytes.len() == (piece.to - piece.from) as usize;
         let verified = decoder.decode(bytes, frames).is_ok();
         self.at = decoder.offset();
-        decoder.voids.drain(..).for_each(|void| self.locator.gone.insert(void));
+        // A void is made only in a chunk that isn't finalized, so it is older than any split that begins after it.
+        let voids = mem::take(&mut decoder.voids);
+        if self.locator.mode != ReadMode::OtherSplits {
+            voids.into_iter().for_each(|void| self.locator.gone.insert(void));
+        }
         if decoder.is_padded() {
             while self.fetches.pop_front_if(|(extent, _)| extent.replicas.handle == handle).is_some() {}
             self.extents.pop_front_if(|extent| extent.replicas.handle == handle);

@@ -7,7 +7,7 @@ use protocol::messages::width::WidthLimits;
 use tallyfs_client::*;
 
 use crate::FOREVER;
-use crate::cluster::{Cluster, FILE, SECOND, on_cluster, queue};
+use crate::cluster::{Cluster, FILE, SECOND, append, on_cluster, queue};
 
 struct Consumer {
     cursor: Cursor,
@@ -18,6 +18,11 @@ struct Consumer {
 }
 
 impl Consumer {
+    async fn new(cluster: &Cluster) -> Self {
+        let cursor = cluster.reader(Start::Beginning, false).await.cursor();
+        Self { cursor, next: BTreeMap::new(), duplicates_stored: 0, file_start: Offset(0) }
+    }
+
     /// Takes up to `count` records with a reader of its own, and trims.
     async fn poll(&mut self, cluster: &Cluster, count: usize) {
         let from = Start::Cursor(self.cursor.to_string().parse().unwrap());
@@ -51,9 +56,7 @@ fn consume_through_failovers(width: u32) {
             }
             join_all(writers.iter().map(async |writer| writer.flush().await.unwrap())).await;
         };
-        let cursor = cluster.reader(Start::Beginning, false).await.cursor();
-        let mut consumer =
-            Consumer { cursor, next: BTreeMap::new(), duplicates_stored: 0, file_start: Offset(0) };
+        let mut consumer = Consumer::new(&cluster).await;
         for round in 0..ROUNDS {
             append_five_each().await;
             let secondary = cluster.replicas().await.remove(2);
@@ -86,4 +89,42 @@ fn a_consumer_that_trims_to_its_cursor_neither_repeats_nor_fails() {
 #[test]
 fn a_consumer_of_a_wide_file_that_trims_to_its_cursor_neither_repeats_nor_fails() {
     consume_through_failovers(3);
+}
+
+/// A writer hears nothing for this long after one of its records is stored, while another writer and the consumer go on.
+fn consume_while_a_writer_is_cut_off(seconds: u32) {
+    on_cluster(async move |cluster| {
+        let (busy, far) = (cluster.appender(FOREVER).await, cluster.world.machine("far"));
+        let others = Vec::from_iter(cluster.servers.iter().chain(&cluster.coordinators).cloned());
+        let (world, own) = (cluster.world.clone(), far.clone());
+        let cut_off = far.spawn(async move {
+            let client = Client::connect(["c0:1".into(), "c1:1".into(), "c2:1".into()]).await.unwrap();
+            let options = AppendOptions { give_up_after: FOREVER, ..Default::default() };
+            let appender = client.appender_with(FILE, options).await.unwrap();
+            append(&appender, 1).await;
+            others.iter().for_each(|other| world.network().cut(other, &own));
+            append(&appender, 1).await;
+        });
+        let mut consumer = Consumer::new(&cluster).await;
+        for _ in 0..seconds / 10 {
+            runtime::sleep(10 * SECOND).await;
+            append(&busy, 20).await;
+            consumer.poll(&cluster, usize::MAX).await;
+        }
+        cluster.world.network().heal();
+        cut_off.await.unwrap();
+        consumer.poll(&cluster, usize::MAX).await;
+        assert!(consumer.duplicates_stored > 0 && consumer.next.values().any(|next| *next == 2));
+    });
+}
+
+#[test]
+fn a_consumer_that_trims_outlasts_a_writer_that_resends_within_the_window() {
+    consume_while_a_writer_is_cut_off(100);
+}
+
+#[test]
+#[should_panic(expected = "MayRepeat")] // Known bug W16
+fn a_consumer_that_trims_outlasts_a_writer_that_resends_after_the_window() {
+    consume_while_a_writer_is_cut_off(200);
 }

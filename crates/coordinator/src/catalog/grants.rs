@@ -84,7 +84,8 @@ impl Catalog {
         if is_concurrent {
             let overlaps = self.current_leases(file).map(|other| other.lease.id.version).collect();
             let lease = ConcurrentLease { version: id.version, chunks: first..limit, overlaps };
-            self.concurrent.insert((file, limit), Arc::new(ConcurrentRecord { lease, payload_bytes: 0 }));
+            let record = ConcurrentRecord { lease, granted: self.uptime(), payload_bytes: 0 };
+            self.concurrent.insert((file, limit), Arc::new(record));
             self.advance_frontier(file, limit);
         }
         let lease = Lease { id, replicas, first, unrecorded: first, limit };

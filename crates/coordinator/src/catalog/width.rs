@@ -7,12 +7,13 @@ use protocol::messages::width::{MAX_SUCCESSORS, MAX_WIDTH, WidthInfo, WidthLimit
 use protocol::{ChunkIndex, ConcurrentLease, FileId, FilePath, LeaseId, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Command, Grant, Stage};
+use super::{Catalog, Command, Grant, Stage, Uptime};
 
 /// What is kept of a concurrent lease, after its seal too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ConcurrentRecord {
     pub lease: ConcurrentLease,
+    pub granted: Uptime,
     /// What the rows in its range hold.
     pub payload_bytes: u64,
 }

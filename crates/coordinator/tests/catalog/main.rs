@@ -8,6 +8,7 @@ mod limits;
 mod moves;
 mod namespace;
 mod placement;
+mod resend_horizon;
 mod retention;
 mod revisions;
 mod servers;

@@ -44,15 +44,17 @@ impl FileReader<'_> {
 
     /// Trims the file to this reader's cursor, as a queue's consumer does, if it is a file that is being trimmed anyway.
     async fn trim_to_cursor(&self, reader: &Reader) -> Result<(), Error> {
-        let is_trimmed = self.cluster.wire_state.borrow_mut().file(self.file.id).released_below > Offset(0);
-        if is_trimmed && !self.cluster.is_liveness_phase.get() {
+        let released_below = self.cluster.wire_state.borrow_mut().file(self.file.id).released_below;
+        if released_below > Offset(0) && !self.cluster.is_liveness_phase.get() {
             let trim = self.client.prepare_trim(&self.file.path, &Stop::Cursor(reader.cursor())).await?;
             let Keep::From(offset) = trim.keep else {
                 panic!("a trim to a cursor keeps the file from an offset")
             };
             assert!(offset <= reader.cursor().offset(), "a trim would pass its consumer's cursor");
             self.cluster.release(&self.file, offset);
-            _ = self.client.change(&trim).await;
+            if self.client.change(&trim).await.is_ok_and(|start| start > released_below) {
+                runtime::cover("a consumer's trim to its cursor drops chunks");
+            }
         }
         Ok(())
     }

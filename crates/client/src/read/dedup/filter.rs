@@ -24,6 +24,10 @@ pub(super) type Writers = std::collections::HashMap<WriterId, WriterHistory>;
 /// going forward.
 const LOOK_BACK_CREDIT_BYTES: i64 = 256 << 20;
 
+/// How many [extra runs](SequenceSet::extra_runs) a table's writers may gain between them. An honest writer has some only
+/// if it gives up often, or much of its data is lost.
+const EXTRA_RUNS_MAX: usize = 1 << 18;
+
 /// What the filter makes of one record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Classification {
@@ -53,6 +57,9 @@ pub struct DuplicateFilter {
     writers_limit: usize,
     /// What a look-back that finds many writers may raise `writers_limit` to.
     writers_limit_max: usize,
+    /// The extra runs that the table has gained since it was last emptied.
+    extra_runs: usize,
+    has_evicted: bool,
     allows_repeats: bool,
     /// The budget for look-backs once the table is full, if repeats are allowed. A full table can't keep what a look-back finds, so every
     /// resent record could ask for the same one again. Those look-backs spend credit, reading forward earns it, and
@@ -79,15 +86,20 @@ impl WriterHistory {
         *self.covered_from.insert(self.covered_from.map_or(from, |known| known.min(from)))
     }
 
-    fn add(&mut self, sequence: Sequence, offset: Offset) {
+    /// Returns how many extra runs that adds.
+    fn add(&mut self, sequence: Sequence, offset: Offset) -> usize {
+        let before = self.seen.extra_runs();
         self.seen.insert(sequence);
         self.last_offset = offset;
+        self.seen.extra_runs().saturating_sub(before)
     }
 
-    /// Adds what a look-back found out about the same writer.
-    fn merge(&mut self, found: Self) {
+    /// Adds what a look-back found out about the same writer, and returns how many extra runs that adds.
+    fn merge(&mut self, found: Self) -> usize {
+        let before = self.seen.extra_runs();
         self.seen.merge(found.seen);
         self.last_offset = self.last_offset.max(found.last_offset);
+        self.seen.extra_runs().saturating_sub(before)
     }
 }
 
@@ -104,6 +116,7 @@ pub struct LookBack {
     gone: OffsetSet,
     writers: Writers,
     capacity: usize,
+    extra_runs: usize,
     overflowed: bool,
     scanned_bytes: i64,
 }
@@ -141,7 +154,13 @@ impl LookBack {
             self.overflowed = true;
             return;
         }
-        self.writers.entry(header.writer).or_default().add(header.sequence, offset);
+        self.extra_runs += self.writers.entry(header.writer).or_default().add(header.sequence, offset);
+        if self.extra_runs > EXTRA_RUNS_MAX {
+            self.writers.retain(|writer, _| *writer == self.resender);
+            self.extra_runs = 0;
+            self.capacity = 0;
+            self.overflowed = true;
+        }
     }
 
     /// Notes offsets whose frames can't be read, and never will be.
@@ -172,6 +191,8 @@ impl DuplicateFilter {
             gone: OffsetSet::default(),
             writers_limit,
             writers_limit_max: writers_limit,
+            extra_runs: 0,
+            has_evicted: false,
             allows_repeats: false,
             credit_bytes: LOOK_BACK_CREDIT_BYTES,
         }
@@ -180,6 +201,17 @@ impl DuplicateFilter {
     /// Has a record count as a first copy where it would be [`Classification::Unknown`], or take too long to tell.
     pub(crate) fn with_repeats_allowed(self, allows_repeats: bool) -> Self {
         Self { allows_repeats, ..self }
+    }
+
+    /// Undoes [`with_repeats_allowed`](Self::with_repeats_allowed).
+    pub(super) fn forbid_repeats(&mut self) {
+        self.allows_repeats = false;
+        self.credit_bytes = LOOK_BACK_CREDIT_BYTES;
+    }
+
+    /// Whether it has forgotten any writer, and so may need a look-back to know a record that it has delivered.
+    pub(super) fn has_evicted(&self) -> bool {
+        self.has_evicted
     }
 
     /// Lets look-backs keep up to `writers_limit_max` writers, since a look-back that overflows has to be made again.
@@ -208,9 +240,11 @@ impl DuplicateFilter {
             // Only a record's first send isn't marked as resent, so an unmarked frame is always a first copy.
             _ => Classification::First,
         };
-        history.add(header.sequence, offset);
+        self.extra_runs += history.add(header.sequence, offset);
         self.credit_bytes = LOOK_BACK_CREDIT_BYTES.min(self.credit_bytes + header.frame_bytes() as i64);
-        if self.writers.len() > self.writers_limit {
+        if self.extra_runs > EXTRA_RUNS_MAX {
+            self.evict_all();
+        } else if self.writers.len() > self.writers_limit {
             self.evict_half();
         }
         classification
@@ -234,6 +268,7 @@ impl DuplicateFilter {
             gone: OffsetSet::default(),
             writers: Writers::default(),
             capacity,
+            extra_runs: 0,
             overflowed: false,
             scanned_bytes: 0,
         }
@@ -246,7 +281,7 @@ impl DuplicateFilter {
         let suits_every_writer = self.uncovered.within(found.from..Offset(u64::MAX)) == found.wanted;
         for (writer, history) in found.writers {
             let known = self.writers.entry(writer).or_default();
-            known.merge(history);
+            self.extra_runs += known.merge(history);
             if suits_every_writer || writer == found.resender {
                 known.extend_coverage(found.from);
             }
@@ -273,12 +308,22 @@ impl DuplicateFilter {
         }
     }
 
-    /// Evicts the writers that were seen longest ago, and counts the offsets up to their last frames as uncovered.
+    /// Evicts the writers that were seen longest ago.
     fn evict_half(&mut self) {
-        runtime::cover("a reader forgets writers");
         let mut offsets: Vec<_> = self.writers.values().map(|history| history.last_offset).collect();
         let middle = (offsets.len() - 1) / 2;
-        let evicted_to = *offsets.select_nth_unstable(middle).1;
+        self.evict_to(*offsets.select_nth_unstable(middle).1);
+    }
+
+    fn evict_all(&mut self) {
+        self.extra_runs = 0;
+        self.evict_to(self.writers.values().map(|history| history.last_offset).max().unwrap_or_default());
+    }
+
+    /// Evicts the writers that have no frame after `evicted_to`, and counts the offsets up to there as uncovered.
+    fn evict_to(&mut self, evicted_to: Offset) {
+        runtime::cover("a reader forgets writers");
+        self.has_evicted = true;
         self.writers.retain(|_, history| history.last_offset > evicted_to);
         self.uncovered.insert(Offset(0)..evicted_to + 1);
     }

@@ -90,6 +90,12 @@ impl LookBacks {
         }
     }
 
+    /// Has every later look-back go as far, and wait as long, as it takes.
+    pub fn forbid_repeats(&mut self) {
+        self.source.allows_repeats = false;
+        self.limits.values_mut().for_each(|limits| limits.horizon = Offset(0));
+    }
+
     /// Forgets the limits of the leases that the reader has finished.
     pub fn forget_finished(&mut self, position: &Position) {
         let is_unfinished = |version| position.leases.iter().any(|lease| lease.version == version);

@@ -57,6 +57,9 @@ pub struct DedupReader {
     filter_charge: TableCharge,
     pub look_backs: LookBacks,
     pub keeps_all_frames: bool,
+    /// Repeats are allowed only because the reader continues from no other. That excuses none of its own records, so it
+    /// ends once the filter forgets a writer.
+    pub are_repeats_implied: bool,
     /// The records that `Start::Last` counted and that have yet to be returned. They are delivered even if a
     /// look-back would now find an earlier copy.
     pub expected: LastRecords,
@@ -88,6 +91,7 @@ impl DedupReader {
             filter_charge: TableCharge::new(source.client.config().reader_memory.clone()),
             look_backs,
             keeps_all_frames: false,
+            are_repeats_implied: false,
             expected: LastRecords::default(),
         }
     }
@@ -108,6 +112,11 @@ impl DedupReader {
         self.filter_charge.cover(self.filter.writers(), self.unclassified.len())?;
         let (mut records, mut resent) = (Vec::with_capacity(self.unclassified.len()), Vec::new());
         while let Some(Frame { offset, header, .. }) = self.unclassified.front() {
+            if self.are_repeats_implied && self.filter.has_evicted() {
+                self.are_repeats_implied = false;
+                self.filter.forbid_repeats();
+                self.look_backs.forbid_repeats();
+            }
             let is_resent = matches!(header.kind, Kind::Resent { .. });
             let kind = match header.kind {
                 Kind::Pad => RecordKind::Pad,

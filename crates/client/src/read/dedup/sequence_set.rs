@@ -1,20 +1,21 @@
 //! The sequence numbers of one writer that a reader has seen a copy of.
 
 use protocol::Sequence;
+use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 
-/// A writer leaves a hole wherever it gives up on records, and never resends those below it (S8). So only the highest
-/// runs matter, and this many allow for that many stretches of lost data among its outstanding records.
-const RUNS_MAX: usize = 16;
+/// A set keeps this many of its highest runs whatever their numbers.
+const RUNS_KEPT: usize = 16;
 
 /// The runs of consecutive numbers, each as its first and its last. They are in order, and no two touch.
 ///
-/// It holds no number that wasn't inserted. A later record is no proof of an earlier one, whose copy may be gone.
+/// It holds no number that wasn't inserted. A later record is no proof of an earlier one, whose copy may be gone. It
+/// forgets only numbers that are too far below its highest to be outstanding, which no writer resends (S8).
 #[derive(Default)]
 pub struct SequenceSet(Vec<(u64, u64)>);
 
 impl SequenceSet {
     pub fn contains(&self, Sequence(number): Sequence) -> bool {
-        self.0.iter().any(|(first, last)| (*first..=*last).contains(&number))
+        self.0.get(self.0.partition_point(|run| run.1 < number)).is_some_and(|run| run.0 <= number)
     }
 
     pub fn insert(&mut self, Sequence(number): Sequence) {
@@ -22,6 +23,11 @@ impl SequenceSet {
             Some((_, last)) if last.checked_add(1) == Some(number) => *last = number,
             _ => self.insert_run((number, number)),
         }
+    }
+
+    /// How many runs it has beyond those that any set may have.
+    pub fn extra_runs(&self) -> usize {
+        self.0.len().saturating_sub(RUNS_KEPT)
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -38,8 +44,9 @@ impl SequenceSet {
         let joined =
             self.0[touched.clone()].iter().fold(new, |all, run| (all.0.min(run.0), all.1.max(run.1)));
         self.0.splice(touched, [joined]);
-        if self.0.len() > RUNS_MAX {
-            self.0.remove(0);
-        }
+
+        let highest = self.0.last().map_or(0, |run| run.1);
+        let settled = self.0.partition_point(|run| highest - run.1 > MAX_OUTSTANDING_RECORDS);
+        self.0.drain(..settled.min(self.extra_runs()));
     }
 }

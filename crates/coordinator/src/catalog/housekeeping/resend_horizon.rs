@@ -10,6 +10,9 @@ use protocol::{ChunkIndex, FileId, Offset, Refusal};
 use super::retention::ROW_TIME_RESOLUTION;
 use crate::catalog::{Catalog, Row, Uptime};
 
+/// How many failovers in a row the search for a chunk that was recorded on time goes back over.
+const SEALS_MAX: usize = 64;
+
 impl Catalog {
     pub fn resend_horizon(&self, request: &FindResendHorizon, now: Uptime) -> Result<Offset, Refusal> {
         let &FindResendHorizon { file, offset, window } = request;
@@ -17,7 +20,13 @@ impl Catalog {
         let unread = self.chunk_size().index_of(offset);
         let Some(stored_since) = self.stored_since(file, unread, now) else { return Ok(Offset(0)) };
         let is_old = |row: &Row| row.finished() + ROW_TIME_RESOLUTION + window <= stored_since;
-        let old_until = self.last_row_below(file, unread, is_old).map_or(ChunkIndex(0), |row| row.index + 1);
+        let Some(old) = self.last_row_below(file, unread, is_old) else { return Ok(Offset(0)) };
+        // A lower lease may have gone on long after this chunk was finished.
+        let lower = self.concurrent_records(file, self.start_of_overlap(file, old.index));
+        let old_until = (lower.map(|record| &record.lease.chunks))
+            .take_while(|chunks| chunks.end <= old.index)
+            .find(|chunks| self.last_row_below(file, chunks.end, |_| true).is_some_and(|last| !is_old(last)))
+            .map_or(old.index + 1, |chunks| chunks.start);
         // Below a chunk that is too new, the leases that overlap its own may be as new.
         let first_kept = self.table.rows(file, old_until).next().map_or(unread, |row| row.index.min(unread));
         Ok(self.chunk_size().start_of(old_until.min(self.start_of_overlap(file, first_kept))))
@@ -26,12 +35,24 @@ impl Catalog {
     /// A time before which nothing was stored in chunk `from` or above it, if the table shows one.
     fn stored_since(&self, file: FileId, from: ChunkIndex, now: Uptime) -> Option<Uptime> {
         let first = self.table.rows(file, from).next();
-        if first.is_none() && self.leases_of(file).all(|grant| grant.lease.limit <= from) {
-            return Some(now);
+        let unsealed = self.leases_of(file).map(|grant| &grant.lease).find(|lease| lease.limit > from);
+        let starts = first.map(|row| row.index).into_iter().chain(unsealed.map(|lease| lease.first));
+        let Some(lowest) = starts.min() else { return Some(now) };
+        if let Some(record) = self.concurrent_record_at(file, lowest) {
+            return Some(record.granted);
         }
-        // Chunks that were recorded together, as by a seal, may have been written long before.
-        let is_earlier = |row: &Row| first.is_none_or(|first| row.finished() < first.finished());
-        self.last_row_below(file, self.start_of_overlap(file, from), is_earlier).map(Row::finished)
+        // Chunks that were recorded together may have been written long before. And a failover's seal, whose last chunk
+        // has a version of its own, may come long after later leases began.
+        let (mut end, mut later) = (from, first);
+        for _ in 0..SEALS_MAX {
+            let is_earlier = |row: &Row| later.is_none_or(|later| row.finished() < later.finished());
+            let row = self.last_row_below(file, end, is_earlier)?;
+            if row.version == row.lease {
+                return Some(row.finished());
+            }
+            (end, later) = (row.index, Some(row));
+        }
+        None
     }
 
     /// Where the lowest lease that overlaps this chunk's starts, or else its own. If that is exclusive, it is `index`.
