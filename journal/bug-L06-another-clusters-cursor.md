@@ -26,3 +26,7 @@ The cursor's format changes, and its text is about 25 characters longer. `Opened
 ## What is left
 
 Two clusters that were restored from one backup have the same id. Only the check for a lost history (S19) tells their cursors apart.
+
+## Review
+
+An independent review read each place that takes a cursor or a split, and found none that skips the check of its cluster. It ran the tests above and the probe `cursors`, which pass.

@@ -38,5 +38,19 @@ Speed was not measured.
 
 ## What is left
 
-A consumer gets `MayRepeat`, and needs one run with repeats allowed, if a writer resends after longer than the window, or if a trim by offset, age or size takes what it needs.
+A consumer gets `MayRepeat`, and needs one run with repeats allowed, if a writer resends after longer than the window ([W16](bug-W16-a-resend-after-the-window.md)), or if a trim by offset, age or size takes what it needs.
 A hostile writer can cause that error by claiming an old first send.
+
+## Review
+
+An independent review found three ways in which a trim kept too little, each of which would have given `MayRepeat` though no writer had retried for a minute.
+
+- A skipped lease may be sealed long after its successor took the resends, and the seal's time was taken for theirs. The search now goes back over failovers' seals to a chunk that was recorded on time.
+- On a wide file, an old chunk let the trim take the newer chunks of a lower lease. Each lower lease that overlaps it is now checked.
+- A cursor in the range of a lease that had taken nothing was treated as if the file were narrow there. The catalog now keeps the time of each concurrent lease's grant, and the window counts back from that.
+
+`cargo test --workspace --test catalog resend_horizon` has the three, and each failed before its fix. The cost is a few bytes for each concurrent lease, and that a narrow file keeps the chunks of its latest leases while each of them has ended in a failover before filling one.
+Two rare cases were only read, and still shorten the window. One is a late seal that falls exactly at a chunk's end. The other is a lease that stored nothing and outlived the leases above it.
+
+The simulator's consumer does trim, since its window is one second, but only in files that an operator trims too. It dropped chunks in 12 of 400 runs, from seed 8810000, and all 400 passed. `slow_seeds.rs` now demands that coverage mark.
+The simulator accepts any `MayRepeat` in a trimmed file, so it shows that nothing is repeated, and not that the window is long enough. The probe `duplicates` passes.

@@ -20,6 +20,8 @@ The filter keeps the runs of sequence numbers that it has really seen (`read/ded
 
 Each remembered writer has a small allocation. A reader may make a look-back that the mark would have spared it. Neither was measured.
 
-## What is left
+## Review
 
-The filter keeps a writer's 16 highest runs. A resend from below those is delivered, which for an honest writer takes 16 separate holes among its outstanding records.
+An independent review showed that the filter, which kept 16 runs for each writer, repeated records in silence once more frames than that had been given up on among one writer's outstanding records.
+It now keeps every run within 16,384 of the writer's highest number, which is as many records as can be outstanding. If a table gains 262,144 runs beyond 16 for each writer, it is emptied, and look-backs refill it.
+`cargo test --workspace --test scripted holes` has a test for each. The first failed before this change.

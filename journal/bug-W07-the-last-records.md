@@ -27,3 +27,9 @@ While several of a file's leases are taking appends, `tail -n N` and `last=N` ar
 ## What is left
 
 An answer for a busy wide file needs a time in each record, or one order for all writers. Neither was built.
+
+## Review
+
+An independent review added a test that grants, fills and seals leases at random, and compares each answer with the true order of the records (`the_last_records_are_refused_if_and_only_if…`).
+It found no wrong answer, and no refusal where the order of the leases gives an answer. The probe `wide_by_load` passes.
+By reading, the refusal is a little wider than it has to be. The coordinator knows when each chunk was finished, which could order two leases' records if one lease filled a whole chunk after the other had ended. The reader doesn't use those times.

@@ -28,4 +28,15 @@ In the first two cases the reader now fails, and needs one run with repeats allo
 
 ## What is left
 
-A reader can't see a hole that an operator has accepted and that the layout no longer shows, such as the end of a lease whose three servers were all forgotten. A record that was delivered from there, and is resent afterwards, is delivered again.
+A cursor can't see a hole that the layout doesn't show. That is [W15](bug-W15-a-repeat-after-three-losses.md).
+
+## Review
+
+An independent review found two faults, and mended both.
+
+- A frame that had been given up on made a split fail with `MayRepeat`, in every later batch job, and a split can't allow repeats. A void is made only in a chunk that isn't finalized, so no earlier split can have delivered its record, and splits now pass over it.
+  `a_frame_that_an_operator_gave_up_on_does_not_stop…` failed before that change.
+- A gateway's `format=json` tail without cursors read a provisional chunk after 10 s, and could then repeat records when it was resumed from an offset. It now waits until the seal is finalized, unless it allows repeats.
+  That costs availability: in a cluster of three servers, such a tail stops before the sealed chunk until all three are up. A unit test checks the setting, and the repeat itself was only read. The black box passed 60 s of `lose_witness` faults, with seed 881.
+
+A read from a bare offset still delivers a resent record whose first copy has been trimmed or lost, whether or not its caller had that copy. No fix exists, since the request is the same either way, and dropping the record would be [W4](bug-W04-the-only-copy.md).

@@ -19,3 +19,7 @@ A payload held bytes that verified as another writer's frame, and `cat --at` wit
 ## Cost
 
 A fetch by offset reads half a chunk on average, which is 32 MiB by default, where it read one frame. It also fails if an earlier frame of the chunk is damaged on every replica. Time was not measured.
+
+## Review
+
+An independent review read the other places where a scan starts, which are a start at an offset and a look-back's bound. Each walks from a chunk's start or from a cursor's own position. It ran the test and the probe, which pass.

@@ -20,3 +20,7 @@ The `reader` fuzzer now edits real cursors under a good checksum too. `python -m
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the sums on a cursor's numbers in the read path, and those on the new resend window in the coordinator, and found none that can overflow. It ran the scripted tests and the gateway's test, which pass. It didn't run the fuzzer.

@@ -798,7 +798,8 @@ The consensus crate's tests of `member add` and `member remove` now look before 
 | The simulator's operator and its count of losses | Stricter. The operator gives up only on replicas that were counted as lost, and damage to one copy of a table counts as no loss |
 ## Readers that no longer repeat (L6, W1, W9, W10)
 
-No fault, timing or seed changed in any of these. None has had an independent reading yet.
+No fault, timing or seed changed in any of these. An independent review read each, and found them as strict as before for the rules that remain.
+It made the checker stricter again: `a_trim_excuses_no_repeat…` now counts a repeat in a reader from the end too.
 
 | Test | Change |
 |---|---|
@@ -822,7 +823,8 @@ No fault, timing or seed changed in any of these. None has had an independent re
 It now demands that the record's own ack succeeds, and that the flush still fails. Its faults, timing and other checks are unchanged. This has yet to have an independent reading.
 ## The last records of a wide file (W7)
 
-These expected the records with the highest offsets, which was the bug. No fault, timing or seed changed. None has had an independent reading yet.
+These expected the records with the highest offsets, which was the bug. No fault, timing or seed changed.
+An independent review read each, and found that the random tests would accept a needless refusal, so it added `the_last_records_are_refused_if_and_only_if…`.
 
 | Test | Change |
 |---|---|

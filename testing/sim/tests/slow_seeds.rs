@@ -56,6 +56,7 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
         "a node starts on a full disk",
         "a file holds a duplicate",
         "a reader looks back",
+        "a consumer's trim to its cursor drops chunks",
         "a lease is split",
         "leases are merged into one",
         "a lease is granted while a closed one drains",

@@ -9,7 +9,9 @@ use std::time::Duration;
 use runtime::random_below;
 use tallyfs_client::{Config, Error, Offset, ReadOptions, Record, Start};
 
-use crate::fake_wide_file::{Stage, WideCluster, WideFile, on_wide_cluster_with, saved};
+use crate::fake_wide_file::{
+    Stage, WideCluster, WideFile, given, on_wide_cluster, on_wide_cluster_with, saved,
+};
 
 const WRITERS: usize = 4;
 const RECORDS: usize = 40;
@@ -220,5 +222,45 @@ fn every_reader_gives_each_writers_records_once_and_in_order() {
             follow_from_the_end(&cluster, &writers),
             read_as_splits(&cluster, &writers),
         );
+    });
+}
+
+/// Leases are granted, filled and sealed at random. Each has a writer of its own, so only the leases give an order.
+#[test]
+fn the_last_records_are_refused_if_and_only_if_the_leases_leave_them_in_doubt() {
+    on_wide_cluster(async |cluster| {
+        // Each record's lease and name, oldest first.
+        let mut records: Vec<(usize, String)> = Vec::new();
+        for step in 0..60 {
+            {
+                let mut file = cluster.file();
+                let is_open = |lease: usize| file.leases[lease].stage == Stage::Open;
+                match (pick(&file, is_open), draw(6)) {
+                    (None, _) | (_, 0) => _ = file.grant(),
+                    (Some(lease), 1 | 2) => file.seal(lease),
+                    (Some(lease), _) if !file.leases[lease].is_full() => {
+                        let record = format!("{}{step}", char::from(b'A' + lease as u8));
+                        file.append(lease, &record);
+                        records.push((lease, record));
+                    }
+                    _ => {}
+                }
+            }
+            for count in 1..=records.len().min(6) {
+                let (older, newest) = records.split_at(records.len() - count);
+                let is_known = older.iter().all(|(old, _)| {
+                    newest.iter().all(|(new, _)| old == new || cluster.file().precedes(*old, *new))
+                });
+                let mut newest = newest.to_vec();
+                newest.sort_by_key(|(lease, _)| *lease);
+                let names = Vec::from_iter(newest.into_iter().map(|(_, name)| name)).join(" ");
+                let options = ReadOptions { from: Start::Last(count as u64), ..Default::default() };
+                let answer = match cluster.open(options).await {
+                    Ok(mut reader) => Ok(given(&mut reader).await),
+                    Err(error) => Err(error),
+                };
+                assert_eq!(answer, if is_known { Ok(names) } else { Err(Error::AmbiguousLast) });
+            }
+        }
     });
 }
