@@ -33,8 +33,9 @@ pub enum Purpose {
     Query,
     /// Once any attempt is in doubt, so is every failure. A refusal speaks only for the attempt that it answers.
     Change,
-    /// A query that no user is waiting on, and that will be made again if it fails. An attempt that has been sent gets
-    /// all the time that the leader has lately needed, even past the call's timeout, so that it isn't wasted.
+    /// A query that no user is waiting on, and that will be made again if it fails. Even past the call's timeout, it
+    /// keeps its place in the window's line while the leader is answering, and an attempt that has been sent gets all the
+    /// time that the leader has lately needed, so that neither is wasted.
     Background,
 }
 
@@ -112,10 +113,15 @@ impl CoordinatorClient {
             // A long poll that only reads may be held with nothing wrong, and would keep other calls out meanwhile.
             let is_idle_poll = R::IS_READ_ONLY && !R::MAX_WAIT.is_zero();
             let _slot = if is_from_client && !is_idle_poll && !is_past_deadline {
-                match runtime::timeout_at(deadline.max(began + TIMEOUT_MIN), self.window.enter()).await {
-                    Ok(slot) => Some(slot),
-                    Err(_) => return Err(most_informative(best_error, self.why_no_room())),
+                let deadline = deadline.max(began + TIMEOUT_MIN);
+                let slot = match purpose {
+                    Purpose::Query | Purpose::Change => self.window.enter_by(deadline).await,
+                    Purpose::Background => self.window.enter_in_background(deadline).await,
+                };
+                if slot.is_none() {
+                    return Err(most_informative(best_error, self.why_no_room()));
                 }
+                slot
             } else {
                 None
             };

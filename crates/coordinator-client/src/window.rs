@@ -5,9 +5,11 @@
 //! fewer calls when answers are late. After a timeout it makes one at a time, gives each longer, and makes more again only
 //! as answers come in time.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use runtime::Instant;
 use tokio::sync::Notify;
 
 pub(crate) const TIMEOUT_MIN: Duration = Duration::from_secs(1);
@@ -66,16 +68,23 @@ impl Allowance {
     }
 }
 
+/// Held by the call that is first, so that calls go on in the order in which they came.
+type Line = tokio::sync::Mutex<()>;
+
 pub(crate) struct Window {
     state: Mutex<State>,
-    /// Held by the call that is next to enter, so that calls enter in the order in which they came.
-    line: tokio::sync::Mutex<()>,
+    users: Line,
+    background: Line,
+    /// The heads of the other two lines take turns here. In one line, the calls with the longest timeouts would
+    /// always be at its head, and the rest would time out before they got there.
+    heads: Line,
     has_room: Notify,
 }
 
 struct State {
     allowance: Allowance,
     in_flight: usize,
+    answer_count: u64,
 }
 
 /// A place in the window, for one attempt and the back-off after it.
@@ -83,14 +92,37 @@ pub(crate) struct Slot<'a>(&'a Window);
 
 impl Default for Window {
     fn default() -> Self {
-        let state = Mutex::new(State { allowance: Allowance::INITIAL, in_flight: 0 });
-        Self { state, line: Default::default(), has_room: Notify::new() }
+        let state = Mutex::new(State { allowance: Allowance::INITIAL, in_flight: 0, answer_count: 0 });
+        let [users, background, heads] = Default::default();
+        Self { state, users, background, heads, has_room: Notify::new() }
     }
 }
 
 impl Window {
-    pub async fn enter(&self) -> Slot<'_> {
-        let _first_in_line = self.line.lock().await;
+    /// A place for a call that a user is waiting on, unless `deadline` comes first.
+    pub async fn enter_by(&self, deadline: Instant) -> Option<Slot<'_>> {
+        runtime::timeout_at(deadline, self.enter(&self.users)).await.ok()
+    }
+
+    /// A place for a background call. It waits past `deadline` for as long as the leader answers other calls, since it
+    /// would only be made again, from the back of the line.
+    pub async fn enter_in_background(&self, mut deadline: Instant) -> Option<Slot<'_>> {
+        let mut entering = pin!(self.enter(&self.background));
+        loop {
+            let answer_count = self.state.lock().answer_count;
+            if let Ok(slot) = runtime::timeout_at(deadline, &mut entering).await {
+                return Some(slot);
+            }
+            if self.state.lock().answer_count == answer_count {
+                return None;
+            }
+            deadline = runtime::now() + TIMEOUT_MAX;
+        }
+    }
+
+    async fn enter(&self, line: &Line) -> Slot<'_> {
+        let _head_of_line = line.lock().await;
+        let _next_to_enter = self.heads.lock().await;
         loop {
             if let Some(slot) = self.try_enter() {
                 return slot;
@@ -116,6 +148,7 @@ impl Window {
     pub fn handle(&self, signal: Signal) {
         let mut state = self.state.lock();
         state.allowance = state.allowance.after(signal);
+        state.answer_count += u64::from(matches!(signal, Signal::Answered(_)));
         self.has_room.notify_one();
     }
 }

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::messages::members::GetMembers;
 use protocol::{Access, Addr, Refusal, Request};
 use rpc::{CallError, Identity, Router};
 use runtime::Task;
 use serde::{Deserialize, Serialize};
-use tallyfs_coordinator_client::CoordinatorClient;
+use tallyfs_coordinator_client::{CoordinatorClient, Purpose};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// Long enough for every member to have been tried.
@@ -128,10 +129,61 @@ fn calls_to_a_leader_that_is_too_late_are_resent_one_at_a_time_and_still_end_by_
 
             let began = runtime::now();
             let call = async |number| coordinators.call(&Echo(number), TIMEOUT).await.unwrap_err();
-            assert!(futures::future::join_all((0..100).map(call)).await.iter().all(CallError::is_in_doubt));
+            assert!(join_all((0..100).map(call)).await.iter().all(CallError::is_in_doubt));
             assert!(began.elapsed() <= TIMEOUT + Duration::from_secs(2), "{:?}", began.elapsed());
             assert!((101..=110).contains(&*arrivals.lock()), "{arrivals:?}");
         };
         world.machine("node").run(story).await
     });
+}
+
+/// Has one client call a leader that takes 400 ms over each answer, so that the client makes ten calls a second. Each caller
+/// insists on an answer, and then calls again. Gives the longest that a caller of each kind went without one.
+fn longest_waits<const N: usize>(kinds: [(usize, Purpose, Duration); N]) -> [Duration; N] {
+    sim_runtime::run(0, async move |world| {
+        let story = async move {
+            let mut router = Router::default();
+            router.call(&Arc::new(()), async |_, Echo(number)| {
+                runtime::sleep(Duration::from_millis(390 + runtime::random_below(20))).await;
+                Ok(number)
+            });
+            let listener = runtime::net::listen("node:1").await.unwrap();
+            let _serving = Task::spawn(rpc::serve(listener, Identity::default(), router));
+            let coordinators = &CoordinatorClient::new(vec!["node:1".into()], Identity::client());
+
+            let end = runtime::now() + Duration::from_secs(200);
+            let caller = |purpose, timeout| async move {
+                let mut longest = Duration::ZERO;
+                while runtime::now() < end {
+                    let began = runtime::now();
+                    while coordinators.call_as(purpose, &Echo(0), timeout).await.is_err() {}
+                    longest = longest.max(began.elapsed());
+                }
+                longest
+            };
+            let waits = kinds.map(|(count, purpose, timeout)| async move {
+                join_all((0..count).map(|_| caller(purpose, timeout))).await.into_iter().max().unwrap()
+            });
+            join_all(waits).await.try_into().unwrap()
+        };
+        world.machine("node").run(story).await
+    })
+}
+
+/// As an appender's request for a lease is, which is made again whenever it times out.
+const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[test]
+fn users_calls_keep_no_background_call_out_of_a_narrow_window() {
+    let [_, background] =
+        longest_waits([(100, Purpose::Query, TIMEOUT), (1, Purpose::Background, BACKGROUND_TIMEOUT)]);
+    assert!(background < Duration::from_secs(2), "{background:?}");
+}
+
+#[test]
+fn background_calls_take_turns_in_a_narrow_window_and_keep_no_user_out() {
+    let [user, background] =
+        longest_waits([(1, Purpose::Query, TIMEOUT), (100, Purpose::Background, BACKGROUND_TIMEOUT)]);
+    assert!(background < Duration::from_secs(15), "a turn comes every 12 s, but one took {background:?}");
+    assert!(user < Duration::from_secs(2), "{user:?}");
 }
