@@ -33,3 +33,8 @@ A token with reads under way costs the leader about one `Stat` a second from eac
 
 Replies that were made while the token was good, and are already in a connection's buffers, are still delivered. A gateway that can't reach the coordinators can't learn of a revocation,
 and then sends what it has fetched. The life of a file token, 60 s, bounds how long it can go on fetching.
+
+## Review
+
+An independent review revoked a token between the log entries of a trim and of a purge. Neither went on, but both were reported as refused, which is [W22](bug-W22-a-change-cut-short.md).
+It read every other place where a client's request proposes a command, and found no other change that takes several entries in the token's name.

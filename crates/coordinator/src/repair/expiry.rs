@@ -8,6 +8,7 @@ use protocol::{FileId, Refusal};
 use super::{SCAN_PAUSE_FACTOR, chunkserver_calls, propose};
 use crate::catalog::{Catalog, Housekeeping, Uptime};
 use crate::service::Leader;
+use crate::service::changes::in_doubt_if;
 
 const TICKS_PER_CYCLE: u32 = 4;
 /// Limits the log entries spent on one batch in a cycle, so that one huge file doesn't keep all the others waiting.
@@ -63,6 +64,7 @@ pub async fn purge(leader: &Arc<Leader>, entries: &[(Uptime, FileId)]) -> Result
     let chunks_max = leader.config.repair.chunks_per_entry.div_ceil(PURGE_SPLIT);
     let mut batches = entries.chunks(chunks_max as usize);
     let mut entries_left = ENTRIES_PER_CYCLE * PURGE_SPLIT as usize;
+    let mut has_begun = false;
     while entries_left > 0 {
         let turn = leader.repair.purge_queue.turn(Leader::caller()).await;
         let trash = batches.next().unwrap_or_default().to_vec();
@@ -70,7 +72,9 @@ pub async fn purge(leader: &Arc<Leader>, entries: &[(Uptime, FileId)]) -> Result
             break;
         }
         entries_left -= usize::from(trash.is_empty());
-        let answer = propose(leader, Housekeeping::Purge { trash, chunks_max }).await?;
+        let step = propose(leader, Housekeeping::Purge { trash, chunks_max });
+        let answer = step.await.map_err(|refusal| in_doubt_if(has_begun, refusal))?;
+        has_begun = true;
         drop(turn);
         chunkserver_calls::send_discards(leader, answer).await;
     }

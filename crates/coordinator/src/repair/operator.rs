@@ -15,7 +15,7 @@ use super::{chunkserver_calls, expiry, replication_stats};
 use crate::catalog::{Answer, Catalog, Command, DiskNumber, Holdings, Housekeeping, Server, Uptime};
 use crate::servers::ServerRegistry;
 use crate::service::Leader;
-use crate::service::changes::nonce_reused;
+use crate::service::changes::{in_doubt_if, nonce_reused};
 
 const DRAIN_REASONS_MAX: usize = 3;
 
@@ -227,9 +227,12 @@ pub async fn trim(leader: Arc<Leader>, request: TrimTo, token: Option<TokenId>) 
     let chunks_max = leader.config.repair.chunks_per_entry;
     let count =
         |it: &Catalog| it.live_file(file).map(|live| live.totals.chunks + it.leases_of(file).count() as u64);
+    let mut has_begun = false;
     for _ in 0..leader.read(count)?.div_ceil(chunks_max.into()) {
         if leader.read(|catalog| catalog.can_trim(file, keep, leader.clock.uptime())) {
-            chunkserver_calls::discard(&leader, Housekeeping::Trim { file, keep, chunks_max }).await?;
+            let step = chunkserver_calls::discard(&leader, Housekeeping::Trim { file, keep, chunks_max });
+            step.await.map_err(|refusal| in_doubt_if(has_begun, refusal))?;
+            has_begun = true;
         }
     }
     leader.read(|catalog| Ok(catalog.live_file(file)?.start))

@@ -64,3 +64,9 @@ impl Leader {
 pub fn nonce_reused() -> Refusal {
     Refusal::Invalid("the nonce was used for another change".to_owned())
 }
+
+/// The answer to a change of several log entries, one of which is refused, as it is when its token has ended meanwhile.
+/// A refusal would tell the caller that nothing has changed.
+pub fn in_doubt_if(has_begun: bool, refusal: Refusal) -> Refusal {
+    if has_begun { Refusal::InDoubt } else { refusal }
+}
