@@ -33,4 +33,18 @@ The first seven batches took under 0.1 s each, and the rest 3 to 4 s, which is t
 
 ## What is left
 
-Batches that go through two gateways that are both appending to a wide file are still not ordered, and the guide says so.
+Batches that go through two gateways that are both appending to a wide file are still not ordered, which is [W20](bug-W20-two-gateways.md).
+
+## Review
+
+An independent review restarted eight gateways together on a file of 16 leases, and one gateway on 16 files of 8 leases, with other writers running. Every file kept its order, and no lease was failed over. It did not run a file of over 16 leases.
+
+It found that the wait had no bound. The 16 files took 35 s and then 55 s, at 4 s a file, and each request that timed out began its barrier afresh, so a token with hundreds of wide files would have had 503s for many minutes.
+A gateway now keeps a file's barrier from one request to the next. The file's ordinary rotations then pass it, whatever is left of the token's limit on moves. By the defaults that takes at most about two and a half minutes, or ten times that for a file that fills no chunk.
+In the simulator, with rotations every 10 s, 40 files took under 35 s, and 116 s when each attempt began afresh. The gateway itself was not timed again.
+
+```sh
+cargo test --workspace --test failover_limits barriers_on_many
+```
+
+Gateways that ask at the same moment are each charged for the one hand-over that is made, which delayed the next restart's first batches by 7 s.

@@ -224,3 +224,15 @@ def test_a_shippers_batches_stay_in_order_across_restarts_of_its_gateway(wide):
     assert [data for data in wide.read() if data in batches] == batches
     followed = (record.data for record in wide.fs.read(wide.path, follow=True) if record.data in batches)
     assert [next(followed) for _ in batches] == batches
+
+
+@pytest.mark.known_bug("W20", "were read as")
+def test_a_shippers_batches_stay_in_order_through_two_gateways(wide):
+    """A load balancer sends the batches to each gateway in turn. Some shipper's two writers are in different leases."""
+    with wide.cluster.another_gateway() as one, wide.cluster.another_gateway() as other:
+        for shipper in (f"till-{number}" for number in range(100)):
+            batches = [f"{shipper} {number}".encode() for number in range(4)]
+            for batch, gateway in zip(batches, [one, other] * 2):
+                assert gateway.post(wide.path, batch, headers={"Tallyfs-Producer": shipper}).status == 200
+            stored = [data for data in wide.read() if data in batches]
+            assert stored == batches, f"the batches were read as {stored}"

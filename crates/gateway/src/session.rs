@@ -6,13 +6,13 @@ use std::time::Duration;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
-use client::{AppendOptions, Appender, Client, Error};
+use client::{AppendOptions, Appender, Barrier, Client, Error};
 use parking_lot::Mutex;
 use protocol::messages::namespace::Opened;
 use protocol::{Addr, FilePath, Fingerprint, Token, TokenId, Version};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::Semaphore;
 
 use crate::failure::Failure;
 use crate::quota::{Claim, Owner, Quota, ReaderShare};
@@ -59,9 +59,9 @@ pub struct Session {
 struct FileWriters {
     /// Each is made when a shipper first needs it.
     appenders: [Option<Arc<Appender>>; WRITERS_PER_FILE],
-    /// Set once new appenders are sure to follow the batches that went through this gateway's earlier writers, or
+    /// Passed once new appenders are sure to follow the batches that went through this gateway's earlier writers, or
     /// through the process before it.
-    ordered: Arc<OnceCell<()>>,
+    barrier: Arc<tokio::sync::Mutex<Barrier>>,
 }
 
 /// A request whose token has been checked, and which is within that token's share of requests.
@@ -146,8 +146,8 @@ impl Sessions {
         let options = AppendOptions { create, give_up_after, ..AppendOptions::default() };
         let new = Arc::new(client.appender_with(path.as_str(), options).await?);
         let file = new.file();
-        let ordered = self.writers.lock().entry(*owner, file, runtime::now()).ordered.clone();
-        ordered.get_or_try_init(|| client.order_new_appenders(file)).await?;
+        let barrier = self.writers.lock().entry(*owner, file, runtime::now()).barrier.clone();
+        client.order_new_appenders(file, &mut *barrier.lock().await).await?;
         let mut writers = self.writers.lock();
         let slot = &mut writers.entry(*owner, file, runtime::now()).appenders[index];
         // Another request may have filled the slot meanwhile.
