@@ -23,3 +23,8 @@ python -m pytest testing/interop -k part_of_a_scan
 ## Cost
 
 An exit takes up to a second longer if an engine keeps a stream that it has stopped reading. The error that ends a scan has the client's text without the name of a Python exception before it. The package has one `unsafe` call, to ask whether Python knows the thread.
+
+## Review
+
+An independent review read the `unsafe` call, and ran six programs five times each: `head`, a reader that is never read, an iterator that is kept, a DuckDB query with a limit, a scan on a daemon thread, and a fork after a partial scan. All exited with 0.
+What Ctrl-C does to a scan is [W23](bug-W23-ctrl-c-in-a-scan.md).

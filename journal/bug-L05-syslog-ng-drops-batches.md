@@ -29,3 +29,7 @@ syslog-ng measures each line, and may hold a line of up to 128 MiB in memory. Th
 ## What is left
 
 syslog-ng still cuts a line of over 128 MiB, and the gateway can't tell its last piece from a line. The guide says so.
+
+## Review
+
+An independent review ran the four newer cases with the guide's old configuration, and all four failed. With the present one they pass.

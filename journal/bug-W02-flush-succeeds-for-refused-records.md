@@ -23,3 +23,7 @@ python -m pytest testing/interop/test_false_successes.py -k 'flush or close'
 ## Cost
 
 After one failure, a program that goes on with the same appender has to use its acks, since its flushes keep failing. A closed Python appender keeps its small entry in the client until it is collected.
+
+## Review
+
+An independent review ran the Python tests, and read the client's acks, Python's `close` and the one test whose expectation changed. It found no fault.

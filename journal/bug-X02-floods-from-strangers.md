@@ -30,3 +30,8 @@ A crowd of honest handshakes from one address gets half of a node's threads, whe
 ## What is left
 
 A new connection can't be told from a stranger's until its handshake ends, so a node or client that shares an address with a flood waits in the flood's line to connect. Its open connections are not affected.
+
+## Review
+
+An independent review ran the four floods of the leader and the primary five times, four at once on four cores of a busy machine, and saw no election and no failover.
+It then flooded a chunkserver that had yet to be connected to. From one other address that did no harm. From the nodes' own address, or from 6,000 addresses, appends failed, which is [X9](bug-X09-floods-keep-new-connections-out.md).

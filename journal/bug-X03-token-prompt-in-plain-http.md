@@ -21,3 +21,7 @@ python -m pytest testing/interop -k 'plain_http or only_over_https'
 ## Cost
 
 A 401 over plain HTTP lacks the header that RFC 9110 asks for.
+
+## Review
+
+An independent review ran the tests above, and read where the challenge is added. It found no fault, and ran no new attack.

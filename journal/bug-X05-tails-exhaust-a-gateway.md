@@ -26,3 +26,7 @@ A token's large tables take from the share that its appends use. With the defaul
 ## What is left
 
 A table is charged after each batch of frames, so it can be briefly ahead of its charge by one doubling.
+
+## Review
+
+An independent review ran the tests above, and read where tables are charged, and where the charges are given back. It found no fault, and ran no new attack.

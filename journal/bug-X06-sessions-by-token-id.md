@@ -25,3 +25,7 @@ One more hash for each request. That was not measured.
 ## What is left
 
 Connections are still counted by the token's id, which matters only once the gateway has reached `--max-connections`.
+
+## Review
+
+An independent review ran the tests above, and read how sessions, writers, batches and shares are keyed. It found no fault, and ran no new attack.

@@ -22,3 +22,7 @@ python -m pytest testing/interop -k 'was_removed or out_of_touch'
 ## Cost
 
 Each HTTP request with a token costs a call to the leader. While there is no leader, a token gets neither the status page nor metrics from a coordinator.
+
+## Review
+
+An independent review ran the tests above, and read how each route checks a token. It found no fault, and ran no new attack.

@@ -42,7 +42,7 @@ remember, and isn't a small change. As shipped a reader remembers 131,072 writer
 
 **`test_ctrl_c_ends_any_wait`, for pyarrow and polars** (bb9f0c7). It expected death by SIGINT, but an engine wraps a stream's error in its own exception.
 It now demands a prompt exit, with code 1 and `KeyboardInterrupt` last. The other four cases are unchanged. The gap is real, and
-[documented](../docs/guide/python.md): `except Exception` around a scan swallows Ctrl-C. Raising the signal again from the stream might close it, and hasn't been tried.
+[documented](../docs/guide/python.md): `except Exception` around a scan swallows Ctrl-C. Raising the signal again from the stream has been tried, and [is worse](bug-W23-ctrl-c-in-a-scan.md).
 
 **What the nemesis may destroy of the coordinators** (`loss_budget.rs`). It had destroyed a minority of the *members*, and the promise is of *voters*, so it was
 wrong. Old images are bounded by the setting that claims them, and the shipped one allows two. But wherever demotion is on it now takes only one disk, even when all
@@ -820,7 +820,8 @@ It made the checker stricter again: `a_trim_excuses_no_repeat…` now counts a r
 ## A flush that remembers (W2)
 
 `giving_up_tells_a_record_that_left_from_one_that_did_not` ended by appending one more record and demanding that a flush succeed, although two earlier records had failed. That was the bug.
-It now demands that the record's own ack succeeds, and that the flush still fails. Its faults, timing and other checks are unchanged. This has yet to have an independent reading.
+It now demands that the record's own ack succeeds, and that the flush still fails. Its faults, timing and other checks are unchanged. An independent review found it as strict as before: it still checks the record's acknowledgement and what is read back.
+
 ## The last records of a wide file (W7)
 
 These expected the records with the highest offsets, which was the bug. No fault, timing or seed changed.
