@@ -7,7 +7,7 @@ groups:
         expr: (max(tallyfs_coordinator_leader) or vector(0)) == 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "No coordinator leads, so appends and reads have stopped"}
+        annotations: {summary: "No coordinator leads, so appends and reads have stopped; `tallyfs member list` says what to do"}
       - alert: TallyfsHistoryLost
         expr: max(tallyfs_history_lost) == 1
         labels: {severity: page}

@@ -21,3 +21,7 @@ cargo test --workspace --test stalls a_wiped_member
 ## Cost
 
 The leader's log grows during a transfer, and clients' changes are slowed once it is a quarter full. That was not measured on real processes.
+
+## Review
+
+An independent review read the change and ran its tests, and found nothing. Its original tests were marked as failing on a90b95d.

@@ -27,3 +27,7 @@ None was found.
 ## What is left
 
 The power cut with a hung disk still takes one `member forget`, for the reason given in [H23](bug-H23-four-of-five-after-a-power-cut.md).
+
+## Review
+
+An independent review read the change and ran its tests, and found nothing. Its original tests were marked as failing on a90b95d.

@@ -21,3 +21,7 @@ cargo test --workspace --test full_follower_logs
 ## Cost
 
 Each reply has one number more. A flood of changes now goes at the speed of a quorum's snapshots. That was not measured on real processes.
+
+## Review
+
+An independent review read the change and ran its tests, and found nothing. Its original tests were marked as failing on a90b95d.

@@ -23,3 +23,7 @@ cargo test --workspace --test rolled_back_coordinators
 ## Cost
 
 Coordinators that all go back raise the alarm in more cases than before.
+
+## Review
+
+An independent review read the change and ran its tests, and found nothing. Its original tests were marked as failing on a90b95d.

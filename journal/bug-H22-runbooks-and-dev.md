@@ -24,3 +24,8 @@ No test runs the guide's `curl`.
 ## Cost
 
 None was found.
+
+## Review
+
+`member forget --accept-loss` exited 1 for all but the last member, though it had forgotten each. It now exits 0, and says that no loss is accepted yet and why. Its reply carries that reason.
+With the old order of the two steps put back, `one_survivor_of_five…` fails. The guide's `curl` was not run.

@@ -1,4 +1,4 @@
-# H23: Five coordinators stop together, four return, and there is no leader
+# H23: Five coordinators stop together, four return, and there is no leader (open)
 
 ## How it showed
 
@@ -24,4 +24,9 @@ It is marked as expected to fail.
 
 ## Cost
 
-The cluster waits until the fifth member starts, or an operator runs `member forget`, which the waiting members' logs name.
+The cluster waits until the fifth member starts, or an operator runs `member forget`, which `member list` and the waiting members' logs give in full.
+
+## Review
+
+An independent review checked the argument, and it holds. A mark of a clean stop wouldn't help, since an image carries its mark with it. Nor would asking the chunkservers, since no server acts on a change such as `mkdir`.
+The messages named the command but not its address, and only for a destroyed disk. They now give the whole command, which `e2e/members.rs` checks, and the alert points to `member list`.

@@ -32,3 +32,7 @@ The status that members exchange has a list of addresses more. A cluster can no 
 ## What is left
 
 A wiped coordinator that is started with no peers at all knows of no cluster, so `init` still forms one on it. The old cluster's servers refuse to talk to it.
+
+## Review
+
+An independent review read the change, and found nothing. With the restored member's check disabled, `a_restore_that_names_one…` fails. Its original tests were marked as failing on a90b95d.

@@ -29,3 +29,8 @@ The `member` file, `JoinCluster` and the members' status have a new field. `rest
 ## What is left
 
 Generations are ordered by the time of day of their restores. A wrong clock can make the wrong one of two restored groups stop, but overwrites nothing.
+
+## Review
+
+An independent review looked, by reading, for an everyday fault after which the generations stop a healthy member, and found none: two generations exist only after a `restore`.
+With `check_generation` disabled, the three tests of restores in `other_histories.rs` fail.

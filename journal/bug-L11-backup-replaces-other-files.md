@@ -26,3 +26,7 @@ A backup's header has the log index. A backup through a symbolic link is refused
 ## What is left
 
 Coordinators on old images can replace the newer backup once their own log index has passed it.
+
+## Review
+
+An independent review read the change and ran its tests, and found nothing.

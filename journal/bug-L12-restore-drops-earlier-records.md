@@ -10,20 +10,25 @@
 
 ## Fix
 
-The mark is kept, so such a lease stays unsealed. Readers get an error there, and `status` raises the alarm for a lost lease. A backup first waits for a heartbeat from the primaries,
-so that its marks also cover records that were acknowledged just before it.
+The mark is kept, so such a lease stays unsealed. Readers get an error there, and `status` raises the alarm for a lost lease. A backup first asks each primary for its mark, and waits until the catalog has that mark
+or the lease is sealed, so that it also covers records that were acknowledged just before it.
 
 ## Test
 
 ```sh
 python -m pytest testing/interop -k before_the_backup
+cargo test --workspace --test known_faults a_backup_knows
 ```
 
 ## Cost
 
-A backup takes 1.6 s longer while any lease is open. If an open lease's chunks were trimmed after the backup, the operator has to trim that lease again, as was already so for recorded chunks.
+A backup makes a call for each open lease, and waits about a heartbeat if any is busy. It takes 15 s longer while a lease can't be sealed. If an open lease's chunks were trimmed after the backup, the operator has to trim that lease again, as was already so for recorded chunks.
 
 ## What is left
 
-The loss is loud, but the records are not put back in their file. Their replicas on other disks are set aside in `quarantine/`, where `tallyfs inspect` reads them.
-The backup waits for a fixed time, so it lacks the newest mark of a primary that is out of touch just then.
+See [L36](bug-L36-restore-and-moved-replicas.md).
+
+## Review
+
+The first fix waited for a fixed 1.6 s. An independent review showed that a backup then lacked a record whose primary had just been cut off from the coordinators, and replaced the timer with the wait above.
+`a_backup_knows_of_a_record_whose_primary_is_out_of_touch` fails with the timer put back.

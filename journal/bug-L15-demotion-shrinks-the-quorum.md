@@ -12,12 +12,14 @@ Absent voters were demoted for as long as two voters were left.
 ## Fix
 
 A demotion must leave a quorum as large as that of all the members, and voters that can lose one more. So one of five may be demoted, which leaves three of four as a quorum, and none of three may.
+When two of five disks are gone, one of the two is still counted as a voter until a new member has caught up.
 
 ## Test
 
 ```sh
 cargo test --workspace --test stalls -- outlive old_images
-cargo test --workspace --lib absence_never
+cargo test --workspace --lib reconfigure
+cargo test --workspace --test simulated -- no_quorum_of_two three_of_five_ride
 ```
 
 The simulator now destroys two of five coordinators' disks in runs with demotion too.
@@ -25,9 +27,20 @@ The simulator now destroys two of five coordinators' disks in runs with demotion
 ## Cost
 
 Availability. With one of three down, a restart of another stops the cluster until the first returns or is forgotten. That used to be so only for the first 30 s.
-With two of five down, a third failure or restart now stops it, where three voters would have gone on.
+With two of five down or wiped, a third failure now stops it, where three voters would have gone on.
+If all three of those restart together, they wait for one of the others, or for `member forget`.
 
 ## What is left
 
-A voter whose disk is *gone* still loses its vote at once, so with two of five wiped a quorum is two until one has caught up. Those two are all the loss that five members promise to survive.
+If one of five has been demoted and two of the four voters then lose their disks, the other two go on by themselves until a third has caught up. That takes three members out at once, which is more than five promise to survive.
 After one demotion, the loss of two more voters stops the cluster even if the learner has returned in the meantime without being promoted.
+
+## Review
+
+An independent review found two bugs, and fixed both. Each test fails with its fix disabled.
+
+- With two of five disks gone, a change was confirmed on two disks (`two_destroyed_members_of_five_leave_no_quorum_of_two`).
+- When two of five went down together, neither was demoted, so a restart of any third stopped the cluster for good. That broke promise 13 of `testing/promises/PROMISES.md`, which had held there before.
+  One of the two is now demoted (`three_of_five_ride_out_a_restart…`).
+
+The stall of three members, when one restarts while another is down, is within the limit that promise 13 already stated. The first fix's tests were marked as failing on a90b95d.

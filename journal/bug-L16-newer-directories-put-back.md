@@ -13,18 +13,28 @@ The alarm stops the catalog, but not Raft. The stale leader had a higher term, a
 A member saves its commit index with its next write, or within a second. It checks each leader's entries against that, and stops with its directory intact if the leader lacks a committed entry.
 Stopping was chosen over moving the data aside, since the operator then has only to restart the members once all the directories are back.
 
+The check compares entries' ids, so two histories must not share any. Members that have all restarted therefore skip a random number of terms, below 2²⁴.
+A leader whose log is purged can't show where its history began, so each member keeps the first and last committed entry of each recent term, and sends those with a snapshot.
+
 ## Test
 
 ```sh
 python -m pytest testing/interop -k put_back
-cargo test --workspace --test simulated put_back_one_at_a_time
+cargo test --workspace --test simulated other_histories
 ```
 
 ## Cost
 
-The log has a new kind of change, of about 20 bytes in each group, and one more sync after each burst of changes. Speed was not measured.
+The log has a new kind of change, of about 20 bytes in each group, and one more sync after each burst of changes. Terms leap after a restart of every member, and a segment and a snapshot each carry up to 64 ids more. Speed was not measured.
 
 ## What is left
 
-The check compares entries' ids. It misses a history that differs only in its very last group, if the member died within a second of committing that. It misses two histories whose elections gave the same member the same term.
-It also misses a stale group whose log has been purged past the newer one's end, which takes running on for long with no alarm. The guide therefore says to stop every member first.
+The check misses a history that differs only in a group that was committed in the member's last second: see [L35](bug-L35-last-second-of-a-newer-directory.md).
+A snapshot still goes unnoticed if the stale group has had over 32 leaders since, or if its leader was itself rebuilt from a snapshot. The guide therefore says to stop every member first.
+
+## Review
+
+An independent review showed two of the gaps that the first fix admitted: two histories with the same ballots, and a stale leader's snapshot. It closed both, as described above. Each of
+`two_histories_are_told_apart…` and `…a_snapshot_of_a_longer_stale_history` fails with its fix disabled, and the first fix's test fails with `contradicts` disabled.
+
+It also tried to make the check stop a healthy member, by reading and with 1,000 new seeds of the consensus simulation, which fails if a member stops for anything but a disk's error. None did.

@@ -10,7 +10,7 @@ Rot in the last block looks like a torn write, so the block was cut off. With se
 
 ## Fix
 
-A cluster's only member writes each group twice, in one write and under one sync. A start uses whichever block is sound, anywhere in the log, and the other is written again. Only a group with no sound block counts as torn.
+A cluster's only voter writes each group twice, in one write and under one sync. A start uses whichever block is sound, anywhere in the log, and the other is written again. Only a group with no sound block counts as torn.
 
 ## Test
 
@@ -27,3 +27,8 @@ Each block of the log has one byte more. A lone coordinator's log takes twice th
 ## What is left
 
 The two blocks are adjacent. A disk that silently loses a whole sector, or a whole write, can take both, which leaves the member as an old image would (S19).
+
+## Review
+
+The test fails with mirroring disabled. An independent review found a twin: a lone voter with a learner, as when one of two members has lost its disk, also commits alone, and didn't mirror.
+It does now, and `a_lone_voter_keeps_its_last_command…` fails without that.

@@ -25,4 +25,8 @@ Raft's messages have one flag more. After all coordinators restart, reads wait f
 
 ## What is left
 
-If all three servers of the lost lease are down as well, nothing that is running knows of it, and the reader gets the old answer. Waiting longer would let any three dead servers stop every read after a power cut.
+See [W30](bug-W30-false-end-with-three-servers-down.md).
+
+## Review
+
+An independent review read which requests wait for the check, and found no reader's that doesn't. It showed the case that the fix admitted, which is now W30. Its original tests were marked as failing on a90b95d.

@@ -843,6 +843,17 @@ Two tests in `crates/consensus/tests/simulated/lost_state.rs` waited for one of 
 | `a_demotion_does_not_make_one_wipe_fatal` | `a_demotion_does_not_make_two_wipes_of_five_fatal`, which also wipes half of the voters, and `one_wipe_of_three_is_not_fatal_however_long_another_has_been_away`, which has the old faults |
 
 The simulator let only one of five coordinators lose its disk in runs with demotion. It now lets two, as in the other runs.
+
+An independent review found these as strict as before, except that no test can any longer demand that two of three survive a restart, which is L15's recorded cost.
+It then changed the following, which nobody else has read.
+
+| Test | Change |
+|---|---|
+| `absence_never_makes_a_quorum_smaller` | With two absent, it expected no demotion. It now expects one, which leaves the same quorum |
+| `the_survivors_of_a_destroyed_majority…` and `one_survivor_of_five…` | They expected an error while another member was silent. They now expect a reply that names an obstacle, and still demand that nobody is elected |
+| `a_damaged_member_sets_its_data_aside_and_rejoins` | It rotted the log's first group, which a founder now mirrors. It rots a later group, and asserts what it did before |
+| `test_the_survivors_go_on_once_each_lost_coordinator_is_forgotten…` | It now also demands that each command exit 0 |
+
 ## Callers that hang up (H12)
 
 | Test | Change |

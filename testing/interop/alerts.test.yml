@@ -13,7 +13,7 @@ tests:
         alertname: TallyfsNoLeader
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "No coordinator leads, so appends and reads have stopped"}
+            exp_annotations: {summary: "No coordinator leads, so appends and reads have stopped; `tallyfs member list` says what to do"}
   - name: one dead server is no storm of failovers, even when the lead moves, but a steady trickle is
     interval: 1m
     input_series:

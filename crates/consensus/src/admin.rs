@@ -171,7 +171,7 @@ async fn answer_overtaken<M: StateMachine>(term: Arc<Term<M>>, is_as_asked: bool
 async fn forget<M: StateMachine>(
     member: Arc<Member<M>>,
     ForgetMember { addr, accept_loss }: ForgetMember,
-) -> Result<(), Refusal> {
+) -> Result<Option<String>, Refusal> {
     let (mut statuses, membership) = newest_membership(&member).await?;
     let unknown = || Refusal::Invalid(format!("{addr} is not a coordinator; see `tallyfs member list`"));
     let id = membership.id_at(&addr).ok_or_else(unknown)?;
@@ -184,14 +184,14 @@ async fn forget<M: StateMachine>(
     announce(&member, &statuses, DiskDestroyed { member: id, loss_accepted: false }).await;
     if accept_loss {
         let gone = member.peers.gone.lock().clone();
-        check_loss_can_be_accepted(&statuses, &membership, &gone).map_err(|reason| {
-            Refusal::Invalid(format!("{addr} is forgotten, but no loss is accepted yet, since {reason}"))
-        })?;
+        if let Err(obstacle) = check_loss_can_be_accepted(&statuses, &membership, &gone) {
+            return Ok(Some(obstacle));
+        }
         // What is given up is whatever the survivors lack, whichever of the others held it.
         let accept = |id| announce(&member, &statuses, DiskDestroyed { member: id, loss_accepted: true });
         join_all(gone.into_iter().map(accept)).await;
     }
-    Ok(())
+    Ok(None)
 }
 
 async fn announce<M: StateMachine>(member: &Member<M>, statuses: &MemberStatuses, destroyed: DiskDestroyed) {

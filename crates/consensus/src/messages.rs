@@ -218,4 +218,6 @@ pub struct InstallSnapshotEnd {
     pub pieces: u64,
     pub vote: Vote,
     pub meta: SnapshotMeta,
+    /// Some entries of the sender's history, for the receiver to check its own committed entries against (S17).
+    pub commit_history: Vec<EntryId>,
 }

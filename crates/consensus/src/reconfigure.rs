@@ -49,10 +49,13 @@ pub fn next_membership(
     let deserves_vote =
         |id: &RaftId| (voters.contains(id) || liveness.caught_up.contains(id)) && !liveness.gone.contains(id);
     let mut wanted: MemberIds = membership.members.keys().copied().filter(deserves_vote).collect();
-    let present = &wanted - &liveness.absent;
-    if may_demote_to(&present, membership) {
-        wanted = present;
+    for absent in &liveness.absent {
+        let others = &wanted - &MemberIds::from([*absent]);
+        if may_demote_to(&others, membership) {
+            wanted = others;
+        }
     }
+    wanted.extend(stand_ins(&wanted, voters, membership, liveness));
     if wanted != *voters {
         return with(vec![voters.clone(), wanted]);
     }
@@ -69,6 +72,29 @@ pub fn next_membership(
 fn may_demote_to(voters: &MemberIds, membership: &Membership) -> bool {
     let everyone = membership.members.keys().copied().collect();
     quorum(voters) >= quorum(&everyone) && quorum(voters) < voters.len()
+}
+
+/// The members that are out of service, but must count as voters if `wanted` isn't to have a smaller quorum. With two
+/// of five disks gone, one of the two counts until another member has caught up, and a change still takes three disks.
+///
+/// One address is always left free for a new member. There are none if `wanted` couldn't make that quorum by itself.
+fn stand_ins(
+    wanted: &MemberIds,
+    voters: &MemberIds,
+    membership: &Membership,
+    liveness: &MemberLiveness,
+) -> Vec<RaftId> {
+    let kept_quorum = quorum(voters).min(membership.members.len().div_ceil(2));
+    if wanted.len() < kept_quorum {
+        return Vec::new();
+    }
+    let is_out = |id: &RaftId| liveness.gone.contains(id) || liveness.absent.contains(id);
+    let has_successor = |id| liveness.occupants.get(&membership.members[&id]).is_some_and(|new| *new != id);
+    let mut out: Vec<_> =
+        membership.members.keys().copied().filter(|id| is_out(id) && !wanted.contains(id)).collect();
+    out.sort_by_key(|id| (has_successor(*id), !voters.contains(id)));
+    out.truncate((2 * (kept_quorum - 1)).saturating_sub(wanted.len()));
+    out
 }
 
 pub struct Follower {

@@ -19,6 +19,10 @@ use crate::{StartError, StateMachine};
 /// How often a member that is still recovering logs which members it is waiting for.
 pub const WARN_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Members that have all restarted skip a random number of terms below this, so that two histories of one cluster don't
+/// give the same ids to different entries.
+const SKIPPED_TERMS_MAX: u64 = 1 << 24;
+
 /// An upper bound on every vote and acknowledgement from this member that a quorum may have counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecoveryBound {
@@ -88,10 +92,12 @@ impl<M: StateMachine> Member<M> {
                 let (statuses, mut silent) = (self.poll_statuses().await, self.addrs());
                 silent.extend(self.peers_outside_restore());
                 silent.retain(|addr| !statuses.0.contains_key(addr));
-                tracing::warn!(
-                    "this coordinator has restarted, and is waiting to hear from more of {silent:?}; start them, or \
-                     use `tallyfs member forget` if a disk is destroyed"
-                );
+                for addr in silent {
+                    tracing::warn!(
+                        "this coordinator has restarted, and is waiting to hear from {addr}; start that, or if it \
+                         can't be started run `tallyfs member forget {addr}`"
+                    );
+                }
             }
             runtime::sleep(self.config().heartbeat_interval).await;
         }
@@ -117,7 +123,13 @@ impl<M: StateMachine> Member<M> {
         second
             .0
             .retain(|addr, now| first.0.get(addr).is_some_and(|then| then.incarnation == now.incarnation));
-        Ok(recovery_bound(self.peers.me, cluster, &second, &gone, expired, old_images))
+        let mut bound = recovery_bound(self.peers.me, cluster, &second, &gone, expired, old_images);
+        if let Some(bound) = bound.as_mut().filter(|_| !second.within(cluster).any(|member| member.active)) {
+            // All may be on old images, and the history that they lack may have used the next terms (S17).
+            let term = bound.ballot.unwrap_or_default().term + runtime::random_below(SKIPPED_TERMS_MAX);
+            bound.ballot = Some(Ballot { term, ..Ballot::default() }.end_of_term().ballot);
+        }
+        Ok(bound)
     }
 
     /// The addresses that a member was started with, and that its pending restore didn't name. Each must prove to be

@@ -110,7 +110,7 @@ async fn install_snapshot_end<M: StateMachine>(
     raft: Raft<M>,
     end: InstallSnapshotEnd,
 ) -> Result<Vote, Refusal> {
-    check_same_history(&member, end.vote, end.meta.last)?;
+    check_same_history(&member, end.vote, end.commit_history.iter().copied().chain(end.meta.last))?;
     member.disk()?.receiver.end(&raft, end).await
 }
 

@@ -70,7 +70,13 @@ pub async fn send<M: StateMachine>(
         .call_within(
             target,
             Channel::Snapshots,
-            InstallSnapshotEnd { transfer, pieces: number, vote, meta },
+            InstallSnapshotEnd {
+                transfer,
+                pieces: number,
+                vote,
+                meta,
+                commit_history: peers.log.commit_history(),
+            },
             timeout,
         )
         .await

@@ -53,7 +53,7 @@ fn absence_never_leaves_a_lone_voter() {
 
 #[test]
 fn absence_never_makes_a_quorum_smaller() {
-    for (members, absent, voters_left) in [(3, 1, 3), (4, 1, 4), (5, 1, 4), (5, 2, 5), (7, 1, 6), (7, 2, 7)] {
+    for (members, absent, voters_left) in [(3, 1, 3), (4, 1, 4), (5, 1, 4), (5, 2, 4), (7, 1, 6), (7, 2, 6)] {
         let all = Membership {
             voter_sets: vec![(1..=members).map(RaftId).collect()],
             members: (1..=members).map(|id| (RaftId(id), id.to_string().into())).collect(),
@@ -63,6 +63,33 @@ fn absence_never_makes_a_quorum_smaller() {
         let last = steps(all.clone(), &liveness).pop().unwrap_or(all);
         assert_eq!(last.voters().len(), voters_left, "{absent} of {members} are absent");
     }
+}
+
+#[test]
+fn two_wiped_members_of_five_are_replaced_with_a_quorum_of_three_throughout() {
+    let address = |id: u64| Addr::from((id % 10).to_string());
+    let mut membership = Membership {
+        voter_sets: vec![ids(&[1, 2, 3, 4, 5])],
+        members: (1..=5).map(|id| (RaftId(id), address(id))).collect(),
+    };
+    // The fifth is forgotten, and has no successor until the fourth has been wiped and replaced.
+    let stages: [[&[u64]; 3]; 5] = [
+        [&[5], &[], &[]],
+        [&[4, 5], &[14], &[]],
+        [&[5], &[14, 15], &[]],
+        [&[5], &[14, 15], &[14]],
+        [&[], &[14, 15], &[14, 15]],
+    ];
+    for [gone, new, caught_up] in stages {
+        let occupants = new.iter().map(|id| (address(*id), RaftId(*id))).collect();
+        let liveness =
+            MemberLiveness { gone: ids(gone), caught_up: ids(caught_up), occupants, ..Default::default() };
+        for next in steps(membership.clone(), &liveness) {
+            assert!(next.voter_sets.iter().all(|voters| quorum(voters) == 3), "{next:?}");
+            membership = next;
+        }
+    }
+    assert_eq!(membership.voter_sets, [ids(&[1, 2, 3, 14, 15])]);
 }
 
 #[test]

@@ -21,8 +21,8 @@ pub enum Change {
 
 pub struct Group {
     pub changes: Vec<Change>,
-    /// It is written twice. Rot in the log's last block looks like a torn write, and a cluster's only member has nobody
-    /// to bring back what it cuts off.
+    /// It is written twice. Rot in the log's last block looks like a torn write, and a cluster's only voter may have
+    /// nobody to bring back what it cuts off.
     pub is_mirrored: bool,
 }
 
@@ -59,4 +59,28 @@ impl Group {
 
 pub fn first_sound_block(address: BlockAddress, bytes: &[u8]) -> Option<usize> {
     (0..bytes.len()).find(|at| block::body(address.after(*at), &bytes[*at..]).is_some())
+}
+
+/// The first and the last entry of each recent ballot that were saved as committed, in order. They outlive the entries,
+/// and so can show that a snapshot belongs to another history than a member's log (S17).
+#[derive(Default)]
+pub struct CommitHistory(pub Vec<EntryId>);
+
+impl CommitHistory {
+    const IDS_MAX: usize = 64;
+
+    pub fn last(&self) -> Option<EntryId> {
+        self.0.last().copied()
+    }
+
+    pub fn note(&mut self, id: EntryId) {
+        match &mut self.0[..] {
+            [.., last] if id <= *last => {}
+            [.., first, last] if first.ballot == id.ballot => *last = id,
+            _ => self.0.push(id),
+        }
+        if self.0.len() > Self::IDS_MAX {
+            self.0.remove(0);
+        }
+    }
 }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use runtime::Task;
 use tokio::sync::{SetOnce, mpsc, oneshot};
 
-use super::group::{Change, Group};
+use super::group::{Change, CommitHistory, Group};
 use super::segments::{Extents, Segments};
 use super::{Directory, StorageError};
 use crate::membership::Membership;
@@ -34,7 +34,7 @@ struct Write {
     changes: Vec<Change>,
     /// The changes restate the whole log.
     starts_over: bool,
-    /// No other member will hold the changes.
+    /// The changes can be committed with no other member holding them.
     is_only_copy: bool,
     when_synced: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
@@ -43,9 +43,9 @@ struct Write {
 struct Contents {
     vote: Option<Vote>,
     purged: Option<EntryId>,
-    /// The newest entry that is known to be committed, and the newest that the disk has been told of.
+    /// The newest entry that is known to be committed, and those that the disk has been told of.
     committed: Option<EntryId>,
-    committed_saved: Option<EntryId>,
+    commit_history: CommitHistory,
     entries: BTreeMap<u64, Entry>,
     /// The size of `entries`.
     bytes: u64,
@@ -59,7 +59,10 @@ impl Contents {
     fn apply(&mut self, change: Change) {
         match change {
             Change::Vote(vote) => self.vote = Some(vote),
-            Change::Committed(id) => (self.committed, self.committed_saved) = (Some(id), Some(id)),
+            Change::Committed(id) => {
+                self.committed = self.committed.max(Some(id));
+                self.commit_history.note(id);
+            }
             Change::Append(entry) => {
                 if matches!(entry.content, Content::Membership(_)) {
                     self.membership_indices.insert(entry.id.index);
@@ -92,8 +95,8 @@ impl Contents {
         logged.into_iter().chain(in_snapshot).max_by_key(|(since, _)| *since)
     }
 
-    fn has_one_member(&self) -> bool {
-        self.membership().is_some_and(|(_, membership)| membership.members.len() == 1)
+    fn has_one_voter(&self) -> bool {
+        self.membership().is_some_and(|(_, membership)| membership.voters().len() == 1)
     }
 
     fn subtract(&mut self, removed: impl IntoIterator<Item = Entry>) {
@@ -174,6 +177,10 @@ impl Log {
         let contents = self.contents.lock();
         contents.vote.is_none_or(|ours| ours.ballot <= leader.ballot)
             && theirs.into_iter().any(|id| contents.contradicts(id))
+    }
+
+    pub fn commit_history(&self) -> Vec<EntryId> {
+        self.contents.lock().commit_history.0.clone()
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -307,7 +314,7 @@ impl Log {
             permit.send(Write {
                 changes,
                 starts_over: true,
-                is_only_copy: contents.has_one_member(),
+                is_only_copy: contents.has_one_voter(),
                 when_synced: Box::new(|outcome| drop(tell.send(outcome))),
             });
         }
@@ -323,14 +330,14 @@ impl Log {
             return when_synced(Err(closed(())));
         };
         let mut contents = self.contents.lock();
-        if contents.committed > contents.committed_saved {
+        if contents.committed > contents.commit_history.last() {
             changes.extend(contents.committed.map(Change::Committed));
         }
         changes.iter().for_each(|change| contents.apply(change.clone()));
         permit.send(Write {
             changes,
             starts_over: false,
-            is_only_copy: contents.has_one_member(),
+            is_only_copy: contents.has_one_voter(),
             when_synced: Box::new(when_synced),
         });
     }

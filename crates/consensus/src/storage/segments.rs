@@ -10,7 +10,7 @@ use runtime::disk::{self, File, Mode};
 use super::StorageError;
 use super::block::BlockAddress;
 use super::directory::{Directory, SEGMENT};
-use super::group::{Change, Group, first_sound_block};
+use super::group::{Change, CommitHistory, Group, first_sound_block};
 use crate::raft_types::{EntryId, RaftId, Vote};
 
 struct Segment {
@@ -32,7 +32,7 @@ pub struct Segments {
     /// Each segment begins by restating these, so that those before it can go.
     vote: Option<Vote>,
     purged: Option<EntryId>,
-    committed: Option<EntryId>,
+    commit_history: CommitHistory,
 }
 
 impl Segments {
@@ -53,7 +53,7 @@ impl Segments {
             open: None,
             vote: None,
             purged: None,
-            committed: None,
+            commit_history: CommitHistory::default(),
         };
         for &number in &numbers {
             this.segments.push_back(Segment { number, highest_index: None });
@@ -108,12 +108,9 @@ impl Segments {
         let (file, address) = match self.open.take() {
             Some((file, address)) if address.position < self.segment_bytes => (file, address),
             _ => {
-                let restated = [
-                    self.vote.map(Change::Vote),
-                    self.purged.map(Change::Purge),
-                    self.committed.map(Change::Committed),
-                ];
-                group.changes.splice(..0, restated.into_iter().flatten());
+                let restated = [self.vote.map(Change::Vote), self.purged.map(Change::Purge)];
+                let commits = self.commit_history.0.iter().copied().map(Change::Committed);
+                group.changes.splice(..0, restated.into_iter().flatten().chain(commits));
                 self.begin_segment().await?
             }
         };
@@ -151,7 +148,7 @@ impl Segments {
             Change::Vote(vote) => self.vote = Some(*vote),
             Change::Append(entry) => segment.highest_index = segment.highest_index.max(Some(entry.id.index)),
             Change::Truncate(_) => {}
-            Change::Committed(id) => self.committed = Some(*id),
+            Change::Committed(id) => self.commit_history.note(*id),
             Change::Purge(id) => self.purged = Some(*id),
         }
     }

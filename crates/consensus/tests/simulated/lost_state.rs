@@ -107,7 +107,10 @@ fn a_damaged_member_sets_its_data_aside_and_rejoins() {
         cluster.commit(20).await;
         let damaged = cluster.leader().await;
         damaged.machine.cut_power();
-        assert!(damaged.machine.disk().rot("/data/log-000000000001", 20));
+        // The first groups are mirrored, since they were written by the only voter.
+        let (segment, files) = ("/data/log-000000000001", damaged.machine.disk().files());
+        let (_, length) = files.iter().find(|(path, _)| path.ends_with(segment)).unwrap();
+        assert!(damaged.machine.disk().rot(segment, length * 3 / 4));
         cluster.start(&damaged);
         cluster.converge().await;
         let is_kept = |(path, _): &(std::path::PathBuf, _)| path.to_string_lossy().contains("damaged-");
@@ -174,14 +177,14 @@ fn the_survivors_of_a_destroyed_majority_go_on_only_when_the_loss_is_accepted() 
             let forget = async |node: &Node, accept_loss| {
                 cluster.call(&ForgetMember { addr: node.addr.clone(), accept_loss }).await
             };
-            assert!(forget(&destroyed[0], true).await.is_err(), "the others are merely silent");
+            assert!(forget(&destroyed[0], true).await.unwrap().is_some(), "the others are merely silent");
             cluster.start_all();
             runtime::sleep(seconds(2)).await;
             for node in destroyed {
                 forget(node, false).await.unwrap();
             }
             cluster.stays_leaderless().await;
-            forget(&destroyed[0], true).await.unwrap();
+            assert_eq!(forget(&destroyed[0], true).await.unwrap(), None);
             cluster.converge().await;
         });
     }
@@ -197,7 +200,7 @@ fn one_survivor_of_five_goes_on_once_each_of_the_others_is_forgotten_with_its_lo
         for (node, is_last) in destroyed.iter().zip([false, false, false, true]) {
             cluster.stays_leaderless().await;
             let outcome = cluster.call(&ForgetMember { addr: node.addr.clone(), accept_loss: true }).await;
-            assert_eq!(outcome.is_ok(), is_last);
+            assert_eq!(outcome.unwrap().is_none(), is_last);
         }
         cluster.commit(1).await;
     });
@@ -476,6 +479,42 @@ fn a_demotion_does_not_make_two_wipes_of_five_fatal() {
 }
 
 #[test]
+fn two_destroyed_members_of_five_leave_no_quorum_of_two() {
+    sim_runtime::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 5).await;
+        let [leader, _, third, fourth, fifth] = cluster.roles().await;
+        for node in [&fourth, &fifth] {
+            wipe(node);
+            cluster.call(&ForgetMember { addr: node.addr.clone(), accept_loss: false }).await.unwrap();
+        }
+        runtime::sleep(seconds(5)).await;
+        cluster.commit_at(&leader).await.unwrap();
+        cluster.isolate(&third);
+        assert!(cluster.commit_at(&leader).await.is_err(), "it was committed on two disks of five");
+        world.network().heal();
+        cluster.start_all();
+        cluster.converge().await;
+    });
+}
+
+#[test]
+fn three_of_five_ride_out_a_restart_once_the_other_two_have_stayed_away() {
+    sim_runtime::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 5).await;
+        let [leader, second, _, fourth, fifth] = cluster.roles().await;
+        [&fourth, &fifth].into_iter().for_each(|node| node.machine.cut_power());
+        runtime::sleep(2 * cluster.config.demotion_timeout).await;
+        for node in [&second, &leader] {
+            node.machine.cut_power();
+            cluster.start(node);
+            cluster.commit(1).await;
+        }
+        cluster.start_all();
+        cluster.converge().await;
+    });
+}
+
+#[test]
 fn one_wipe_of_three_is_not_fatal_however_long_another_has_been_away() {
     sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 3).await;
@@ -521,5 +560,25 @@ fn a_lone_member_keeps_its_last_command_through_rot_in_any_byte_of_its_log() {
             assert!(cluster.leader().await.state() == confirmed, "rot at byte {position} of {length}");
             machine.cut_power();
         }
+    });
+}
+
+#[test]
+fn a_lone_voter_keeps_its_last_command_through_rot_though_it_has_a_learner() {
+    sim_runtime::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 2).await;
+        let [voter, destroyed] = cluster.roles().await;
+        wipe(&destroyed);
+        cluster.call(&ForgetMember { addr: destroyed.addr.clone(), accept_loss: false }).await.unwrap();
+        cluster
+            .until("a demotion", async || cluster.member(&destroyed).await.unwrap().role == Role::Learner)
+            .await;
+        cluster.commit(2).await;
+        voter.machine.cut_power();
+        let (segment, files) = ("/data/log-000000000001", voter.machine.disk().files());
+        let (_, length) = files.iter().find(|(path, _)| path.ends_with(segment)).unwrap();
+        assert!(voter.machine.disk().rot(segment, length - 1));
+        cluster.start_all();
+        cluster.converge().await;
     });
 }

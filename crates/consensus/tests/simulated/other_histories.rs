@@ -123,3 +123,61 @@ fn newer_directories_that_are_put_back_one_at_a_time_keep_their_history() {
         });
     }
 }
+
+/// Three members commit `newer_commands`, and lose power `seconds_later`. They go back to older images, and commit
+/// `stale_commands`. The last leader's newer directory is then put back, and must stop rather than be overwritten.
+fn put_back_one_directory(seed: u64, newer_commands: usize, seconds_later: u64, stale_commands: usize) {
+    sim_runtime::run(seed, move |world| async move {
+        let config = Config { snapshot_after_bytes: 40_000, segment_bytes: 10_000, ..Config::default() };
+        let cluster = Cluster::blank(&world, "m", 3, config);
+        cluster.init().await;
+        cluster.converge().await;
+        let images = || Vec::from_iter(cluster.nodes.iter().map(|node| node.machine.disk().image()));
+        let old = images();
+        // Both histories begin with an election, which may give the same member the same term.
+        stop_all(&cluster);
+        cluster.start_all();
+        cluster.commit(1).await;
+        runtime::sleep(seconds(2)).await;
+        let old = if seconds_later == 0 { images() } else { old };
+        cluster.commit(newer_commands).await;
+        let returning = cluster.leader().await;
+        runtime::sleep(seconds(seconds_later)).await;
+        stop_all(&cluster);
+        let newer = returning.machine.disk().image();
+
+        cluster.nodes.iter().zip(&old).for_each(|(node, image)| node.machine.disk().restore(image));
+        let stale = Cluster { checker: Default::default(), ..cluster.clone() };
+        stale.start_all();
+        stale.commit(stale_commands).await;
+        runtime::sleep(seconds(2)).await;
+        // It is the disks that must remember how the stale history began.
+        stop_all(&stale);
+        stale.start_all();
+        stale.commit(1).await;
+
+        returning.machine.cut_power();
+        returning.machine.disk().restore(&newer);
+        stale.start(&returning);
+        runtime::sleep(seconds(20)).await;
+        let has_stopped = |node: &Node| matches!(*node.failure.borrow(), Some(StartError::Diverged { .. }));
+        assert!(cluster.nodes.iter().any(has_stopped), "the two histories were taken for one");
+    });
+}
+
+#[test]
+fn two_histories_are_told_apart_though_the_same_member_wins_the_next_election_in_both() {
+    (0..10).for_each(|seed| put_back_one_directory(seed, 3, 2, 10));
+}
+
+#[test]
+fn a_newer_directory_is_not_overwritten_by_a_snapshot_of_a_longer_stale_history() {
+    (0..10).for_each(|seed| put_back_one_directory(seed, 3, 2, 300));
+}
+
+/// No disk says that the command was committed, so it looks like any other that a leader's death cut short.
+#[test]
+#[should_panic(expected = "the two histories were taken for one")] // Known bug L35
+fn a_newer_directory_is_not_overwritten_though_its_only_newer_command_was_committed_as_the_power_failed() {
+    put_back_one_directory(1, 1, 0, 1);
+}

@@ -27,7 +27,10 @@ pub(super) struct BackupStream {
 impl Leader {
     pub async fn begin_backup(self: Arc<Self>, begin: BeginBackup) -> Result<CatalogInfo, Refusal> {
         self.confirm().await?;
-        self.await_commit_marks().await;
+        // The commit marks are all that can tell a restored catalog that a lease's disks no longer hold what was
+        // acknowledged before the backup. A lease that can't be sealed mustn't prevent backups, so the wait is bounded.
+        let leases = self.read(|catalog| catalog.leases().map(|grant| grant.lease.id).collect());
+        self.await_reports(leases, BeginBackup::REPORT_TIMEOUT).await;
         self.confirm().await?;
         let backup = Backup { cluster: self.cluster(), machine: self.read(Catalog::clone) };
         let (info, (sender, blocks)) = (backup.machine.info(), mpsc::channel(1));
@@ -41,14 +44,6 @@ impl Leader {
             }
         });
         Ok(info)
-    }
-
-    /// Gives each primary time to have its commit mark recorded. The marks are all that can tell a restored catalog
-    /// that a lease's disks no longer hold what was acknowledged before the backup.
-    async fn await_commit_marks(&self) {
-        if self.read(|catalog| catalog.leases().next().is_some()) {
-            runtime::sleep(self.config.heartbeat_interval * 3 / 2 + self.config.progress_interval).await;
-        }
     }
 
     pub async fn read_backup(self: Arc<Self>, read: ReadBackup) -> Result<Option<Bytes>, Refusal> {

@@ -29,7 +29,7 @@ impl Leader {
             let change = change.clone();
             let find =
                 move |catalog: Catalog| catalog.drop_target(&change).map(|it| catalog.leases_to_count(it));
-            uncounted = self.await_reports(self.query(find).await??).await;
+            uncounted = self.await_reports(self.query(find).await??, REPORT_TIMEOUT).await;
         }
         self.confirm().await?;
         let now = self.clock.uptime();
@@ -55,8 +55,8 @@ impl Leader {
     }
 
     /// Waits until the catalog has all that these leases have committed by now. Returns the files for which it hasn't.
-    async fn await_reports(&self, leases: Vec<LeaseId>) -> BTreeSet<FileId> {
-        let deadline = runtime::now() + REPORT_TIMEOUT;
+    pub(super) async fn await_reports(&self, leases: Vec<LeaseId>, timeout: Duration) -> BTreeSet<FileId> {
+        let deadline = runtime::now() + timeout;
         let mut waiting: Vec<(LeaseId, Option<Offset>)> = leases.into_iter().map(|id| (id, None)).collect();
         loop {
             let ask = |(id, mark): (LeaseId, Option<Offset>)| async move {

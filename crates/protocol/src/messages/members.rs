@@ -10,7 +10,7 @@ requests! {
     800: ListMembers => Vec<Member>, |_| Observer, waits Duration::from_secs(1), repeatable "it changes nothing";
     801: OverMembers<AddMember> => (), |_| Admin, waits Duration::from_secs(5), repeatable "it is made only over what its caller saw";
     802: OverMembers<RemoveMember> => (), |_| Admin, waits Duration::from_secs(5), repeatable "it is made only over what its caller saw";
-    803: ForgetMember => (), |_| Operator, waits Duration::from_secs(2), repeatable "it is refused for a member that has its data";
+    803: ForgetMember => Option<String>, |_| Operator, waits Duration::from_secs(2), repeatable "it is refused for a member that has its data";
     804: FindLeader => Addr, |_| Anyone, repeatable "it changes nothing";
     806: CountServerCalls => u64, |_| Coordinator, repeatable "it changes nothing";
     807: GetMembers => Vec<Addr>, |_| Anyone, reads 0;
@@ -98,7 +98,8 @@ pub struct RemoveMember {
 
 /// Declares a member's disk destroyed, so that the others stop waiting for it (S18). Needs no leader.
 ///
-/// The address stays a member, and a coordinator started there later rejoins by itself.
+/// The address stays a member, and a coordinator started there later rejoins by itself. The reply says what still keeps
+/// the others from going on without its entries, if `accept_loss` was given and something does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForgetMember {
     pub addr: Addr,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Addr, LogIndex, Nonce};
 
 requests! {
-    702: BeginBackup => CatalogInfo, |_| Operator, waits Duration::from_secs(2), once nonce;
+    702: BeginBackup => CatalogInfo, |_| Operator, waits BeginBackup::REPORT_TIMEOUT, once nonce;
     703: ReadBackup => Option<Bytes>, |_| Operator, waits Duration::from_secs(5), repeatable "it changes nothing in the catalog";
     704: GetLoss => Option<Loss>, |_| Observer, repeatable "it changes nothing";
     705: AcceptLoss => (), |_| Operator, waits Duration::from_secs(15), repeatable "it does nothing unless the leader has stopped for a loss";
@@ -21,6 +21,12 @@ pub const LOST_VERSIONS_MIN: u32 = 1 << 20;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BeginBackup {
     pub nonce: Nonce,
+}
+
+impl BeginBackup {
+    /// How long the leader waits for each lease to report its commit mark or be sealed. A silent primary's lease runs
+    /// out within this.
+    pub const REPORT_TIMEOUT: Duration = Duration::from_secs(15);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

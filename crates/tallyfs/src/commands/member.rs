@@ -85,10 +85,13 @@ impl Member {
                     )
                 };
                 consent.ask(&warning)?;
-                client.change(&ForgetMember { addr: addr.clone(), accept_loss }).await?;
+                let obstacle = client.change(&ForgetMember { addr: addr.clone(), accept_loss }).await?;
                 say!(
                     "{addr} is no longer waited for; start a coordinator there, or use `tallyfs member remove`"
                 );
+                if let Some(obstacle) = obstacle {
+                    say!("No loss is accepted yet, since {obstacle}; --accept-loss must then be given again");
+                }
             }
         }
         Ok(())
@@ -111,10 +114,11 @@ fn list(listed: &[members::Member], as_json: bool) -> Result<()> {
     });
     output::listing(["ADDR", "ROLE", "CONDITION", "LOG"], rows)?;
     if listed.iter().any(|member| member.condition == Condition::Waiting) {
-        say!(
-            "A waiting coordinator has restarted, and must hear from more of the others first. Start those that \
-             are unreachable, or use `tallyfs member forget` on one whose disk is destroyed."
-        );
+        say!("A waiting coordinator has restarted, and must hear from more of the others first.");
+        let unreachable = listed.iter().filter(|member| member.condition == Condition::Unreachable);
+        for members::Member { addr, .. } in unreachable {
+            say!("Start {addr}, or if it can't be started run `tallyfs member forget {addr}`.");
+        }
     }
     let voters = || listed.iter().filter(|member| member.role != Role::Learner);
     if voters().filter(|member| member.condition == Condition::DiskGone).count() * 2 > voters().count() {

@@ -60,6 +60,8 @@ fn restarted_coordinators_wait_for_a_missing_one_until_it_is_forgotten() {
     (0..2).for_each(|index| cluster.restart(index).unwrap());
     await_member(&cluster, &first, "waiting", true);
     await_member(&cluster, &second, "waiting", true);
+    let listed = cluster.tallyfs("member list").run().stderr;
+    assert!(listed.contains(&format!("`tallyfs member forget {missing}`")), "{listed}");
 
     cluster.tallyfs(&format!("member forget {missing}")).run().fails(2, "--yes");
     cluster.tallyfs(&format!("member forget {first} --yes")).run().fails(1, "is running");
