@@ -20,8 +20,16 @@ The store also checks that the path still leads to its directory, at each check 
 
 ## Cost
 
-A chunkserver needs `/proc`, and says so if it is missing. Each call that takes a path follows one more link, which was not measured.
+A chunkserver or a coordinator needs `/proc`, and says so if it is missing. Each call that takes a path follows one more link, which was not measured.
 
 ## What is left
 
 A server can't tell an empty mount point from a new disk. What it stores there before the mount stays beneath the mount point, and counts as a lost disk after the restart. `deploy/chunkserver.toml` says how to prevent that.
+
+## Review
+
+An independent review found the same bug in the coordinator, and fixed it. A coordinator started on its empty mount point, its disk was mounted, and `tallyfs init` then overwrote the identity file and the log on that disk.
+A coordinator now holds its directory open too, and refuses to take an identity once the path leads elsewhere. `test_a_coordinators_disk_that_is_mounted_late…` fails without that.
+A blank coordinator that has already joined its cluster doesn't notice a later mount. It goes on writing beneath the mount point, which counts as a lost disk at its next start.
+
+The review also ran `tallyfs dev` with no privileges or capabilities, a read-only root and `/proc/sys`, and `hidepid=invisible`, which stands in for the hardening of the units in `deploy/`. It worked. It was not run under systemd itself.

@@ -41,6 +41,14 @@ pub trait HeldDir: Send + Sync {
     fn is_in_place(&self) -> Io<bool>;
 }
 
+impl dyn HeldDir {
+    /// Fails unless the next start would find this directory. Until then, what is written to it is as good as lost.
+    pub async fn check_in_place(&self) -> io::Result<()> {
+        let problem = "its directory has been moved, or a disk has been mounted over it; restart the server";
+        self.is_in_place().await?.then_some(()).ok_or_else(|| io::Error::other(problem))
+    }
+}
+
 struct Immovable;
 
 impl HeldDir for Immovable {

@@ -37,7 +37,7 @@ pub struct Disk {
     /// Held while the incomplete segments are read again.
     pub reread_backoff: tokio::sync::Mutex<Backoff>,
     pub log_passes: LogPasses,
-    held: Arc<dyn HeldDir>,
+    pub held: Arc<dyn HeldDir>,
     _lock: Arc<dyn File>,
 }
 
@@ -245,7 +245,16 @@ impl Disk {
     /// Has the watchdog count a call as pending. A write should end in a sync, since the page cache takes it whatever the
     /// drive does.
     pub async fn watch<T>(&self, access: Access, call: impl Future<Output = T>) -> T {
-        let number = self.state().watchdog.begin(access);
+        self.watch_steps(access, 1, call).await
+    }
+
+    /// Like [`watch`](Self::watch), for a write that makes up to `sync_count` syncs, one after another.
+    pub async fn watch_syncs<T>(&self, sync_count: u32, call: impl Future<Output = T>) -> T {
+        self.watch_steps(Access::Write, sync_count, call).await
+    }
+
+    async fn watch_steps<T>(&self, access: Access, step_count: u32, call: impl Future<Output = T>) -> T {
+        let number = self.state().watchdog.begin_steps(access, step_count);
         self.call_begun.notify_one();
         let mut pending = Pending { disk: self, access, number, has_returned: false };
         let outcome = call.await;
@@ -311,12 +320,6 @@ impl Disk {
             }
         }
         self.describe(error)
-    }
-
-    /// Fails unless the next start would find this directory. Until then, what is written to it is as good as lost.
-    pub async fn check_in_place(&self) -> io::Result<()> {
-        let problem = "its directory has been moved, or a disk has been mounted over it; restart the server";
-        self.held.is_in_place().await?.then_some(()).ok_or_else(|| io::Error::other(problem))
     }
 
     /// Fails unless the identity file is still this disk's. Returns whether both of its copies are sound.

@@ -103,7 +103,7 @@ fn needs_probe(disk: &Disk) -> bool {
 
 async fn check(disk: &Disk) -> io::Result<()> {
     // Files that are open go on taking writes after their directory is gone. This is what notices.
-    disk.check_in_place().await?;
+    disk.held.check_in_place().await?;
     let space = disk::space(&disk.dir.join(CHUNKS)).await?;
     disk.change(|state| {
         state.space = space;
@@ -123,7 +123,7 @@ async fn check(disk: &Disk) -> io::Result<()> {
             return Ok(());
         }
     }
-    disk.watch(Access::Write, probe(disk)).await?;
+    disk.watch_syncs(4, probe(disk)).await?;
     if *disk.liveness.borrow() != Liveness::Hung {
         let write_error = disk.change(|state| {
             state.has_read_error = false;
@@ -162,7 +162,7 @@ pub async fn change_identity(
     if new != old {
         let saver = disk.clone();
         let saving = runtime::on_disk_thread(async move {
-            saver.check_in_place().await?;
+            saver.held.check_in_place().await?;
             let mut saved = new.save(&saver.dir).await;
             // The drain needs the reserve, so it goes whole only if a few small parts of it weren't enough.
             for bytes in IDENTITY_ROOM_BYTES {
@@ -173,7 +173,7 @@ pub async fn change_identity(
             }
             saved
         });
-        disk.write(saving).await?;
+        disk.watch_syncs(2, saving).await.map_err(|error| disk.write_failed(&error))?;
         disk.state().identity = new;
     }
     Ok(())

@@ -155,7 +155,7 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
         }
         if let Some((id, _pinned, extents)) = closed {
             let writing = write_index(&disk, id, Table { extents, ..Table::default() });
-            if let Err(error) = disk.watch(Access::Write, writing).await {
+            if let Err(error) = disk.watch_syncs(2, writing).await {
                 // The next start reads the segment itself.
                 tracing::debug!(dir = %disk.dir.display(), segment = %id, %error, "can't write a segment's index");
             }

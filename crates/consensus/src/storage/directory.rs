@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use protocol::{Addr, ClusterId};
-use runtime::disk::{self, File, Mode};
+use runtime::disk::{self, File, HeldDir, Mode};
 use serde::{Deserialize, Serialize};
 
 use super::StorageError;
@@ -47,6 +47,7 @@ pub struct MemberIdentity {
 /// A data directory, locked for as long as anything that could write to it holds this.
 pub struct Directory {
     path: PathBuf,
+    held: Arc<dyn HeldDir>,
     lock: Arc<dyn File>,
 }
 
@@ -54,6 +55,8 @@ impl Directory {
     pub async fn lock(path: &Path) -> Result<Arc<Self>, StartError> {
         let locking = async {
             disk::create_dir_all(path).await?;
+            // A disk that is mounted here later has another member's data, and none of our writes may reach it.
+            let held = disk::hold_dir(path).await?;
             let lock = disk::open(&path.join(LOCK), Mode::Create).await?;
             let began = runtime::now();
             while let Err(error) = lock.lock().await {
@@ -63,11 +66,11 @@ impl Directory {
                 runtime::sleep(LOCK_RETRY_INTERVAL).await;
             }
             // What an earlier process left unsynced is about to be relied on.
-            disk::sync_dir(path).await.map(|()| lock)
+            disk::sync_dir(path).await.map(|()| (held, lock))
         };
         let dir = path.to_owned();
         match locking.await {
-            Ok(lock) => Ok(Arc::new(Self { path: dir, lock })),
+            Ok((held, lock)) => Ok(Arc::new(Self { path: dir, held, lock })),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StartError::Locked { dir }),
             Err(error) => Err(StartError::Disk { dir, reason: error.to_string() }),
         }
@@ -99,6 +102,7 @@ impl Directory {
     }
 
     pub async fn write_identity(&self, identity: &MemberIdentity) -> io::Result<()> {
+        self.held.check_in_place().await?;
         disk::replace(
             &self.path.join(IDENTITY),
             block::encode(BlockAddress::default(), &(MAGIC, FORMAT_VERSION, identity)),

@@ -5,7 +5,7 @@
 //! answers nothing. A write that returns does speak for the reads, which may be waiting behind it.
 //! One call can also be lost while the others go on, so the oldest of each kind is timed by itself.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use runtime::{FailureDetector, Instant};
@@ -22,7 +22,7 @@ pub enum Liveness {
     Answering,
     /// It may only be slow, so new leases and copies avoid it, and that is all.
     Stalled,
-    /// It has been stalled for longer than its recent calls would explain, so its leases are fenced.
+    /// It has been stalled for longer than its recent calls would explain, or one write is overdue, so its leases are fenced.
     Silent,
     /// It has finished no call for a long time, or has lost one. It stays so until every call that is pending has returned.
     Hung,
@@ -37,11 +37,18 @@ pub enum Access {
 
 struct Calls {
     /// Calls are numbered as they begin.
-    pending: BTreeSet<u64>,
+    /// Each with how many times it waits for the drive.
+    pending: BTreeMap<u64, u32>,
     finished_count: u64,
     detector: FailureDetector,
     /// Only the end of the oldest call counts as a reply to this one.
     oldest: FailureDetector,
+}
+
+impl Calls {
+    fn has_lost_one(&self, step_timeout: Duration) -> bool {
+        self.pending.values().next().is_some_and(|steps| self.oldest.silence() >= *steps * step_timeout)
+    }
 }
 
 pub struct Watchdog {
@@ -54,7 +61,7 @@ impl Watchdog {
     pub fn new(config: &Config) -> Self {
         let detector = || FailureDetector::new(config.silence_timeout, TICK_INTERVAL);
         let calls = || Calls {
-            pending: BTreeSet::new(),
+            pending: BTreeMap::new(),
             finished_count: 0,
             detector: detector(),
             oldest: detector(),
@@ -63,8 +70,12 @@ impl Watchdog {
     }
 
     pub fn begin(&mut self, access: Access) -> u64 {
+        self.begin_steps(access, 1)
+    }
+
+    pub fn begin_steps(&mut self, access: Access, step_count: u32) -> u64 {
         self.begun_count += 1;
-        self.calls[access as usize].pending.insert(self.begun_count);
+        self.calls[access as usize].pending.insert(self.begun_count, step_count);
         self.begun_count
     }
 
@@ -86,16 +97,18 @@ impl Watchdog {
             .each_mut()
             .map(|calls| calls.detector.tick(calls.finished_count, !calls.pending.is_empty(), now).is_some());
         for calls in &mut self.calls {
-            let oldest = calls.pending.first().copied();
+            let oldest = calls.pending.keys().next().copied();
             calls.oldest.tick(oldest.unwrap_or(u64::MAX), oldest.is_some(), now);
         }
         let [reads, writes] = &self.calls;
         let silence = reads.detector.silence().max(writes.detector.silence());
-        let has_lost_a_call = writes.oldest.silence() >= config.hang_timeout
-            || reads.oldest.silence() >= READ_TIMEOUT_FACTOR * config.hang_timeout;
+        let has_lost_a_call = writes.has_lost_one(config.hang_timeout)
+            || reads.has_lost_one(READ_TIMEOUT_FACTOR * config.hang_timeout);
         // Reads may be waiting behind a pending write, and only the writes' timeout has learnt how long a sync takes.
         let are_reads_excused = !writes.pending.is_empty() && before < Liveness::Silent;
-        let is_silent = are_writes_overdue || (are_reads_overdue && !are_reads_excused);
+        let is_silent = are_writes_overdue
+            || (are_reads_overdue && !are_reads_excused)
+            || writes.oldest.silence() >= config.hang_timeout;
         match before {
             Liveness::Hung if !self.is_idle() => Liveness::Hung,
             _ if silence >= config.hang_timeout || has_lost_a_call => Liveness::Hung,
