@@ -26,3 +26,7 @@ There is none beyond that of [L2](bug-L02-rot-in-the-last-group.md).
 
 Linux fails a whole block of 4,096 bytes at a time. If that block is the very one after the last group, it could hold a whole short group, and nothing on the disk can show that it doesn't. The seal then still waits for an operator, if no replica of the lease is live.
 Making every group at least two blocks long would close this, and double the shortest write. `a_bad_sector_of_a_whole_block…` shows it, and is expected to fail.
+
+## Review
+
+An independent review read the fix, and ran its tests in the store. It found nothing new, and did not try to fix what is left.

@@ -29,3 +29,7 @@ The reserve is 256 KiB larger while the log holds data.
 
 A program that is still writing when the reserve is given up can take that room before the drain does. The log then stays as it is until something else on the file system is removed.
 `deleting_half_of_the_replicas_frees_their_space_though_another_program_is_still_writing` shows it, and is expected to fail.
+
+## Review
+
+An independent review read the fix, and ran the tests of a full disk with their earlier records of 2,440 bytes, which now leave much more padding. The space came back, and that case is now a test of its own. The review did not try to fix what is left.

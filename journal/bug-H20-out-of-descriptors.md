@@ -19,3 +19,7 @@ Each time that a segment can't be opened, the waiting appends fail unless the lo
 ## Cost
 
 A passing lack of descriptors can now cause a failover.
+
+## Review
+
+An independent review read the fix, and found nothing. It ran no attack of its own.

@@ -19,3 +19,7 @@ A start syncs every `.partial` file before it reads anything, except for empty f
 ## Cost
 
 A start makes one sync for each partly drained or sealed replica in the log, sixteen at a time. This was not measured.
+
+## Review
+
+An independent review read the change to the start of a store, and ran the tests of the store. It found nothing, and wrote no attack of its own on this fix.

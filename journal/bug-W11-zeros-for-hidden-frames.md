@@ -20,3 +20,7 @@ While a replica may have hidden frames, a read checks every part that comes from
 ## Cost
 
 While a disk's log has an unreadable part, a read of true zeros from an affected replica fails too, and the reader goes to another replica.
+
+## Review
+
+An independent review ran the tests of this fix in the store, which pass. It made no attack of its own.

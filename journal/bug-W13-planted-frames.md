@@ -19,3 +19,7 @@ A segment's file is never used again, so a torn write exposes only zeros. This i
 ## Cost
 
 It is counted under L2.
+
+## Review
+
+An independent review read the change to the start of a store, and ran the tests of the store. It found nothing, and wrote no attack of its own on this fix.

@@ -783,7 +783,9 @@ An independent review read these diffs, and found each test as strict as before.
 The consensus crate's tests of `member add` and `member remove` now look before they send, through `Cluster::change_members`, and assert what they did. That change has had no independent reading.
 ## Tests that disk format 3 changed
 
-[The log's new format](bug-L02-rot-in-the-last-group.md) repeats each table within its group, and never uses a segment again. No limit, timing or seed changed. These have yet to have an independent reading.
+[The log's new format](bug-L02-rot-in-the-last-group.md) repeats each table within its group, and never uses a segment again. No limit, timing or seed changed.
+An independent reading found them as strict as before, with two remarks. The full disk's shorter records were a change of workload, so a new test keeps the records of 2,440 bytes, and passes.
+The mark for a gap is still demanded by `crashes.rs`, but by no run of a whole cluster.
 
 | Test | Change |
 |---|---|
@@ -875,9 +877,9 @@ Without the change, seed 54 of those still had the dropped replica after the sto
 ## A lost sync now fails its disk
 
 `one_commit_group_that_does_not_return_makes_a_disk_silent…` demanded that every other call succeed until the disk was silent. Since [H9](bug-H09-one-call-that-never-returns.md) the disk is hung at that same moment, so
-the call that is then under way fails. The test excuses only that call, keeps its bounds of 7 and 9 s, and also demands that the disk has failed. This has yet to have an independent reading.
+the call that is then under way fails. The test excuses only that call, keeps its bounds of 7 and 9 s, and also demands that the disk has failed. An independent reading found it as strict, since a call that fails any earlier still fails the test.
 
 ## Stories that relied on the moment of a heartbeat
 
 The stories in `sim/tests/unreadable_frames.rs` need their last four appends to be unreported. They left that to chance, though they may wait most of a second for a drain, and five of them failed once a heartbeat fell in that wait. The coordinator was then right to refuse
-to give up on an acknowledged frame. The servers are now kept from the coordinators from those appends until the story begins. No check, sleep or seed changed. This has yet to have an independent reading.
+to give up on an acknowledged frame. The servers are now kept from the coordinators from those appends until the story begins. No check, sleep or seed changed. An independent reading found them as strict, since the firewall only makes certain what they had assumed, and is gone before any fault.
