@@ -785,7 +785,7 @@ The consensus crate's tests of `member add` and `member remove` now look before 
 
 [The log's new format](bug-L02-rot-in-the-last-group.md) repeats each table within its group, and never uses a segment again. No limit, timing or seed changed.
 An independent reading found them as strict as before, with two remarks. The full disk's shorter records were a change of workload, so a new test keeps the records of 2,440 bytes, and passes.
-The mark for a gap is still demanded by `crashes.rs`, but by no run of a whole cluster.
+The mark for a gap is still demanded by `crashes.rs`, but by no run of a whole cluster. Only 5 of 600 fresh seeds reached it.
 
 | Test | Change |
 |---|---|
