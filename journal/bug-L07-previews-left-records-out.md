@@ -34,12 +34,11 @@ The preview is of the moment at which it was made. A rule goes on to drop record
 
 ## Review
 
-An independent review read the previews, including `drop_later`, and found no record that they leave out. It found two more ways in which a rule that is set between a preview and its change dropped records that nobody was asked about.
+An independent review read the previews, including `drop_later`, and found no record that they leave out. It found three more ways in which a rule that is set between a preview and its change dropped records that nobody was asked about.
 Each was shown by a test that failed, and is fixed.
 
 - `retention --clear` on a file found no rule above it, and a directory's new rule then passed over the file because of the file's own. The clearing is now refused.
 - `mv` found that the file's own rule went along, or that both ends had the same rule, and the rule at the source was then changed. The move is now refused.
-
-A rule that is cleared further down within a directory, while that directory is being moved, is still not noticed.
+- The preview of a directory's rule, or of its move, passed over a file that had its own, and that was then cleared. Each directory now keeps the index of the last such clearing beneath it, and the change is refused.
 
     cargo test -p tallyfs-coordinator --test catalog revisions

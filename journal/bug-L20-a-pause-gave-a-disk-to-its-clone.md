@@ -25,6 +25,7 @@ A disk that moves to another address within 3 s of its server's last heartbeat w
 
 A clone that first starts while its original has been silent for over 3 s is taken for a disk that has moved. No fix is possible, since an old image that is restored on another machine is the same bytes, and has to be taken.
 It is treated as any old image is. When the original returns, it is refused with its data intact, and the alarm names both servers.
+`a_clone_that_first_starts_in_a_long_outage…` shows it, and is marked as expected to fail.
 
 ## Review
 

@@ -22,6 +22,8 @@ pub(super) enum Setting {
     Mode(ServerNumber),
     /// The process and the disks with which a server last registered.
     Registration(ServerNumber),
+    /// Which of the nodes beneath a directory have rules of their own. It is set when one of them loses its rule.
+    RulesBeneath(FileId),
 }
 
 impl Setting {
@@ -36,6 +38,7 @@ impl Setting {
             Self::RepairLimits => (3, 0),
             Self::Mode(server) => (4, server.0.into()),
             Self::Registration(server) => (5, server.0.into()),
+            Self::RulesBeneath(node) => (6, node.0),
         }
     }
 
@@ -49,6 +52,7 @@ impl Setting {
             (3, 0) => Self::RepairLimits,
             (4, server) => Self::Mode(ServerNumber(server.try_into().ok()?)),
             (5, server) => Self::Registration(ServerNumber(server.try_into().ok()?)),
+            (6, node) => Self::RulesBeneath(FileId(node)),
             _ => return None,
         })
     }
@@ -61,6 +65,7 @@ impl Setting {
             Self::RepairLimits => "the limits on repair have been set",
             Self::Mode(_) => "the server's mode has been set",
             Self::Registration(_) => "the server has registered again",
+            Self::RulesBeneath(_) => "a retention rule beneath the directory has been cleared",
         };
         Refusal::Invalid(format!("{what} since this change looked, so it was not made; look, and try again"))
     }
@@ -84,7 +89,7 @@ impl Catalog {
     }
 
     /// Refuses to bring `node` under the retention rule that `to` inherits, if a preview at `seen` may have missed that
-    /// rule, or have counted on one at or above `node` that has been set since.
+    /// rule, or have counted on one at, above or beneath `node` that has been set since.
     pub(super) fn check_rule_is_known(
         &self,
         node: FileId,
@@ -97,10 +102,35 @@ impl Catalog {
         let mut deciding = below_rule.chain([set_on]).chain(self.ancestors(node));
         let is_new = deciding.any(|id| self.is_set_since(Setting::Retention(id), seen))
             || self.ancestors(nearest).any(|id| self.nodes[&id].moved > seen);
-        if is_new && rule != Retention::default() {
-            return Err(Setting::Retention(set_on).conflict());
+        match rule {
+            _ if rule == Retention::default() => Ok(()),
+            _ if is_new => Err(Setting::Retention(set_on).conflict()),
+            _ => self.check_unset(Setting::RulesBeneath(node), seen),
         }
-        Ok(())
+    }
+
+    /// Refuses to set or clear a rule if that would limit files which a preview at `seen` found under another rule.
+    fn check_reach_is_known(&self, change: &SetRetention, seen: LogIndex) -> Result<(), Refusal> {
+        let SetRetention { path, node, retention } = change;
+        match retention {
+            Some(rule) if *rule != Retention::default() => {
+                self.check_unset(Setting::RulesBeneath(*node), seen)
+            }
+            None if *node != ROOT && self.retentions.contains_key(node) => {
+                self.check_rule_is_known(*node, path, seen)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Notes that `node` has lost its rule, so that the rules above it now reach it.
+    pub(super) fn revise_directories_above(&mut self, node: FileId) {
+        let above: Vec<_> = self.ancestors(node).skip(1).collect();
+        above.into_iter().for_each(|id| self.revise(Setting::RulesBeneath(id)));
+    }
+
+    fn check_unset(&self, setting: Setting, seen: LogIndex) -> Result<(), Refusal> {
+        if self.is_set_since(setting, seen) { Err(setting.conflict()) } else { Ok(()) }
     }
 
     fn is_set_since(&self, setting: Setting, seen: LogIndex) -> bool {
@@ -131,12 +161,8 @@ impl Catalog {
             // Several callers may ask for the same at once, as producers do that each limit their file's width.
             Some((setting, true)) if is_stale(setting) => {}
             setting => {
-                if let Command::Housekeeping(Housekeeping::SetRetention(change)) = &command
-                    && change.retention.is_none()
-                    && change.node != ROOT
-                    && self.retentions.contains_key(&change.node)
-                {
-                    self.check_rule_is_known(change.node, &change.path, seen.position.index)?;
+                if let Command::Housekeeping(Housekeeping::SetRetention(change)) = &command {
+                    self.check_reach_is_known(change, seen.position.index)?;
                 }
                 execute(self, command)?;
                 // A disk that is forgotten leaves its server's others as they were.

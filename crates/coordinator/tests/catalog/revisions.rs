@@ -173,3 +173,23 @@ fn a_move_under_a_rule_is_refused_if_the_rules_at_its_source_have_changed_since_
         }
     }
 }
+
+/// The directory's preview passes over the file, and the file's finds no rule above it.
+#[test]
+fn a_directory_comes_under_no_rule_if_one_beneath_it_has_been_cleared_since_its_preview() {
+    let mut log = Log::new(3, 1);
+    let _ = ["/dir/sub/file", "/short/other"].map(|name| log.create(name));
+    log.set_rule_now("/short", ONE_BYTE);
+    log.set_rule_now("/dir/sub/file", FOREVER);
+    let seen = log.revision(Some(&path("/dir")));
+    log.set_rule_now("/dir/sub/file", None);
+    let mut snapshot = Snapshot::default();
+    snapshot.update(&log);
+    log.catalog = snapshot.restore();
+
+    let (node, from, to) = (seen.node.unwrap(), path("/dir"), path("/short/dir"));
+    let rename = Rename { nonce: Nonce(1000), seen: seen.position.index, from, node, to, replace: None };
+    assert!(matches!(log.apply(Command::Rename(rename)), Err(Refusal::Invalid(_))));
+    assert!(matches!(log.set_rule(seen, "/dir", ONE_BYTE), Err(Refusal::Invalid(_))));
+    log.set_rule(seen, "/dir", FOREVER).unwrap();
+}

@@ -191,9 +191,10 @@ impl Catalog {
     ) -> Result<(), Refusal> {
         self.check_node_at(&path, node)?;
         match retention {
-            Some(retention) => self.retentions.insert(node, retention),
-            None => self.retentions.remove(&node),
-        };
+            Some(retention) => _ = self.retentions.insert(node, retention),
+            None if self.retentions.remove(&node).is_some() => self.revise_directories_above(node),
+            None => {}
+        }
         Ok(())
     }
 }

@@ -149,6 +149,7 @@ impl Catalog {
             self.width_rules.remove(&id);
             self.revisions.remove(&Setting::Retention(id));
             self.revisions.remove(&Setting::Width(id));
+            self.revisions.remove(&Setting::RulesBeneath(id));
             self.forget_concurrent_leases(id, ChunkIndex(u32::MAX));
         }
     }
