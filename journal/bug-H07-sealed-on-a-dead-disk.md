@@ -28,3 +28,8 @@ A failover now lasts until one healthy replica has finished its syncs, or until 
 ## What is left
 
 If the only replica that answers a fence dies before its chunk is copied, an operator must forget it. Sealing again without that would lose records if the disk recovered and the other two were old images.
+
+## Review
+
+An independent review ran `dead_disks.rs`, and read the wait for replies and the registration. A server whose disks have all failed goes on sending heartbeats for as long as the leader knows it.
+It stops only once it has been forgotten, or a restored catalog lacks it, and registers again as soon as a disk works or opens. The review found nothing, and tried no new story.

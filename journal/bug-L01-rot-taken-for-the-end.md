@@ -15,7 +15,7 @@ A restarted replica gave the same answer for a rotten frame as for its own end. 
 - A replica that has synced bytes where its good frames stop says that it has *lost* a frame. The seal takes the frame from another disk, or waits, with an alarm that names one `repair give-up` command.
   It goes on by itself if a disk that was thought replaced comes back. A torn write is not a lost frame, so a power cut needs no operator.
 - Giving up writes a mark in place of the frame, in a durable copy of the replica, and the request names the frame's offset, so a resend gives up on no other.
-  If every disk had the frame, voids then fill its place, and the later frames and chunks are sealed as usual. If some disk ends before it, the lease ends there.
+  Voids then fill the frame's place, and the later frames and chunks are sealed as usual. The lease ends at the frame only if that is above the commit mark, and no more disks had it than end before it.
 - A second seal follows the same rule, and asks for no operator while one of its disks is silent.
 - A seal with no live replica no longer gives back the rest of the lease's range. So no offset is given out twice, even where nothing on the disks shows a loss.
 
@@ -34,9 +34,20 @@ Speed wasn't measured, since appends run no new code.
 
 ## What is left
 
-- An empty directory can't be told from a new disk. If two disks are unmounted and the third is an old image, the lease is sealed short with no alarm, as it is after three old images.
-  That is three losses, and no disk that is present holds any sign of the later records. Their offsets aren't reused, and the disks that return keep them in quarantine for a week.
-- Readers take a resent copy of the record that was given up on for a duplicate. `cat --at` still reads it, and the command's warning says so.
-- Giving up is still refused for a frame below a reported commit mark. That lease stays unsealed, with an alarm.
+- [L40](bug-L40-a-seal-from-one-old-image.md), [L41](bug-L41-giving-up-beside-an-old-image.md) and [W40](bug-W40-a-frame-hidden-in-a-record.md) are open.
 - A replica that lacks a sealed chunk's last frames is given them in place. If a power cut tears that write and all the chunk's holders are then lost, the second seal waits for an operator.
-- Where a frame's header is lost, the next frame is found by its header's checksum, which has no secret in it. So a record that was made to hold a frame, and whose own header rots on every disk, could pass that frame off once an operator gives up on it.
+
+## Review
+
+An independent review ran new stories in `hidden_losses.rs`. The first two of these failed before their fixes:
+
+- With rot in one frame on two disks and an old image as the third, giving up on that frame dropped the 23 records after it, which two disks had. One disk's end no longer outweighs two that had the frame.
+- A disk came back with the real frame just after a seal that had a void in its place and no whole replica. The file was still unreadable two minutes later, since a second seal refused a chunk with more records than the first.
+  That seal is now allowed.
+- A lease with a lost frame below its commit mark could never be sealed. `repair give-up --acknowledged` now takes the seal past it. The story sends the request, and no test types the flag.
+- A disk that `/etc/fstab` lists, and that isn't mounted, is no longer formatted as a new one (`cargo test -p tallyfs --test e2e not_mounted`).
+
+A resent copy of a voided record is now read, as `a_cursor_repeats_nothing_in_silence_after_an_operator…` in the client's scripted tests shows.
+
+Two doubts come from reading alone. If a disk with the real frame returns and no replica is whole, with the void or without it, a copy may still mix the two and fail.
+And splits pass over a void, so a batch job that read an acknowledged record before it was given up on may get its resent copy in another split.

@@ -25,3 +25,7 @@ There is no change to a format or a message, and none to a chunk that has a good
 ## What is left
 
 A copy starts only if at least one holder's server is up, even if that holder is damaged. A chunk whose holders are all away isn't put together from replicas that are each incomplete.
+
+## Review
+
+An independent review ran these tests, and read how an audit adds a source. It found nothing, and tried no new story.

@@ -26,3 +26,8 @@ The disk's format has one more directory. A disk syncs two directories at most o
 ## What is left
 
 The list is saved in the background. Damage that is found in the last second before a crash, or while the disk takes no writes, has to be found again by a reader or the scrubber.
+
+## Review
+
+An independent review read the list's loading and saving, and ran the simulator's story. It left the last second as it is: damage that a crash makes a server forget is like damage
+that hasn't been found yet, and a reader still gets an error and no wrong bytes.

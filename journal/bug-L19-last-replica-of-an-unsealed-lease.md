@@ -26,4 +26,10 @@ A lease in the catalog has one more field, and there is one more kind of log ent
 ## What is left
 
 - Readers still get an error at the lease's end until its absent servers return or are forgotten, since nothing else can show where it ends. They read from a copy only once it stands in for a disk.
-- A survivor that stops at a rotten or unreadable frame isn't copied, since its copy would say that the lease ends there.
+- A survivor is copied only as far as its first rotten or unreadable frame. The frames after that stay on one disk until the lease's other servers return or are forgotten.
+
+## Review
+
+An independent review read how a failover switches between a lease's disks and its copies, and found no way for a copy to decide what its source wouldn't have.
+A survivor that stopped at rot wasn't copied at all. Its good prefix now is, and the catalog marks that copy as cut short. Such a copy answers only once all three disks are destroyed, and never allows a seal, so
+readers get its records and then an error. `the_last_replica_of_an_unsealed_lease_is_copied_as_far_as_a_rotten_frame` failed before that change.

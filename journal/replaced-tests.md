@@ -819,6 +819,10 @@ It made the checker stricter again: `a_trim_excuses_no_repeat…` now counts a r
 | `a_batch_that_arrives_after_a_second_seal_…` | The story rots a frame in order to lose it, and the second seal used to cut it in silence, which is the bug. The story's operator now gives up on that frame. Its faults, seeds and checks are the same |
 | The liveness phase's operator | It also gives up on a corrupt frame of a chunk that has lost a replica on any server, since a second seal can meet the torn end of a replica that was being completed. It still does nothing for a chunk that has lost none, so a power cut that needed an operator would fail the run, as would any acknowledged record that went |
 
+An independent review found the first two as strict: the second's frame can't be told from an acknowledged one, so waiting for an operator is right. It found the operator too permissive, since any loss anywhere let it act on a first seal.
+The operator now acts only if the disks themselves show that no server has the frame, and on a replica that wasn't counted as lost only once the chunk has been sealed.
+The review also changed one line of `only_an_operator_ends_a_chunk_at_a_rotten_frame…`, which expected one replica's end to outweigh two that had the frame. That lost records. Five cases take its place, and have yet to have an independent reading.
+
 ## A flush that remembers (W2)
 
 `giving_up_tells_a_record_that_left_from_one_that_did_not` ended by appending one more record and demanding that a flush succeed, although two earlier records had failed. That was the bug.
@@ -867,6 +871,7 @@ It then changed the following, which nobody else has read.
 
 The two `a_finished_chunk_survives_rot_in_all_three_replicas_…` tests rotted the chunk on the servers of its lease. Once a new task at the leader had changed the seeds' draws, seed 2 granted that lease
 in two racks, repair moved a replica to the third, and the story panicked before its fault. It now stops and rots the three servers that have the chunk. Where no replica has moved, the run is the same. The seeds and checks haven't changed.
+An independent review found it as strict, since it asserts that there are exactly three such servers, and rots them all.
 
 ## A story that needed a seal to drop a record, and left that to a race
 
@@ -874,6 +879,9 @@ in two racks, repair moved a replica to the third, and the story panicked before
 The protocol allows that outcome, since a seal waits for neither the suspect nor a disk that is known to have failed. That this race was the cause is inferred from the code, since the failing run wasn't traced.
 The primary's sync now takes 50 ms, so the empty replicas answer first. The seeds and checks are the same, and the story also passed 100 seeds.
 Without the change, seed 54 of those still had the dropped replica after the story's 2 s, which wasn't traced either.
+
+An independent review put the story's timing back, and kept the slower primary as a second test. With the old timing the seal kept the chunk in none of 150 seeds. In seeds 54 and 66, which aren't among the test's,
+what was left after 2 s was an empty file on a disk whose write had failed, and it was gone 0.4 s later.
 ## A lost sync now fails its disk
 
 `one_commit_group_that_does_not_return_makes_a_disk_silent…` demanded that every other call succeed until the disk was silent. Since [H9](bug-H09-one-call-that-never-returns.md) the disk is hung at that same moment, so

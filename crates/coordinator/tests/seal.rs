@@ -129,12 +129,16 @@ fn only_an_operator_ends_a_chunk_at_a_rotten_frame_or_takes_it_past_one() {
     let (ends, goes_on) = (Continuation::Verified(prefix), Continuation::Verified(longer));
     let rotten = Continuation::Lost(LostFrame { until: Some(400), is_given_up: false });
     let given_up = Continuation::Lost(LostFrame { until: Some(500), is_given_up: true });
-    let decide = |answers: &[Continuation]| (extend(prefix, answers), find_hole(answers));
+    let decide = |answers: &[Continuation]| (extend(prefix, answers), find_hole(prefix, answers, false));
     assert_eq!(decide(&[rotten, given_up, goes_on]), (Some(longer), None));
     assert_eq!(decide(&[rotten, ends, ends]), (None, None));
     assert_eq!(decide(&[rotten, rotten, rotten]), (None, None));
     assert_eq!(decide(&[rotten, given_up, Continuation::Unknown]), (None, None));
-    assert_eq!(decide(&[rotten, given_up, ends]), (Some(prefix), None));
+    assert_eq!(decide(&[given_up, ends, ends]), (Some(prefix), None));
+    assert_eq!(decide(&[given_up, ends]), (Some(prefix), None));
+    assert_eq!(decide(&[ends, rotten, given_up]).1, Some(Hole { marked: 2, until: Some(400) }));
+    assert_eq!(find_hole(prefix, &[ends, given_up, ends], true), Some(Hole { marked: 1, until: Some(500) }));
+    assert_eq!(find_hole(prefix, &[given_up, goes_on], true), None);
     assert_eq!(decide(&[rotten, given_up]), (None, Some(Hole { marked: 1, until: Some(400) })));
 }
 

@@ -4,7 +4,7 @@
 //! link, rename or removal is durable only once [`sync_dir`] has returned for the directory that changed.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -28,6 +28,10 @@ pub trait Disk {
     fn hard_link(&self, file: &Path, link: &Path) -> Io<()>;
     fn remove(&self, file: &Path) -> Io<()>;
     fn space(&self, path: &Path) -> Io<Space>;
+
+    fn missing_mount(&self, _path: &Path) -> Io<Option<PathBuf>> {
+        Box::pin(std::future::ready(Ok(None)))
+    }
 
     /// Where no other directory can take this one's place, there is nothing to do.
     fn hold_dir(&self, _dir: &Path) -> Io<Arc<dyn HeldDir>> {
@@ -144,6 +148,11 @@ pub async fn create_dir_all(path: &Path) -> io::Result<()> {
 /// even if that is moved, or another is mounted over it.
 pub fn hold_dir(dir: &Path) -> Io<Arc<dyn HeldDir>> {
     host::with(|host| host.hold_dir(dir))
+}
+
+/// A directory at or above `path` where the machine is set up to mount a file system, and hasn't.
+pub fn missing_mount(path: &Path) -> Io<Option<PathBuf>> {
+    host::with(|host| host.missing_mount(path))
 }
 
 pub fn sync_dir(path: &Path) -> Io<()> {

@@ -45,6 +45,7 @@ pub struct Contents {
 
 pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
+    check_is_mounted(dir).await.map_err(failed)?;
     disk::create_dir_all(dir).await.map_err(failed)?;
     // A disk that is mounted here later has another identity, and none of our writes may reach it.
     let held = disk::hold_dir(dir).await.map_err(failed)?;
@@ -100,6 +101,18 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
         quarantine::keep_torn_groups(&disk, segment, offset, bytes).await;
     }
     Ok(disk)
+}
+
+/// An empty directory would register as a new disk, and the one that belongs there would count as destroyed (S10).
+async fn check_is_mounted(dir: &Path) -> io::Result<()> {
+    let Some(mount_point) = disk::missing_mount(dir).await? else { return Ok(()) };
+    if disk::open(&dir.join(IDENTITY), Mode::Read).await.is_ok() {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "nothing is mounted at {}; mount the disk, or take it out of /etc/fstab",
+        mount_point.display()
+    )))
 }
 
 /// The last process may have died before it synced a drain, an extension or a cut. A seal is about to rely on what these

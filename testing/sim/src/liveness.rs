@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use client::{AppendOptions, Client, Error, Start};
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers, Mode, SetMode};
+use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers, Mode, SetMode, UnreadableFrame};
 use protocol::messages::layout::{LayoutTail, Locate};
-use protocol::{Chunk, ChunkIndex, FileId};
+use protocol::{Chunk, ChunkIndex, FileId, frame};
 use sim_runtime::Volume;
 use store::SegmentId;
 
@@ -89,25 +89,49 @@ impl LivenessPhase<'_> {
     }
 
     /// Does as the alarm says for each frame that a seal waits for (S10). Read errors that pass have passed by now, so
-    /// what is given up on was counted as a loss. A seal that waits for any other frame fails the run.
+    /// what is given up on was counted as a loss, and is on no disk. A seal that waits for any other frame fails the run.
     async fn give_up_on_bad_sectors(&self) {
         loop {
             runtime::sleep(GIVE_UP_DELAY).await;
             let Ok(info) = self.client.call(&GetRepairInfo).await else { continue };
             for frame in info.unreadable_frames {
-                let is_counted = {
-                    let budget = self.cluster.loss_budget.borrow();
-                    // A crash can tear the frames that a replica is given after a seal. They are asked for only by a
-                    // second seal, and so only once a holder has been lost.
-                    let may_be_torn = frame.is_rotten && budget.of(frame.handle) > 0;
-                    may_be_torn || budget.has_lost(&frame.addr, frame.handle)
-                };
-                if is_counted {
+                if self.is_counted_as_lost(&frame).await && !self.can_some_disk_give(&frame) {
                     self.cluster.wire_state.borrow_mut().file(frame.handle.lease.file).has_voids = true;
                     let _ = self.client.change(&frame.give_up()).await;
                 }
             }
         }
+    }
+
+    async fn is_counted_as_lost(&self, frame: &UnreadableFrame) -> bool {
+        let UnreadableFrame { handle, addr, is_rotten, .. } = frame;
+        let chunks =
+            self.client.call(&Locate { file: handle.lease.file, from: handle.index, limit: 1 }).await;
+        let is_sealed = |chunk: &Chunk| chunk.handle == *handle && chunk.version > handle.lease.version;
+        // A crash can tear the frames that a replica is given after a seal. Only a second seal asks for those, and so
+        // only once the chunk's holders have been lost.
+        let may_be_torn = *is_rotten && chunks.is_ok_and(|layout| layout.chunks.iter().any(is_sealed));
+        let budget = self.cluster.loss_budget.borrow();
+        budget.has_lost(addr, *handle) || (may_be_torn && budget.of(*handle) > 0)
+    }
+
+    /// Looks at the disks themselves, so that the operator never hides a seal that could have gone on by itself.
+    fn can_some_disk_give(&self, frame: &UnreadableFrame) -> bool {
+        let (handle, start) = (frame.handle, self.cluster.chunk_size().start_of(frame.handle.index));
+        let position = (frame.offset.0 - start.0) as usize;
+        let has_frame = |bytes: &[u8]| {
+            bytes.get(position..).is_some_and(|rest| frame::verify(rest, handle, position as u32).is_ok())
+        };
+        let budget = self.cluster.loss_budget.borrow();
+        let mut servers = self.cluster.servers.iter().filter(|it| !budget.destroyed.contains(&it.addr));
+        servers.any(|server| {
+            let has_bad_sector =
+                |disk: &Volume| disk.files().iter().any(|(path, _)| disk.has_bad_sector(path));
+            let may_be_hidden = budget.has_lost(&server.addr, handle) && server.volumes().any(has_bad_sector);
+            let mut is_intact = false;
+            server.durable_replicas(|it| it == handle, |_, _, bytes| is_intact |= has_frame(bytes));
+            is_intact && !may_be_hidden
+        })
     }
 
     /// Forgets the destroyed servers, which needs a person (S10), and finishes the removals and

@@ -147,7 +147,16 @@ fn a_cursor_that_had_read_all_of_a_trimmed_chunk_has_missed_nothing() {
 
 #[test]
 fn replicas_beyond_a_seal_at_a_chunks_edge_do_not_wait_for_a_periodic_audit() {
-    on_cluster(async |cluster| {
+    seal_at_a_chunks_edge(None);
+}
+
+#[test]
+fn replicas_beyond_a_seal_at_a_chunks_edge_go_though_the_primary_answers_last() {
+    seal_at_a_chunks_edge(Some(SECOND / 20));
+}
+
+fn seal_at_a_chunks_edge(primary_sync: Option<std::time::Duration>) {
+    on_cluster(async move |cluster| {
         let appender = cluster.appender(20 * SECOND).await;
         let request = AwaitLease { file: appender.file(), past: Version(0) };
         let lease = cluster.client.call(&request).await.unwrap().remove(0).lease;
@@ -155,12 +164,11 @@ fn replicas_beyond_a_seal_at_a_chunks_edge_do_not_wait_for_a_periodic_audit() {
         for secondary in lease.secondaries() {
             cluster.world.machine(secondary.addr.trim_end_matches(":1")).disk().fail_writes(1);
         }
-        // Nor does it wait for one whose disk is known to have failed, so the primary has to be the last to answer.
-        let latency = sim_runtime::DiskLatency {
-            sync: SECOND / 20..=SECOND / 20,
-            ..sim_runtime::DiskLatency::default()
-        };
-        cluster.world.machine(lease.primary().addr.trim_end_matches(":1")).disk().set_latency(latency);
+        if let Some(sync) = primary_sync {
+            let latency =
+                sim_runtime::DiskLatency { sync: sync..=sync, ..sim_runtime::DiskLatency::default() };
+            cluster.world.machine(lease.primary().addr.trim_end_matches(":1")).disk().set_latency(latency);
+        }
         append(&appender, 1).await;
 
         let orphan = format!("/data/chunks/{}.", lease.id.handle(lease.first));

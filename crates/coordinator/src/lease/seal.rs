@@ -125,7 +125,7 @@ fn awaits_operator(answers: &[Continuation]) -> bool {
     lost().next().is_some() && lost().all(|frame| !frame.is_given_up)
 }
 
-/// Frames that every replica has lost, and that an operator has given up on.
+/// Frames that no replica has, and that an operator has given up on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hole {
     /// Which of the answers is from a replica that has the operator's mark.
@@ -134,12 +134,17 @@ pub struct Hole {
     pub until: Option<u32>,
 }
 
-/// The hole that the seal is to go past, if there is one. If some replica never had the frame there is none: neither
-/// that frame nor any later one was acknowledged, so the lease ends there.
-pub fn find_hole(answers: &[Continuation]) -> Option<Hole> {
-    let lost: Vec<_> = answers.iter().map(Continuation::lost).collect::<Option<_>>()?;
-    let marked = lost.iter().position(|frame| frame.is_given_up)?;
-    Some(Hole { marked, until: lost.iter().filter_map(|frame| frame.until).min() })
+/// The hole after `prefix` that the seal is to go past, if there is one.
+///
+/// A replica that ends at `prefix` says that nothing from there on was acknowledged. Going on would then put a writer's
+/// later records before its resend of this one. But that replica may be an old image, so it is believed only above the
+/// commit mark, and only if no more replicas had the frame than lack it.
+pub fn find_hole(prefix: ChunkDigest, answers: &[Continuation], is_committed: bool) -> Option<Hole> {
+    let lost: Vec<_> = answers.iter().filter_map(Continuation::lost).collect();
+    let ended = answers.iter().filter(|answer| **answer == Continuation::Verified(prefix)).count();
+    let marked = answers.iter().position(|answer| answer.lost().is_some_and(|frame| frame.is_given_up))?;
+    let is_hole = lost.len() + ended == answers.len() && (is_committed || lost.len() > ended);
+    is_hole.then(|| Hole { marked, until: lost.iter().filter_map(|frame| frame.until).min() })
 }
 
 impl Continuation {

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use protocol::messages::chunkserver_control::{Adopt, ExamineRest, MakeCopy, Rest};
-use protocol::{Chunk, ChunkDigest, Holder, LeaseId};
+use protocol::{Chunk, ChunkDigest, Holder, LeaseId, Refusal};
+use rpc::CallError;
 
 use super::budget::Transfer;
 use super::disk_status::Liveness;
@@ -69,9 +70,8 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
     let (from, to) = (status_table.status(source).location, status_table.status(target).location);
     let transfer = Transfer { from, to: Some(to), urgent: is_urgent };
     let bytes = chunks.iter().map(|chunk| u64::from(chunk.digest.length)).sum();
-    let may_copy = is_all_there_is(leader, &source_holder, last).await
-        && leader.repair.wait_for_budget(leader, &transfer, bytes).await;
-    may_copy.then_some(())?;
+    let is_cut_short = has_bad_frame_after(leader, &source_holder, last).await?;
+    leader.repair.wait_for_budget(leader, &transfer, bytes).await.then_some(())?;
     for Chunk { handle, version, digest, holders, .. } in chunks {
         let adopt = Adopt { log_position, disk: holder.disk, handle, version, digest };
         let request = MakeCopy { adopt, sources: holders, spread_over: Duration::ZERO, is_urgent };
@@ -80,18 +80,22 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
         copied.ok()?;
     }
     runtime::cover("an unsealed lease is copied");
-    let copy = LeaseCopy { disk: target, end };
+    let copy = LeaseCopy { disk: target, end, is_cut_short };
     propose(leader, Housekeeping::AddLeaseCopy { lease, copy }).await.ok().map(drop)
 }
 
-/// Whether a holder of the last verified chunk says that nothing follows it. A copy of a replica that stops at a rotten
-/// frame would later say that the lease ends there (S10).
-async fn is_all_there_is(leader: &Leader, holder: &Holder, last: &Chunk) -> bool {
+/// Whether a holder of the last verified chunk goes on with a frame that is rotten or can't be read, or else ends there.
+/// `None` if it says neither.
+async fn has_bad_frame_after(leader: &Leader, holder: &Holder, last: &Chunk) -> Option<bool> {
     let (handle, after) = match last.digest.padded {
         true => (last.handle.lease.handle(last.handle.index + 1), ChunkDigest::default()),
         false => (last.handle, last.digest),
     };
     let request = ExamineRest { disk: holder.disk, handle, after, at_most: u32::MAX };
     let reply = leader.repair.connections.call(&holder.addr, &request, leader.config.repair.request_timeout);
-    reply.await.is_ok_and(|rest| rest == Rest::Verified(after))
+    match reply.await {
+        Ok(Rest::Verified(verified)) => (verified == after).then_some(false),
+        Ok(Rest::Lost(_)) | Err(CallError::Refused(Refusal::DiskFailed(_))) => Some(true),
+        Err(_) => None,
+    }
 }

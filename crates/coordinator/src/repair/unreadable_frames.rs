@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use protocol::messages::chunkserver_control::SetAside;
 use protocol::messages::housekeeping::{GIVE_UP_WAIT_MAX, GiveUp, UnreadableFrame};
-use protocol::{ChunkDigest, Handle, Offset, Refusal};
+use protocol::{ChunkDigest, Handle, Refusal};
 
 use super::chunkserver_calls;
 use crate::catalog::{Catalog, DiskNumber};
@@ -44,18 +44,12 @@ impl UnreadableFrames {
 
     /// Also forgets the chunks that have since been sealed or trimmed.
     pub fn list(&mut self, catalog: &Catalog) -> Vec<UnreadableFrame> {
-        self.0.retain(|handle, _| commit_mark(catalog, *handle).is_some());
+        self.0.retain(|handle, awaited| catalog.is_committed_after(*handle, &awaited.prefix).is_some());
         let frames = self.0.iter().flat_map(|(handle, awaited)| {
             awaited.disks.iter().filter_map(|disk| describe(catalog, *handle, awaited, *disk))
         });
         frames.take(LISTED_MAX).collect()
     }
-}
-
-/// The commit mark that a chunk's seal must reach. `None` once that seal is final.
-fn commit_mark(catalog: &Catalog, handle: Handle) -> Option<Offset> {
-    let unsealed = catalog.lease(handle.lease).map(|grant| grant.commit);
-    unsealed.or_else(|| Some(catalog.provisional(handle.lease)?.commit))
 }
 
 fn describe(
@@ -71,12 +65,13 @@ fn describe(
         offset,
         addr: holder.addr,
         disk: holder.disk,
-        is_committed: offset < commit_mark(catalog, handle)?,
+        is_committed: catalog.is_committed_after(handle, prefix)?,
         is_rotten: *is_rotten,
     })
 }
 
-pub async fn give_up(leader: Arc<Leader>, GiveUp { handle, disk, offset }: GiveUp) -> Result<(), Refusal> {
+pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal> {
+    let GiveUp { handle, disk, offset, even_if_acknowledged } = request;
     leader.confirm().await?;
     let found = leader.repair.unreadable_frames.lock().0.get(&handle).cloned().unwrap_or_default();
     let awaited = leader.read(|catalog| {
@@ -89,10 +84,10 @@ pub async fn give_up(leader: Arc<Leader>, GiveUp { handle, disk, offset }: GiveU
             "no seal is waiting for an unreadable frame of chunk {handle} on disk {disk}; see `repair status`"
         )));
     };
-    if frame.is_committed {
+    if frame.is_committed && !even_if_acknowledged {
         return Err(Refusal::Invalid(format!(
-            "the frame at offset {} of {} was acknowledged, so no seal may end before it; mend disk {disk}, or see \
-             TallyfsLeaseUnsealed in docs/guide/operations.md",
+            "the frame at offset {} of {} was acknowledged, so its record would be lost; mend disk {disk}, or \
+             add --acknowledged",
             frame.offset, frame.path
         )));
     }

@@ -226,8 +226,9 @@ fn is_lost(catalog: &Catalog, grant: &Grant) -> bool {
 fn describe_unreadable(frame: &UnreadableFrame) -> String {
     let UnreadableFrame { path, handle, offset, addr, disk, is_committed, is_rotten } = frame;
     let last_resort = if *is_committed {
-        "it was acknowledged, so if it never reads, see TallyfsLeaseUnsealed in docs/guide/operations.md"
-            .to_owned()
+        format!(
+            "it was acknowledged, so only if it never reads, run `tallyfs repair give-up {handle} --disk {disk} --acknowledged`"
+        )
     } else {
         format!(
             "it may have been acknowledged, so only if it never reads, run `tallyfs repair give-up {handle} --disk {disk}`"

@@ -96,13 +96,15 @@ pub struct Forget {
 }
 
 /// Gives up on one disk's replica of a chunk, so that its seal stops waiting for an [`UnreadableFrame`] (S10). Refused
-/// unless the seal is waiting for such a frame there, and the frame isn't known to have been acknowledged.
+/// unless the seal is waiting for such a frame there.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GiveUp {
     pub handle: Handle,
     pub disk: DiskId,
     /// The frame's offset, so that a resend gives up on no later frame.
     pub offset: Offset,
+    /// Without this, it is refused for a frame that is known to have been acknowledged.
+    pub even_if_acknowledged: bool,
 }
 
 /// A frame that a seal is waiting for: this disk can't read it or has it rotten, and no other has it (S10).
@@ -122,7 +124,7 @@ pub struct UnreadableFrame {
 
 impl UnreadableFrame {
     pub fn give_up(&self) -> GiveUp {
-        GiveUp { handle: self.handle, disk: self.disk, offset: self.offset }
+        GiveUp { handle: self.handle, disk: self.disk, offset: self.offset, even_if_acknowledged: false }
     }
 }
 

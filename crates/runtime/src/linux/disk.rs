@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex};
 
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::retry_on_intr;
 
 use super::held_dirs::{Held, through};
-use super::{Linux, direct};
+use super::{Linux, direct, mounts};
 use crate::disk::{Disk, Entry, File, HeldDir, Io, Mode, Space};
 
 /// Tells this machine from others, whose devices have the same numbers.
@@ -66,6 +66,11 @@ impl Disk for Linux {
 
     fn create_dir_all(&self, path: &Path) -> Io<()> {
         at_path(path, |path| fs::create_dir_all(path))
+    }
+
+    fn missing_mount(&self, path: &Path) -> Io<Option<PathBuf>> {
+        let path = path.to_owned();
+        blocking(move || Ok(mounts::missing_above(&path)))
     }
 
     fn sync_dir(&self, path: &Path) -> Io<()> {

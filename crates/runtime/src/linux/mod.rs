@@ -5,6 +5,7 @@
 mod direct;
 mod disk;
 mod held_dirs;
+mod mounts;
 mod names;
 mod net;
 

@@ -1,7 +1,7 @@
 use anyhow::Result;
 use client::Client;
 use protocol::messages::housekeeping::{
-    GetRepairInfo, Limits, Rebalance, RepairInfo, SetLimits, UnreadableFrame,
+    GetRepairInfo, GiveUp, Limits, Rebalance, RepairInfo, SetLimits, UnreadableFrame,
 };
 use protocol::{DiskId, Handle};
 use serde_json::{Value, json};
@@ -31,8 +31,8 @@ pub enum Repair {
     },
     /// Stop waiting for a frame that is rotten or can't be read, and seal its chunk without it
     ///
-    /// The frame may have been acknowledged. The good frames after it are kept, unless one of the lease's disks ends
-    /// before it. The replica is kept whole in the disk's quarantine. `status` and `repair status` name the chunk and the disk.
+    /// The frame may have been acknowledged. The good frames after it are kept, unless only this disk had it and another
+    /// ends before it. The replica is kept whole in the disk's quarantine. `status` and `repair status` name the chunk and the disk.
     GiveUp {
         /// The chunk's id, such as 7-2-31: its file's id, its lease and its index
         #[arg(value_name = "CHUNK", required = true)]
@@ -40,6 +40,9 @@ pub enum Repair {
         /// The disk that can't read it
         #[arg(long, value_name = "ID", value_parser = super::server::disk_id)]
         disk: DiskId,
+        /// Give up even on a frame that is known to have been acknowledged
+        #[arg(long)]
+        acknowledged: bool,
         #[command(flatten)]
         consent: Consent,
     },
@@ -93,12 +96,20 @@ impl Repair {
                 let followed = follow(&client, |info| no_wait || !info.rebalancing).await;
                 after_change("the rebalancing was begun", followed).map(drop)
             }
-            Self::GiveUp { chunks, disk, consent } => give_up(&client, &chunks, disk, consent).await,
+            Self::GiveUp { chunks, disk, acknowledged, consent } => {
+                give_up(&client, &chunks, disk, acknowledged, consent).await
+            }
         }
     }
 }
 
-async fn give_up(client: &Client, chunks: &[Handle], disk: DiskId, consent: Consent) -> Result<()> {
+async fn give_up(
+    client: &Client,
+    chunks: &[Handle],
+    disk: DiskId,
+    even_if_acknowledged: bool,
+    consent: Consent,
+) -> Result<()> {
     let frames = client.call(&GetRepairInfo).await?.unreadable_frames;
     let (mut warning, mut requests) = (String::new(), Vec::new());
     for &handle in chunks {
@@ -107,12 +118,13 @@ async fn give_up(client: &Client, chunks: &[Handle], disk: DiskId, consent: Cons
                 "no seal is waiting for an unreadable frame of chunk {handle} on disk {disk}; see `repair status`"
             ))
         })?;
-        warning += &format!("{}.\n", show_frame(frame));
-        requests.push(frame.give_up());
+        let known = if frame.is_committed { ", and was acknowledged" } else { "" };
+        warning += &format!("{}{known}.\n", show_frame(frame));
+        requests.push(GiveUp { even_if_acknowledged, ..frame.give_up() });
     }
-    warning += "Unless another disk can still read such a frame, its record is given up for good, and readers \
-                skip it even if its writer sent it again. If one of the lease's disks ends before the frame, all that \
-                follows it in the lease goes too. Those records may have been acknowledged.";
+    warning += "Unless another disk can still read such a frame, its record is given up for good. If only this \
+                disk had the frame, and another of the lease's disks ends before it, all that follows it in the lease \
+                may go too. Those records may have been acknowledged.";
     consent.ask(&warning)?;
     for (index, request) in requests.iter().enumerate() {
         let given_up = client.change(request).await;

@@ -244,3 +244,18 @@ fn a_secret_in_the_wrong_place_is_not_quoted_back() {
         assert!(!said.is_empty() && !secrets.iter().any(|secret| said.contains(secret)), "{said}");
     }
 }
+
+#[test]
+fn a_disk_that_is_not_mounted_is_not_taken_for_a_new_one() {
+    let root = tempfile::tempdir().unwrap();
+    let (fstab, mount_point) = (root.path().join("fstab"), root.path().join("disk1"));
+    fs::create_dir(&mount_point).unwrap();
+    fs::write(&fstab, format!("# Disks\nLABEL=one {}/ ext4 nofail 0 2\n", mount_point.display())).unwrap();
+    for dir in [mount_point.clone(), mount_point.join("data")] {
+        let arguments =
+            format!("chunkserver --listen 127.0.0.1:0 --cluster 127.0.0.1:1 --dir {}", dir.display());
+        let server = tallyfs(&arguments).env("LIBMOUNT_FSTAB", fstab.to_str().unwrap());
+        server.run().fails(1, "nothing is mounted at");
+        assert_eq!(fs::read_dir(&mount_point).unwrap().count(), 0);
+    }
+}

@@ -14,20 +14,31 @@ pub struct LeaseCopy {
     pub disk: DiskNumber,
     /// The disk has the lease's unrecorded chunks up to here.
     pub end: Offset,
+    /// Its source had a frame after that, which was rotten or couldn't be read.
+    pub is_cut_short: bool,
 }
 
 impl Catalog {
     /// The disks that a lease's seal asks, by slot. A copy is a prefix of the same bytes as any replica (S2), so it can
-    /// answer in place of a destroyed disk. It never answers for a silent one, which may have more.
+    /// answer in place of a destroyed disk. It never answers for a silent one, which may have more. One that is cut
+    /// short would say that the lease ends there, so it answers only when no disk is left.
     pub fn seal_disks(&self, grant: &Grant) -> [DiskNumber; 3] {
-        let mut copies = grant.copies.iter().map(|copy| copy.disk).filter(|disk| !self.is_destroyed(*disk));
+        let usable = grant.copies.iter().filter(|copy| !copy.is_cut_short || self.has_only_copies(grant));
+        let mut copies = usable.map(|copy| copy.disk).filter(|disk| !self.is_destroyed(*disk));
         grant.disks.map(|disk| if self.is_destroyed(disk) { copies.next().unwrap_or(disk) } else { disk })
     }
 
-    /// The offset that a lease's seal must reach. A seal from copies alone must find all that was copied.
+    /// The offset that a lease's seal must reach. A seal from copies alone must find all that was copied, and more if
+    /// a copy is cut short.
     pub fn least_seal_end(&self, grant: &Grant) -> Offset {
-        let has_only_copies = grant.disks.iter().all(|disk| self.is_destroyed(*disk));
-        grant.copies.iter().filter(|_| has_only_copies).map(|copy| copy.end).fold(grant.commit, Offset::max)
+        let copies = grant.copies.iter().filter(|_| self.has_only_copies(grant));
+        copies
+            .map(|copy| Offset(copy.end.0.saturating_add(copy.is_cut_short.into())))
+            .fold(grant.commit, Offset::max)
+    }
+
+    fn has_only_copies(&self, grant: &Grant) -> bool {
+        grant.disks.iter().all(|disk| self.is_destroyed(*disk))
     }
 
     pub(super) fn add_lease_copy(&mut self, id: LeaseId, copy: LeaseCopy) -> Result<(), Refusal> {

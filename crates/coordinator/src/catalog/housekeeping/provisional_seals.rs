@@ -1,7 +1,7 @@
 //! The two ways out of a provisional seal: it is finalized once three holders confirm it, or the chunk is sealed
 //! again (S13).
 
-use protocol::{ChunkDigest, Handle, LeaseId, Refusal, Version};
+use protocol::{ChunkDigest, Handle, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::stale_command;
@@ -30,6 +30,17 @@ impl Catalog {
             .collect()
     }
 
+    /// Whether the frame that follows `prefix` is below a reported commit mark. `None` once its lease's end is final.
+    pub fn is_committed_after(&self, handle: Handle, prefix: &ChunkDigest) -> Option<bool> {
+        let commit = self.commit_mark(handle.lease)?;
+        Some(self.chunk_size().end_of(handle.index, prefix) < commit)
+    }
+
+    /// The highest commit mark of a lease whose end isn't final yet.
+    fn commit_mark(&self, lease: LeaseId) -> Option<Offset> {
+        self.lease(lease).map(|grant| grant.commit).or_else(|| Some(self.provisional(lease)?.commit))
+    }
+
     /// What the chunk would be cut to, by the rule for a seal with no live replica (S10).
     pub fn choose_new_end(&self, reseal: &Reseal) -> Result<ChunkDigest, Refusal> {
         let Reseal { handle, version, verified, merged } = reseal;
@@ -53,8 +64,8 @@ impl Catalog {
         if is_shorter && self.chunk_size().end_of(handle.index, &longest) < seal.commit {
             return Err(stale_command("no disk that is left has all of the chunk's acknowledged records"));
         }
-        // Voids have taken the place of records that an operator gave up on.
-        let has_voids = longest.length == row.digest().length && longest.records < row.digest().records;
+        // Voids have taken the place of records that an operator gave up on, or a disk has come back with those.
+        let has_voids = longest.length == row.digest().length && longest.records != row.digest().records;
         if !is_shorter && longest != row.digest() && !has_voids {
             return Err(stale_command("a disk has other bytes than were sealed"));
         }

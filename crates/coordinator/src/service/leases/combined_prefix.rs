@@ -76,7 +76,8 @@ pub async fn follow_good_frames(
             Some(Err(_)) | None => Continuation::Unknown,
         };
         let answers: Vec<_> = replies.iter().map(continuation).collect();
-        hole = seal::find_hole(&answers);
+        let is_committed = leader.read(|catalog| catalog.is_committed_after(handle, &prefix));
+        hole = seal::find_hole(prefix, &answers, is_committed == Some(true));
         if hole.is_some() {
             break;
         }
