@@ -43,11 +43,11 @@ An independent review ran new stories in `hidden_losses.rs`. The first two of th
 
 - With rot in one frame on two disks and an old image as the third, giving up on that frame dropped the 23 records after it, which two disks had. One disk's end no longer outweighs two that had the frame.
 - A disk came back with the real frame just after a seal that had a void in its place and no whole replica. The file was still unreadable two minutes later, since a second seal refused a chunk with more records than the first.
-  That seal is now allowed.
+  That seal is now allowed. If the disk that came back had rot too, every copy mixed the frame with the void and failed, so each new try now takes its sources in another order.
 - A lease with a lost frame below its commit mark could never be sealed. `repair give-up --acknowledged` now takes the seal past it. The story sends the request, and no test types the flag.
 - A disk that `/etc/fstab` lists, and that isn't mounted, is no longer formatted as a new one (`cargo test -p tallyfs --test e2e not_mounted`).
 
 A resent copy of a voided record is now read, as `a_cursor_repeats_nothing_in_silence_after_an_operator…` in the client's scripted tests shows.
 
-Two doubts come from reading alone. If a disk with the real frame returns and no replica is whole, with the void or without it, a copy may still mix the two and fail.
+Two doubts come from reading alone. With several voids in one chunk, no order of the sources may add up to the seal.
 And splits pass over a void, so a batch job that read an acknowledged record before it was given up on may get its resent copy in another split.

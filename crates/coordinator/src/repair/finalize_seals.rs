@@ -364,6 +364,15 @@ impl ChunkRecovery {
                 .or_else(|| place(&|_| true));
             let mut sources = self.candidates(row);
             sources.sort_by_key(|disk| (Some(*disk) != source, registry.read_order(*disk)));
+            if row.holders.iter().next().is_none() && self.failed_copies > 0 {
+                // One disk may have a frame where another has a void, and only some orders then add up to the seal.
+                let (turn, count) = (self.failed_copies as usize, sources.len());
+                sources.rotate_left(turn % count);
+                if turn / count % 2 == 1 {
+                    sources.reverse();
+                }
+                sources.sort_by_key(|disk| !registry.is_up(*disk));
+            }
             (target, sources)
         });
         let target = target.ok_or(chunkserver_calls::NO_TARGET)?;
