@@ -10,7 +10,7 @@ Backpressure read only the leader's log. A full follower refuses every entry, se
 
 ## Fix
 
-Each reply between members says how full the member's log is. Clients are held back by the fullest log in the emptiest quorum, and a follower counts as full at three quarters of its limit, which leaves room for seals.
+Each reply between members says how full the member's log is. Clients are held back by the fullest log in the most up-to-date quorum, and a follower counts as full at three quarters of its limit, which leaves room for seals.
 
 ## Test
 
@@ -24,4 +24,5 @@ Each reply has one number more. A flood of changes now goes at the speed of a qu
 
 ## Review
 
-An independent review read the change and ran its tests, and found nothing. Its original tests were marked as failing on a90b95d.
+The first fix went by the emptiest quorum. Its own test later failed, with stalls of up to 5.5 s, when unrelated changes moved the schedule: an empty follower that was far behind let the flood fill the only one that was up to date.
+Followers now count in the order of how far their logs match. Its original tests were marked as failing on a90b95d.

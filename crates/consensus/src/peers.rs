@@ -1,5 +1,6 @@
 //! Raft's calls to the other members, and the conditions on which their replies count.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -66,6 +67,8 @@ pub struct Peers {
     pub snapshot_transfers: Arc<()>,
     /// How full each other member's log was when it last answered, and when that was.
     log_percents: Mutex<BTreeMap<RaftId, (u64, Instant)>>,
+    /// How far each other member's log is known to match this one's.
+    matched: Mutex<BTreeMap<RaftId, u64>>,
     /// See [`Consensus::is_history_checked`](crate::Consensus::is_history_checked).
     pub is_history_checked: AtomicBool,
     /// Members whose disks are gone: another Raft id answers at the address, or an operator has said so (S17, S18).
@@ -93,6 +96,7 @@ impl Peers {
             snapshots: Pool::new(identity.clone()),
             snapshot_transfers: Arc::default(),
             log_percents: Mutex::default(),
+            matched: Mutex::default(),
             is_history_checked: AtomicBool::new(false),
             gone: Mutex::default(),
             loss_accepted: Mutex::default(),
@@ -229,17 +233,19 @@ impl Peers {
         self.log.bytes() * 100 / self.config.log_bytes_max
     }
 
-    /// How full the fullest log is, in the emptiest quorum of this member and those that are answering it.
+    /// How full the fullest log is, in the most up-to-date quorum of this member and those that are answering it. Room in
+    /// a follower that is behind is of no use to the next entry. Of followers that are level, the emptiest count.
     pub fn quorum_log_percent(&self) -> u64 {
         let voters = self.log.membership().map(|logged| logged.membership.voters()).unwrap_or_default();
         let mut reported = self.log_percents.lock();
         reported.retain(|id, (_, at)| voters.contains(id) && at.elapsed() < self.config.check_quorum_timeout);
-        let mut followers: Vec<_> = reported
-            .values()
-            .map(|(percent, _)| percent.saturating_mul(100) / FOLLOWER_FULL_PERCENT)
-            .collect();
+        let matched = self.matched.lock();
+        let mut followers: Vec<_> =
+            reported.iter().map(|(id, (percent, _))| (Reverse(matched.get(id)), *percent)).collect();
         followers.sort();
-        followers.into_iter().take(quorum(&voters) - 1).fold(self.log_percent(), u64::max)
+        let percents =
+            followers.iter().map(|(_, percent)| percent.saturating_mul(100) / FOLLOWER_FULL_PERCENT);
+        percents.take(quorum(&voters) - 1).fold(self.log_percent(), u64::max)
     }
 
     /// Whether a follower must apply its log and take a snapshot before it takes more. Only committed entries count,
@@ -258,6 +264,7 @@ impl Peers {
     ) -> Result<AppendEntriesReply, PeerError> {
         let (vote, asked) = (append.vote, runtime::now());
         let appended = self.call(target, channel, append).await?;
+        self.note_matched(target.id, &appended);
         if let AppendEntriesReply::Matched(last) = appended
             && !self.admit(vote, target.id, QuorumReply { asked, up_to: last.map(|id| id.index) })
         {
@@ -265,6 +272,15 @@ impl Peers {
             return Ok(AppendEntriesReply::HigherVote(vote.ballot.end_of_term()));
         }
         Ok(appended)
+    }
+
+    fn note_matched(&self, follower: RaftId, reply: &AppendEntriesReply) {
+        let mut matched = self.matched.lock();
+        let index = matched.entry(follower).or_default();
+        *index = match reply {
+            AppendEntriesReply::Matched(last) => last.map_or(0, |id| id.index).max(*index),
+            AppendEntriesReply::Conflict { .. } | AppendEntriesReply::HigherVote(_) => 0,
+        };
     }
 
     fn admit(&self, vote: Vote, from: RaftId, quorum_reply: QuorumReply) -> bool {
