@@ -35,7 +35,26 @@ lease can hold up that client's other calls for a second at a time. After timeou
 
 ## What is left
 
-The runs with real processes are still to be made on a quiet machine. Two were made on one with a load of 60 to 160 on 32 cores, which didn't carry the load even before the outage. They
+The runs with real processes at full size are still to be made on a quiet machine. Two were made on one with a load of 60 to 160 on 32 cores, which didn't carry the load even before the outage. They
 left 11,389 and 34,325 records unacknowledged, and prove nothing either way. The slower recovery from a burst of opens since `c92d183` has not been traced.
 
 The window is the client's own courtesy. A hostile client is held only by the leader's fair queue and its limits on memory.
+
+## Review
+
+An independent review found that requests for leases could starve in the window, which is [H45](bug-H45-requests-for-leases-starved-in-the-window.md), and fixed that.
+
+It then ran `retry_storm.py` at a third of its size, with 1,000 clients and 0.5 MB/s, in debug builds, on eight cores of a machine whose load was near 100. Each row is one run.
+
+| Trigger | Records never acknowledged at `be4587b` | With H1 and H45 fixed |
+|---|---|---|
+| `servers` | 9,183 | 0. It was also 0 with only H1 fixed |
+| `coordinators` | 0, so this size doesn't show the bug | 0 |
+| `coordinators-and-server`, `pause`, `shared-cores` | Not run | 0 each |
+
+Four of these eight runs exited 2, because the machine fell short of the offered rate before the outage. In three pairs of cold starts, the rates of the first ten seconds were alike before and after the fixes.
+In a fourth pair the newer build carried a fifth of the load, but other tests had just been started on its cores.
+
+In the simulator, against stand-ins for the coordinators, a client with 300 files had every answer within 1.0 s of the end of a partition of a minute or more. A failover of the leader just after that, with the timeout at 8 s,
+was noticed in 0.3 s at the median and 0.8 s at worst, against 0.06 s and 0.12 s for a client that had met no trouble (40 seeds each). The timeout falls only with answers, so an idle client keeps that delay.
+`a_long_partition_slows_neither…` limits both times. The review did not test whether a leader that clients saturate misses servers' heartbeats.

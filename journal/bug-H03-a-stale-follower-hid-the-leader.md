@@ -22,3 +22,7 @@ its place in the list of members apart from the hints that it follows (`coordina
 ## Cost
 
 A follower that has not heard from the leader for a second no longer relays calls to it. Speed was not measured. No format changed.
+
+## Review
+
+An independent review read the fix, and found no fault in it. It ran only the tests of `coordinator-client` that find a leader.

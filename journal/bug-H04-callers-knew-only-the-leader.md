@@ -27,3 +27,7 @@ memory: 600 times a second for 3,000 clients. Its CPU time was not measured apar
 
 A caller never forgets an address, so a removed coordinator still costs it one failed attempt in each search for a leader. A process that starts
 after every address in its configuration has been retired can't find the cluster, so the runbook still says to update the configuration files.
+
+## Review
+
+An independent review read the fix, and ran the tests of `find_leader`. It found no fault. A retired address that another cluster takes over is refused by the handshake, which it checked only by reading.

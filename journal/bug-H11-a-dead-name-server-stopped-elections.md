@@ -28,3 +28,8 @@ handshake can hold up calls to that node for 5 s. Speed was not measured. No for
 ## What is left
 
 A new process has no last address, so its first connection to each name waits for the look-up. With a dead name server, a command needs a `--timeout` of more than 5 s.
+
+## Review
+
+An independent review read the fix, and found no fault in it. `Connection::transfer` is no longer ordered with `send` on a connection that is still being opened, but no caller
+that it found depends on that order: appends and replication use only `send_then`. It did not rerun the script with the dead name server.

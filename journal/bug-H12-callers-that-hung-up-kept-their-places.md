@@ -30,3 +30,8 @@ budget's lock once more. Speed was not measured.
 ## What is left
 
 A caller whose machine has lost power or its network sends no reset. Its place is freed when TCP gives up on the probe, or when it is evicted for a newcomer.
+
+## Review
+
+An independent review read what each cancellable request leaves behind, and found no fault. A withdrawn grant frees the file for the next writer's request. A withdrawn hand-over has still used one of its principal's moves,
+and the client's next report asks for it again. A node that is full refuses a call as `Unavailable`, and the client doesn't retry a user's call after that. The review ran nothing for this fix.

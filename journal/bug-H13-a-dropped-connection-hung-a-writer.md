@@ -21,3 +21,7 @@ When the last handle is dropped, the connection's own task closes it, which fail
 ## Cost
 
 Speed was not measured. No format changed.
+
+## Review
+
+An independent review read the fix, and ran the tests of `appends`. It found no fault.

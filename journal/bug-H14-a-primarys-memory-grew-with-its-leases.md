@@ -21,3 +21,7 @@ first, and among equals the one that has waited longest. The secondaries' queue 
 
 While so many leases are flooded or stuck that they reach the ceiling, a quiet file's append waits its turn behind them, where it used to be taken at once. Speed was not
 measured. No format changed.
+
+## Review
+
+An independent review read the ledger for a lost wake-up at the ceiling, and found none: every release of credit serves the line. It ran nothing for this fix.

@@ -28,3 +28,8 @@ A change that is rightly refused, such as the removal of a missing file, is repo
 ## What is left
 
 Opening a file with `create` is not treated as a change, since it is safe to repeat and its callers retry it. If it fails, an empty file may exist.
+
+## Review
+
+An independent review read every way out of `CoordinatorClient::call_as`, including that of a call that gets no place in the window, and ran the client's scripted tests. It found no change that is reported as failed
+after an attempt in doubt. It left `open` with `create` as it is, since `Unknown` from opening an appender would suggest that records may have been stored. The method's documentation now says that the file may exist.

@@ -867,6 +867,8 @@ It then changed the following, which nobody else has read.
 | `hanging_up_cancels_what_only_reads_and_nothing_else` | It demanded that an `AwaitLease` outlive its caller, which was the bug. `hanging_up_cancels_reads_and_requests_for_leases_but_no_change` demands that it be cancelled with the `Watch`, and that a `MakeDirectory` go on |
 | The simulator's wiretap, `interop/wire.py` and the lab's raw connection | They pass over the message that probes a caller, which answers no request. They check every other reply as before |
 
+An independent review read these changes, and found them as strict: the first test still demands that a change outlive its caller, and the readers pass over only the one call number that no request has.
+
 ## A story that took a lease's servers for its chunk's holders
 
 The two `a_finished_chunk_survives_rot_in_all_three_replicas_…` tests rotted the chunk on the servers of its lease. Once a new task at the leader had changed the seeds' draws, seed 2 granted that lease

@@ -129,6 +129,8 @@ impl Client {
 
     /// Looks up a file's id and the cluster's chunk size. With `create`, makes the file and the directories above it
     /// if they are missing. Nothing is held open, so there is nothing to close.
+    ///
+    /// If it fails, it may still have made the empty file. Calling it again is safe.
     pub async fn open(&self, path: &str, create: bool) -> Result<Opened, Error> {
         let path: FilePath = path.parse()?;
         match self.call(&Open { path: path.clone(), create: None }).await {

@@ -1,12 +1,15 @@
 //! Finding the coordinators' leader, over real sockets and over the simulated network, which must agree.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use protocol::messages::members::GetMembers;
-use protocol::{Access, Addr, Refusal, Request};
+use protocol::messages::layout::AwaitLease;
+use protocol::messages::members::{FindLeader, GetMembers};
+use protocol::messages::relay::Relayed;
+use protocol::{Access, Addr, FileId, Refusal, Request, Version};
 use rpc::{CallError, Identity, Router};
 use runtime::Task;
 use serde::{Deserialize, Serialize};
@@ -186,4 +189,68 @@ fn background_calls_take_turns_in_a_narrow_window_and_keep_no_user_out() {
         longest_waits([(1, Purpose::Query, TIMEOUT), (100, Purpose::Background, BACKGROUND_TIMEOUT)]);
     assert!(background < Duration::from_secs(15), "a turn comes every 12 s, but one took {background:?}");
     assert!(user < Duration::from_secs(2), "{user:?}");
+}
+
+/// A client with 300 files in need of a lease is cut off from three members for `cut_off_for`. If `is_leader_replaced`, it
+/// then finds the leader paused, and replaced `ELECTION` later. Gives how long after that its last call is answered.
+fn recovery_time(seed: u64, cut_off_for: Duration, is_leader_replaced: bool) -> Duration {
+    const ELECTION: Duration = Duration::from_secs(1);
+    sim_runtime::run(seed, async move |world| {
+        let (client, machines) = (world.machine("client"), ["a", "b", "c"].map(|name| world.machine(name)));
+        let addrs = ["a:1", "b:1", "c:1"].map(Addr::from);
+        let leader = Arc::new(Mutex::new(addrs[0].clone()));
+        for (machine, addr) in machines.iter().zip(addrs.clone()) {
+            let state = Arc::new((addr.clone(), leader.clone()));
+            let lead = |state: Arc<(Addr, Arc<Mutex<Addr>>)>| match state.1.lock().clone() {
+                leader if leader == state.0 => Ok(leader),
+                leader => Err(Refusal::NotLeader { leader: Some(leader), members: Vec::new() }),
+            };
+            let mut router = Router::default();
+            router.call(&state, move |state, FindLeader| ready(lead(state)));
+            router.call(&state, move |state, GetMembers| ready(lead(state).map(|_| Vec::new())));
+            router.call(&state, move |state, _: AwaitLease| ready(lead(state).map(|_| Vec::new())));
+            // No follower relays, so only a call that reaches the leader itself is answered.
+            router.call(&state, move |state, _: Relayed<AwaitLease>| ready(lead(state).map(|_| Vec::new())));
+            let listener = machine.run(async move { runtime::net::listen(&addr).await.unwrap() }).await;
+            machine.spawn(rpc::serve(listener, Identity::default(), router));
+        }
+        let seeds = addrs.to_vec();
+        let coordinators =
+            Arc::new(client.run(async { CoordinatorClient::new(seeds, Identity::client()) }).await);
+        let ask_for_leases = || {
+            let coordinators = coordinators.clone();
+            client.spawn(async move {
+                let ask = async |file| {
+                    let request = AwaitLease { file: FileId(file), past: Version(0) };
+                    while coordinators
+                        .call_as(Purpose::Background, &request, BACKGROUND_TIMEOUT)
+                        .await
+                        .is_err()
+                    {}
+                };
+                join_all((0..300).map(ask)).await;
+            })
+        };
+        ask_for_leases().await;
+        world.network().partition(std::slice::from_ref(&client), &machines);
+        let asking = ask_for_leases();
+        runtime::sleep(cut_off_for).await;
+        world.network().heal();
+        if is_leader_replaced {
+            machines[0].pause();
+            runtime::sleep(ELECTION).await;
+            *leader.lock() = addrs[1].clone();
+        }
+        let began = runtime::now();
+        asking.await;
+        began.elapsed()
+    })
+}
+
+#[test]
+fn a_long_partition_slows_neither_its_own_recovery_nor_the_next_failover_by_much() {
+    for (seed, is_leader_replaced) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let took = recovery_time(seed, Duration::from_millis(60_000 + 420 * seed), is_leader_replaced);
+        assert!(took < Duration::from_millis(1500), "{took:?}, seed {seed}, {is_leader_replaced}");
+    }
 }
