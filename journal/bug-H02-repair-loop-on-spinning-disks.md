@@ -47,3 +47,18 @@ The reads of last copies share a class of the disk's queue with batch readers, s
 - A disk's verifications for seals go ahead of its reads for last copies, two bytes to one, since readers wait for those. In the simulator, with every last copy on one overloaded disk, the last was rescued only when that disk had finished verifying.
 - When the leader gives up on a stalled target, the copy goes on for up to a minute.
 - An `Adopt` or an `ExamineRest` that has begun runs to its end, whether or not the leader is still waiting.
+
+## Review
+
+An independent review found two faults, and fixed both. Each has a test in `slow_sources` that was seen to fail with its fix switched off.
+
+- **A finished copy answered a request for a longer one.** Requests shared a copy whatever their length, and an unsealed chunk grows without a new version or a log entry. The leader could then have recorded
+  a copy of an unsealed lease as longer than it was. Requests now share a copy only if their lengths agree.
+- **A trim or a purge raised a false alarm** if it dropped chunks whose seal was being finalized, and `status` failed until the next attempt. That is the only way found to the alarm "a chunk changed while its seal was being finalized"
+  in the end-to-end test `removing_a_wide_file_stops_every_writer…`, which failed on it once. The failure of an attempt whose chunks have been dropped is no longer reported, and nor is any failure of a seal that has ended.
+
+The review only read the following, and found no fault. A copy that runs on after the leader has given up holds its chunk's lock, so a discard waits for it, and only the leader's commit makes a holder (S20, S21).
+A late reply to an `Adopt` carries the receipt of its request, which a later discard makes stale.
+
+The test of last copies bounds their rescue by one and a half times what one disk would need to verify every chunk and give every last copy. That bound shows that repair doesn't loop, but not that last copies go first.
+Only the test's demand that some other copy gave way shows that, and no test demands that a last copy go ahead of verifications.

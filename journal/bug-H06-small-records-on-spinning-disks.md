@@ -1,4 +1,4 @@
-# H6: Small records in the log of a spinning disk could be neither read nor repaired
+# H6: Small records in the log of a spinning disk are slow to read and to repair (open)
 
 ## How it showed
 
@@ -27,3 +27,12 @@ A read that is slow sends a ping every 5 s. A reader whose replicas all answer p
 The seeks are still there, so such chunks are read and repaired slowly until the log is drained. Removing them means writing a replica's short extents to its file from the cache, which was not attempted.
 
 **Both of the lab's scenarios still fail.** `repair-of-small-records-spinning` repairs every chunk, but in 70 s against a limit of 60. In `scans-of-small-records-spinning` the readers get no bytes in their 30 s.
+
+## Review
+
+An independent review added a test of what is left, which is marked as expected to fail. Reading 64 records of 1 kB that lie between a busier replica's records takes 61 reads of the disk, where the test allows 16.
+
+    cargo test --workspace --test store small_records_beside
+
+The review also asked whether the longer wait lets a hung disk hold up a reader. It does not: with two of a chunk's three disks hung and their servers answering pings, a reader has all of its records within 2 s
+(`a_reader_does_not_wait_for_hung_disks…`). The lab's scenarios were not run again.

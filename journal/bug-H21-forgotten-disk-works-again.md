@@ -10,7 +10,7 @@ Only a registration takes a disk back, and a server that still had another disk 
 
 ## Fix
 
-The leader answers `NotRegistered` to a heartbeat that reports a forgotten disk as working. The server registers again as the same process, so its leases go on.
+When a heartbeat reports a forgotten disk as working, the leader commits a registration that adds that disk to those that the server has. The process is the same, so its leases go on.
 
 ## Test
 
@@ -22,4 +22,9 @@ Each heartbeat looks its disks up in the catalog. That was not measured.
 
 ## What is left
 
-A registration names all of a server's open disks. So if a second forgotten disk of that server is still failed, it is taken back too, and has to be forgotten again.
+A server's own registration names all of its open disks. It registers when it restarts, and when one of its disks works again after all were forgotten. A forgotten disk that is open but still failed is then taken back too, and has to be forgotten again.
+
+## Review
+
+The first fix had the server register again, which also took back a second forgotten disk that was still hung. An independent review showed that with `a_forgotten_disk_that_is_still_hung_stays_forgotten…`,
+and had the leader name the disks instead. The cases under "What is left" were only read.

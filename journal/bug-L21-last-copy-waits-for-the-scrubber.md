@@ -24,3 +24,7 @@ When last copies begin, the cluster can exceed its limit by the work that was al
 ## What is left
 
 A scrub reads whole replicas. So under a very low limit, a copy that is not a last copy can still wait for the budget of one replica for each disk.
+
+## Review
+
+An independent review ran this bug's test again. It read the fix and found no fault, but ran no attack of its own.

@@ -21,3 +21,7 @@ The replication scan keeps going through the table for as long as it finds such 
 ## Cost
 
 The scan compares the holders' servers for each chunk that is not in three racks. That was not measured. An idle cluster scans twice a minute, so the repair can begin that much after the move.
+
+## Review
+
+An independent review ran this bug's test again. It read the fix and found no fault, but ran no attack of its own.

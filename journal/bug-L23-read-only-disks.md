@@ -21,3 +21,7 @@ Such a disk may be dead and give nothing, so a chunk that waits for it holds up 
 ## Cost
 
 A chunk whose only holder within reach is a dead disk is tried again every 16 s, or every second or so if its seal is provisional. Each try counts as a failed copy.
+
+## Review
+
+An independent review ran this bug's test again. It read the fix and found no fault, but ran no attack of its own.

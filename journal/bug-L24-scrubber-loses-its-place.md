@@ -19,3 +19,7 @@ Each disk saves the last replica that was scrubbed in its file `scrubbed`, at mo
 ## Cost
 
 A disk's directory has one more file. Saving it takes two syncs, at most every 5 s, and none on a disk that one request scrubs whole. The effect on appends was not measured.
+
+## Review
+
+An independent review read the fix and ran its test again, and found no fault. A save that fails, or a place that can't be read, costs only some scrubbing. It made no attack of its own.

@@ -15,8 +15,9 @@ use tokio::sync::SetOnce;
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Requests share a copy only if they cite the same log index, since the copy protects its replica against the discards
-/// before that index and no others (S20).
-type Key = (DiskId, Handle, Version, LogIndex);
+/// before that index and no others (S20). They must also ask for the same length, since an unsealed chunk grows without a
+/// new version or a log entry.
+type Key = (DiskId, Handle, Version, u32, LogIndex);
 
 #[derive(Clone, Default)]
 pub struct CopyJobs(Arc<Mutex<BTreeMap<Key, Arc<Job>>>>);
@@ -36,7 +37,7 @@ impl CopyJobs {
         copy: impl Future<Output = Result<CopyState, Refusal>> + Send + 'static,
     ) -> Result<CopyState, Refusal> {
         let adopt = &request.adopt;
-        let key = (adopt.disk, adopt.handle, adopt.version, adopt.log_position.index);
+        let key = (adopt.disk, adopt.handle, adopt.version, adopt.digest.length, adopt.log_position.index);
         let job = self.0.lock().entry(key).or_insert_with(|| self.begin(key, copy)).clone();
         *job.asked_at.lock() = runtime::now();
         let Ok(outcome) = runtime::timeout(MakeCopy::REPLY_DELAY_MAX, job.outcome.wait()).await else {

@@ -56,8 +56,10 @@ impl PendingSeals {
         is_new
     }
 
-    pub fn stuck_reasons(&self) -> impl Iterator<Item = &String> {
-        self.0.values().flatten()
+    /// A seal that a trim or a purge has ended is held up by nothing, though its task may have yet to notice.
+    pub fn stuck_reasons<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = &'a String> {
+        let current = self.0.iter().filter(|(lease, _)| catalog.provisional(**lease).is_some());
+        current.filter_map(|(_, reason)| reason.as_ref())
     }
 }
 
@@ -95,7 +97,9 @@ async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
             leader.repair.request_audits(lease_disks);
             break;
         }
-        leader.repair.pending_seals.lock().0.insert(lease, stuck_reason);
+        // An attempt that failed because its chunks were dropped says nothing about those that are left.
+        let is_current = leader.read(|it| chunks.values().all(|chunk| it.row_of(chunk.handle).is_some()));
+        leader.repair.pending_seals.lock().0.insert(lease, stuck_reason.filter(|_| is_current));
         join_all(chunks.values_mut().map(|chunk| chunk.look_for_unreadable_frame(&leader))).await;
         runtime::sleep(runtime::jitter(backoff.delay(failures))).await;
         failures += 1;

@@ -186,11 +186,11 @@ pub async fn get_repair_info(
 pub fn stuck_reasons(leader: &Leader, replication: &ReplicationStats) -> BTreeMap<String, u64> {
     let (repair, limits) = (&leader.repair, leader.read(Catalog::limits));
     let mut stuck: BTreeMap<String, u64> = repair.scheduler.lock().stuck().collect();
-    repair
-        .pending_seals
-        .lock()
-        .stuck_reasons()
-        .for_each(|reason| *stuck.entry(reason.clone()).or_default() += 1);
+    leader.read(|catalog| {
+        for reason in repair.pending_seals.lock().stuck_reasons(catalog) {
+            *stuck.entry(reason.clone()).or_default() += 1;
+        }
+    });
     let waiting =
         replication.under_replicated - replication.in_grace + replication.to_drain + replication.to_spread;
     if waiting > 0 && [limits.server, limits.rack, limits.cluster].contains(&Some(0)) {

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use protocol::Refusal;
-use protocol::messages::heartbeat::{DiskHealth, Heartbeat, HeartbeatReply};
+use protocol::messages::heartbeat::{DiskHealth, Heartbeat, HeartbeatReply, Register};
 
 use super::{Leader, leases};
-use crate::catalog::{Catalog, DiskState};
+use crate::catalog::{Catalog, Command, DiskState};
 
 /// Routine heartbeats share this many quorum rounds in each interval, however many servers there are.
 const QUORUM_ROUNDS_PER_INTERVAL: u32 = 50;
@@ -44,12 +44,13 @@ impl Leader {
             // Once the leader has stopped for lost history, an unknown server is told to register, and so says who it is.
             checked?;
         }
+        if is_known && let Some(register) = self.read(|it| take_back_forgotten_disks(it, &heartbeat)) {
+            self.propose(Command::RegisterPartial(register)).await?;
+        }
         let members = self.consensus.members();
         leases::step(&self, |manager, cx| {
             let catalog = cx.catalog;
-            // Only a registration takes a forgotten disk back.
-            let is_registered = is_known && !has_working_forgotten_disk(catalog, &heartbeat);
-            let server = catalog.server_of_incarnation(heartbeat.incarnation).filter(|_| is_registered);
+            let server = catalog.server_of_incarnation(heartbeat.incarnation).filter(|_| is_known);
             let (since, changes) =
                 manager.handle_heartbeat(server.ok_or(Refusal::NotRegistered)?, &heartbeat, cx);
             Ok(HeartbeatReply {
@@ -82,8 +83,20 @@ impl Leader {
     }
 }
 
-fn has_working_forgotten_disk(catalog: &Catalog, heartbeat: &Heartbeat) -> bool {
+/// A registration that takes back the forgotten disks that work again, if there are any. The server's own would name all
+/// of its disks, and so would also take back those that are still failed.
+fn take_back_forgotten_disks(catalog: &Catalog, heartbeat: &Heartbeat) -> Option<Register> {
     let working = heartbeat.disks.iter().filter(|report| report.health != DiskHealth::Failed);
-    let mut disks = working.filter_map(|report| catalog.disk_number(report.disk));
-    disks.any(|disk| catalog.disk(disk).state == DiskState::Destroyed)
+    let known = working.filter_map(|report| Some(catalog.disk(catalog.disk_number(report.disk)?)));
+    let mut forgotten = known.filter(|disk| disk.state == DiskState::Destroyed).peekable();
+    forgotten.peek()?;
+    let server = catalog.server(catalog.server_of_incarnation(heartbeat.incarnation)?)?;
+    let present = server.disks.iter().map(|it| catalog.disk(*it)).filter(|it| it.state == DiskState::Present);
+    Some(Register {
+        addr: server.addr.clone(),
+        rack: server.rack.to_string(),
+        incarnation: heartbeat.incarnation,
+        disks: present.chain(forgotten).map(|disk| disk.id).collect(),
+        log_position: heartbeat.log_position,
+    })
 }

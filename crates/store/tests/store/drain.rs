@@ -218,3 +218,22 @@ fn steady_appends_are_drained_once_they_are_old() {
         }
     });
 }
+
+/// A spinning disk pays a seek for each read, so a replica's reads must be few whatever was appended between its records.
+#[test]
+#[should_panic(expected = "a seek for each record")] // Known bug H6
+fn small_records_beside_a_busier_replica_take_few_reads() {
+    const RECORDS: usize = 64;
+    in_a_process(async |disk| {
+        let store = open_with(Config { cache_bytes: 256 << 10, ..Config::default() }).await;
+        let (quiet, busy) = (Sample::new(0, [1000; RECORDS]), Sample::new(1, [64 << 10; RECORDS]));
+        for frame in 0..RECORDS {
+            quiet.append(&store, frame).await.unwrap();
+            busy.append(&store, frame).await.unwrap();
+        }
+        let before = disk.reads();
+        assert_eq!(quiet.read(&store, LEASED).await.unwrap(), quiet.bytes(RECORDS));
+        let reads = disk.reads() - before;
+        assert!(reads <= RECORDS as u64 / 4, "a seek for each record: {reads} reads for {RECORDS} records");
+    });
+}
