@@ -45,6 +45,13 @@ impl Inbox {
         Ok(taken)
     }
 
+    /// Like [`take`](Self::take), but a short payload is copied. Its request is charged only for its length, and a slice
+    /// would keep the whole buffer for as long as the request waits.
+    pub async fn take_to_keep(&mut self, bytes: usize) -> io::Result<BytesMut> {
+        let taken = self.take(bytes).await?;
+        Ok(if bytes < READ_AHEAD_BYTES { BytesMut::from(&taken[..]) } else { taken })
+    }
+
     /// Discards a payload, holding little of it at a time.
     pub async fn skip(&mut self, mut bytes: usize) -> io::Result<()> {
         while bytes > 0 {

@@ -112,15 +112,13 @@ impl Router {
                         return Ok(());
                     };
                     let (payload, reservation) = incoming.payload(envelope, responder.account()).await?;
-                    // An empty payload would keep the connection's buffer alive for as long as the task.
-                    let payload = if payload.is_empty() { Bytes::new() } else { payload.freeze() };
                     let share = incoming.share_of(&request, responder.account());
                     if let Err(refusal) = recheck.check(request.access()) {
                         responder.reply(Err(refusal));
                         return Ok(());
                     }
                     let kept = recheck.is_needed().then(|| request.clone());
-                    let answering = answer(service, request, payload, responder.call());
+                    let answering = answer(service, request, payload.freeze(), responder.call());
                     let answering = if_authorized(kept, recheck, answering);
                     let scheduler = incoming.scheduler.clone();
                     runtime::spawn(async move {

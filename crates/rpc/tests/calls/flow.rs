@@ -29,6 +29,20 @@ on_both_networks! {
         }
     }
 
+    async fn a_short_payload_that_waits_keeps_no_more_than_its_own_bytes(node) {
+        node.service.permits.add_permits(1);
+        let connection = node.connect();
+        let _waiting = connection.send(&Keep(0), &[vec![7; 50].into()]);
+        // After these, the connection has no use for the buffer that the payload arrived in.
+        for _ in 0..2 {
+            connection.transfer(&Echo(1), &[vec![0; 100_000].into()], TIMEOUT).await.unwrap();
+        }
+        let (_, mut payload, _responder) = node.service.kept.lock().pop().unwrap();
+        assert_eq!(payload, [7; 50][..]);
+        assert!(!payload.try_reclaim(1000), "50 bytes kept a buffer of {}", payload.capacity());
+        assert!(payload.freeze().is_unique());
+    }
+
     async fn the_largest_payload_goes_both_ways(node) {
         let payload = [Bytes::from(vec![7; protocol::wire::MAX_PAYLOAD_BYTES])];
         let (_, echoed) = node.connect().transfer(&Echo(1), &payload, TIMEOUT).await.unwrap();
