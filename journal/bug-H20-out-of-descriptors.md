@@ -23,3 +23,5 @@ A passing lack of descriptors can now cause a failover.
 ## Review
 
 An independent review read the fix, and found nothing. It ran no attack of its own.
+
+A second review read it too, and ran no attack. Appends that arrive between two tries to open a segment wait for the next try, which is a second later.

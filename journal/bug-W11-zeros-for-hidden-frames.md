@@ -24,3 +24,6 @@ While a disk's log has an unreadable part, a read of true zeros from an affected
 ## Review
 
 An independent review ran the tests of this fix in the store, which pass. It made no attack of its own.
+
+A second review, by reading only, found one hole that a read doesn't notice. If a power cut tears a drain just after bytes that were drained earlier, it can leave fewer zeros than a header has, and the log's tables for that frame may then become unreadable.
+The frame fails its checksum in the reader, which turns to another replica. A look-back that finds no sound copy counts the chunk as gone, as it does for rot.

@@ -23,3 +23,5 @@ It is counted under L2.
 ## Review
 
 An independent review read the change to the start of a store, and ran the tests of the store. It found nothing, and wrote no attack of its own on this fix.
+
+A second review read every path that writes a segment or a replica's file, and found none on which a torn write exposes a record's earlier bytes. It ran the store's tests, and no new attack.

@@ -802,6 +802,7 @@ The mark for a gap is still demanded by `crashes.rs`, but by no run of a whole c
 
 No fault, timing or seed changed in any of these. An independent review read each, and found them as strict as before for the rules that remain.
 It made the checker stricter again: `a_trim_excuses_no_repeat…` now counts a repeat in a reader from the end too.
+A second independent review found that this can't make a test of real processes fail now and then: the excuse that went applied only below a trim, and the lab claims no trim, so its verdicts are unchanged.
 
 | Test | Change |
 |---|---|
@@ -851,7 +852,8 @@ Two tests in `crates/consensus/tests/simulated/lost_state.rs` waited for one of 
 The simulator let only one of five coordinators lose its disk in runs with demotion. It now lets two, as in the other runs.
 
 An independent review found these as strict as before, except that no test can any longer demand that two of three survive a restart, which is L15's recorded cost.
-It then changed the following, which nobody else has read.
+It then changed the following. A second independent review read both tables against the old tests, and found each row as strict as it says.
+The damaged member's test still demands that the data is set aside, so it can't pass on rot that a mirror mends, and the survivors' tests no longer accept just any error.
 
 | Test | Change |
 |---|---|
