@@ -61,4 +61,7 @@ The review only read the following, and found no fault. A copy that runs on afte
 A late reply to an `Adopt` carries the receipt of its request, which a later discard makes stale.
 
 The test of last copies bounds their rescue by one and a half times what one disk would need to verify every chunk and give every last copy. That bound shows that repair doesn't loop, but not that last copies go first.
-Only the test's demand that some other copy gave way shows that, and no test demands that a last copy go ahead of verifications.
+With urgency switched off, the test met that bound, and failed only on its demand that some other copy gave way. No test demands that a last copy go ahead of verifications.
+
+The tests of a dropped copy, of a copy that outlasts every timeout, and of a reader of slow disks each failed with their part of the fix switched off.
+`the_alarm_names_a_dead_disk…` passed without the check for dead holders in `ChunkRecovery::copy`, so it doesn't cover that check.

@@ -1,4 +1,4 @@
-# H21: A forgotten disk that worked again was not taken back if its server had another
+# H21: A forgotten disk that worked again was not taken back if its server had another (partly open)
 
 ## How it showed
 
@@ -27,4 +27,4 @@ A server's own registration names all of its open disks. It registers when it re
 ## Review
 
 The first fix had the server register again, which also took back a second forgotten disk that was still hung. An independent review showed that with `a_forgotten_disk_that_is_still_hung_stays_forgotten…`,
-and had the leader name the disks instead. The cases under "What is left" were only read.
+and had the leader name the disks instead. The case of a server whose disks were all forgotten has a test beside that one, which is marked as expected to fail. The case of a restart was only read.

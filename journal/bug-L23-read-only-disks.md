@@ -24,4 +24,5 @@ A chunk whose only holder within reach is a dead disk is tried again every 16 s,
 
 ## Review
 
-An independent review ran this bug's test again. It read the fix and found no fault, but ran no attack of its own.
+An independent review ran this bug's test again. The test of a chunk that is already in the table passed with that half of the fix switched off, since its disks noticed their failure at different moments and a copy began in between.
+The review added `a_sealed_chunk_is_copied_after_all_of_its_disks_are_known_to_be_read_only`, which passes with the fix and fails without it.
