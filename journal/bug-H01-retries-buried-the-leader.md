@@ -42,11 +42,11 @@ The window is the client's own courtesy. A hostile client is held only by the le
 
 ## Review
 
-An independent review found that requests for leases could starve in the window, which is [H45](bug-H45-requests-for-leases-starved-in-the-window.md), and fixed that.
+An independent review found that requests for leases could starve in the window, which is [H26](bug-H26-requests-for-leases-starved-in-the-window.md), and fixed that.
 
 It then ran `retry_storm.py` at a third of its size, with 1,000 clients and 0.5 MB/s, in debug builds, on eight cores of a machine whose load was near 100. Each row is one run.
 
-| Trigger | Records never acknowledged at `be4587b` | With H1 and H45 fixed |
+| Trigger | Records never acknowledged at `be4587b` | With H1 and H26 fixed |
 |---|---|---|
 | `servers` | 9,183 | 0. It was also 0 with only H1 fixed |
 | `coordinators` | 0, so this size doesn't show the bug | 0 |

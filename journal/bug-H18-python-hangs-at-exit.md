@@ -27,4 +27,4 @@ An exit takes up to a second longer if an engine keeps a stream that it has stop
 ## Review
 
 An independent review read the `unsafe` call, and ran six programs five times each: `head`, a reader that is never read, an iterator that is kept, a DuckDB query with a limit, a scan on a daemon thread, and a fork after a partial scan. All exited with 0.
-What Ctrl-C does to a scan is [W23](bug-W23-ctrl-c-in-a-scan.md).
+What Ctrl-C does to a scan is [W20](bug-W20-ctrl-c-in-a-scan.md).

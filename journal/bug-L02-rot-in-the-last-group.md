@@ -39,7 +39,7 @@ Short groups write zeros ahead of themselves in every segment, and not only in n
 ## What is left
 
 A sector of the last group that turns wholly to zeros, between a crash and the next start, leaves exactly the bytes that a torn write would. No format with one write for each group can tell them apart. The same goes for a
-segment that is cut short. That group's frames are then kept in quarantine, with no alarm. This is [L28](bug-L28-zeros-in-the-last-group.md).
+segment that is cut short. That group's frames are then kept in quarantine, with no alarm. This is [L26](bug-L26-zeros-in-the-last-group.md).
 
 ## Review
 
@@ -48,5 +48,5 @@ An independent review asked whether an ordinary power cut can now pass for rot, 
 - It added `no_power_cut_in_a_flood_of_sparse_records_passes_for_rot`, with tables of several sectors and records that are mostly zeros. All 5,000 seeds pass, and 49 of them tear a group whose table survives.
 - The simulator passed 600 seeds from 771,000,000 on, of which 48 tore a group. Its operator gives up on nothing but counted losses.
 - The lab's three power-loss scenarios passed on ext4 with seeds 77101 to 77103, at a quarter of their rates. No server logged a torn write in those runs, so only simulated disks have tested that branch.
-- Two rarer torn writes do pass for rot. They are [H28](bug-H28-torn-writes-that-pass-for-rot.md).
+- Two rarer torn writes do pass for rot. They are [H25](bug-H25-torn-writes-that-pass-for-rot.md).
 - A crash between a seal's cut and its rename leaves a gap at the sealed length. By reading, no seal waits for that gap, since a second seal looks no further than the first one's length.

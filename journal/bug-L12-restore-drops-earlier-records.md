@@ -26,7 +26,7 @@ A backup makes a call for each open lease, and waits about a heartbeat if any is
 
 ## What is left
 
-See [L36](bug-L36-restore-and-moved-replicas.md).
+See [L28](bug-L28-restore-and-moved-replicas.md).
 
 ## Review
 

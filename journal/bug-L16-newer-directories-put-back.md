@@ -29,7 +29,7 @@ The log has a new kind of change, of about 20 bytes in each group, and one more 
 
 ## What is left
 
-The check misses a history that differs only in a group that was committed in the member's last second: see [L35](bug-L35-last-second-of-a-newer-directory.md).
+The check misses a history that differs only in a group that was committed in the member's last second: see [L27](bug-L27-last-second-of-a-newer-directory.md).
 A snapshot still goes unnoticed if the stale group has had over 32 leaders since, or if its leader was itself rebuilt from a snapshot. The guide therefore says to stop every member first.
 
 ## Review

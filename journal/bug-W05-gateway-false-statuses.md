@@ -27,11 +27,11 @@ The reply to `Open` has one more field, in wire version 5. `curl -X POST` with n
 
 ## What is left
 
-A batch whose every replica is lost, and which an operator then gives up, is still remembered as stored for the rest of its ten minutes. That is [W21](bug-W21-a-repeat-of-a-lost-batch.md).
+A batch whose every replica is lost, and which an operator then gives up, is still remembered as stored for the rest of its ten minutes. That is [W18](bug-W18-a-repeat-of-a-lost-batch.md).
 
 ## Review
 
-An independent review ran the tests above, and showed W21 with real processes.
+An independent review ran the tests above, and showed W18 with real processes.
 
 It also judged the guide's warning that a shipper which restarts its numbering loses a batch with the same producer, number and records within ten minutes. That request is byte for byte a retry,
 which promise 20 says is not appended again, so no gateway could tell the two apart. The shipper avoids it by putting its start time in its name, or by leaving the number out.

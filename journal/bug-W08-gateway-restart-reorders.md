@@ -33,7 +33,7 @@ The first seven batches took under 0.1 s each, and the rest 3 to 4 s, which is t
 
 ## What is left
 
-Batches that go through two gateways that are both appending to a wide file are still not ordered, which is [W20](bug-W20-two-gateways.md).
+Batches that go through two gateways that are both appending to a wide file are still not ordered, which is [W17](bug-W17-two-gateways.md).
 
 ## Review
 

@@ -25,8 +25,8 @@ Raft's messages have one flag more. After all coordinators restart, reads wait f
 
 ## What is left
 
-See [W30](bug-W30-false-end-with-three-servers-down.md).
+See [W21](bug-W21-false-end-with-three-servers-down.md).
 
 ## Review
 
-An independent review read which requests wait for the check, and found no reader's that doesn't. It showed the case that the fix admitted, which is now W30. Its original tests were marked as failing on a90b95d.
+An independent review read which requests wait for the check, and found no reader's that doesn't. It showed the case that the fix admitted, which is now W21. Its original tests were marked as failing on a90b95d.

@@ -36,5 +36,5 @@ and then sends what it has fetched. The life of a file token, 60 s, bounds how l
 
 ## Review
 
-An independent review revoked a token between the log entries of a trim and of a purge. Neither went on, but both were reported as refused, which is [W22](bug-W22-a-change-cut-short.md).
+An independent review revoked a token between the log entries of a trim and of a purge. Neither went on, but both were reported as refused, which is [W19](bug-W19-a-change-cut-short.md).
 It read every other place where a client's request proposes a command, and found no other change that takes several entries in the token's name.

@@ -42,7 +42,7 @@ remember, and isn't a small change. As shipped a reader remembers 131,072 writer
 
 **`test_ctrl_c_ends_any_wait`, for pyarrow and polars** (bb9f0c7). It expected death by SIGINT, but an engine wraps a stream's error in its own exception.
 It now demands a prompt exit, with code 1 and `KeyboardInterrupt` last. The other four cases are unchanged. The gap is real, and
-[documented](../docs/guide/python.md): `except Exception` around a scan swallows Ctrl-C. Raising the signal again from the stream has been tried, and [is worse](bug-W23-ctrl-c-in-a-scan.md).
+[documented](../docs/guide/python.md): `except Exception` around a scan swallows Ctrl-C. Raising the signal again from the stream has been tried, and [is worse](bug-W20-ctrl-c-in-a-scan.md).
 
 **What the nemesis may destroy of the coordinators** (`loss_budget.rs`). It had destroyed a minority of the *members*, and the promise is of *voters*, so it was
 wrong. Old images are bounded by the setting that claims them, and the shipped one allows two. But wherever demotion is on it now takes only one disk, even when all

@@ -226,7 +226,7 @@ def test_a_shippers_batches_stay_in_order_across_restarts_of_its_gateway(wide):
     assert [next(followed) for _ in batches] == batches
 
 
-@pytest.mark.known_bug("W20", "were read as")
+@pytest.mark.known_bug("W17", "were read as")
 def test_a_shippers_batches_stay_in_order_through_two_gateways(wide):
     """A load balancer sends the batches to each gateway in turn. Some shipper's two writers are in different leases."""
     with wide.cluster.another_gateway() as one, wide.cluster.another_gateway() as other:

@@ -177,7 +177,7 @@ fn a_newer_directory_is_not_overwritten_by_a_snapshot_of_a_longer_stale_history(
 
 /// No disk says that the command was committed, so it looks like any other that a leader's death cut short.
 #[test]
-#[should_panic(expected = "the two histories were taken for one")] // Known bug L35
+#[should_panic(expected = "the two histories were taken for one")] // Known bug L27
 fn a_newer_directory_is_not_overwritten_though_its_only_newer_command_was_committed_as_the_power_failed() {
     put_back_one_directory(1, 1, 0, 1);
 }

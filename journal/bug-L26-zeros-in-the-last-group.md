@@ -1,4 +1,4 @@
-# L28: A sector of the log's last group that turns to zeros loses that group in silence (open)
+# L26: A sector of the log's last group that turns to zeros loses that group in silence (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# W21: A gateway takes a batch for a repeat after its three replicas are lost (open)
+# W18: A gateway takes a batch for a repeat after its three replicas are lost (open)
 
 ## How it showed
 

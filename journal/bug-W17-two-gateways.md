@@ -1,4 +1,4 @@
-# W20: Two gateways don't keep one shipper's batches in order on a wide file (open)
+# W17: Two gateways don't keep one shipper's batches in order on a wide file (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# W22: A trim or a purge that a revocation cut short was reported as refused
+# W19: A trim or a purge that a revocation cut short was reported as refused
 
 ## How it showed
 

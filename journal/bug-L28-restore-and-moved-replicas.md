@@ -1,4 +1,4 @@
-# L36: A restore doesn't find an open lease's replicas once they have all moved (open)
+# L28: A restore doesn't find an open lease's replicas once they have all moved (open)
 
 ## How it showed
 

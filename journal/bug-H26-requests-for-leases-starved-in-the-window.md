@@ -1,4 +1,4 @@
-# H45: Requests for leases starved in a client's window
+# H26: Requests for leases starved in a client's window
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# L40: Two empty disks and one old image are sealed short (open)
+# L29: Two empty disks and one old image are sealed short (open)
 
 ## How it showed
 

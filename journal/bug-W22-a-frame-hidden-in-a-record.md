@@ -1,4 +1,4 @@
-# W40: A frame that is hidden in a record is read once that record is given up on (open)
+# W22: A frame that is hidden in a record is read once that record is given up on (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# L35: A stale history replaces a change that was committed as the power failed (open)
+# L27: A stale history replaces a change that was committed as the power failed (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# L41: Giving up on a frame beside an old image can drop the records after it (open)
+# L30: Giving up on a frame beside an old image can drop the records after it (open)
 
 ## How it showed
 

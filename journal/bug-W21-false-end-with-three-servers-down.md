@@ -1,4 +1,4 @@
-# W30: Coordinators on old images give a false end of file if the lost lease's servers are down too (open)
+# W21: Coordinators on old images give a false end of file if the lost lease's servers are down too (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# W23: `except Exception` around a scan swallows Ctrl-C (open)
+# W20: `except Exception` around a scan swallows Ctrl-C (open)
 
 ## How it showed
 

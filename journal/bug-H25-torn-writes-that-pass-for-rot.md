@@ -1,4 +1,4 @@
-# H28: Two rare torn writes pass for rot, so that a seal may wait for an operator (open)
+# H25: Two rare torn writes pass for rot, so that a seal may wait for an operator (open)
 
 ## How it showed
 
