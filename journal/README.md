@@ -112,3 +112,107 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 ## The code itself
 
 - [The field's own words](names.md): the old words and the new, and one command in place of nine scripts.
+
+## Bugs
+
+Each bug has a file that says how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The open ones are also in
+[the README's known issues](../README.md#known-issues). [The attacks that the security guide admits](admitted-attacks.md) are judged apart.
+
+| Lost data | State | What happened |
+|---|---|---|
+| [L1](bug-L01-rot-taken-for-the-end.md) | Fixed | One rotten frame made a seal drop every later record |
+| [L2](bug-L02-rot-in-the-last-group.md) | Fixed | One flipped bit in a log's last group lost that group in silence |
+| [L3](bug-L03-late-changes.md) | Fixed | A resent or late change undid a later one |
+| [L4](bug-L04-drained-with-the-last-copy.md) | Fixed | A server was called drained while it held the last copy |
+| [L5](bug-L05-syslog-ng-drops-batches.md) | Fixed | The guide's syslog-ng configuration dropped whole batches |
+| [L6](bug-L06-another-clusters-cursor.md) | Fixed | Another cluster's cursor was accepted |
+| [L7](bug-L07-previews-left-records-out.md) | Fixed | `undelete`, `retention` and `mv` dropped records that they didn't ask about |
+| [L8](bug-L08-disk-mounted-late.md) | Fixed | A disk that was mounted beneath a running server had its identity overwritten |
+| [L9](bug-L09-init-through-one-address.md) | Fixed | `init` through one address started a second cluster, or a cluster of one |
+| [L10](bug-L10-restore-over-running-coordinators.md) | Fixed | `restore` overwrote coordinators that had their data |
+| [L11](bug-L11-backup-replaces-other-files.md) | Fixed | `backup` replaced another cluster's backup, a link or a device |
+| [L12](bug-L12-restore-drops-earlier-records.md) | Fixed | A restore silently dropped records from before the backup |
+| [L13](bug-L13-mv-into-a-missing-directory.md) | Fixed | `mv FILE /missing/` made a file |
+| [L14](bug-L14-unsynced-bytes-at-a-start.md) | Fixed | A start trusted bytes that were never synced |
+| [L15](bug-L15-demotion-shrinks-the-quorum.md) | Fixed | Demotion shrank five voters to two |
+| [L16](bug-L16-newer-directories-put-back.md) | Fixed | Putting newer coordinator directories back destroyed them |
+| [L17](bug-L17-short-replicas-as-sources.md) | Fixed | A chunk became unreadable although every frame was on some disk |
+| [L18](bug-L18-known-damage-forgotten.md) | Fixed | Known damage was forgotten at a restart or a seal |
+| [L19](bug-L19-last-replica-of-an-unsealed-lease.md) | Fixed | The only surviving replica of an unsealed lease was never copied |
+| [L20](bug-L20-a-pause-gave-a-disk-to-its-clone.md) | **Partly open** | A short pause gave a server's disk to its stale clone |
+| [L21](bug-L21-last-copy-waits-for-the-scrubber.md) | Fixed | Under a repair limit, a last copy waited minutes for the scrubber |
+| [L22](bug-L22-two-replicas-on-one-server.md) | Fixed | Two replicas on one server were never repaired in a cluster of one rack |
+| [L23](bug-L23-read-only-disks.md) | Fixed | Read-only disks were never copied from |
+| [L24](bug-L24-scrubber-loses-its-place.md) | Fixed | A restart lost the scrubber's place |
+| [L25](bug-L25-lone-coordinator-last-change.md) | Fixed | A lone coordinator dropped its last change after one flipped bit |
+| [L26](bug-L26-zeros-in-the-last-group.md) | **Open** | A sector of the log's last group that turns to zeros loses that group in silence |
+| [L27](bug-L27-last-second-of-a-newer-directory.md) | **Open** | A stale history replaces a change that was committed as the power failed |
+| [L28](bug-L28-restore-and-moved-replicas.md) | **Open** | A restore doesn't find an open lease's replicas once they have all moved |
+| [L29](bug-L29-a-seal-from-one-old-image.md) | **Open** | Two empty disks and one old image are sealed short |
+| [L30](bug-L30-giving-up-beside-an-old-image.md) | **Open** | Giving up on a frame beside an old image can drop the records after it |
+
+| Wrong answers | State | What happened |
+|---|---|---|
+| [W1](bug-W01-trimming-to-a-cursor.md) | Fixed | A consumer that trimmed to its own cursor got records twice |
+| [W2](bug-W02-flush-succeeds-for-refused-records.md) | Fixed | `flush` and `close` succeeded for records that were refused |
+| [W3](bug-W03-fsck-called-unread-files-clean.md) | Fixed | `fsck` called files clean that it had found damaged, or couldn't read |
+| [W4](bug-W04-the-only-copy.md) | Fixed | A reader that started in mid-file dropped a record's only remaining copy |
+| [W5](bug-W05-gateway-false-statuses.md) | Fixed | The gateway said 200 for what it didn't store, and 401 for what it did |
+| [W6](bug-W06-a-change-was-reported-as-failed.md) | Fixed | A change that was made was reported as failed |
+| [W7](bug-W07-the-last-records.md) | Fixed | `tail -n` and `last=` gave old records once a file was wide |
+| [W8](bug-W08-gateway-restart-reorders.md) | Fixed | A gateway's restart reordered one shipper's batches on a wide file |
+| [W9](bug-W09-look-back-budgets.md) | Fixed | The limits on look-backs let repeats through |
+| [W10](bug-W10-cursors-after-a-second-seal.md) | Fixed | A cursor repeated records after a second seal or damage |
+| [W11](bug-W11-zeros-for-hidden-frames.md) | Fixed | A bad sector gave zeros and not an error |
+| [W12](bug-W12-a-frame-in-a-payload.md) | Fixed | `cat --at` gave a record that nobody appended |
+| [W13](bug-W13-planted-frames.md) | Fixed | A torn write could give a replica a frame that a client planted |
+| [W14](bug-W14-false-end-after-old-images.md) | Fixed | Coordinators that all returned on old images gave a false end of file |
+| [W15](bug-W15-a-repeat-after-three-losses.md) | **Open** | A cursor can repeat a record after all three disks lose the end of a lease |
+| [W16](bug-W16-a-resend-after-the-window.md) | **Open** | A consumer that trims to its cursor fails if a writer resends after the window |
+| [W17](bug-W17-two-gateways.md) | **Open** | Two gateways don't keep one shipper's batches in order on a wide file |
+| [W18](bug-W18-a-repeat-of-a-lost-batch.md) | **Open** | A gateway takes a batch for a repeat after its three replicas are lost |
+| [W19](bug-W19-a-change-cut-short.md) | Fixed | A trim or a purge that a revocation cut short was reported as refused |
+| [W20](bug-W20-ctrl-c-in-a-scan.md) | **Open** | `except Exception` around a scan swallows Ctrl-C |
+| [W21](bug-W21-false-end-with-three-servers-down.md) | **Open** | Coordinators on old images give a false end of file if the lost lease's servers are down too |
+| [W22](bug-W22-a-frame-hidden-in-a-record.md) | **Open** | A frame that is hidden in a record is read once that record is given up on |
+
+| Hangs and crashes | State | What happened |
+|---|---|---|
+| [H1](bug-H01-retries-buried-the-leader.md) | Fixed | After a short outage, clients' retries buried the leader |
+| [H2](bug-H02-repair-loop-on-spinning-disks.md) | Fixed | On spinning disks, one server's absence set repair into a loop that didn't end |
+| [H3](bug-H03-a-stale-follower-hid-the-leader.md) | Fixed | One follower that was out of touch hid a healthy leader |
+| [H4](bug-H04-callers-knew-only-the-leader.md) | Fixed | Servers and clients that had met only the leader never found the next |
+| [H5](bug-H05-memory-of-reads.md) | Fixed | A read held hundreds of times its size in memory |
+| [H6](bug-H06-small-records-on-spinning-disks.md) | **Open** | Small records in the log of a spinning disk are slow to read and to repair |
+| [H7](bug-H07-sealed-on-a-dead-disk.md) | Fixed | One dead disk in a burst left a file unreadable |
+| [H8](bug-H08-bad-sector-with-no-data.md) | **Partly open** | One bad sector that held no data blocked a file |
+| [H9](bug-H09-one-call-that-never-returns.md) | Fixed | A disk stayed healthy though one of its calls never returned |
+| [H10](bug-H10-full-disk-stays-full.md) | **Partly open** | A full disk stayed full after its data was purged |
+| [H11](bug-H11-a-dead-name-server-stopped-elections.md) | Fixed | One dead name server stopped elections |
+| [H12](bug-H12-callers-that-hung-up-kept-their-places.md) | Fixed | Callers that had hung up kept their places, and locked live ones out |
+| [H13](bug-H13-a-dropped-connection-hung-a-writer.md) | Fixed | A writer hung when its lease moved to the connection for floods |
+| [H14](bug-H14-a-primarys-memory-grew-with-its-leases.md) | Fixed | A primary's memory grew with its leases, past its limit |
+| [H15](bug-H15-wiped-coordinator-never-catches-up.md) | Fixed | A wiped coordinator never caught up under load |
+| [H16](bug-H16-unelectable-member-blocks-elections.md) | Fixed | A member that could not be elected blocked every election |
+| [H17](bug-H17-flood-fills-followers-logs.md) | Fixed | One client's flood held up seals when followers' logs filled |
+| [H18](bug-H18-python-hangs-at-exit.md) | Fixed | A Python program hung at exit after a partial scan |
+| [H19](bug-H19-old-images-stall-servers.md) | Fixed | Coordinators on old images stalled running servers, with no alarm |
+| [H20](bug-H20-out-of-descriptors.md) | Fixed | A server that could open no file stalled its writers |
+| [H21](bug-H21-forgotten-disk-works-again.md) | **Partly open** | A forgotten disk that worked again was not taken back if its server had another |
+| [H22](bug-H22-runbooks-and-dev.md) | Fixed | Two runbooks could not be followed, and `dev` never returned after `member remove` |
+| [H23](bug-H23-four-of-five-after-a-power-cut.md) | **Open** | Five coordinators stop together, four return, and there is no leader |
+| [H24](bug-H24-starved-server-never-discards.md) | Fixed | A starved server never discarded a stale replica |
+| [H25](bug-H25-torn-writes-that-pass-for-rot.md) | **Open** | Two rare torn writes pass for rot, so that a seal may wait for an operator |
+| [H26](bug-H26-requests-for-leases-starved-in-the-window.md) | Fixed | Requests for leases starved in a client's window |
+
+| Security | State | What happened |
+|---|---|---|
+| [X1](bug-X01-ended-tokens.md) | Fixed | A revoked or expired token still acted |
+| [X2](bug-X02-floods-from-strangers.md) | Fixed | Anyone who could reach a port could cause elections and failovers |
+| [X3](bug-X03-token-prompt-in-plain-http.md) | Fixed | A secured coordinator asked a browser for a token over plain HTTP |
+| [X4](bug-X04-a-forged-cursor.md) | Fixed | A forged cursor aborted the gateway |
+| [X5](bug-X05-tails-exhaust-a-gateway.md) | Fixed | One token's tails exhausted a gateway's memory |
+| [X6](bug-X06-sessions-by-token-id.md) | Fixed | A gateway without credentials gave a token's session to anyone who knew its id |
+| [X7](bug-X07-removed-coordinator-takes-tokens.md) | Fixed | A removed coordinator still served a revoked token |
+| [X8](bug-X08-a-token-fills-the-disks.md) | **Open** | One token can fill every disk |
+| [X9](bug-X09-floods-keep-new-connections-out.md) | **Open** | A flood from a node's own address, or from thousands, keeps its new connections out |

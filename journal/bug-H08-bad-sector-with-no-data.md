@@ -1,4 +1,4 @@
-# H8: One bad sector that held no data blocked a file
+# H8: One bad sector that held no data blocked a file (partly open)
 
 ## How it showed
 

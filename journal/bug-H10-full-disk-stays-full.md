@@ -1,4 +1,4 @@
-# H10: A full disk stayed full after its data was purged
+# H10: A full disk stayed full after its data was purged (partly open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# L20: A short pause gave a server's disk to its stale clone
+# L20: A short pause gave a server's disk to its stale clone (partly open)
 
 ## How it showed
 
