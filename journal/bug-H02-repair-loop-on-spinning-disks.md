@@ -65,3 +65,5 @@ With urgency switched off, the test met that bound, and failed only on its deman
 
 The tests of a dropped copy, of a copy that outlasts every timeout, and of a reader of slow disks each failed with their part of the fix switched off.
 `the_alarm_names_a_dead_disk…` passed without the check for dead holders in `ChunkRecovery::copy`, so it doesn't cover that check.
+
+A second independent review read the key by which requests share a copy (934102d), and found no fault. It ran nothing.

@@ -29,3 +29,5 @@ A request's payload is now copied if it is shorter than 16 KiB. The cost of that
 
 It also added `a_short_reply_keeps_no_more_than_its_own_bytes`, for replies from the cache, the log and a replica's file, which fails if the store's copy is taken out.
 It read the paths of tails, copies, seals, drains and the gateway, and found no other fault. A drain and a seal's pass over the log still keep slices, but each of one segment at a time.
+
+A second independent review read the copying of short payloads (aedb7bb), and found no fault. It ran nothing.

@@ -25,3 +25,5 @@ One sync of 8 s now fails a disk until that sync returns, where it only ended th
 An independent review found that the fix failed a disk that was only slow. Saving the identity, writing an index and probing each make several syncs, and were timed as one. So a disk whose syncs all took 4.5 s was called hung.
 Such a call now gets 8 s for each of its syncs, and the disk's leases are still fenced after the first 8 s. `a_disk_whose_every_sync_takes_over_half_of_the_hang_timeout_has_not_failed` fails without that.
 Afterwards the promise check's `hung_disk` probe held, and `all-disks-slow` passed at a quarter of its rates with no failover.
+
+A second independent review read the timing of calls that make several syncs (a492742), and found no fault. It ran nothing.

@@ -26,3 +26,5 @@ Each reply has one number more. A flood of changes now goes at the speed of a qu
 
 The first fix went by the emptiest quorum. Its own test later failed, with stalls of up to 5.5 s, when unrelated changes moved the schedule: an empty follower that was far behind let the flood fill the only one that was up to date.
 Followers now count in the order of how far their logs match. Its original tests were marked as failing on a90b95d.
+
+A second independent review read the choice of the followers that hold clients back (6f0685d), and found no fault. It ran nothing.

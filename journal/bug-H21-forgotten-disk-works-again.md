@@ -28,3 +28,5 @@ A server's own registration names all of its open disks. It registers when it re
 
 The first fix had the server register again, which also took back a second forgotten disk that was still hung. An independent review showed that with `a_forgotten_disk_that_is_still_hung_stays_forgotten…`,
 and had the leader name the disks instead. The case of a server whose disks were all forgotten has a test beside that one, which is marked as expected to fail. The case of a restart was only read.
+
+A second independent review read how a heartbeat takes a disk back (934102d), and found no fault. It ran nothing.

@@ -23,3 +23,7 @@ If the leader is not, the call ends as before, so that a record that times out s
 ## Cost
 
 While a client's window is full of both kinds of call, each kind gets half of it. Speed was not measured. No format changed.
+
+## Review
+
+An independent review read the window's three lines (2747092), and found no way for either kind of call to starve the other, or to wait for ever on a silent leader. It ran nothing.

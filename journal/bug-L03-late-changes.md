@@ -59,3 +59,5 @@ The tests of the first are:
 
     cargo test -p tallyfs-consensus --test simulated membership
     cargo test -p tallyfs-client --test cluster late_copies
+
+A second independent review read the revisions of the membership (b90be97), and found no fault. It ran nothing.

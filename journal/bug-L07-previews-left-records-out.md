@@ -42,3 +42,5 @@ Each was shown by a test that failed, and is fixed.
 - The preview of a directory's rule, or of its move, passed over a file that had its own, and that was then cleared. Each directory now keeps the index of the last such clearing beneath it, and the change is refused.
 
     cargo test -p tallyfs-coordinator --test catalog revisions
+
+A second independent review read the checks of rules above and beneath a node (b90be97, 7985249), and found no fault. It ran nothing.

@@ -33,3 +33,5 @@ A coordinator now holds its directory open too, and refuses to take an identity 
 A blank coordinator that has already joined its cluster doesn't notice a later mount. It goes on writing beneath the mount point, which counts as a lost disk at its next start.
 
 The review also ran `tallyfs dev` with no privileges or capabilities, a read-only root and `/proc/sys`, and `hidepid=invisible`, which stands in for the hardening of the units in `deploy/`. It worked. It was not run under systemd itself.
+
+A second independent review read how a coordinator holds its directory (a492742), and found no fault. It ran nothing.

@@ -32,3 +32,5 @@ See [L28](bug-L28-restore-and-moved-replicas.md).
 
 The first fix waited for a fixed 1.6 s. An independent review showed that a backup then lacked a record whose primary had just been cut off from the coordinators, and replaced the timer with the wait above.
 `a_backup_knows_of_a_record_whose_primary_is_out_of_touch` fails with the timer put back.
+
+A second independent review read the backup's wait for commit marks (1417114), and found it bounded. It ran nothing.

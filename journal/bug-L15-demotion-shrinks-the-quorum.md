@@ -44,3 +44,5 @@ An independent review found two bugs, and fixed both. Each test fails with its f
   One of the two is now demoted (`three_of_five_ride_out_a_restart…`).
 
 The stall of three members, when one restarts while another is down, is within the limit that promise 13 already stated. The first fix's tests were marked as failing on a90b95d.
+
+A second independent review read the choice of voters (1417114) for three to six members that are absent, forgotten or replaced, and found no step that makes a quorum too small or never ends. It ran nothing.

@@ -38,3 +38,5 @@ An independent review showed two of the gaps that the first fix admitted: two hi
 `two_histories_are_told_apart…` and `…a_snapshot_of_a_longer_stale_history` fails with its fix disabled, and the first fix's test fails with `contradicts` disabled.
 
 It also tried to make the check stop a healthy member, by reading and with 1,000 new seeds of the consensus simulation, which fails if a member stops for anything but a disk's error. None did.
+
+A second independent review read the skipped terms and the history of commits (1417114), and found no way for them to stop a member of the true history. Terms can now overtake those of a later restore, but members disregard the logs of other generations. It ran nothing.

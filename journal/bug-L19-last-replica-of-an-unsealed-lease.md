@@ -33,3 +33,5 @@ A lease in the catalog has one more field, and there is one more kind of log ent
 An independent review read how a failover switches between a lease's disks and its copies, and found no way for a copy to decide what its source wouldn't have.
 A survivor that stopped at rot wasn't copied at all. Its good prefix now is, and the catalog marks that copy as cut short. Such a copy answers only once all three disks are destroyed, and never allows a seal, so
 readers get its records and then an error. `the_last_replica_of_an_unsealed_lease_is_copied_as_far_as_a_rotten_frame` failed before that change.
+
+A second independent review read the change for copies that are cut short (473ded3), and found no way for one to shorten a seal. It ran nothing.

@@ -32,3 +32,5 @@ It is treated as any old image is. When the original returns, it is refused with
 An independent review ran the case that only the leader remembered a refusal: after the coordinators restarted during the original's outage, the clone took the disk, and the original was refused.
 The refusal is now an entry in the log, and the catalog keeps it until another process registers at the clone's address. That adds a command, and a field to the first part of a snapshot.
 The test is `a_clone_that_has_been_refused_stays_refused_by_a_new_leader…`.
+
+A second independent review read the log's record of refused clones (b90be97), and found no fault. It ran nothing.

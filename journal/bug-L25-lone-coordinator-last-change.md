@@ -32,3 +32,5 @@ The two blocks are adjacent. A disk that silently loses a whole sector, or a who
 
 The test fails with mirroring disabled. An independent review found a twin: a lone voter with a learner, as when one of two members has lost its disk, also commits alone, and didn't mirror.
 It does now, and `a_lone_voter_keeps_its_last_command…` fails without that.
+
+A second independent review read the mirroring of a lone voter's log (1417114), and found no fault. It ran nothing.

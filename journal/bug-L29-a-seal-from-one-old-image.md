@@ -25,5 +25,12 @@ Opening a disk reads two small tables. A directory below a listed mount point th
 
 ## What is left
 
-A disk that is mounted in another way, on a mount point that the server can write to, still looks replaced. The offsets aren't given out again, and the disks that return keep the records in quarantine for a week.
+A disk that is mounted in another way, on a mount point that the server can write to, still looks replaced. So does a disk that is mounted at `/srv/tallyfs` or above it, under the shipped systemd unit:
+`ReadWritePaths` binds that directory onto itself, and the check takes any mount for the disk. The shipped layout, with each disk mounted below `/srv/tallyfs`, isn't affected.
+The offsets aren't given out again, and the disks that return keep the records in quarantine for a week.
 Putting them back would mean changing a final seal behind the cursors that have passed it, and that wasn't tried.
+
+## Review
+
+An independent review ran a chunkserver against an fstab with a root line, two swap lines, a `noauto` line and a `nofail` line. It made a disk in a directory outside those mount points, and refused only the directories below the two that weren't mounted.
+With such a mount point bound onto itself, it made a new disk there. That the systemd unit has this effect is inferred, since the unit wasn't run.

@@ -54,3 +54,5 @@ Two rare cases were only read, and still shorten the window. One is a late seal 
 
 The simulator's consumer does trim, since its window is one second, but only in files that an operator trims too. It dropped chunks in 12 of 400 runs, from seed 8810000, and all 400 passed. `slow_seeds.rs` now demands that coverage mark.
 The simulator accepts any `MayRepeat` in a trimmed file, so it shows that nothing is repeated, and not that the window is long enough. The probe `duplicates` passes.
+
+A second independent review read the changes to the resend horizon (2cacd5b), and found no panic or unbounded loop. It didn't prove the horizon right. It ran nothing.

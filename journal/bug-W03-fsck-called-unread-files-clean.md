@@ -34,3 +34,5 @@ The tests are:
 
     cargo test -p tallyfs-coordinator --test catalog renames_between_the_pages
     cargo test -p tallyfs --bin tallyfs fsck
+
+A second independent review read the coordinator's side of `ListFiles` and the second look at a faulty lease (b90be97), and found no fault. It ran nothing.

@@ -48,3 +48,5 @@ cargo test --workspace --test failover_limits barriers_on_many
 ```
 
 Gateways that ask at the same moment are each charged for the one hand-over that is made, which delayed the next restart's first batches by 7 s.
+
+A second independent review read the barrier that is kept between requests (84fd07c), and found that neither a failure nor a cancellation lets an appender past it. It ran nothing.

@@ -25,3 +25,5 @@ It can slow only the readers of files that it may append to. `a_writer_can_make_
 
 An independent review found that the limits still bound a reader from the end or the last records, such as `tail -f`, which allows repeats without being asked. Once it had forgotten a writer, it could repeat in silence a record that it had itself delivered.
 Such a reader now stops allowing repeats when it first forgets a writer, which by default takes 131,072 writers. `a_follower_from_the_end_does_not_repeat…` failed before that change. The checker no longer excuses a repeat in any reader.
+
+A second independent review read the changes to the filter, and the gateway's unlimited wait for a seal (2cacd5b), and found no overflow or panic. It ran nothing.

@@ -21,3 +21,7 @@ cargo test --workspace --test ended_tokens cuts_short
 ## Cost
 
 There is none.
+
+## Review
+
+An independent review read the fix (0cb265a), and found no fault. It ran nothing.

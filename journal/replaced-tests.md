@@ -780,7 +780,9 @@ An independent review read these diffs, and found each test as strict as before.
 - The fake coordinator in the client's `scripted/changes.rs` answers the question that now comes before a removal. Its script of refusals is unchanged.
 - The tests of the hello expect wire version 5.
 
-The consensus crate's tests of `member add` and `member remove` now look before they send, through `Cluster::change_members`, and assert what they did. That change has had no independent reading.
+The consensus crate's tests of `member add` and `member remove` now look before they send, through `Cluster::change_members`, and assert what they did. An independent reading found them as strict, with one remark:
+`a_removal_that_would_leave_a_hung_disk…` ignores the outcome, as it did, so it wouldn't notice if the look failed and no removal was sent.
+
 ## Tests that disk format 3 changed
 
 [The log's new format](bug-L02-rot-in-the-last-group.md) repeats each table within its group, and never uses a segment again. No limit, timing or seed changed.
@@ -822,7 +824,9 @@ A second independent review found that this can't make a test of real processes 
 
 An independent review found the first two as strict: the second's frame can't be told from an acknowledged one, so waiting for an operator is right. It found the operator too permissive, since any loss anywhere let it act on a first seal.
 The operator now acts only if the disks themselves show that no server has the frame, and on a replica that wasn't counted as lost only once the chunk has been sealed.
-The review also changed one line of `only_an_operator_ends_a_chunk_at_a_rotten_frame…`, which expected one replica's end to outweigh two that had the frame. That lost records. Five cases take its place, and have yet to have an independent reading.
+The review also changed one line of `only_an_operator_ends_a_chunk_at_a_rotten_frame…`, which expected one replica's end to outweigh two that had the frame. That lost records. Five cases take its place.
+A second independent review read them, and found them as strict: the old answers are still tested, in another order, and two cases still demand that the chunk end at the frame.
+It also read the operator's new conditions, which only narrow what the operator may do.
 
 ## A flush that remembers (W2)
 
@@ -840,6 +844,8 @@ An independent review read each, and found that the random tests would accept a 
 | The warning's tests, in `e2e/wide_reads.rs` and `test_wide_files.py` | They ask for more records than the file has. New tests beside them demand the refusal |
 | `wide_random.rs`, the `reader` fuzzer and the simulator's readers | They accept the refusal. The first then starts at the end, and the other two demand that the file has been wide |
 Two tests in the catalog's `snapshots.rs` took a snapshot's last part for a page of the chunk table. A server's revisions now come after it, so they find the page by its kind, and assert what they did before.
+An independent reading found both as strict.
+
 ## Demotion among three coordinators
 
 Two tests in `crates/consensus/tests/simulated/lost_state.rs` waited for one of three members to be demoted, which [no longer happens](bug-L15-demotion-shrinks-the-quorum.md).
@@ -854,6 +860,7 @@ The simulator let only one of five coordinators lose its disk in runs with demot
 An independent review found these as strict as before, except that no test can any longer demand that two of three survive a restart, which is L15's recorded cost.
 It then changed the following. A second independent review read both tables against the old tests, and found each row as strict as it says.
 The damaged member's test still demands that the data is set aside, so it can't pass on rot that a mirror mends, and the survivors' tests no longer accept just any error.
+A third reading of the four rows below agreed.
 
 | Test | Change |
 |---|---|
@@ -885,7 +892,8 @@ The primary's sync now takes 50 ms, so the empty replicas answer first. The seed
 Without the change, seed 54 of those still had the dropped replica after the story's 2 s, which wasn't traced either.
 
 An independent review put the story's timing back, and kept the slower primary as a second test. With the old timing the seal kept the chunk in none of 150 seeds. In seeds 54 and 66, which aren't among the test's,
-what was left after 2 s was an empty file on a disk whose write had failed, and it was gone 0.4 s later.
+what was left after 2 s was an empty file on a disk whose write had failed, and it was gone 0.4 s later. A second independent review read the result, and found the first test's steps the same as at be4587b.
+
 ## A lost sync now fails its disk
 
 `one_commit_group_that_does_not_return_makes_a_disk_silent…` demanded that every other call succeed until the disk was silent. Since [H9](bug-H09-one-call-that-never-returns.md) the disk is hung at that same moment, so
@@ -895,3 +903,7 @@ the call that is then under way fails. The test excuses only that call, keeps it
 
 The stories in `sim/tests/unreadable_frames.rs` need their last four appends to be unreported. They left that to chance, though they may wait most of a second for a drain, and five of them failed once a heartbeat fell in that wait. The coordinator was then right to refuse
 to give up on an acknowledged frame. The servers are now kept from the coordinators from those appends until the story begins. No check, sleep or seed changed. An independent reading found them as strict, since the firewall only makes certain what they had assumed, and is gone before any fault.
+
+## A story that lost four of its delays
+
+When `a_disk_that_returns_with_a_frame_that_was_given_up_on…` gained its cases with rot (5e0641b), it lost the delays of 300, 400, 600 and 1,000 ms. An independent review put them back, and all 32 cases pass.
