@@ -33,6 +33,8 @@ pub struct ChunkReplicas {
     pub version: Version,
     /// In the order to try them, other things being equal.
     pub holders: Vec<Holder>,
+    /// The chunk isn't finalized, and a replica of its lease that isn't listed may yet become a holder (S13).
+    pub may_have_others: bool,
 }
 
 /// Which of a chunk's healthy replicas a read goes to first.
@@ -288,7 +290,8 @@ fn all_replicas_failed(
     failures: Vec<(usize, FetchFailure)>,
 ) -> Error {
     let offset = replicas.start + u64::from(position);
-    if !failures.is_empty() && failures.iter().all(|(_, failure)| matches!(failure, FetchFailure::Damaged)) {
+    let is_damaged = |(_, failure): &(usize, FetchFailure)| matches!(failure, FetchFailure::Damaged);
+    if !replicas.may_have_others && !failures.is_empty() && failures.iter().all(is_damaged) {
         return Error::Damaged { offset };
     }
     let reasons = failures.iter().map(|(_, failure)| match failure {

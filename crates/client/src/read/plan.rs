@@ -126,7 +126,8 @@ impl ReadPlan {
         if from < u64::from(to) {
             let first = self.seed.wrapping_add(handle.index.0) as usize % holders.len().max(1);
             holders.rotate_left(first);
-            let replicas = Arc::new(ChunkReplicas { handle, start, version, holders });
+            let may_have_others = is_provisional && holders.len() < 3;
+            let replicas = Arc::new(ChunkReplicas { handle, start, version, holders, may_have_others });
             self.extents.push_back(Extent { replicas, from: from as u32, to, ending, is_provisional });
         }
         let covered = if ending == ExtentEnd::EndOfChunk { self.chunk_size.bytes() } else { to };
