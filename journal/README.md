@@ -175,6 +175,8 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W20](bug-W20-ctrl-c-in-a-scan.md) | **Open** | `except Exception` around a scan swallows Ctrl-C |
 | [W21](bug-W21-false-end-with-three-servers-down.md) | **Open** | Coordinators on old images give a false end of file if the lost lease's servers are down too |
 | [W22](bug-W22-a-frame-hidden-in-a-record.md) | **Open** | A frame that is hidden in a record is read once that record is given up on |
+| [W23](bug-W23-damage-under-a-provisional-seal.md) | Fixed | A reader gave up on a first copy that a silent replica might still have |
+| [W24](bug-W24-order-after-giving-up.md) | **Open** | A resent copy of a record that was given up on is read out of order |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|

@@ -378,7 +378,6 @@ The reader wrote none of these changes, and judged them from the code alone: it 
 | [One checker](one-checker.md), d5fd108 and e6d0529 | **At least as strict as each of the three.** Compared rule by rule, the reader found no history that clients can record which an old one rejected and the new one accepts, and no rule that can no longer fail. The simulator's exemptions have the same conditions, and the lab and `bench` claim none. The simulator leaves out acknowledgements of records that its history doesn't know, but such a record still fails on disk or when it is read. The lab's own tests of its checker are unchanged |
 | The renames, 6d43693 to 4acd49f | **Nothing was loosened.** A script compared the numbers, comparisons and assertions of every test and scenario, and its differences were read. It would miss one named constant being swapped for another. The scenarios changed only in their prose, and there are as many mutants. The two tests of finding the leader moved to a new crate with their assertions |
 
-
 ## A seal that raced the failed replica's answer
 
 `replicas_beyond_a_seal_at_a_chunks_edge_do_not_wait_for_a_periodic_audit` needs a seal that leaves a chunk out. It failed one secondary's write, and
@@ -694,6 +693,7 @@ so either sync is enough there, and no test can miss the first.
 |---|---|---|
 | The mutant `drain-behind-a-closing-replica` | Its code is gone. It now has the drain wait until no replica is locked | The same test catches it |
 | `deleting_frees_a_replica_and_quarantine_keeps_it_aside` | It no longer calls `delete_if` | That call has been removed, since only this test used it |
+
 ## Three limits in `moves.rs` that were loosened before they were first committed
 
 The reader wrote none of these tests, but did write the second version of [the policy](placing-by-delay.md#the-second-version), which they now check.
@@ -783,6 +783,8 @@ An independent review read these diffs, and found each test as strict as before.
 The consensus crate's tests of `member add` and `member remove` now look before they send, through `Cluster::change_members`, and assert what they did. An independent reading found them as strict, with one remark:
 `a_removal_that_would_leave_a_hung_disk…` ignores the outcome, as it did, so it wouldn't notice if the look failed and no removal was sent.
 
+Two tests in the catalog's `snapshots.rs` took a snapshot's last part for a page of the chunk table. A server's revisions now come after it, so they find the page by its kind, and assert what they did before.
+
 ## Tests that disk format 3 changed
 
 [The log's new format](bug-L02-rot-in-the-last-group.md) repeats each table within its group, and never uses a segment again. No limit, timing or seed changed.
@@ -800,6 +802,7 @@ The mark for a gap is still demanded by `crashes.rs`, but by no run of a whole c
 | The two tests of deleting half of a full disk's replicas | Their records are 2,376 bytes, where they were 2,440, so that a group still fills five blocks exactly as far as it did |
 | The coverage marks in `crashes.rs` and `slow_seeds.rs` | "A segment is used again" is gone with its code. Torn writes no longer leave gaps, which `crashes.rs` now checks, so the cluster's seeds need not reach that mark. New marks for the copy and for rot are demanded |
 | The simulator's operator and its count of losses | Stricter. The operator gives up only on replicas that were counted as lost, and damage to one copy of a table counts as no loss |
+
 ## Readers that no longer repeat (L6, W1, W9, W10)
 
 No fault, timing or seed changed in any of these. An independent review read each, and found them as strict as before for the rules that remain.
@@ -814,6 +817,7 @@ A second independent review found that this can't make a test of real processes 
 | `incremental_scans_repeat_nothing…` | They took the next cursor from `Start::End`, as Python did. They now use `cursor_at_end`, as Python does, and the second seal comes while that waits. The simulator's "scan between ends" uses it too, and has lost its excuse for repeats |
 | The two forged cursors of X4, the access matrix's, and the unit tests of a cursor's text | They are the same cursors in the new format. With the old text they would have been refused before reaching the code that they test |
 | The checker's `a_copy_that_was_cut_excuses…` and `a_trim_excuses_a_repeat…` | Stricter. Three histories that were excused are now repeats |
+
 ## A seal waits for a rotten frame (L1)
 
 | Test | Change |
@@ -843,7 +847,6 @@ An independent review read each, and found that the random tests would accept a 
 | `every_way_of_reading_sees_all_the_open_leases`, `the_end_and_the_last_records_leave_out_nothing…` | They demand the refusal where they took some of the last records, and make their other demands of a read of all the records. The second opens that read after the skipped lease's seal, since it has to cross that lease |
 | The warning's tests, in `e2e/wide_reads.rs` and `test_wide_files.py` | They ask for more records than the file has. New tests beside them demand the refusal |
 | `wide_random.rs`, the `reader` fuzzer and the simulator's readers | They accept the refusal. The first then starts at the end, and the other two demand that the file has been wide |
-Two tests in the catalog's `snapshots.rs` took a snapshot's last part for a page of the chunk table. A server's revisions now come after it, so they find the page by its kind, and assert what they did before.
 An independent reading found both as strict.
 
 ## Demotion among three coordinators
