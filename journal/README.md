@@ -206,6 +206,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H24](bug-H24-starved-server-never-discards.md) | Fixed | A starved server never discarded a stale replica |
 | [H25](bug-H25-torn-writes-that-pass-for-rot.md) | **Open** | Two rare torn writes pass for rot, so that a seal may wait for an operator |
 | [H26](bug-H26-requests-for-leases-starved-in-the-window.md) | Fixed | Requests for leases starved in a client's window |
+| [H27](bug-H27-a-paused-reader-held-the-window.md) | Fixed | A reader that wasn't being polled held up all of its client's calls |
 
 | Security | State | What happened |
 |---|---|---|

@@ -40,7 +40,10 @@ pub enum Purpose {
 }
 
 /// Sends calls to whichever coordinator leads.
-pub struct CoordinatorClient {
+pub struct CoordinatorClient(Arc<Caller>);
+
+/// What a client's calls share.
+struct Caller {
     pool: Arc<Pool>,
     members: Arc<Mutex<Members>>,
     /// Keeps `members` up to date, from the first call on. A chunkserver has no need of it, since heartbeats' replies do that.
@@ -71,14 +74,14 @@ struct Relay {
 impl CoordinatorClient {
     /// Any one live member among `seeds` is enough to find the rest.
     pub fn new(seeds: Vec<Addr>, identity: Identity) -> Self {
-        Self {
+        Self(Arc::new(Caller {
             pool: Arc::new(Pool::new(identity.to_coordinators())),
             members: Arc::new(Mutex::new(Members::new(seeds))),
             refreshing: OnceLock::new(),
             route: Mutex::default(),
             window: Window::default(),
             discovering: Default::default(),
-        }
+        }))
     }
 
     /// Calls the leader, through elections and lost connections, for up to `timeout` beyond the request's
@@ -92,6 +95,31 @@ impl CoordinatorClient {
 
     /// Like [`call`](Self::call), for any purpose.
     pub async fn call_as<R: Request>(
+        &self,
+        purpose: Purpose,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Reply, CallError> {
+        if !can_be_relayed(request) {
+            return self.0.call(purpose, request, timeout).await;
+        }
+        // A client's call holds a place in the window, or in the line for one. So it runs in a task of its own, since its
+        // future may be put aside unpolled, as a reader's is between two records, and would then keep the other calls out.
+        let (caller, request) = (self.0.clone(), request.clone());
+        Task::spawn(async move { caller.call(purpose, &request, timeout).await }).await
+    }
+
+    pub fn learn_members(&self, addrs: &[Addr]) {
+        self.0.members.lock().learn(addrs);
+    }
+
+    pub fn likely_leader(&self) -> Addr {
+        self.0.likely_leader()
+    }
+}
+
+impl Caller {
+    async fn call<R: Request>(
         &self,
         purpose: Purpose,
         request: &R,
@@ -339,11 +367,7 @@ impl CoordinatorClient {
         self.members.lock().any_but(addr)
     }
 
-    pub fn learn_members(&self, addrs: &[Addr]) {
-        self.members.lock().learn(addrs);
-    }
-
-    pub fn likely_leader(&self) -> Addr {
+    fn likely_leader(&self) -> Addr {
         self.members.lock().likely_leader().clone()
     }
 }

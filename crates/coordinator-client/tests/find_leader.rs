@@ -4,6 +4,7 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::messages::layout::AwaitLease;
@@ -135,6 +136,29 @@ fn calls_to_a_leader_that_is_too_late_are_resent_one_at_a_time_and_still_end_by_
             assert!(join_all((0..100).map(call)).await.iter().all(CallError::is_in_doubt));
             assert!(began.elapsed() <= TIMEOUT + Duration::from_secs(2), "{:?}", began.elapsed());
             assert!((101..=110).contains(&*arrivals.lock()), "{arrivals:?}");
+        };
+        world.machine("node").run(story).await
+    });
+}
+
+#[test]
+fn calls_whose_futures_are_put_aside_keep_no_other_out_of_a_narrow_window() {
+    sim_runtime::run(0, async |world| {
+        let story = async {
+            let mut router = Router::default();
+            router.call(&Arc::new(()), async |_, Echo(number)| {
+                runtime::sleep(Duration::from_secs(number)).await;
+                Ok(number)
+            });
+            let listener = runtime::net::listen("node:1").await.unwrap();
+            let _serving = Task::spawn(rpc::serve(listener, Identity::default(), router));
+            let coordinators = CoordinatorClient::new(vec!["node:1".into()], Identity::client());
+            coordinators.call(&Echo(100), Duration::from_secs(1)).await.unwrap_err();
+
+            // That timeout has left one place. The first of these takes it, and the second waits at the head of the line.
+            let mut put_aside = [(); 2].map(|()| Box::pin(coordinators.call(&Echo(0), TIMEOUT)));
+            assert!(put_aside.iter_mut().all(|call| call.now_or_never().is_none()));
+            assert_eq!(coordinators.call(&Echo(0), TIMEOUT).await, Ok(0));
         };
         world.machine("node").run(story).await
     });
