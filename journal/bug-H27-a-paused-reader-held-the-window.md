@@ -24,3 +24,16 @@ It failed before the fix. The two seeds were traced at `7142487`, the second as 
 ## Cost
 
 Each call from a client to the leader spawns a task and copies its request. Appends and reads of data don't. The time wasn't measured.
+
+## Review
+
+An independent review ran the `find_leader` and `scripted` tests, which pass. It only read the rest, and found no wrong answer and no twin.
+
+- **Twins.** The review looked at the other locks and permits that are awaited. The two locks of `PrimaryCheck` are held by a lease's supervisor, which polls or drops them on every turn.
+  The gateway's barrier lock and its permits for new tokens are held by a request's handler, under the request's deadline. The `rpc` crate has no new lock or permit that is awaited.
+- **Cancellation.** A dropped call's task stops before it polls the call again. As before, a change that is dropped may already have been sent.
+- **Order.** Calls that are made at once may now be sent in any order. The callers in this repository that were found to make calls at once only read, or open files.
+- **Python.** A call is polled inside the runtime, and only after the check for a fork, so it spawns nothing in a child's copy of the runtime.
+
+It left two remarks. A panic inside a call now leaves the caller waiting, in a program that doesn't abort on a panic as `tallyfs` does. No such panic is known.
+And operators' calls and calls about membership, which use no window, still run in the caller's future. One that is put aside can hold the older lock `discovering`, so that other calls leave a silent leader only when they time out.

@@ -29,3 +29,8 @@ A reader of such a frame waits for its whole `give_up_after`, and one that allow
 ## What is left
 
 The holders of a *finalized* chunk are still taken to be all of its replicas. If repair could mend the frame from a disk that is no longer a holder (L17), a look-back that comes first counts the copy as gone. This was seen in the code, and has no test.
+
+## Review
+
+An independent review ran the `scripted` tests, which pass, and read the fix and both places that act on `Damaged`. It did not replay the seed, and it found no new fault.
+The fix only turns one error into another that is retried with a fresh layout, so it can neither skip nor repeat a record. An open lease always lists three replicas, and is unaffected. The case under "What is left" still has no test.
