@@ -914,7 +914,8 @@ When `a_disk_that_returns_with_a_frame_that_was_given_up_on…` gained its cases
 
 Both were mended by an independent checker, who wrote none of the fixes that the check judges.
 
-- **The probe `flood` greeted with wire version 4.** Nodes refused that greeting, so the garbage after it never reached the decoder of messages. It now greets with version 5. Its seed, counts and expectations are the same.
+- **The probe `flood` greeted with wire version 4.** It now greets with version 5. That alone changes nothing, since the probe's cluster is secured and refuses any greeting outside TLS before it looks at the version.
+  So the probe now also sends the greeting and garbage inside TLS, 20 times to each coordinator and chunkserver, and is `UNCHECKED` if none answers with that version. Its seed, its other garbage and its expectations are the same.
 - **`look_at_the_end` raced with the size rule of `/kept`.** It noted where the file starts, and stopped the nodes some seconds later. Retention runs every second, and counts only the chunks that are in the table (`bytes_from` in `retention.rs`).
   So when an idle lease ends, the rule can drop one more chunk with no further append, and `three_copies` then missed that chunk on the disks. This fits [seed 108's verdict](../testing/promises/verdicts/3498403-seed108.txt), though no log of that run records the trim.
   The check now runs `retention /kept --forever` just before it reads that file for the last time. `expire` looks the rule up as it is applied, so nothing may be dropped after that.
