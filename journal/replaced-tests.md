@@ -910,6 +910,7 @@ to give up on an acknowledged frame. The servers are now kept from the coordinat
 ## A story that lost four of its delays
 
 When `a_disk_that_returns_with_a_frame_that_was_given_up_on…` gained its cases with rot (5e0641b), it lost the delays of 300, 400, 600 and 1,000 ms. An independent review put them back, and all 32 cases pass.
+
 ## Two faults in the check of the promises
 
 Both were mended by an independent checker, who wrote none of the fixes that the check judges.
@@ -920,3 +921,5 @@ Both were mended by an independent checker, who wrote none of the fixes that the
   So when an idle lease ends, the rule can drop one more chunk with no further append, and `three_copies` then missed that chunk on the disks. This fits [seed 108's verdict](../testing/promises/verdicts/3498403-seed108.txt), though no log of that run records the trim.
   The check now runs `retention /kept --forever` just before it reads that file for the last time. `expire` looks the rule up as it is applied, so nothing may be dropped after that.
   No rule of the judge changed and no record is newly excused: each one from the noted start on must be read back and be on three disks, and they must still amount to the rule's 6 MiB.
+
+An independent review read both changes, without running them, and found `flood` stricter and the judging of `/kept` as strict: only the seconds between the last read and the stop now pass without the size rule.
