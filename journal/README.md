@@ -180,7 +180,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 
 | Hangs and crashes | State | What happened |
 |---|---|---|
-| [H1](bug-H01-retries-buried-the-leader.md) | Fixed | After a short outage, clients' retries buried the leader |
+| [H1](bug-H01-retries-buried-the-leader.md) | **Partly open** | After a short outage, clients' retries buried the leader |
 | [H2](bug-H02-repair-loop-on-spinning-disks.md) | Fixed | On spinning disks, one server's absence set repair into a loop that didn't end |
 | [H3](bug-H03-a-stale-follower-hid-the-leader.md) | Fixed | One follower that was out of touch hid a healthy leader |
 | [H4](bug-H04-callers-knew-only-the-leader.md) | Fixed | Servers and clients that had met only the leader never found the next |

@@ -1,4 +1,4 @@
-# H1: After a short outage, clients' retries buried the leader
+# H1: After a short outage, clients' retries buried the leader (partly open)
 
 ## How it showed
 
@@ -35,7 +35,19 @@ lease can hold up that client's other calls for a second at a time. After timeou
 
 ## What is left
 
-The runs with real processes at full size are still to be made on a quiet machine. Two were made on one with a load of 60 to 160 on 32 cores, which didn't carry the load even before the outage. They
+**At full size, the cluster still doesn't recover from an outage of all its chunkservers.** `retry_storm.py` ran at `5c1ae54` in a release build, two runs at a time, each on 11 cores of an otherwise idle machine.
+
+| Trigger | Runs | Result |
+|---|---|---|
+| `coordinators` | 3 | Every record was acknowledged, and the backlog was gone within 10 s of the kill |
+| `coordinators-and-server` | 1 | The same |
+| `pause` | 1 | Every record was acknowledged, and the backlog was gone within 13 s of the pause's end |
+| `servers` | 1 | **Failed.** After the servers returned, 0.2 to 0.5 MB/s of the 1.5 offered were acknowledged for the remaining 30 s, and some records never were. At `be4587b` it was 0.0 |
+| `shared-cores` | 0 | |
+
+The cause of that failure hasn't been traced. The simulator's test of the same outage passes, and so does the script at a third of its size, so no test in CI shows it yet.
+
+Two earlier runs were made on a machine with a load of 60 to 160 on 32 cores, which didn't carry the load even before the outage. They
 left 11,389 and 34,325 records unacknowledged, and prove nothing either way. The slower recovery from a burst of opens since `c92d183` has not been traced.
 
 The window is the client's own courtesy. A hostile client is held only by the leader's fair queue and its limits on memory.
