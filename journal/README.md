@@ -177,6 +177,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W22](bug-W22-a-frame-hidden-in-a-record.md) | **Open** | A frame that is hidden in a record is read once that record is given up on |
 | [W23](bug-W23-damage-under-a-provisional-seal.md) | Fixed | A reader gave up on a first copy that a silent replica might still have |
 | [W24](bug-W24-order-after-giving-up.md) | **Open** | A resent copy of a record that was given up on is read out of order |
+| [W25](bug-W25-a-record-at-a-given-up-offset.md) | **Open** | A reader got a record at the offset of a frame that was given up on |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|
