@@ -1,25 +1,30 @@
-# W25: A reader got a record at the offset of a frame that was given up on (open)
+# W25: The simulator's checker took a void for a record
 
 ## How it showed
 
-Of 10,000 new seeds from 5000000, at `18d9deb`, only seed 5005300 failed. The simulator's operator gave up on the frame at offset 435527. The checker then reported that a record which was read at that offset "was never sent there".
+Of 10,000 new seeds from 5000000, at `18d9deb`, only seed 5005300 failed. The simulator's operator gave up on the frame at offset 435527. The checker then reported that the record at that offset "was never sent there".
 
 ## Cause
 
-It hasn't been traced. Either a reader was given a record where the seal has a void ([L1](bug-L01-rot-taken-for-the-end.md)), or the checker misjudges a record that was read before its frame was given up on. It counts as a wrong answer until that is known.
+The checker was wrong, and no reader was given a record there. The failure's stack shows that it came from `check_contents`, which judges the frames on the disks at the end of a run. `read_from_disks` listed every frame but a pad
+as a record, so it listed the void ([L1](bug-L01-rot-taken-for-the-end.md)) as record 0 of writer 0. Every random run that ended with a void failed in this way, which shows how seldom one did.
 
 ## Fix
 
-None has been tried yet.
+`read_from_disks` leaves voids out of a file's records, and requires each run of voids to begin at an offset where the simulator's operator gave up on a frame. A void in place of an acknowledged record still fails the run.
 
 ## Test
 
 ```sh
-cargo xtask sim replay 5005300
+cargo test --workspace --test hidden_losses do_not_take_a_void
 ```
 
-`slow_seeds.rs` runs that seed, and expects it to fail. A change to the code may give the seed another path, so trace it at `18d9deb`, and write it as a scripted test.
+It failed in the same place before the fix.
 
 ## Cost
 
-The one known case needs an operator's `repair give-up`.
+None. No code that ships has changed.
+
+## What is left
+
+Nothing.

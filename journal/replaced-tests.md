@@ -923,3 +923,8 @@ Both were mended by an independent checker, who wrote none of the fixes that the
   No rule of the judge changed and no record is newly excused: each one from the noted start on must be read back and be on three disks, and they must still amount to the rule's 6 MiB.
 
 An independent review read both changes, without running them, and found `flood` stricter and the judging of `/kept` as strict: only the seconds between the last read and the stop now pass without the size rule.
+
+## The simulator's checker took a void for a record
+
+`read_from_disks` listed a void as a record that nobody had sent, so any random run that ended with one failed ([W25](bug-W25-a-record-at-a-given-up-offset.md)). It now leaves voids out, and fails unless an operator gave up on the frame at that very offset.
+`saved_on_three::at_the_end` is unchanged, so a void in place of an acknowledged record still fails. The test that ran seed 5005300 is replaced by the story `the_checkers_do_not_take_a_void_for_a_record`.

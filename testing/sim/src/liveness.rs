@@ -96,7 +96,8 @@ impl LivenessPhase<'_> {
             let Ok(info) = self.client.call(&GetRepairInfo).await else { continue };
             for frame in info.unreadable_frames {
                 if self.is_counted_as_lost(&frame).await && !self.can_some_disk_give(&frame) {
-                    self.cluster.wire_state.borrow_mut().file(frame.handle.lease.file).has_voids = true;
+                    let file = frame.handle.lease.file;
+                    self.cluster.wire_state.borrow_mut().file(file).given_up.insert(frame.offset);
                     let _ = self.client.change(&frame.give_up()).await;
                 }
             }

@@ -58,8 +58,8 @@ pub(crate) struct FileWireState {
     pub provisional: BTreeMap<(ChunkIndex, ChunkIndex), Duration>,
     /// An operator has asked for what is below this to be dropped.
     pub released_below: Offset,
-    /// An operator has given up on some of its frames.
-    pub has_voids: bool,
+    /// The offsets of the frames that an operator has given up on.
+    pub given_up: BTreeSet<Offset>,
     /// When a removal returned that no undelete can have undone.
     pub removed_at: Option<Duration>,
     /// The hostile client made it, and nothing is expected of its replicas.

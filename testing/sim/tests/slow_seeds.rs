@@ -88,10 +88,3 @@ fn every_promise_is_kept_in_a_secured_cluster() {
         assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
     }
 }
-
-/// A change to the code may give this seed another path, so the case has to be scripted before it is fixed.
-#[test]
-#[should_panic(expected = "the record at offset 435527 of file 2 was never sent there")] // Known bug W25
-fn no_record_is_read_at_the_offset_of_a_frame_that_was_given_up_on() {
-    all_pass([5_005_300].into_iter());
-}

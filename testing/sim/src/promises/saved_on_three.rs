@@ -54,11 +54,18 @@ pub(crate) fn read_from_disks(cluster: &Cluster, chunks: &[Chunk]) -> Result<Con
     let mut contents = Contents::new();
     for chunk in chunks {
         let mut offset = cluster.chunk_size().start_of(chunk.handle.index);
+        let (file, mut follows_void) = (chunk.handle.lease.file, false);
         for (header, _) in frames(&read_replicas(cluster, chunk).map_err(|why| format!("{why}: {chunk:?}"))?)
         {
-            if header.kind != Kind::Pad {
-                contents.insert(offset, (&header).into());
+            match header.kind {
+                Kind::Record | Kind::Resent { .. } => _ = contents.insert(offset, (&header).into()),
+                Kind::Void => require!(
+                    follows_void || cluster.wire_state.borrow_mut().file(file).given_up.contains(&offset),
+                    "file {file} has a void at offset {offset}, where no operator gave up on a frame"
+                ),
+                Kind::Pad => {}
             }
+            follows_void = header.kind == Kind::Void;
             offset = offset + header.frame_bytes() as u64;
         }
     }

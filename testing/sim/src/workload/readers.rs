@@ -132,7 +132,7 @@ impl<'a> FileReader<'a> {
             Error::Trimmed { start } => *start <= released_below,
             Error::MayRepeat { .. } => {
                 released_below > Offset(0)
-                    || self.cluster.wire_state.borrow_mut().file(self.file.id).has_voids
+                    || !self.cluster.wire_state.borrow_mut().file(self.file.id).given_up.is_empty()
             }
             Error::AmbiguousLast => {
                 !self.cluster.wire_state.borrow_mut().file(self.file.id).concurrent.is_empty()
