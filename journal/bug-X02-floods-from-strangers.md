@@ -29,7 +29,7 @@ A crowd of honest handshakes from one address gets half of a node's threads, whe
 
 ## What is left
 
-A new connection can't be told from a stranger's until its handshake ends, so a node or client that shares an address with a flood waits in the flood's line to connect. Its open connections are not affected.
+A client's new connection can't be told from a stranger's until its handshake ends, so a client that shares an address with a flood waits in the flood's line to connect. Its open connections are not affected.
 
 ## Review
 

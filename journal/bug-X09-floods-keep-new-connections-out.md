@@ -1,4 +1,4 @@
-# X9: A flood from a node's own address, or from thousands, keeps its new connections out (open)
+# X9: A flood from a node's own address, or from thousands, keeps its new connections out
 
 ## How it showed
 
@@ -18,16 +18,28 @@ Until its handshake ends, a node's connection can't be told from a stranger's, s
 
 ## Fix
 
-There is none. It needs a way to know a node before its handshake, such as a port for nodes alone, or a secret in a connection's first bytes.
+The credentials of coordinators, chunkservers and operators now include a secret that they share, the node key. Before TLS, such a caller asks for a random challenge, and answers it with a keyed hash.
+Checking that takes microseconds, and has a queue of its own. The handshake of a caller that answers rightly waits for no turn, and its connection is never evicted. The key grants nothing else, and the certificate is checked as before.
 
 ## Test
 
 ```sh
-cargo test --workspace --test strangers same_address
+cargo test --workspace --test strangers
+cargo test --workspace --test e2e node_key
 ```
 
-It is marked as expected to fail.
+The first case was run again with five appends to new files, on four cores of a busy machine, while 6,000 connections kept sending a ClientHello.
+
+| The flood came from | At `c36d60f`, release build | With the fix, debug build |
+|---|---|---|
+| The nodes' own address | All five were still waiting after 8 s, with 19 failovers | Each took 1.0 s at most, with no failover |
+| 6,000 other addresses | All five were still waiting after 8 s, with 23 failovers | Each took 1.0 s at most, with no failover |
 
 ## Cost
 
-Connections that are already open are not affected. A firewall has to limit the rate of new connections from outside the cluster, and no untrusted program may share a node's address.
+Each new connection from a node or an operator takes one more round trip in a secured cluster, and [the wire format](../docs/reference/wire-format.md#hello) changed. Credentials that were made earlier
+have no node key. They work as before, and have to be made again with `tallyfs certify` to get this protection.
+
+## What is left
+
+A client has no secret that a chunkserver could check, so its new connection still waits for its address's turn, behind at most 8,192 strangers' handshakes. That was the second that the appends above took.

@@ -52,6 +52,11 @@ impl Role {
         }
     }
 
+    /// Whether no limit applies to what a caller of this role may make a node do.
+    pub fn is_trusted(self) -> bool {
+        matches!(self, Self::Coordinator | Self::Chunkserver | Self::Operator)
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Coordinator => "coordinator",

@@ -112,6 +112,39 @@ impl FromStr for Token {
     }
 }
 
+/// A secret that a cluster's coordinators, chunkservers and operators share. It grants no right. It only lets a caller show,
+/// before a costly TLS handshake, that it needn't wait behind strangers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NodeKey(Secret);
+
+impl NodeKey {
+    const LABEL: &str = "Tallyfs node key: ";
+
+    /// Every certificate of one authority comes with the same node key, which doesn't give the authority's key away.
+    pub fn derive(authority_key: &[u8]) -> Self {
+        Self(Secret(blake3::derive_key("Tallyfs node key", authority_key)))
+    }
+
+    /// A line for a credentials file. Other readers of PEM skip it.
+    pub fn reveal(&self) -> String {
+        format!("{}{}\n", Self::LABEL, BASE64_URL_SAFE_NO_PAD.encode(self.0.0))
+    }
+
+    /// Finds the line that [`reveal`](Self::reveal) wrote.
+    pub fn find_in(text: &str) -> Option<Self> {
+        let encoded = text.lines().find_map(|line| line.strip_prefix(Self::LABEL))?;
+        Some(Self(Secret(BASE64_URL_SAFE_NO_PAD.decode(encoded.trim()).ok()?.try_into().ok()?)))
+    }
+
+    pub fn answer(&self, challenge: &[u8; 16]) -> [u8; 32] {
+        blake3::keyed_hash(&self.0.0, challenge).into()
+    }
+
+    pub fn accepts(&self, challenge: &[u8; 16], answer: [u8; 32]) -> bool {
+        Secret(self.answer(challenge)) == Secret(answer)
+    }
+}
+
 /// A capability, signed by a coordinator, that tells chunkservers what rights a token has over one file. It is like
 /// HDFS's block token, and is needed because chunkservers know neither paths nor tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ pub mod wire;
 
 pub use access::{Access, Rights, Role};
 pub use authorization::{
-    Authorization, BadToken, FileToken, FileTokenRules, Fingerprint, Secret, Token, TokenKey,
+    Authorization, BadToken, FileToken, FileTokenRules, Fingerprint, NodeKey, Secret, Token, TokenKey,
 };
 pub use chunk::{Chunk, ChunkDigest, ChunkSize, Handle, Holder};
 pub use ids::{

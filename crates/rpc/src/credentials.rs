@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use futures::future::BoxFuture;
-use protocol::{Access, Authorization, Refusal, Role, TokenKey};
+use protocol::{Access, Authorization, NodeKey, Refusal, Role, TokenKey};
 use runtime::net::Stream;
 
 /// How a node or a client proves who it is, and knows the cluster's nodes from impostors.
@@ -29,6 +29,11 @@ pub trait TransportSecurity: Send + Sync {
 
     /// Gives the role of the caller's certificate, if it presented one. Another authority's certificate is an error.
     fn accept(&self, stream: Stream) -> BoxFuture<'_, io::Result<(Stream, Option<Role>)>>;
+
+    /// Only a coordinator, a chunkserver or an operator has one.
+    fn node_key(&self) -> Option<NodeKey> {
+        None
+    }
 }
 
 /// Supplies the authorization to send with each request to a chunkserver. It must not wait.

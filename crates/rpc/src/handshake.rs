@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use protocol::wire::{Hello, MAGIC};
-use protocol::{Authorization, ClusterId, Refusal, Request, Role};
+use protocol::{Authorization, ClusterId, NodeKey, Refusal, Request, Role};
 use runtime::net::{ReadHalf, Stream};
 use serde::{Serialize, Serializer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
@@ -17,6 +17,8 @@ use crate::{AuthorizationSource, Credentials};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const TLS_FIRST_BYTE: u8 = 22;
+/// What a caller that has a [`NodeKey`] sends before TLS. A node without credentials takes it for TLS, and hangs up.
+const CHALLENGE_ME: [u8; MAGIC.len()] = [TLS_FIRST_BYTE, b'K', b'E', b'Y'];
 
 /// Who a node or client is. Clones share it, so all of its connections learn of a change.
 ///
@@ -36,6 +38,14 @@ pub(crate) enum Protocol {
     Tallyfs,
     /// Anything else is taken for HTTP.
     Http,
+}
+
+/// An accepted connection whose first bytes have been read.
+pub(crate) struct Opened {
+    stream: Stream,
+    first: [u8; MAGIC.len()],
+    /// Whether the caller has shown that it has the cluster's [`NodeKey`].
+    pub has_node_key: bool,
 }
 
 impl Identity {
@@ -75,6 +85,9 @@ impl Identity {
     pub(crate) async fn handshake_as_caller(&self, mut stream: Stream) -> io::Result<Stream> {
         if let Some(credentials) = &self.credentials {
             let callee = if self.calls_coordinators { Role::Coordinator } else { Role::Chunkserver };
+            if let Some(key) = credentials.transport.node_key() {
+                show_node_key(&mut stream, key).await?;
+            }
             stream = credentials.transport.connect(stream, callee).await?;
         }
         send(&mut stream, &Hello { cluster: self.cluster() }.encode()).await?;
@@ -82,12 +95,27 @@ impl Identity {
         self.check_hello(&theirs, stream)
     }
 
+    /// Reads a connection's first bytes, and finds out whether a node sent them. That takes only microseconds.
+    pub(crate) async fn open_as_server(&self, mut stream: Stream) -> io::Result<Opened> {
+        let (mut first, mut has_node_key) = (receive(&mut stream).await?, false);
+        if let (CHALLENGE_ME, Some(credentials)) = (first, &self.credentials) {
+            let challenge =
+                (u128::from(runtime::random()) << 64 | u128::from(runtime::random())).to_le_bytes();
+            send(&mut stream, &challenge).await?;
+            let answer = receive(&mut stream).await?;
+            // A wrong answer is left to TLS, which tells the caller that it has another cluster's credentials.
+            has_node_key =
+                credentials.transport.node_key().is_some_and(|key| key.accepts(&challenge, answer));
+            first = receive(&mut stream).await?;
+        }
+        Ok(Opened { stream, first, has_node_key })
+    }
+
     /// Answers a handshake. The caller speaks first, so one port can serve TLS, plain calls and HTTP.
     pub(crate) async fn handshake_as_server(
         &self,
-        mut stream: Stream,
+        Opened { mut stream, mut first, .. }: Opened,
     ) -> io::Result<(Stream, PeerAuth, Protocol)> {
-        let mut first: [u8; MAGIC.len()] = receive(&mut stream).await?;
         let auth = match (&self.credentials, first[0] == TLS_FIRST_BYTE) {
             (None, false) => PeerAuth::NotNeeded,
             (None, true) => return Err(io::Error::other("the caller uses TLS, and this node doesn't")),
@@ -175,6 +203,20 @@ impl<R: Serialize> Serialize for AuthorizedRequest<'_, R> {
             None => self.0.serialize(serializer),
         }
     }
+}
+
+async fn show_node_key(stream: &mut Stream, key: NodeKey) -> io::Result<()> {
+    let showing = async {
+        send(stream, &CHALLENGE_ME).await?;
+        let challenge = receive(stream).await?;
+        send(stream, &key.answer(&challenge)).await
+    };
+    showing.await.map_err(|error| {
+        let reason = format!(
+            "it hung up on TLS ({error}), so it is starting, or runs without credentials, or is of an older version"
+        );
+        io::Error::new(error.kind(), reason)
+    })
 }
 
 async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {

@@ -108,7 +108,7 @@ impl Peer {
 
     /// Whether it has shown the certificate of a node that stores things, or of an operator.
     pub(crate) fn is_trusted(&self) -> bool {
-        matches!(self.auth, PeerAuth::Certificate(Role::Coordinator | Role::Chunkserver | Role::Operator))
+        matches!(self.auth, PeerAuth::Certificate(role) if role.is_trusted())
     }
 
     /// Whether the limits on a client's message sizes apply: the cluster is secured, and the peer isn't trusted.

@@ -29,6 +29,8 @@ struct Server {
     identity: Identity,
     router: Router,
     scheduler: Scheduler,
+    /// For reading new connections' first bytes, which mustn't wait behind strangers' handshakes: they may be a node's.
+    openings: Scheduler,
     payloads: Arc<MemoryBudget>,
     replies: Arc<MemoryBudget>,
 }
@@ -44,6 +46,7 @@ pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, router: 
             true => Scheduler::for_clients_too(),
             false => Scheduler::for_unauthenticated(),
         },
+        openings: Scheduler::for_unauthenticated(),
         identity,
         router,
     });
@@ -103,14 +106,22 @@ async fn serve_connection(
     mut permit: ConnectionPermit,
     server: &Server,
 ) -> io::Result<Infallible> {
-    let Server { identity, router, scheduler, .. } = server;
+    let Server { identity, router, scheduler, openings, .. } = server;
     let share = permit.watch_share();
     // Boxed, so that a connection doesn't carry the handshake's state for life.
-    let handshake =
-        Box::pin(async { scheduler.run(&share, pin!(identity.handshake_as_server(stream))).await });
+    let handshake = Box::pin(async {
+        let opened = openings.run(&share, pin!(identity.open_as_server(stream))).await?;
+        if opened.has_node_key {
+            permit.stop_counting();
+        }
+        scheduler.run(&share, pin!(identity.handshake_as_server(opened))).await
+    });
     let handshake = runtime::timeout(HANDSHAKE_TIMEOUT, handshake);
     let (stream, auth, protocol) = handshake.await.map_err(|_| io::ErrorKind::TimedOut)??;
     let peer = Peer { auth, ip, authorizer: router.authorizer.clone() };
+    if permit.principal().is_none() && !peer.is_trusted() {
+        return Err(io::Error::other("the caller has the node key, but no node's certificate"));
+    }
     if protocol == Protocol::Http {
         if let Some(http_handler) = &router.http_handler {
             scheduler.run(&share, pin!(http_handler(HttpConnection { stream, peer }))).await;

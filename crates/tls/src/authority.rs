@@ -1,6 +1,6 @@
 //! Making certificates. Only an operator's machine does that: no node has the authority's key.
 
-use protocol::Role;
+use protocol::{NodeKey, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -43,7 +43,7 @@ impl Authority {
         &self.certificate_pem
     }
 
-    /// A new key, its certificate and ours, as [`Certificate::from_pem`] reads them.
+    /// A new key, its certificate and ours, and for a trusted role the node key, as [`Certificate::from_pem`] reads them.
     ///
     /// Tallyfs itself checks only the role. `hosts` are for programs that speak HTTPS.
     pub fn issue(&self, role: Role, hosts: &[String]) -> Result<String, Error> {
@@ -62,7 +62,8 @@ impl Authority {
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key = KeyPair::generate()?;
         let certificate = params.signed_by(&key, &Issuer::new(Self::params(), &self.key))?;
-        Ok(key.serialize_pem() + &certificate.pem() + &self.certificate_pem)
+        let node_key = role.is_trusted().then(|| NodeKey::derive(self.key.serialized_der()).reveal());
+        Ok(key.serialize_pem() + &certificate.pem() + &self.certificate_pem + &node_key.unwrap_or_default())
     }
 
     fn params() -> CertificateParams {

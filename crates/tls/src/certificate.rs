@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::{Fingerprint, Role};
+use protocol::{Fingerprint, NodeKey, Role};
 use rpc::Credentials;
 use rustls::client::verify_server_name;
 use rustls::pki_types::pem::PemObject;
@@ -45,7 +45,8 @@ impl Certificate {
         server_config.send_tls13_tickets = 0;
 
         let client_config = transport::client_config_for(authority).with_client_auth_cert(chain, key)?;
-        let transport = Arc::new(Tls::new(client_config, Some(server_config)));
+        let transport =
+            Arc::new(Tls::new(client_config, Some(server_config)).with_node_key(NodeKey::find_in(text)));
         Ok(Self { role, authority, credentials: Credentials { transport, token: None } })
     }
 }

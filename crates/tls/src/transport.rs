@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use protocol::{Fingerprint, Role, Token};
+use protocol::{Fingerprint, NodeKey, Role, Token};
 use rpc::{Credentials, TransportSecurity};
 use runtime::net::Stream;
 use rustls::client::{Resumption, WantsClientCert};
@@ -29,6 +29,7 @@ pub struct Tls {
     connector: TlsConnector,
     /// `None` for a client, which has no certificate and accepts no connections.
     acceptor: Option<TlsAcceptor>,
+    node_key: Option<NodeKey>,
 }
 
 /// The credentials of a client, which has only its token.
@@ -63,7 +64,12 @@ impl Tls {
         Self {
             connector: Arc::new(client_config).into(),
             acceptor: server_config.map(|config| Arc::new(config).into()),
+            node_key: None,
         }
+    }
+
+    pub fn with_node_key(self, node_key: Option<NodeKey>) -> Self {
+        Self { node_key, ..self }
     }
 }
 
@@ -86,6 +92,10 @@ impl TransportSecurity for Tls {
             let role = session.peer_certificates().and_then(|chain| role_of(chain.first()?));
             Ok((split(stream), role))
         })
+    }
+
+    fn node_key(&self) -> Option<NodeKey> {
+        self.node_key
     }
 }
 

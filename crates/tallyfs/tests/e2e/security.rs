@@ -338,6 +338,19 @@ fn every_node_refuses_a_node_from_another_cluster() {
 }
 
 #[test]
+fn only_the_trusted_roles_of_one_cluster_share_its_node_key() {
+    let key_of = |authority: &Authority, role| {
+        Certificate::from_pem(&authority.issue(role, &[]).unwrap()).unwrap().credentials.transport.node_key()
+    };
+    let (ours, theirs) = (Authority::generate().unwrap(), Authority::generate().unwrap());
+    let key = key_of(&ours, Role::Coordinator);
+    assert!(key.is_some() && key != key_of(&theirs, Role::Coordinator));
+    let reloaded = Authority::from_pem(&ours.to_pem()).unwrap();
+    assert_eq!([Role::Chunkserver, Role::Operator].map(|role| key_of(&reloaded, role)), [key; 2]);
+    assert_eq!([Role::Gateway, Role::Monitor].map(|role| key_of(&ours, role)), [None; 2]);
+}
+
+#[test]
 fn a_token_has_its_rights_under_its_path_and_no_others() {
     let secured = Secured::start();
     let [read, append, admin] =
