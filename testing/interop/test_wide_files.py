@@ -226,9 +226,8 @@ def test_a_shippers_batches_stay_in_order_across_restarts_of_its_gateway(wide):
     assert [next(followed) for _ in batches] == batches
 
 
-@pytest.mark.known_bug("W17", "were read as")
 def test_a_shippers_batches_stay_in_order_through_two_gateways(wide):
-    """A load balancer sends the batches to each gateway in turn. Some shipper's two writers are in different leases."""
+    """A load balancer sends the batches to each gateway in turn."""
     with wide.cluster.another_gateway() as one, wide.cluster.another_gateway() as other:
         for shipper in (f"till-{number}" for number in range(100)):
             batches = [f"{shipper} {number}".encode() for number in range(4)]

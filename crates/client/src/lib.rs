@@ -84,10 +84,9 @@ pub use lines::{Line, LineSplitter};
 pub use locations::{ChunkState, Location};
 pub use protocol::messages::housekeeping::TrashEntry;
 pub use protocol::messages::namespace::{Entry, FileInfo, Opened};
-pub use protocol::messages::width::{WidthInfo, WidthLimits};
+pub use protocol::messages::width::{Bucket, WidthInfo, WidthLimits};
 pub use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, Sequence, Token, WriterId};
 pub use rpc::Credentials;
-pub use width::Barrier;
 // For the model checker and the fuzzer, which run the real filter.
 #[doc(hidden)]
 pub use read::dedup::filter as duplicate_filter;

@@ -1,19 +1,9 @@
 //! How many leases a file may have at once.
 
-use protocol::messages::layout::AwaitBarrier;
 use protocol::messages::namespace::Stat;
 use protocol::messages::width::{GetWidth, SetWidth, WidthInfo, WidthLimits};
-use protocol::{FileId, Version};
 
 use crate::{Client, Error, Start};
-
-/// How far [`Client::order_new_appenders`] has got for one file.
-#[derive(Debug, Default)]
-pub struct Barrier {
-    /// The file's version when it was first asked for.
-    through: Option<Version>,
-    is_passed: bool,
-}
 
 impl Client {
     /// A warning for whoever reads a file that is or was wide, unless they go on from a cursor. It is `None` for any other
@@ -28,29 +18,6 @@ impl Client {
             "the file is or was wide, so its offsets aren't in order of time: newer records may have lower \
              offsets. To get what is new, keep a cursor, and never compare offsets",
         )
-    }
-
-    /// Waits until the records of any appender that has yet to append will be read after every record that the
-    /// file had acknowledged when `barrier` was first used. A wide file has its leases handed over for that, and any
-    /// other needs nothing.
-    ///
-    /// After a failure or a cancellation, call it again with the same `barrier`. The file's ordinary hand-overs then
-    /// count too, so the wait ends however many other files are using up the caller's limit on moving leases.
-    ///
-    /// # Errors
-    ///
-    /// [`Error::Unavailable`] if that takes longer than [`Config::timeout`](crate::Config::timeout).
-    pub async fn order_new_appenders(&self, file: FileId, barrier: &mut Barrier) -> Result<(), Error> {
-        let deadline = runtime::now() + self.config().timeout;
-        while !barrier.is_passed {
-            let through = barrier.through.unwrap_or(Version(u32::MAX));
-            let pending = self.call(&AwaitBarrier { file, through }).await?;
-            *barrier = Barrier { through: pending, is_passed: pending.is_none() };
-            if pending.is_some() && runtime::now() >= deadline {
-                return Err(Error::Unavailable("the file's leases have yet to be handed over".to_owned()));
-            }
-        }
-        Ok(())
     }
 
     /// The limits on the width of a file, or of the files beneath a directory, and where they were set. A file's

@@ -21,7 +21,7 @@ use crate::quota::Claim;
 use crate::request::{Deadline, Parameters, Target};
 use crate::server::ConnectionPermit;
 use crate::session::{Admitted, Session};
-use crate::shipper::Shipper;
+use crate::shipper;
 
 /// How many of a request's records may be without an outcome, and what the client spends on each of those.
 const WINDOW_RECORDS: usize = 16_384;
@@ -71,8 +71,8 @@ pub async fn handle(
     };
     let mut batch = receive(&shared, &session, &headers, body, deadline).await?;
     batch.claim.grow(batch.records.len().min(WINDOW_RECORDS) * OUTSTANDING_RECORD_BYTES)?;
-    let shipper = Shipper::new(label.as_ref(), connection.peer);
-    let opening = shared.sessions.appender(&session, &path, options.create.unwrap_or(true), shipper);
+    let bucket = shipper::bucket(label.as_ref(), connection.peer);
+    let opening = shared.sessions.appender(&session, &path, options.create.unwrap_or(true), bucket);
     let (appender, lost_through) = deadline.run("asking the coordinators for the file", opening).await?;
     let limit = appender.max_record_bytes();
     check_sizes(&batch.records, limit, options.oversized)?;

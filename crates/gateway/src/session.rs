@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
-use client::{AppendOptions, Appender, Barrier, Client, Error};
+use client::{AppendOptions, Appender, Bucket, Client, Error};
 use parking_lot::Mutex;
 use protocol::messages::namespace::Opened;
 use protocol::{Addr, FilePath, Fingerprint, Token, TokenId, Version};
@@ -18,7 +18,6 @@ use crate::failure::Failure;
 use crate::quota::{Claim, Owner, Quota, ReaderShare};
 use crate::request::Deadline;
 use crate::server::ConnectionPermit;
-use crate::shipper::{Shipper, WRITERS_PER_FILE};
 use crate::writers::WriterCache;
 use crate::{Config, Shared};
 
@@ -57,11 +56,8 @@ pub struct Session {
 
 #[derive(Default)]
 struct FileWriters {
-    /// Each is made when a shipper first needs it.
-    appenders: [Option<Arc<Appender>>; WRITERS_PER_FILE],
-    /// Passed once new appenders are sure to follow the batches that went through this gateway's earlier writers, or
-    /// through the process before it.
-    barrier: Arc<tokio::sync::Mutex<Barrier>>,
+    /// One for each bucket, which is made when a shipper first needs it.
+    appenders: [Option<Arc<Appender>>; Bucket::COUNT],
 }
 
 /// A request whose token has been checked, and which is within that token's share of requests.
@@ -132,22 +128,20 @@ impl Sessions {
         Session { client, owner, .. }: &Session,
         path: &FilePath,
         create: bool,
-        shipper: Shipper,
+        bucket: Bucket,
     ) -> Result<(Arc<Appender>, Version), Error> {
         // One that has closed on finding the file removed is of no use now that the file is back.
         let is_open = |appender: &Arc<Appender>| !appender.is_closed();
-        let index = shipper.writer_index();
+        let index = bucket.index();
         let Opened { file, lost_through, .. } = client.open(path.as_str(), create).await?;
         let kept = self.writers.lock().entry(*owner, file, runtime::now()).appenders[index].clone();
         if let Some(appender) = kept.filter(is_open) {
             return Ok((appender, lost_through));
         }
         let give_up_after = client.config().timeout;
-        let options = AppendOptions { create, give_up_after, ..AppendOptions::default() };
+        let options = AppendOptions { create, give_up_after, bucket: Some(bucket), ..AppendOptions::default() };
         let new = Arc::new(client.appender_with(path.as_str(), options).await?);
         let file = new.file();
-        let barrier = self.writers.lock().entry(*owner, file, runtime::now()).barrier.clone();
-        client.order_new_appenders(file, &mut *barrier.lock().await).await?;
         let mut writers = self.writers.lock();
         let slot = &mut writers.entry(*owner, file, runtime::now()).appenders[index];
         // Another request may have filled the slot meanwhile.

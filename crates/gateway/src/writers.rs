@@ -1,8 +1,7 @@
 //! The appenders that are kept between requests.
 //!
-//! A writer for each request would soon fill a primary's table of them, and end its lease (S8). On a wide file, new
-//! writers also cost a hand-over of its leases, to keep a shipper's batches in order. So files go one at a time, least
-//! recently used first.
+//! A writer for each request would soon fill a primary's table of them, and end its lease (S8). So files go one at a
+//! time, least recently used first.
 
 use std::time::Duration;
 
@@ -60,7 +59,7 @@ impl<W: Default> WriterCache<W> {
         tracing::warn!(
             %file,
             idle = ?now - entry.used,
-            "over {} files are in use, so this one's writers were dropped; if it is wide, its next batch waits for its leases to be handed over",
+            "over {} files are in use, so this one's writers were dropped",
             self.files_max
         );
         files.remove(&file);

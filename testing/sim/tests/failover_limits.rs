@@ -3,8 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{Barrier, Client, Error, ReadOptions, WidthLimits};
-use futures::future::join_all;
+use client::{Client, Error, ReadOptions};
 use protocol::messages::admin::{FailOver, Status};
 use protocol::messages::layout::{AwaitLease, CannotReach, LeaseOffer};
 use protocol::messages::relay::{Hop, Relayed};
@@ -165,39 +164,5 @@ fn a_lease_that_returns_to_a_server_after_a_partition_does_not_wait_for_tcps_bac
 
         while fail_over(&operator, file).await.primary().addr != lease.primary().addr {}
         assert!(runtime::timeout(SECOND / 2, append()).await.is_ok());
-    });
-}
-
-/// As after a gateway's restart. By its limit on moves alone, the token would need over two minutes for these.
-#[test]
-fn barriers_on_many_wide_files_wait_for_no_more_than_two_rotations() {
-    let mut settings = Settings { secured: true, ..Settings::plain(16 << 10) };
-    settings.coordinator.rotation_interval = 10 * SECOND;
-    story_with(settings, async |cluster| {
-        let (operator, began) = (cluster.operator_client(), runtime::now());
-        operator.make_directory("/logs").await.unwrap();
-        operator.set_width_limits("/logs", Some(WidthLimits { min: 8, max: 8 })).await.unwrap();
-        let client = cluster.client_of(cluster.create_token(Rights::APPEND, "/").await);
-        let append =
-            async |writer: &client::Appender| writer.append(vec![7; 4000]).await.unwrap().await.unwrap();
-        let restart_on = async |nth: usize| {
-            let path = format!("/logs/{nth}");
-            let writers =
-                async || join_all((0..16).map(async |_| client.appender(&path).await.unwrap())).await;
-            let old = writers().await;
-            let highest = join_all(old.iter().map(append)).await.into_iter().max().unwrap();
-            let mut barrier = Barrier::default();
-            // Other writers keep the leases in use, and each attempt is cancelled as a request's would be.
-            while runtime::timeout(2 * SECOND, client.order_new_appenders(old[0].file(), &mut barrier))
-                .await
-                .is_err()
-            {
-                join_all(old.iter().map(append)).await;
-            }
-            let offsets = join_all(writers().await.iter().map(append)).await;
-            assert!(offsets.iter().all(|offset| *offset > highest));
-        };
-        join_all((0..40).map(restart_on)).await;
-        assert!(began.elapsed() < 35 * SECOND, "the last barrier took {:?}", began.elapsed());
     });
 }

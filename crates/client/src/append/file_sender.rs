@@ -25,15 +25,19 @@ use super::queue::WriterEntry;
 use super::route::{NO_LEASE, Route, StallChecks, Successors};
 use super::supervisor::supervise;
 use super::writer::Writer;
-use crate::{AppendError, Client, Error};
+use crate::{AppendError, Bucket, Client, Error};
 
-/// A client's senders, by file. Each is here for as long as it has a writer.
+/// A client's senders, by file and bucket. Each is here for as long as it has a writer.
 #[derive(Default)]
-pub struct FileSenders(Mutex<FxHashMap<FileId, Weak<FileSender>>>);
+pub struct FileSenders(Mutex<FxHashMap<SenderKey, Weak<FileSender>>>);
+
+type SenderKey = (FileId, Option<Bucket>);
 
 pub struct FileSender {
     pub client: Client,
     pub file: FileId,
+    /// The bucket that all its writers keep to.
+    pub bucket: Option<Bucket>,
     pub chunk_size: ChunkSize,
     state: Mutex<State>,
 }
@@ -61,11 +65,11 @@ pub enum NextAction {
 
 impl FileSender {
     /// The client's sender for the file, which is made if there is none.
-    pub fn get(client: &Client, opened: &Opened) -> Arc<Self> {
+    pub fn get(client: &Client, opened: &Opened, bucket: Option<Bucket>) -> Arc<Self> {
         // Declared before the lock is taken, since dropping a sender takes that lock too.
         let running;
         let mut senders = client.shared.senders.0.lock();
-        running = senders.get(&opened.file).and_then(Weak::upgrade);
+        running = senders.get(&(opened.file, bucket)).and_then(Weak::upgrade);
         // A removed file can be restored, and its new appenders must not inherit the fatal error.
         if let Some(sender) = running.as_ref().filter(|sender| !sender.has_fatal_error()) {
             return sender.clone();
@@ -79,10 +83,11 @@ impl FileSender {
         let sender = Arc::new(Self {
             client: client.clone(),
             file: opened.file,
+            bucket,
             chunk_size: opened.chunk_size,
             state,
         });
-        senders.insert(opened.file, Arc::downgrade(&sender));
+        senders.insert((opened.file, bucket), Arc::downgrade(&sender));
         sender
     }
 
@@ -237,8 +242,9 @@ impl FileSender {
 impl Drop for FileSender {
     fn drop(&mut self) {
         let mut senders = self.client.shared.senders.0.lock();
-        if senders.get(&self.file).is_some_and(|sender| sender.strong_count() == 0) {
-            senders.remove(&self.file);
+        let key = (self.file, self.bucket);
+        if senders.get(&key).is_some_and(|sender| sender.strong_count() == 0) {
+            senders.remove(&key);
         }
     }
 }

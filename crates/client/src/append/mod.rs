@@ -33,7 +33,7 @@ use self::acks::AckSender;
 use self::file_sender::FileSender;
 pub(crate) use self::file_sender::FileSenders;
 pub(crate) use self::primary_check::PrimaryCheck;
-use crate::{AppendError, Client, Error};
+use crate::{AppendError, Bucket, Client, Error};
 
 /// What a record counts for against [`AppendOptions::max_outstanding_bytes`] beyond its payload, so that the number
 /// of tiny records is bounded too.
@@ -49,19 +49,23 @@ pub struct AppendOptions {
     /// The limit for backpressure: [`Appender::append`] waits while records of this many bytes have no outcome yet.
     /// The default is 16 MiB.
     pub max_outstanding_bytes: usize,
+    /// All appenders of a file that have the same bucket, in any process, use the same lease. A record is then read after
+    /// every record of its bucket that was acknowledged before it was appended, even on a wide file. With the default,
+    /// `None`, the appender goes wherever there is most room.
+    pub bucket: Option<Bucket>,
 }
 
 impl Default for AppendOptions {
     fn default() -> Self {
-        Self { create: true, give_up_after: Duration::from_secs(60), max_outstanding_bytes: 16 << 20 }
+        Self { create: true, give_up_after: Duration::from_secs(60), max_outstanding_bytes: 16 << 20, bucket: None }
     }
 }
 
 /// One writer of one file. Its records reach the file in the order appended, through any failure (S8).
 ///
 /// A busy file may be *wide*, with several primaries, and each appender picks its own. Two appenders' records are then
-/// not in the order of their acknowledgements, even if one was dropped before the other was opened. Use one appender
-/// for records whose order matters.
+/// not in the order of their acknowledgements, even if one was dropped before the other was opened. Use one appender,
+/// or one [bucket](AppendOptions::bucket), for records whose order matters.
 ///
 /// It batches, retries and fails over by itself. It is bound to the file, not to its name, and so follows a rename.
 /// Records that are outstanding when it is dropped are still sent, but call [`flush`](Self::flush) before the program
@@ -95,7 +99,7 @@ impl Client {
         let room_bytes = options.max_outstanding_bytes.clamp(1, Semaphore::MAX_PERMITS);
         let room = Arc::new(Semaphore::new(room_bytes));
         Ok(Appender {
-            sender: FileSender::get(self, &opened),
+            sender: FileSender::get(self, &opened, options.bucket),
             sent_writer: writer,
             writer: stored_writer,
             give_up_after: options.give_up_after,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use coordinator_client::Purpose;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
-use protocol::messages::layout::{AwaitFence, AwaitLease};
+use protocol::messages::layout::{AwaitBucketLease, AwaitFence, AwaitLease};
 use protocol::{LeaseId, Version};
 use rpc::Connection;
 use runtime::{Backoff, FailureDetector, Instant};
@@ -85,9 +85,13 @@ async fn await_lease(sender: &FileSender, past: Version) -> Option<ReplyCount> {
     }
     let began = runtime::now();
     let before = ReplyCount::of(sender, past);
-    let reply = client
-        .call_as(Purpose::Background, &AwaitLease { file: sender.file, past }, config.connect_timeout)
-        .await;
+    let (file, timeout) = (sender.file, config.connect_timeout);
+    let reply = match sender.bucket {
+        None => client.call_as(Purpose::Background, &AwaitLease { file, past }, timeout).await,
+        Some(bucket) => {
+            client.call_as(Purpose::Background, &AwaitBucketLease { file, past, bucket }, timeout).await
+        }
+    };
     if sender.handle_offers(past, reply) {
         return before;
     }

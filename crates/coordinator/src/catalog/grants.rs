@@ -52,6 +52,7 @@ impl Catalog {
                 Err(_) => {}
             }
         }
+        self.deal_buckets(file, &granted);
         Ok(granted)
     }
 
@@ -99,6 +100,7 @@ impl Catalog {
             open_chunk: ChunkDigest::default(),
             predecessors: predecessors.to_vec(),
             follows_every_end: true,
+            buckets: 0,
             follows_hand_over: false,
             succession: Succession { group: vec![id.version], successors: 1 },
             copies: Vec::new(),

@@ -40,6 +40,8 @@ pub struct Grant {
     pub predecessors: Vec<Version>,
     /// None of the file's leases has ended since it was granted, so any writer may move to it (W2).
     pub follows_every_end: bool,
+    /// A bit for each of the file's buckets that it has, for as long as it is current (W2).
+    pub buckets: u16,
     /// It was granted at a hand-over.
     pub follows_hand_over: bool,
     pub succession: Succession,

@@ -3,7 +3,7 @@
 //! A lease that is granted alone is *exclusive*, and no other is granted until it ends. Any other is *concurrent*, and
 //! has a record here for as long as it has chunks.
 
-use protocol::messages::width::{MAX_SUCCESSORS, MAX_WIDTH, WidthInfo, WidthLimits};
+use protocol::messages::width::{Bucket, MAX_SUCCESSORS, MAX_WIDTH, WidthInfo, WidthLimits};
 use protocol::{ChunkIndex, ConcurrentLease, FileId, FilePath, LeaseId, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
@@ -109,12 +109,18 @@ impl Catalog {
             && !self.leases_after(past).any(|grant| grant.stage.is_open())
     }
 
-    /// The current leases in which a new record could be read before one of another lease up to `through`.
-    pub fn leases_before_barrier(&self, file: FileId, through: Version) -> impl Iterator<Item = &Grant> {
-        self.current_leases(file).filter(move |grant| {
-            self.concurrent_lease(grant)
-                .is_some_and(|it| it.version <= through || it.overlaps.iter().any(|other| *other <= through))
-        })
+    /// The current lease that has a bucket. If there is none, a lease has ended since the file's last grant.
+    pub fn lease_of_bucket(&self, file: FileId, bucket: Bucket) -> Option<&Grant> {
+        self.current_leases(file).find(|grant| grant.buckets & (1 << bucket.index()) != 0)
+    }
+
+    /// Deals the buckets that no current lease has among leases that have just been granted. Each bucket's last lease has
+    /// ended, and so precedes its next (W2).
+    pub(super) fn deal_buckets(&mut self, file: FileId, granted: &[LeaseId]) {
+        let free: Vec<_> = Bucket::all().filter(|it| self.lease_of_bucket(file, *it).is_none()).collect();
+        for (bucket, lease) in free.into_iter().zip(granted.iter().cycle()) {
+            self.grant_mut(*lease).buckets |= 1 << bucket.index();
+        }
     }
 
     /// How many leases to grant when the group of this one has ended.

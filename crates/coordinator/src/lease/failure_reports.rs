@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Cause, ReportFailure};
-use protocol::{FileId, Incarnation, LeaseId, Principal, Refusal, Version};
+use protocol::{FileId, Incarnation, LeaseId, Principal, Refusal};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use super::hand_over::HandOverCause;
 use super::{Context, LeaseManager};
-use crate::catalog::{Command, Grant, ServerNumber, Stage};
+use crate::catalog::{Command, ServerNumber, Stage};
 
 const UNREACHABLE_PRIMARIES_MAX: usize = 32;
 /// A principal may move this many leases at once, as when its machines lose a rack, and then one in each interval.
@@ -108,24 +108,6 @@ impl LeaseManager {
         (grant.stage == Stage::Active).then(|| Command::hand_over(lease))
     }
 
-    /// Returns the hand-over that brings a barrier about, if it can begin now. The leases go as one group, so that each
-    /// precedes every successor.
-    pub fn handle_barrier(
-        &mut self,
-        file: FileId,
-        through: Version,
-        principal: Principal,
-        cx: Context,
-    ) -> Option<Command> {
-        let is_active = |grant: &Grant| (grant.stage == Stage::Active).then_some(grant.lease.id.version);
-        let leases: Vec<_> =
-            cx.catalog.leases_before_barrier(file, through).map(is_active).collect::<Option<_>>()?;
-        let count = leases.len() as u32;
-        // Half of the burst is kept for writers that can't reach their primaries.
-        (count > 0 && self.reports.try_charge_moves(principal, count, MOVE_BURST / 2, cx.now))
-            .then(|| self.hand_over(file, leases, count, HandOverCause::Barrier))
-    }
-
     /// The servers that the file's clients couldn't reach as primaries, oldest first.
     pub fn unreachable_primaries(&self, file: FileId) -> &[ServerNumber] {
         self.reports.unreachable_primaries.get(&file).map_or(&[], |(servers, _)| servers)
@@ -144,24 +126,16 @@ impl FailureReports {
 
     /// Counts a move against the principal, and remembers the primary, unless the principal has used up its moves.
     fn try_move(&mut self, file: FileId, primary: ServerNumber, principal: Principal, now: Instant) -> bool {
-        if !self.try_charge_moves(principal, 1, MOVE_BURST, now) {
+        let refilled_at = self.moves_refilled_at.get(&principal).map_or(now, |at| now.max(*at));
+        if refilled_at - now >= MOVE_BURST * MOVE_INTERVAL {
             return false;
         }
+        self.moves_refilled_at.insert(principal, refilled_at + MOVE_INTERVAL);
         let (servers, reported_at) = self.unreachable_primaries.entry(file).or_insert((Vec::new(), now));
         servers.retain(|server| *server != primary);
         servers.drain(..servers.len().saturating_sub(UNREACHABLE_PRIMARIES_MAX - 1));
         servers.push(primary);
         *reported_at = now;
-        true
-    }
-
-    /// Charges a principal for `count` moves, unless it has already used `burst`.
-    fn try_charge_moves(&mut self, principal: Principal, count: u32, burst: u32, now: Instant) -> bool {
-        let refilled_at = self.moves_refilled_at.get(&principal).map_or(now, |at| now.max(*at));
-        if refilled_at - now >= burst * MOVE_INTERVAL {
-            return false;
-        }
-        self.moves_refilled_at.insert(principal, refilled_at + count * MOVE_INTERVAL);
         true
     }
 

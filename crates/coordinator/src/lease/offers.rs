@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use protocol::messages::width::Bucket;
 use protocol::{LeaseId, Version};
 use runtime::Instant;
 
@@ -15,6 +16,8 @@ pub const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(100);
 /// One `AwaitLease` request, to be polled again at each change to its file.
 pub struct WaitingWriter {
     past: LeaseId,
+    /// It may take only the lease that has this bucket.
+    bucket: Option<Bucket>,
     /// A random number, by which it picks one of the successors.
     draw: u64,
     /// The successor that it picked, and is waiting for alone.
@@ -33,13 +36,33 @@ pub enum Decision<'a> {
 
 impl WaitingWriter {
     pub fn new(past: LeaseId, draw: u64) -> Self {
-        Self { past, draw, picked: None, grant_at: None }
+        Self { past, bucket: None, draw, picked: None, grant_at: None }
+    }
+
+    pub fn in_bucket(self, bucket: Option<Bucket>) -> Self {
+        Self { bucket, ..self }
+    }
+
+    /// The lease that a grant for this writer has to follow. A bucket's last lease isn't known, and may be later than the
+    /// writer's own, so the file's version stands for it: every end raises that above all the current leases.
+    pub fn grant_follows(&self, catalog: &Catalog) -> LeaseId {
+        match catalog.file(self.past.file) {
+            Some(file) if self.bucket.is_some() => LeaseId { version: file.version, ..self.past },
+            _ => self.past,
+        }
     }
 
     pub fn poll<'a>(&mut self, catalog: &'a Catalog, leases: &LeaseManager, now: Instant) -> Decision<'a> {
         // This is the usual case while writers wait for a hand-over or a failover, and costs one lookup.
         if catalog.is_current(self.past) {
             return Decision::Wait(None);
+        }
+        if let Some(bucket) = self.bucket {
+            let Some(grant) = catalog.lease_of_bucket(self.past.file, bucket) else {
+                return self.grant_unless_one_is_coming(catalog, leases, now);
+            };
+            self.grant_at = None;
+            return offer_announced(Vec::from_iter(grant.stage.is_open().then_some(grant)), leases);
         }
         let open: Vec<_> = catalog.leases_after(self.past).filter(|grant| grant.stage.is_open()).collect();
         if open.is_empty() && catalog.needs_grant(self.past) {
@@ -95,12 +118,13 @@ impl WaitingWriter {
         now: Instant,
     ) -> Decision<'static> {
         // A `past` that isn't known to be a lease waits for any merge, so that making one up can't undo merges.
-        let is_known = leases.was_fenced(self.past).is_some();
-        let is_merging = catalog.current_leases(self.past.file).any(|grant| {
+        let past = self.grant_follows(catalog);
+        let is_known = leases.was_fenced(past).is_some();
+        let is_merging = catalog.current_leases(past.file).any(|grant| {
             let group = &grant.succession.group;
-            group.contains(&self.past.version) || (group.len() > 1 && !is_known)
+            group.contains(&past.version) || (group.len() > 1 && !is_known)
         });
-        let is_failing_over = catalog.leases_after(self.past).next().is_some();
+        let is_failing_over = catalog.leases_after(past).next().is_some();
         if !is_merging && !is_failing_over {
             return Decision::Grant;
         }

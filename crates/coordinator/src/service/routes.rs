@@ -51,7 +51,7 @@ impl CoordinatorService {
 
         self.route_with_token(router, requests::await_lease);
         self.route(router, requests::await_fence);
-        self.route_with_principal(router, requests::await_barrier);
+        self.route_with_token(router, requests::await_bucket_lease);
         self.route(router, Leader::locate);
         self.route(router, Leader::list_leases);
         self.route(router, Leader::find_resend_horizon);

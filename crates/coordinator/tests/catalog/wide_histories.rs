@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use proptest::prelude::*;
 use protocol::messages::housekeeping::{Keep, Retention};
 use protocol::messages::layout::LayoutTail;
+use protocol::messages::width::Bucket;
 use tallyfs_coordinator::catalog::{Housekeeping, Row, Stage};
 
 use super::leases::seal;
@@ -19,6 +20,8 @@ struct History {
     file: FileId,
     /// The entries that granted and ended each lease. An entry ends one before it grants any.
     spans: BTreeMap<Version, (u64, Option<u64>)>,
+    /// The last lease that each bucket was in.
+    buckets: [Version; Bucket::COUNT],
 }
 
 impl History {
@@ -26,7 +29,7 @@ impl History {
         let mut log = Log::new(3, 3);
         let file = log.create("/file");
         log.retain("/file", Retention { age: None, bytes: Some(KEPT_BYTES) });
-        Self { log, file, spans: BTreeMap::new() }
+        Self { log, file, spans: BTreeMap::new(), buckets: Default::default() }
     }
 
     fn rows(&self) -> Vec<Row> {
@@ -150,6 +153,20 @@ impl History {
         }
     }
 
+    /// W2: a bucket moves only to a lease that its last one precedes. If it is in none, one can be granted.
+    fn check_buckets(&mut self) {
+        let (log, file) = (&self.log, self.file);
+        for bucket in Bucket::all() {
+            let Some(grant) = log.lease_of_bucket(file, bucket) else {
+                assert!(log.needs_grant(LeaseId { file, version: log.file(file).unwrap().version }));
+                continue;
+            };
+            let (last, now) = (self.buckets[bucket.index()], grant.lease.id.version);
+            assert!(last == now || self.precedes(last, now));
+            self.buckets[bucket.index()] = now;
+        }
+    }
+
     /// The pages of the layout list each row once, and each unsealed lease that isn't trimmed away.
     fn check_layout(&self) {
         let pages = self.log.pages(self.file, 3);
@@ -191,6 +208,7 @@ proptest! {
                 history.check_ranges();
                 history.check_overlaps();
                 history.check_offers();
+                history.check_buckets();
                 history.check_layout();
             } else {
                 prop_assert!(history.log.leases().all(|grant| !matches!(grant.stage, Stage::Active)));

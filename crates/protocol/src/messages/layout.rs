@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
 use super::data::CommitMark;
+use super::width::Bucket;
 use crate::{Chunk, ChunkIndex, ClusterId, ConcurrentLease, FileId, Lease, LeaseId, Offset, Rights, Version};
 
 requests! {
@@ -20,7 +21,7 @@ requests! {
     205: ListLeases => LeaseList, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
     206: AwaitFence => bool, |it| File(Rights::APPEND, it.lease.file), waits LONG_POLL, reads 0;
     207: FindResendHorizon => Offset, |it| File(Rights::READ, it.file), reads 0;
-    220: AwaitBarrier => Option<Version>, |it| File(Rights::APPEND, it.file), waits LONG_POLL, repeatable "it can only hand over leases up to the version that it names";
+    220: AwaitBucketLease => Vec<LeaseOffer>, |it| File(Rights::APPEND, it.file), waits LONG_POLL, repeatable "a lease that nobody uses ends by itself", cancellable true;
 }
 
 /// Asks whom to append to, and has a lease granted if there is none that the writer may use.
@@ -32,6 +33,14 @@ pub struct AwaitLease {
     pub file: FileId,
     /// The lease that the writer has been using, or 0 for a new writer.
     pub past: Version,
+}
+
+/// An [`AwaitLease`] for a writer that keeps to a bucket. It is offered only the lease that has the bucket (W2).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitBucketLease {
+    pub file: FileId,
+    pub past: Version,
+    pub bucket: Bucket,
 }
 
 /// Asks whether a lease has been fenced, for a writer that knows its successors and still awaits its answers.
@@ -180,15 +189,4 @@ pub struct TailViaLeader {
     pub lease: LeaseId,
     pub from: Offset,
     pub wait: bool,
-}
-
-/// Has a wide file's leases handed over, until whatever lease a new writer takes comes after every record that was
-/// acknowledged under a lease up to `through` (W2).
-///
-/// Answers with `None` once that is so. When the long poll times out, it answers with the `through` to ask with next.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AwaitBarrier {
-    pub file: FileId,
-    /// A version above the file's stands for the file's.
-    pub through: Version,
 }

@@ -17,6 +17,30 @@ pub const MAX_WIDTH: u32 = 64;
 /// The most leases that one entry of the coordinator's log grants.
 pub const MAX_SUCCESSORS: u32 = 16;
 
+/// One of a file's hash buckets. Each is in at most one current lease, and moves only to a lease which that one precedes.
+/// So its writers' records are in the order of their acknowledgements, however wide the file is (W2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Bucket(u8);
+
+impl Bucket {
+    /// How many buckets a file has, and so how many leases they can spread over.
+    pub const COUNT: usize = 16;
+
+    /// The bucket of a key. Every client must get the same answer, so the hash is part of the protocol.
+    pub fn of(key: &[u8]) -> Self {
+        Self((crate::frame::crc(key) as usize % Self::COUNT) as u8)
+    }
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..Self::COUNT as u8).map(Self)
+    }
+
+    /// A number below [`Self::COUNT`], whatever a peer sent.
+    pub fn index(self) -> usize {
+        usize::from(self.0) % Self::COUNT
+    }
+}
+
 /// The bounds within which the coordinator widens and narrows a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WidthLimits {

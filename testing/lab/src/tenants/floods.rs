@@ -15,7 +15,7 @@ use protocol::messages::housekeeping::{
     self, EmptyTrash, GetRetention, ListTrash, PreviewDrop, Retention, TrimTo, Undelete,
 };
 use protocol::messages::layout::{
-    AwaitBarrier, AwaitFence, AwaitLease, CannotReach, FindResendHorizon, ListLeases, Locate, TailViaLeader,
+    AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, FindResendHorizon, ListLeases, Locate, TailViaLeader,
     Watch,
 };
 use protocol::messages::members::{FindLeader, GetMembers};
@@ -95,7 +95,7 @@ pub fn all() -> Result<Vec<Flood>> {
             let offer = it.call(AwaitLease { file: any_file(it), past: Version(0) }).await?.pop()?;
             it.call(CannotReach { lease: offer.lease.id }).await
         };
-        AwaitBarrier => it.call(AwaitBarrier { file: any_file(it), through: Version(u32::MAX) }).await;
+        AwaitBucketLease => it.call(AwaitBucketLease { file: any_file(it), past: Version(0), bucket: client::Bucket::of(b"key") }).await;
         AwaitFence => it.call(AwaitFence { lease: lease(it).id }).await;
         TailViaLeader => it.call(TailViaLeader { lease: lease(it).id, from: Offset(0), wait: false }).await;
         GetFileToken => it.call(GetFileToken { token: it.attacker.key, file: any_file(it) }).await;

@@ -21,6 +21,7 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
             create: false,
             give_up_after: random.time(Duration::from_millis(100)..=Duration::from_secs(60)),
             max_outstanding_bytes: random.spread(256..=1 << 20),
+            bucket: None,
         };
         match client.appender_with(&cluster.any_file().path, options).await {
             Ok(appender) => write_bursts(&cluster, &appender, random.spread(1..=100)).await,

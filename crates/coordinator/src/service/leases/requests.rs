@@ -5,7 +5,8 @@ use std::sync::Arc;
 use protocol::messages::LONG_POLL;
 use protocol::messages::admin::{FailOver, Reason};
 use protocol::messages::heartbeat::{Close, Release, ReportFailure};
-use protocol::messages::layout::{AwaitBarrier, AwaitFence, AwaitLease, CannotReach, LeaseOffer};
+use protocol::messages::layout::{AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, LeaseOffer};
+use protocol::messages::width::Bucket;
 use protocol::{Access, FileId, LeaseId, Principal, Refusal, Rights, TokenId, Version};
 use runtime::Instant;
 
@@ -19,8 +20,8 @@ use crate::service::{Leader, placement};
 enum Next {
     Answer(Vec<LeaseOffer>),
     Wait(Option<Instant>),
-    /// With the file's version.
-    Grant(Version),
+    /// With the lease that it has to follow, and the file's version.
+    Grant(LeaseId, Version),
 }
 
 pub async fn await_lease(
@@ -28,9 +29,25 @@ pub async fn await_lease(
     AwaitLease { file, past }: AwaitLease,
     token: Option<TokenId>,
 ) -> Result<Vec<LeaseOffer>, Refusal> {
-    let deadline = runtime::now() + LONG_POLL;
-    let past = LeaseId { file, version: past };
-    let mut writer = WaitingWriter::new(past, runtime::random());
+    await_offers(leader, LeaseId { file, version: past }, None, token).await
+}
+
+pub async fn await_bucket_lease(
+    leader: Arc<Leader>,
+    AwaitBucketLease { file, past, bucket }: AwaitBucketLease,
+    token: Option<TokenId>,
+) -> Result<Vec<LeaseOffer>, Refusal> {
+    await_offers(leader, LeaseId { file, version: past }, Some(bucket), token).await
+}
+
+async fn await_offers(
+    leader: Arc<Leader>,
+    past: LeaseId,
+    bucket: Option<Bucket>,
+    token: Option<TokenId>,
+) -> Result<Vec<LeaseOffer>, Refusal> {
+    let (file, deadline) = (past.file, runtime::now() + LONG_POLL);
+    let mut writer = WaitingWriter::new(past, runtime::random()).in_bucket(bucket);
     leader.confirm().await?;
     loop {
         leader.authorise(token, Access::File(Rights::APPEND, file))?;
@@ -41,14 +58,14 @@ pub async fn await_lease(
             Ok::<_, Refusal>(match decision {
                 Decision::Offer(grants) => Next::Answer(offers(&leader, catalog, past, &grants)),
                 Decision::Wait(until) => Next::Wait(until),
-                Decision::Grant => Next::Grant(version),
+                Decision::Grant => Next::Grant(writer.grant_follows(catalog), version),
             })
         });
         let (answer, retry_at) = match next? {
             Next::Answer(offers) => return Ok(offers),
             Next::Wait(until) => (Ok(()), until.unwrap_or(deadline)),
             // No file's watchers are notified when a server turns healthy, so this has to poll.
-            Next::Grant(version) => match grant(&leader, past, version, token).await {
+            Next::Grant(follows, version) => match grant(&leader, follows, version, token).await {
                 Err(lasting @ (Refusal::Full | Refusal::Invalid(_))) => return Err(lasting),
                 granted => (granted, runtime::now() + leader.config.progress_interval),
             },
@@ -69,30 +86,6 @@ pub async fn await_fence(leader: Arc<Leader>, AwaitFence { lease }: AwaitFence) 
         let was_fenced = leader.leases.manager().was_fenced(lease) == Some(true);
         if was_fenced || runtime::timeout_at(deadline, changed).await.is_err() {
             return Ok(was_fenced);
-        }
-    }
-}
-
-pub async fn await_barrier(
-    leader: Arc<Leader>,
-    AwaitBarrier { file, through }: AwaitBarrier,
-    principal: Principal,
-) -> Result<Option<Version>, Refusal> {
-    let deadline = runtime::now() + LONG_POLL;
-    leader.confirm().await?;
-    let through = through.min(leader.read(|catalog| catalog.live_file(file).map(|file| file.version))?);
-    loop {
-        let changed = leader.file_watchers.changed(file);
-        if leader.read(|catalog| catalog.leases_before_barrier(file, through).next().is_none()) {
-            return Ok(None);
-        }
-        if let Some(command) =
-            step(&leader, |manager, cx| manager.handle_barrier(file, through, principal, cx))
-        {
-            unless_ended(leader.propose(command).await)?;
-        }
-        if runtime::timeout_at(deadline, changed).await.is_err() || runtime::now() >= deadline {
-            return Ok(Some(through));
         }
     }
 }
