@@ -15,7 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BINARY, TIMEOUT, ROOT, Gateway, eventually
+from harness import BINARY, TIMEOUT, ROOT, Cluster, Gateway, eventually
+from operating import Operator
 
 LIMIT = 256 << 10
 GZIP = {"Content-Encoding": "gzip"}
@@ -297,6 +298,33 @@ def test_an_outage_is_503_and_the_retry_is_appended(doomed, path):
             assert (reply.status, reply.getheader("Retry-After")) == (503, "1")
             eventually("the retry is acknowledged", lambda: post().status == 200)
             assert role.encode() in doomed.lines(path)
+
+
+@pytest.mark.parametrize("megabytes", [0, 20], ids=["in doubt", "partly queued"])
+def test_a_numbered_batch_is_appended_once_however_many_503s_it_gets(path, megabytes):
+    """Two replicas store what the third can't acknowledge, and there is no other server to go on with."""
+    lines = [b"paid"] + [b"%099999d" % number for number in range(10 * megabytes)]
+    with Cluster.start(servers=3) as cluster, cluster.another_gateway("--timeout", "1s") as gateway:
+        post = lambda: gateway.post(path, b"\n".join(lines), headers=numbered(1)).status
+        eventually("there is a lease", lambda: gateway.post(path, b"first").status == 200)
+        with cluster.paused(cluster.replicas(path)[1]):
+            assert [post() for _ in range(4)] == [503] * 4
+        eventually("a retry is acknowledged", lambda: post() == 200)
+        assert [line[-5:] for line in cluster.lines(path) if line != b"first"] == [line[-5:] for line in lines]
+
+
+def test_a_repeat_is_still_one_after_two_of_its_servers_are_forgotten_or_its_chunk_is_trimmed(path):
+    with Operator.of_new_cluster(servers=6) as operator:
+        post = lambda: operator.cluster.gateway.post(path, b"paid", headers=numbered(1))
+        assert post().status == 200
+        operator.destroy(*(holders := operator.holders(path)[:2]))
+        for holder in holders:
+            operator.run("server", "forget", holder, "--yes")
+        (later,) = eventually("it takes appends", lambda: operator.cluster.gateway.post(path, b"later").json.get("offsets"))
+        assert post().getheader("Tallyfs-Repeat") == "true"
+        operator.run("trim", path, "--before", str(later), "--yes")
+        assert post().getheader("Tallyfs-Repeat") == "true"
+        assert operator.cluster.lines(path) == [b"later"]
 
 
 def test_a_crowd_is_told_to_wait_rather_than_given_memory(doomed, path, tmp_path):

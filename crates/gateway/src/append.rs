@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::body::{Body, BodyDataStream, HttpBody};
@@ -13,15 +14,15 @@ use client::{Ack, Appender, Offset};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
-use crate::Shared;
 use crate::batch::{self, Batch};
-use crate::dedup::Label;
+use crate::dedup::{Label, Stored};
 use crate::failure::Failure;
 use crate::quota::Claim;
 use crate::request::{Deadline, Parameters, Target};
 use crate::server::ConnectionPermit;
 use crate::session::{Admitted, Session};
 use crate::shipper;
+use crate::{Config, Shared};
 
 /// How many of a request's records may be without an outcome, and what the client spends on each of those.
 const WINDOW_RECORDS: usize = 16_384;
@@ -73,7 +74,7 @@ pub async fn handle(
     batch.claim.grow(batch.records.len().min(WINDOW_RECORDS) * OUTSTANDING_RECORD_BYTES)?;
     let bucket = shipper::bucket(label.as_ref(), connection.peer);
     let opening = shared.sessions.appender(&session, &path, options.create.unwrap_or(true), bucket);
-    let (appender, lost_through) = deadline.run("asking the coordinators for the file", opening).await?;
+    let (appender, opened) = deadline.run("asking the coordinators for the file", opening).await?;
     let limit = appender.max_record_bytes();
     check_sizes(&batch.records, limit, options.oversized)?;
 
@@ -83,15 +84,34 @@ pub async fn handle(
     let work = tokio::spawn(async move {
         let Batch { records, blank_lines, claim } = batch;
         let numbered = label.filter(|label| label.sequence.is_some());
-        let outcome = numbered
-            .as_ref()
-            .map(|label| shared.dedup.outcome(session.owner, appender.file(), lost_through, label, &records));
-        let (outcome, mut is_repeat) = (outcome.unwrap_or_default(), true);
-        let attempt = || {
-            is_repeat = false;
-            append_all(&appender, records, deadline)
+        let outcome = numbered.as_ref().map(|label| {
+            shared.dedup.outcome(session.owner, opened.file, opened.lost_through, label, &records)
+        });
+        let outcome = outcome.unwrap_or_default();
+        let earlier = runtime::timeout_at(deadline.at, outcome.lock()).await;
+        let mut stored = earlier.map_err(|_| partly_appended(overdue(&appender, deadline)))?;
+        if let Some(first) = &*stored {
+            let checking = first.is_intact(&session.client, &opened);
+            if !deadline.run("asking whether the file still has this batch", checking).await? {
+                tracing::warn!(%path, "the file may have lost a batch that was sent again, so it is appended again");
+                *stored = None;
+            }
+        }
+        let is_repeat = stored.is_some();
+        let Stored { offsets, .. } = match &mut *stored {
+            Some(first) => first,
+            none => {
+                // A retry would store again whatever this attempt left in doubt, so it goes on past its 503 for as long as
+                // a retry would be recognised.
+                let Config { timeout, dedup_max_age, .. } = shared.config;
+                let (deadline, give_up_after) = match numbered {
+                    Some(_) => (Deadline::after(dedup_max_age.max(timeout)), dedup_max_age.max(timeout)),
+                    None => (deadline, timeout),
+                };
+                let offsets = append_all(&appender, records, deadline, give_up_after).await?;
+                none.insert(Stored { offsets, loss_count: opened.loss_count })
+            }
         };
-        let offsets = outcome.get_or_try_init(attempt).await?;
         let oversized = offsets.iter().filter(|offset| offset.is_none()).count() as u64;
         let skipped = Skipped { blank: blank_lines, oversized };
         if let Some(Label { producer, sequence }) = numbered.filter(|_| is_repeat) {
@@ -161,6 +181,7 @@ async fn append_all(
     appender: &Appender,
     records: Vec<Bytes>,
     deadline: Deadline,
+    give_up_after: Duration,
 ) -> Result<Offsets, Failure> {
     let mut offsets = vec![None; records.len()];
     let fitting = records.into_iter().enumerate();
@@ -170,7 +191,7 @@ async fn append_all(
         let may_queue = failure.is_none() && window.len() < WINDOW_RECORDS;
         let next = if may_queue { fitting.next() } else { None };
         let step = if let Some((index, record)) = next {
-            queue(appender, record, deadline).await.map(|ack| window.push_back((index, ack)))
+            queue(appender, record, deadline, give_up_after).await.map(|ack| window.push_back((index, ack)))
         } else if let Some((index, ack)) = window.pop_front() {
             ack.await
                 .map(|offset| offsets[index] = Some(offset))
@@ -183,9 +204,15 @@ async fn append_all(
     failure.map_or(Ok(offsets), |failure| Err(partly_appended(failure)))
 }
 
-async fn queue(appender: &Appender, record: Bytes, deadline: Deadline) -> Result<Ack, Failure> {
+async fn queue(
+    appender: &Appender,
+    record: Bytes,
+    deadline: Deadline,
+    give_up_after: Duration,
+) -> Result<Ack, Failure> {
     if runtime::now() < deadline.at
-        && let Ok(queued) = runtime::timeout_at(deadline.at, appender.append(record)).await
+        && let Ok(queued) =
+            runtime::timeout_at(deadline.at, appender.append_within(record, give_up_after)).await
     {
         return Ok(queued?);
     }

@@ -1,8 +1,9 @@
 //! Recognising a batch that a shipper sends again.
 //!
 //! A repeat is answered with the first attempt's offsets only if that attempt was acknowledged in full, and had the
-//! same records for the same file, and no loss of history can have dropped them since. In every other case it is appended again, as under S9. A producer's numbers
-//! never become a writer's: nothing stops a shipper from reusing them, and readers would drop what it sent (S8).
+//! same records for the same file, and the coordinators know of no loss of them since. In every other case it is
+//! appended again, as under S9. A producer's numbers never
+//! become a writer's: nothing stops a shipper from reusing them, and readers would drop what it sent (S8).
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
@@ -11,12 +12,12 @@ use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue};
 use bytes::Bytes;
-use client::FileId;
+use client::{Client, Error, FileId, Opened};
 use parking_lot::Mutex;
 use protocol::Version;
+use protocol::messages::layout::CheckStored;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
-use tokio::sync::OnceCell;
 
 use crate::Config;
 use crate::append::Offsets;
@@ -47,6 +48,30 @@ impl Label {
     }
 }
 
+/// What is known of a batch. An attempt holds the lock while it is under way, and fills it if it succeeds.
+pub type Outcome = Arc<tokio::sync::Mutex<Option<Stored>>>;
+
+/// A batch that was acknowledged in full.
+pub struct Stored {
+    pub offsets: Offsets,
+    /// The file's [`Opened::loss_count`] from before it was appended.
+    pub loss_count: u32,
+}
+
+impl Stored {
+    /// Asks the coordinators whether the file still has all of the batch.
+    pub async fn is_intact(&self, client: &Client, opened: &Opened) -> Result<bool, Error> {
+        let mut last_in_chunks: Vec<_> = self.offsets.iter().rev().flatten().copied().collect();
+        last_in_chunks.dedup_by_key(|offset| opened.chunk_size.index_of(*offset));
+        for offsets in last_in_chunks.chunks(CheckStored::OFFSETS_MAX).map(Vec::from) {
+            if !client.call(&CheckStored { file: opened.file, loss_count: self.loss_count, offsets }).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
 /// A keyed hash of an owner, a file, a label and the records. Its key is secret, so nobody can craft one batch to pass for another.
 type Digest = [u64; 2];
 
@@ -59,8 +84,7 @@ pub struct DedupCache {
 
 #[derive(Default)]
 struct Memory {
-    /// A cell is filled by the first attempt that succeeds. Others wait while one is under way.
-    batches: FxHashMap<Digest, Arc<OnceCell<Offsets>>>,
+    batches: FxHashMap<Digest, Outcome>,
     by_owner: FxHashMap<Owner, Remembered>,
     bytes: usize,
 }
@@ -103,7 +127,7 @@ impl DedupCache {
         lost_through: Version,
         label: &Label,
         records: &[Bytes],
-    ) -> Arc<OnceCell<Offsets>> {
+    ) -> Outcome {
         let digest =
             self.keys.each_ref().map(|key| key.hash_one((owner, file, lost_through, label, records)));
         let (now, mut memory) = (runtime::now(), self.memory.lock());

@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, header};
 use client::{AppendOptions, Appender, Bucket, Client, Error};
 use parking_lot::Mutex;
 use protocol::messages::namespace::Opened;
-use protocol::{Addr, FilePath, Fingerprint, Token, TokenId, Version};
+use protocol::{Addr, FilePath, Fingerprint, Token, TokenId};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
@@ -122,31 +122,33 @@ impl Sessions {
     }
 
     /// The appender that a shipper's batches for a file go through. It looks the name up every time, so that a request made
-    /// after a rename or removal never reaches the old file. It also gives the file's [`Opened::lost_through`].
+    /// after a rename or removal never reaches the old file. It also gives what that found.
     pub async fn appender(
         &self,
         Session { client, owner, .. }: &Session,
         path: &FilePath,
         create: bool,
         bucket: Bucket,
-    ) -> Result<(Arc<Appender>, Version), Error> {
+    ) -> Result<(Arc<Appender>, Opened), Error> {
         // One that has closed on finding the file removed is of no use now that the file is back.
         let is_open = |appender: &Arc<Appender>| !appender.is_closed();
         let index = bucket.index();
-        let Opened { file, lost_through, .. } = client.open(path.as_str(), create).await?;
-        let kept = self.writers.lock().entry(*owner, file, runtime::now()).appenders[index].clone();
+        let opened = client.open(path.as_str(), create).await?;
+        let kept = self.writers.lock().entry(*owner, opened.file, runtime::now()).appenders[index].clone();
         if let Some(appender) = kept.filter(is_open) {
-            return Ok((appender, lost_through));
+            return Ok((appender, opened));
         }
-        let give_up_after = client.config().timeout;
-        let options = AppendOptions { create, give_up_after, bucket: Some(bucket), ..AppendOptions::default() };
+        let options = AppendOptions { create, bucket: Some(bucket), ..AppendOptions::default() };
         let new = Arc::new(client.appender_with(path.as_str(), options).await?);
         let file = new.file();
+        if file != opened.file {
+            return Err(Error::Unavailable("another file has just taken the name".to_owned()));
+        }
         let mut writers = self.writers.lock();
         let slot = &mut writers.entry(*owner, file, runtime::now()).appenders[index];
         // Another request may have filled the slot meanwhile.
         let appender = slot.take().filter(is_open).unwrap_or(new);
-        Ok((slot.insert(appender).clone(), lost_through))
+        Ok((slot.insert(appender).clone(), opened))
     }
 }
 

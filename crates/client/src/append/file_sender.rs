@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -95,6 +96,7 @@ impl FileSender {
         self: &Arc<Self>,
         appender: &Appender,
         payload: Bytes,
+        give_up_after: Duration,
         ack: AckSender,
     ) -> Result<Sequence, Error> {
         let (checksum, now) = (crc(&payload), runtime::now());
@@ -109,7 +111,7 @@ impl FileSender {
         let lease = state.lease_mut(version);
         lease.expect_records(now);
         let sequence = lease.queue.update(appender.sent_writer, self.client.config(), |entry| {
-            entry.writer.push(payload, checksum, now + appender.give_up_after, ack)
+            entry.writer.push(payload, checksum, now + give_up_after, ack)
         });
         self.send(lease, now);
         Ok(sequence.expect("a writer's entry outlives its appender"))

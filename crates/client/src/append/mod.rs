@@ -57,7 +57,12 @@ pub struct AppendOptions {
 
 impl Default for AppendOptions {
     fn default() -> Self {
-        Self { create: true, give_up_after: Duration::from_secs(60), max_outstanding_bytes: 16 << 20, bucket: None }
+        Self {
+            create: true,
+            give_up_after: Duration::from_secs(60),
+            max_outstanding_bytes: 16 << 20,
+            bucket: None,
+        }
     }
 }
 
@@ -126,13 +131,19 @@ impl Appender {
     /// [`Error::EmptyRecord`] or [`Error::RecordTooLarge`] for a bad length, and the reason for closing once the
     /// appender [is closed](Self::is_closed).
     pub async fn append(&self, data: impl Into<Bytes>) -> Result<Ack, Error> {
+        self.append_within(data, self.give_up_after).await
+    }
+
+    /// Like [`append`](Self::append), with a delivery timeout for this record alone. Outcomes come in order, so the
+    /// appender's later records don't time out before this one has its outcome.
+    pub async fn append_within(&self, data: impl Into<Bytes>, give_up_after: Duration) -> Result<Ack, Error> {
         let data = data.into();
         Error::check_record(data.len(), self.max_record_bytes())?;
         let room = self.room_bytes.min(data.len() + RECORD_OVERHEAD_BYTES) as u32;
         let permit = self.room.acquire_many(room).await.expect("it is never closed");
         let (outcome_sender, outcome) = oneshot::channel();
         let ack = AckSender { outcome: outcome_sender, room };
-        let sequence = self.sender.append(self, data, ack)?;
+        let sequence = self.sender.append(self, data, give_up_after, ack)?;
         permit.forget();
         Ok(Ack { sequence, outcome })
     }

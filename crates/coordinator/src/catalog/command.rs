@@ -130,6 +130,8 @@ pub enum Command {
     },
     /// Remembers that the process at this address has a copy of a disk that another server was running.
     RefuseClone(Addr, Incarnation, DiskId),
+    /// Counts a loss of the file's records, before an operator gives up on one of its frames.
+    NoteLoss(FileId),
 }
 
 impl Command {
@@ -250,6 +252,7 @@ impl Catalog {
             Command::RefuseClone(addr, incarnation, disk) => {
                 self.head.refused_clones.insert(addr, (incarnation, disk));
             }
+            Command::NoteLoss(file) => self.note_loss(file),
             Command::SetWriterKey(key) => _ = self.writer_key.get_or_insert(key),
         }
         Ok(Answer::Done)

@@ -14,6 +14,7 @@ mod grants;
 mod housekeeping;
 mod lease_index;
 mod leases;
+mod losses;
 mod lost_history;
 mod namespace;
 mod page_format;

@@ -72,6 +72,8 @@ pub struct File {
     pub totals: Totals,
     /// A lost history may have used the versions up to this one (S19).
     pub lost_through: Version,
+    /// How often it has lost records in a way that its chunks and leases no longer show.
+    pub loss_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use protocol::messages::housekeeping::{GIVE_UP_WAIT_MAX, GiveUp, UnreadableFrame
 use protocol::{ChunkDigest, Handle, Refusal};
 
 use super::chunkserver_calls;
-use crate::catalog::{Catalog, DiskNumber};
+use crate::catalog::{Catalog, Command, DiskNumber};
 use crate::service::Leader;
 
 const LISTED_MAX: usize = 1000;
@@ -92,6 +92,7 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
         )));
     }
     tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
+    leader.propose(Command::NoteLoss(handle.lease.file)).await?;
     let request = SetAside { log_position, disk, handle, after: found.prefix };
     let reply = chunkserver_calls::call(&leader, &frame.addr, number, &request, GIVE_UP_WAIT_MAX / 2).await;
     reply.map_err(|error| {

@@ -55,6 +55,7 @@ impl CoordinatorService {
         self.route(router, Leader::locate);
         self.route(router, Leader::list_leases);
         self.route(router, Leader::find_resend_horizon);
+        self.route(router, Leader::check_stored);
         self.route(router, Leader::watch);
         self.route_with_principal(router, requests::cannot_reach);
         self.route_with_principal(router, Leader::tail_via_leader);

@@ -129,7 +129,8 @@ proptest! {
         let _ = (bytes.first_chunk().map(Hello::decode), bytes.first_chunk().map(Envelope::decode), Envelope::verify(&bytes));
         for decode in decoders! {
             namespace: Open Stat List ListFiles MakeDirectory Rename Remove;
-            layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease;
+            layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease
+                CheckStored;
             width: GetWidth;
             changes: GetRevision;
             data: Append Read Tail Ping ReportDamage Check;

@@ -15,8 +15,8 @@ use protocol::messages::housekeeping::{
     self, EmptyTrash, GetRetention, ListTrash, PreviewDrop, Retention, TrimTo, Undelete,
 };
 use protocol::messages::layout::{
-    AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, FindResendHorizon, ListLeases, Locate, TailViaLeader,
-    Watch,
+    AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, CheckStored, FindResendHorizon, ListLeases,
+    Locate, TailViaLeader, Watch,
 };
 use protocol::messages::members::{FindLeader, GetMembers};
 use protocol::messages::namespace::{List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
@@ -96,6 +96,9 @@ pub fn all() -> Result<Vec<Flood>> {
             it.call(CannotReach { lease: offer.lease.id }).await
         };
         AwaitBucketLease => it.call(AwaitBucketLease { file: any_file(it), past: Version(0), bucket: client::Bucket::of(b"key") }).await;
+        CheckStored => {
+            it.call(CheckStored { file: data_file(it), loss_count: 0, offsets: vec![Offset(0); CheckStored::OFFSETS_MAX] }).await
+        };
         AwaitFence => it.call(AwaitFence { lease: lease(it).id }).await;
         TailViaLeader => it.call(TailViaLeader { lease: lease(it).id, from: Offset(0), wait: false }).await;
         GetFileToken => it.call(GetFileToken { token: it.attacker.key, file: any_file(it) }).await;

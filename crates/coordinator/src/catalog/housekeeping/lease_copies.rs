@@ -56,7 +56,7 @@ impl Catalog {
         Ok(())
     }
 
-    fn is_destroyed(&self, disk: DiskNumber) -> bool {
+    pub(in crate::catalog) fn is_destroyed(&self, disk: DiskNumber) -> bool {
         self.disk(disk).state == DiskState::Destroyed
     }
 }

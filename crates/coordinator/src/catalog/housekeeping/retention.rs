@@ -3,11 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use protocol::frame::HEADER_BYTES;
 use protocol::messages::chunkserver_control::DiscardMode;
 use protocol::messages::housekeeping::{Keep, Retention, SetRetention};
 use protocol::messages::width::MAX_WIDTH;
-use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, Lease, Offset, Refusal};
+use protocol::{ChunkIndex, FileId, Handle, Lease, Offset, Refusal};
 
 use crate::catalog::{Answer, Catalog, DiskNumber, Grant, ROOT, Row, Stage, Uptime};
 
@@ -141,13 +140,15 @@ impl Catalog {
                 disks.extend(replicas.filter(|disk| !row.holders.contains(*disk)));
                 self.note_gap_before(file, row.index);
                 dropped.replicas.extend(disks.into_iter().map(|disk| (disk, handle, DiscardMode::Delete)));
+                if self.is_lost(file, &row) {
+                    self.note_loss(file);
+                }
                 self.set_row(file, row.index, None);
-                let ChunkDigest { length, padded, .. } = row.digest();
-                let records_bytes = length.saturating_sub(if padded { HEADER_BYTES as u32 } else { 0 });
-                (row.index + 1, self.chunk_size().start_of(row.index) + u64::from(records_bytes))
+                (row.index + 1, self.records_end(&row))
             } else if let Some(grant) = self.droppable_skipped_lease(file, keep, self.uptime()) {
                 let Lease { id, first, limit, .. } = grant.lease;
                 self.note_gap_before(file, first);
+                self.note_loss(file);
                 self.drop_skipped_lease(id);
                 (limit, self.chunk_size().start_of(limit))
             } else {

@@ -43,7 +43,7 @@ fn needs(method: u16) -> Needs {
         303 | 804 | 807 => Needs::Nothing,
         100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
         102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
-        103 | 200 | 206 | 220 | 300 | 770 => Needs::AppendTarget,
+        103 | 200 | 206 | 220 | 221 | 300 | 770 => Needs::AppendTarget,
         104 | 105 | 726 | 727 | 729..=732 | 740 => Needs::AdminTarget,
         700 | 701 | 704 | 720 | 723 | 800 => Needs::Observer,
         706 | 721 | 722 | 724 | 725 | 733 | 750 | 760..=762 | 764 | 780 | 781 | 801 | 802 | 808 => {

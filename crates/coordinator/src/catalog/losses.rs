@@ -1,0 +1,60 @@
+//! Whether records that were acknowledged are still stored, for a writer that would otherwise not send them again.
+
+use protocol::frame::HEADER_BYTES;
+use protocol::messages::layout::CheckStored;
+use protocol::{FileId, Offset, Refusal};
+
+use super::{Catalog, Row, Stage};
+
+impl Catalog {
+    pub fn check_stored(&self, request: &CheckStored) -> Result<bool, Refusal> {
+        let CheckStored { file: id, loss_count, offsets } = request;
+        if offsets.len() > CheckStored::OFFSETS_MAX {
+            return Err(Refusal::Invalid(format!("ask for at most {} offsets", CheckStored::OFFSETS_MAX)));
+        }
+        let file = self.live_file(*id)?;
+        let mut untrimmed = offsets.iter().filter(|offset| **offset >= file.start);
+        untrimmed
+            .try_fold(file.loss_count == *loss_count, |so_far, it| Ok(so_far && self.is_stored(*id, *it)?))
+    }
+
+    /// An offset is enough to name the record, since none that was acknowledged is given out again (W1, S12).
+    fn is_stored(&self, file: FileId, offset: Offset) -> Result<bool, Refusal> {
+        let index = self.chunk_size().index_of(offset);
+        if let Some(row) = self.table.row(file, index) {
+            return Ok(offset < self.records_end(row) && !self.is_lost(file, row));
+        }
+        let mut leases = self.leases_of(file);
+        match leases.find(|grant| (grant.lease.unrecorded..grant.lease.limit).contains(&index)) {
+            None => Ok(false),
+            Some(grant) if self.seal_disks(grant).iter().all(|disk| self.is_destroyed(*disk)) => Ok(false),
+            Some(grant) if grant.stage == Stage::Skipped => Err(Refusal::Unavailable(format!(
+                "lease {} has yet to be sealed, so nobody knows what is left of it; see `tallyfs status`",
+                grant.lease.id
+            ))),
+            Some(_) => Ok(true),
+        }
+    }
+
+    /// Where a chunk's last record ends.
+    pub(super) fn records_end(&self, row: &Row) -> Offset {
+        let digest = row.digest();
+        let bytes = digest.length.saturating_sub(if digest.padded { HEADER_BYTES as u32 } else { 0 });
+        self.chunk_size().start_of(row.index) + u64::from(bytes)
+    }
+
+    /// Whether every disk that had a chunk's acknowledged records is destroyed.
+    pub(super) fn is_lost(&self, file: FileId, row: &Row) -> bool {
+        let seal = self.provisional(row.handle(file).lease).filter(|seal| row.index >= seal.first);
+        let mut disks = row.holders.iter().chain(seal.into_iter().flat_map(|seal| seal.disks));
+        disks.all(|disk| self.is_destroyed(disk))
+    }
+
+    /// Counts a loss that [`Self::is_stored`] can't see.
+    pub(super) fn note_loss(&mut self, file: FileId) {
+        if self.file(file).is_some() {
+            let file = self.file_mut(file);
+            file.loss_count = file.loss_count.wrapping_add(1);
+        }
+    }
+}
