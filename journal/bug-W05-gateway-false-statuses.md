@@ -25,10 +25,6 @@ python -m pytest testing/interop -k 'restore_dropped or says_200_only or gets_40
 
 The reply to `Open` has one more field, in wire version 5. `curl -X POST` with no body now needs `-d ''`. A batch that survived a restore, and is sent again after it, is stored twice.
 
-## What is left
-
-A batch whose every replica is lost, and which an operator then gives up, is still remembered as stored for the rest of its ten minutes. That is [W18](bug-W18-a-repeat-of-a-lost-batch.md).
-
 ## Review
 
 An independent review ran the tests above, and showed W18 with real processes.

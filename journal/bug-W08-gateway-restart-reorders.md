@@ -10,6 +10,8 @@ Only one writer's records are in order on a wide file. A restarted gateway has n
 
 ## Fix
 
+The buckets of [W17](bug-W17-two-gateways.md) now keep this order, and the barrier is gone. The rest of this file describes the first fix, as it was at c36d60f.
+
 Before a gateway's first writer for a token and a file appends, it asks for a barrier. The coordinator hands over, as one group, every concurrent lease that exists or that overlaps one that did. Any lease that is open after that is preceded by
 all the earlier ones, so both offset order (W2) and followers (W3) put the new batches after the old. A file with an exclusive lease, or with none, needs no hand-over.
 
@@ -31,10 +33,6 @@ The moves count against the token's limit, of which barriers may use 50 at once 
 In one run of a debug build on a busy machine, a gateway was restarted 20 times in quick succession, on a file of 8 leases with 16 other writers, and a chunkserver was killed along the way.
 The first seven batches took under 0.1 s each, and the rest 3 to 4 s, which is the limit on moves. A follower and a later read both gave all 20 in order.
 
-## What is left
-
-Batches that go through two gateways that are both appending to a wide file are still not ordered, which is [W17](bug-W17-two-gateways.md).
-
 ## Review
 
 An independent review restarted eight gateways together on a file of 16 leases, and one gateway on 16 files of 8 leases, with other writers running. Every file kept its order, and no lease was failed over. It did not run a file of over 16 leases.
@@ -42,10 +40,6 @@ An independent review restarted eight gateways together on a file of 16 leases, 
 It found that the wait had no bound. The 16 files took 35 s and then 55 s, at 4 s a file, and each request that timed out began its barrier afresh, so a token with hundreds of wide files would have had 503s for many minutes.
 A gateway now keeps a file's barrier from one request to the next. The file's ordinary rotations then pass it, whatever is left of the token's limit on moves. By the defaults that takes at most about two and a half minutes, or ten times that for a file that fills no chunk.
 In the simulator, with rotations every 10 s, 40 files took under 35 s, and 116 s when each attempt began afresh. The gateway itself was not timed again.
-
-```sh
-cargo test --workspace --test failover_limits barriers_on_many
-```
 
 Gateways that ask at the same moment are each charged for the one hand-over that is made, which delayed the next restart's first batches by 7 s.
 

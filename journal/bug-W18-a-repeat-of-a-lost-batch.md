@@ -1,4 +1,4 @@
-# W18: A gateway takes a batch for a repeat after its three replicas are lost (open)
+# W18: A gateway took a batch for a repeat after its three replicas were lost
 
 ## How it showed
 
@@ -6,21 +6,29 @@ A numbered batch got 200. Its three servers were destroyed and forgotten, and th
 
 ## Cause
 
-The gateway remembers the first answer. The only loss that it hears of is a loss of the coordinators' history, through the file's `lost_through`.
+The gateway remembers the first answer. The only loss that it heard of was a loss of the coordinators' history, through the file's `lost_through`.
 
 ## Fix
 
-There is none yet, and none was built. Reading the batch back would not do, since a shipper's token usually may not read. Forgetting every batch whenever any disk is forgotten would store retries twice where nothing was lost.
-The coordinators would have to record each file's losses, including the frames that an operator gives up, which are not in their log, or answer a new request about a range of offsets.
+Before it answers a repeat, the gateway sends `CheckStored` with the batch's last offset in each chunk. That needs only the right to append. The batch is appended again if a chunk or its lease has no disk that isn't destroyed, or if it was sealed short of the offset.
+While the lease is skipped and some disk may yet return, the retry gets 503.
+
+Two losses leave no trace in the chunk table: a frame that an operator gives up on, and a lost chunk or lease that is then trimmed away. Each raises the file's `loss_count`, which `Open` gives and `CheckStored` compares. The leader commits that before it lets a disk give up on a frame.
 
 ## Test
 
 ```sh
-python -m pytest testing/interop -k all_forgotten
+python -m pytest testing/interop -k 'all_forgotten or still_one_after'
 ```
 
-It is marked as expected to fail.
+The first loses an open chunk or a finished one, with and without a trim afterwards, and all four cases failed before the fix. The second shows that the loss of two replicas, or an ordinary trim, has nothing stored twice.
 
 ## Cost
 
-After giving up data, an operator has to restart the gateways before shippers send their batches again.
+A repeat costs one call to the leader. There is a new request, a new log entry, and a counter for each file. A batch that is sent again after a loss is stored whole, so any of its records that survived are there twice.
+The counter is for the whole file, so a retry that spans a `repair give-up` is stored twice even if the frame was another batch's.
+
+## What is left
+
+The answer is what the coordinators know. Until three dead servers' lease is skipped, or a finished chunk's disks are forgotten, a repeat gets 200, which is as true as the first answer was.
+If all three disks lose the end of an open chunk, which is sealed short and then trimmed away within the ten minutes, the repeat gets 200 as well.

@@ -928,3 +928,8 @@ An independent review read both changes, without running them, and found `flood`
 
 `read_from_disks` listed a void as a record that nobody had sent, so any random run that ended with one failed ([W25](bug-W25-a-record-at-a-given-up-offset.md)). It now leaves voids out, and fails unless an operator gave up on the frame at that very offset.
 `saved_on_three::at_the_end` is unchanged, so a void in place of an acknowledged record still fails. The test that ran seed 5005300 is replaced by the story `the_checkers_do_not_take_a_void_for_a_record`.
+
+## The test of barriers
+
+`barriers_on_many_wide_files_wait_for_no_more_than_two_rotations` checked that new writers followed the old ones' records after a barrier, and that the barrier's wait was bounded. [Buckets](bug-W17-two-gateways.md) have replaced barriers, and have no such wait.
+`sim/tests/buckets.rs` checks the same order for new writers and for old ones, by offset and for a follower, and under failovers too. The test of a gateway's restarts on real processes is unchanged.
