@@ -1,4 +1,4 @@
-# H8: One bad sector that held no data blocked a file (partly open)
+# H8: One bad sector that held no data blocked a file
 
 ## How it showed
 
@@ -13,20 +13,21 @@ A start took any unreadable beginning of a block, anywhere past the last group, 
 A group that was written whole leaves something both where its table begins and where the copy ends. A start now suspects a hidden group only if neither place reads as zeros.
 The simulator's operator gives up only on a replica that was counted as lost, and one bad sector in a table or past the last group counts as no loss.
 
+Linux fails a whole block of 4,096 bytes at a time, and a short group used to fit in one. Every group is now at least two blocks long, so one unreadable block can't hide both of its tables.
+
 ## Test
 
     cargo test --workspace --test known_faults a_bad_sector
-    cargo test --workspace --test store a_bad_sector_anywhere
+    cargo test --workspace --test store -- a_bad_sector_anywhere a_bad_sector_of_a_whole_block
 
 ## Cost
 
-There is none beyond that of [L2](bug-L02-rot-in-the-last-group.md).
+There is none beyond that of [L2](bug-L02-rot-in-the-last-group.md) and [L26](bug-L26-zeros-in-the-last-group.md), whose parity is the second block.
 
 ## What is left
 
-Linux fails a whole block of 4,096 bytes at a time. If that block is the very one after the last group, it could hold a whole short group, and nothing on the disk can show that it doesn't. The seal then still waits for an operator, if no replica of the lease is live.
-Making every group at least two blocks long would close this, and double the shortest write. `a_bad_sector_of_a_whole_block…` shows it, and is expected to fail.
+If both of the two blocks after the last group are unreadable, they could hold a whole group that was acknowledged, and nothing can show that they don't. Silence isn't loss, so the seal waits for them (S10).
 
 ## Review
 
-An independent review read the fix, and ran its tests in the store. It found nothing new, and did not try to fix what is left.
+An independent review read the first fix, and ran its tests in the store. It found nothing new.

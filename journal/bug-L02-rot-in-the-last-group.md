@@ -38,8 +38,7 @@ Short groups write zeros ahead of themselves in every segment, and not only in n
 
 ## What is left
 
-A sector of the last group that turns wholly to zeros, between a crash and the next start, leaves exactly the bytes that a torn write would. No format with one write for each group can tell them apart. The same goes for a
-segment that is cut short. That group's frames are then kept in quarantine, with no alarm. This is [L26](bug-L26-zeros-in-the-last-group.md).
+A sector of the last group that turns wholly to zeros leaves exactly the bytes that a torn write would. That was [L26](bug-L26-zeros-in-the-last-group.md), and parity now rebuilds the sector.
 
 ## Review
 

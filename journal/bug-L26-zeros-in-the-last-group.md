@@ -1,4 +1,4 @@
-# L26: A sector of the log's last group that turns to zeros loses that group in silence (open)
+# L26: A sector of the log's last group that turns to zeros lost that group in silence
 
 ## How it showed
 
@@ -8,17 +8,35 @@ One flipped bit is enough if it is the only bit that is set in its sector's part
 
 ## Cause
 
-Those are exactly the bytes that a power cut leaves if it comes during the group's write. This is what is left of [L2](bug-L02-rot-in-the-last-group.md).
+Those are exactly the bytes that a power cut leaves if it comes during the group's write. This was what was left of [L2](bug-L02-rot-in-the-last-group.md).
 
 ## Fix
 
-There is none yet. With one write for each group no start can tell the two histories apart, but that doesn't rule out every fix. Two are left to try:
+No start can tell the two histories apart, so it no longer has to. Each group has 4,096 bytes of [parity](../docs/reference/chunk-format.md#the-log) after its frames, in the same write. If a group looks torn, a start tries each place within
+its first bad frame as the beginning of the damage, and takes the one after which every frame verifies. It writes those blocks back, and reads the segment again. Keeping a frame that was never confirmed is always safe, so this is right in both histories,
+and neither needs an operator. If the write fails, the replicas wait for the segment as they do for a bad sector, and each new reading tries it again.
 
-- A second durable write before each acknowledgement would tell them apart, and would double an append's syncs.
-- A replica could remember that it cut a torn group, and a seal could wait for an operator if that replica is the only one left. A real torn write together with two lost disks would then need an operator.
+The parity is a whole block because most drives lose 4,096 bytes at a time, and because groups of two blocks also close [H8](bug-H08-bad-sector-with-no-data.md). It leaves the tables out. A writer can shape the parity of its own record, and so could
+have made a table with the segment's salt out of one that covered them.
+
+We rejected three other fixes, without building them:
+
+- A second durable write before each acknowledgement doubles an append's syncs, and only turns the loss into an alarm. It too is defeated if that write and the group both turn to zeros.
+- A mark that is written once the log is idle does nothing for a power cut under load, when an acknowledged group is always the last.
+- A seal that waits whenever its only replica has cut a torn group would need an operator after an ordinary power cut and two lost disks.
 
 ## Test
 
-    cargo test --workspace --test store turns_to_zeros
+    cargo test --workspace --test store parity::
+    cargo test --workspace --test rotten_logs turns_to_zeros
 
-It is expected to fail.
+## Cost
+
+The disk format changes. Each group is exactly 4,096 bytes longer, with no further sync. So a lone append of 1 KiB writes 8 KiB to the log and not 4, and a group of 256 KiB grows by 1.6%. The zeros that short groups write ahead grow with them.
+The drain copies no parity. Each appended byte is XORed once on each disk, at CPUCOST.
+
+## What is left
+
+Zeros in two places of the last group that are more than 4,096 bytes apart, or zeros in one and rot in another, still pass for a torn write, and the frames go to quarantine. So does a segment that is cut short within its last frames.
+A disk that has lost all of its last write holds exactly what it held a moment before, whatever the format, so this is the limit on old images in promise 1. It counts as one loss.
+`tallyfs inspect` writes nothing, so it shows frames that wait to be rebuilt as missing.

@@ -16,7 +16,7 @@ use runtime::disk::{self, Entry, File, Mode};
 use crate::disk::{Disk, State, remove_leftover};
 use crate::identity::Identity;
 use crate::layout::{CHUNKS, IDENTITY, INCOMING, LOCK, LOG, QUARANTINE, RESERVE, ReplicaName, SegmentId};
-use crate::log::Recovered;
+use crate::log::{Patch, Recovered};
 use crate::state::{Damage, Log, Replicas, Segment, Stage};
 use crate::{Config, OpenError, log, quarantine, upkeep};
 
@@ -39,6 +39,7 @@ pub struct Contents {
     damaged_indexes: Vec<PathBuf>,
     /// The ends of segments that were taken for torn writes, each with where it begins.
     torn: Vec<(SegmentId, usize, Vec<u8>)>,
+    patches: Vec<(SegmentId, Vec<Patch>)>,
     /// The older of two files for one chunk, which a crash can leave.
     superseded: Vec<ReplicaName>,
 }
@@ -71,8 +72,8 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     sync_partial_files(dir).await.map_err(failed)?;
 
     let space = disk::space(dir).await.map_err(failed)?;
-    let Contents { replicas, mut log, has_rot, leftovers, damaged_indexes, torn, superseded } =
-        read_contents(dir).await.map_err(failed)?;
+    let Contents { replicas, mut log, has_rot, leftovers, damaged_indexes, torn, superseded, .. } =
+        read_patched_contents(dir).await.map_err(failed)?;
     // An index lacks the appends that were never confirmed. Now that they may be sealed, it must never read again.
     for path in damaged_indexes {
         disk::remove(&path).await.map_err(failed)?;
@@ -131,6 +132,14 @@ async fn sync_partial_files(dir: &Path) -> io::Result<()> {
     stream::iter(paths).map(sync).buffer_unordered(CONCURRENT_CALLS).try_collect().await
 }
 
+async fn read_patched_contents(dir: &Path) -> io::Result<Contents> {
+    let (mut contents, mut has_changed) = (read_contents(dir).await?, false);
+    for (segment, patches) in contents.patches.drain(..) {
+        has_changed |= log::write_patches(dir, segment, patches).await;
+    }
+    if has_changed { read_contents(dir).await } else { Ok(contents) }
+}
+
 /// Lists the replicas' files, and lays the log's extents over them. It changes nothing.
 pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
     let log = Log::new(runtime::now());
@@ -141,6 +150,7 @@ pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
         leftovers: Vec::new(),
         damaged_indexes: Vec::new(),
         torn: Vec::new(),
+        patches: Vec::new(),
         superseded: Vec::new(),
     };
     let file_lengths = contents.find_files(dir).await?;
@@ -225,6 +235,7 @@ impl Contents {
             last_lacking_table = recovered.lacks_table.then_some(id.number).or(last_lacking_table);
             self.log.insert(Segment::new(dir, id, stage, bytes, runtime::now()));
             self.torn.extend(recovered.torn.map(|(offset, bytes)| (id, offset, bytes)));
+            self.patches.push((id, recovered.patches));
             for (handle, extent) in recovered.extents {
                 if let Some(replica) = self.replicas.get_mut(handle) {
                     replica.recover(extent, &mut self.log);

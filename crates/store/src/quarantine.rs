@@ -91,8 +91,8 @@ pub async fn keep_tail(disk: &Arc<Disk>, guard: &ReplicaGuard<'_>, position: u32
     }
 }
 
-/// Keeps the end of a segment that a start has taken for a torn write, since a confirmed sector that has turned to zeros looks
-/// the same. A disk that has no room for it must still open.
+/// Keeps the end of a segment that a start has taken for a torn write, since several confirmed blocks that have turned to zeros
+/// look the same. A disk that has no room for it must still open.
 pub async fn keep_torn_groups(disk: &Disk, segment: SegmentId, offset: usize, bytes: Vec<u8>) {
     let (path, length) = (expiring_path(disk, format!("{segment}.from{offset}")), bytes.len());
     let keeping = async {

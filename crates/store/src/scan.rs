@@ -10,6 +10,7 @@ use protocol::{ChunkDigest, Handle};
 use tokio::sync::oneshot;
 
 use crate::disk::{Disk, ReplicaGuard, State, run_to_completion};
+use crate::log::Recovered;
 use crate::read::{Source, read, read_shares};
 use crate::state::{Access, Class, Damage, Replica, Stage, VERIFIED_LIFETIME, Verified};
 use crate::verifier::Verifier;
@@ -238,7 +239,15 @@ async fn reread_incomplete_segments(disk: Arc<Disk>) -> Result<(), StoreError> {
         log.all().filter(|it| it.stage == Stage::Incomplete).map(|it| (it.id, it.path.clone())).collect()
     };
     for (id, _pinned) in incomplete {
-        if let Ok(recovered) = disk.watch(Access::Read, log::read_segment(&disk.dir, id)).await {
+        let read = || disk.watch(Access::Read, log::read_segment(&disk.dir, id));
+        let mut recovered = read().await;
+        if let Ok(Recovered { patches, .. }) = &mut recovered
+            && !patches.is_empty()
+            && disk.watch(Access::Write, log::write_patches(&disk.dir, id, mem::take(patches))).await
+        {
+            recovered = read().await;
+        }
+        if let Ok(recovered) = recovered {
             disk.change(|state| state.handle_reread(id.number, &recovered));
         }
     }

@@ -80,7 +80,9 @@ fn make_tables_unreadable(server: &Node, lease: &Lease, first_frame: usize) {
         assert!(store::SegmentId::at(&segment).is_some());
         let group = offset / BLOCK_BYTES * BLOCK_BYTES;
         assert!(
-            [0, BLOCK_BYTES - 1].iter().all(|table| disk(server).make_bad_sector(&segment, group + table))
+            [0, 2 * BLOCK_BYTES - 1]
+                .iter()
+                .all(|table| disk(server).make_bad_sector(&segment, group + table))
         );
     }
 }
@@ -164,11 +166,13 @@ fn replicas_that_lack_only_their_last_frame_keep_the_others() {
     };
     tell_on(settings, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
-        // In the log's last group, a sector of zeros is a torn write.
+        // In the log's last group, zeros in a sector and in its parity are a torn write.
         while_down(&servers, || {
             for server in &servers[1..] {
                 let (segment, offset) = replica(server, &lease).places(5 * FRAME_BYTES + 600).remove(0);
-                assert!(disk(server).zero_sector(segment, offset));
+                assert!(
+                    [offset, offset + BLOCK_BYTES].iter().all(|at| disk(server).zero_sector(&segment, *at))
+                );
             }
         });
         assert!(is_sealed_within(&client, 10 * SECOND).await);

@@ -7,6 +7,7 @@ use protocol::frame::crc;
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
 use runtime::disk::BLOCK_BYTES;
 
+use super::parity::{PARITY_BYTES, parity_of};
 use crate::layout::SegmentId;
 
 /// Every drive writes at least this much all or not at all.
@@ -66,9 +67,10 @@ impl Table {
         HEADER_BYTES + extent_count * EXTENT_BYTES
     }
 
-    /// How long a commit group is. The copy of its table has the last sectors to itself.
+    /// How long a commit group is. The copy of its table has the last sectors to itself, and shares no block with the table.
     pub fn group_bytes(table_bytes: usize, frame_bytes: usize) -> usize {
-        (table_bytes + frame_bytes + table_bytes.next_multiple_of(SECTOR_BYTES)).next_multiple_of(BLOCK_BYTES)
+        let copy_bytes = table_bytes.next_multiple_of(SECTOR_BYTES);
+        (table_bytes + frame_bytes + PARITY_BYTES + copy_bytes).next_multiple_of(BLOCK_BYTES)
     }
 
     fn bytes(&self) -> usize {
@@ -93,8 +95,13 @@ impl Table {
         self.zero_sectors = count_zero_sectors(frame_offsets.start, frames.iter().map(|it| &it[..]));
         let table = Bytes::from(self.encode(segment));
         let padding = |offsets: Range<usize>| Bytes::from_static(&PADDING[..offsets.len()]);
-        let end =
-            [padding(frame_offsets.end..copy.start), table.clone(), padding(copy.end..self.end as usize)];
+        let parity = parity_of(frames.iter().map(|it| &it[..])).into();
+        let end = [
+            parity,
+            padding(frame_offsets.end + PARITY_BYTES..copy.start),
+            table.clone(),
+            padding(copy.end..self.end as usize),
+        ];
         [table].into_iter().chain(frames).chain(end).filter(|piece| !piece.is_empty()).collect()
     }
 

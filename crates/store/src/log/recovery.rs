@@ -1,7 +1,8 @@
 //! Finding a segment's extents: from its index, or else from its commit groups.
 //!
 //! A segment is zeros until it is written, and no sector of it is given data twice. So a sector that a torn write missed
-//! reads as zeros, and whatever else is wrong with a group is rot.
+//! reads as zeros, and whatever else is wrong with a group is rot. A confirmed sector may turn to zeros too, so a group counts
+//! as torn only if it lacks more than its parity can rebuild.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -13,6 +14,7 @@ use protocol::{Handle, LeaseId};
 use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 
 use super::format::{Extent, SECTOR_BYTES, Table, count_zero_sectors};
+use super::parity::{self, Patch};
 use crate::error::is_resource_exhaustion;
 use crate::identity::Identity;
 use crate::layout::SegmentId;
@@ -31,8 +33,11 @@ pub struct Recovered {
     pub extents: Vec<(Handle, Extent)>,
     /// A table couldn't be read and no other repeats it, so any replica may have more extents (S10).
     pub lacks_table: bool,
-    /// Extents that a bad sector keeps from being known as torn or as whole. Only their verified frames are among `extents`.
+    /// Extents that a bad sector keeps from being known as torn or as whole, or that wait for `patches`. Only their verified
+    /// frames are among `extents`.
     pub unverifiable: Vec<(Handle, Extent)>,
+    /// Frames that have been rebuilt from parity. They count once they have been written, and the segment read again.
+    pub patches: Vec<Patch>,
     /// A table or a frame is rotten or unreadable, and not torn.
     pub has_rot: bool,
     /// Where the first group begins that was taken for torn, and all that was written from there on.
@@ -87,6 +92,27 @@ pub async fn read_segment(dir: &Path, segment: SegmentId) -> io::Result<Recovere
     Ok(recover(segment, &bytes, &bad_sectors))
 }
 
+/// Returns whether the segment is worth reading again. If a write fails, the next reading gives its patch again.
+pub async fn write_patches(dir: &Path, segment: SegmentId, patches: Vec<Patch>) -> bool {
+    let mut has_written = false;
+    for Patch { offset, blocks } in patches {
+        runtime::cover("frames of the log are rebuilt from parity");
+        let writing = async {
+            let file = disk::open(&segment.path(dir), Mode::WriteDirect).await?;
+            file.write_at(offset as u64, vec![blocks.into()]).await
+        };
+        match writing.await.inspect(|()| has_written = true) {
+            Ok(()) => {
+                tracing::info!(dir = %dir.display(), %segment, offset, "rebuilt a part of the log from parity")
+            }
+            Err(error) => {
+                tracing::warn!(dir = %dir.display(), %segment, offset, %error, "can't write a rebuilt part of the log")
+            }
+        }
+    }
+    has_written
+}
+
 /// Follows a segment's tables for as long as they are sound, and returns the segment up to the groups that may be torn.
 /// It may have zeros in place of their frames, which a start has no need of.
 async fn read_tables(file: &dyn File, segment: SegmentId, length: usize) -> Vec<u8> {
@@ -129,7 +155,7 @@ enum Written {
     Whole,
     /// So it was never confirmed.
     Torn,
-    /// What would tell can't be read.
+    /// What would tell can't be read, or what is missing has been rebuilt and has yet to be written.
     Unknown,
 }
 
@@ -165,11 +191,12 @@ impl Image<'_> {
     }
 
     /// Whether `offsets` could begin with a group that was written whole, though no sound table says so. It would have left
-    /// something in every sector of its table, and in the last sector of a block, where the copy ends.
+    /// something in every sector of its table, and in the last sector of a later block, where the copy ends.
     fn may_hide_a_group(&self, offsets: Range<usize>) -> bool {
         let offset = offsets.start;
         let table_bytes = Table::claimed_bytes(self.within(offset..usize::MAX), self.segment).unwrap_or(0);
-        let mut block_ends = (offset + BLOCK_BYTES..=offsets.end.min(self.bytes.len())).step_by(BLOCK_BYTES);
+        let first_end = offset + Table::group_bytes(Table::encoded_bytes(1), 1);
+        let mut block_ends = (first_end..=offsets.end.min(self.bytes.len())).step_by(BLOCK_BYTES);
         !self.is_table_torn(offset..offset + table_bytes)
             && block_ends.any(|end| !self.is_blank(end - SECTOR_BYTES, 0))
     }
@@ -252,7 +279,14 @@ fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[Range<usize>]) -> Re
     let (groups, mut accounted_bytes) = image.find_groups(&mut recovered);
     let mut torn_leases = BTreeSet::<LeaseId>::new();
     for group in &groups {
-        let written = image.judge(group);
+        let mut written = image.judge(group);
+        if !group.is_confirmed
+            && let Some(patch) = group.table.as_ref().and_then(|table| parity::rebuild(table, bytes))
+            && (written == Written::Torn || written == Written::Whole && patch.is_half_written(bytes))
+        {
+            recovered.patches.push(patch);
+            written = Written::Unknown;
+        }
         for &(handle, extent) in &group.extents {
             if group.is_confirmed {
                 recovered.extents.push((handle, extent));
@@ -292,7 +326,8 @@ fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[Range<usize>]) -> Re
 fn table_at(segment: SegmentId, bytes: &[u8], offset: usize) -> Option<Table> {
     let table = Table::decode(&bytes[offset..], segment)?;
     let is_in_place = table.places().iter().any(|place| place.start == offset);
-    (is_in_place && table.end as usize > offset).then_some(table)
+    let is_aligned = (table.offset as usize).is_multiple_of(BLOCK_BYTES);
+    (is_in_place && is_aligned && table.end as usize > offset).then_some(table)
 }
 
 /// The parts of an extent that are whole frames.

@@ -14,11 +14,11 @@ use super::Backoff;
 use super::appends::Run;
 use crate::Config;
 use crate::layout::SegmentId;
-use crate::log::{Extent, Table};
+use crate::log::{Extent, PARITY_BYTES, Table};
 use crate::span::PinnedSegment;
 
 /// A commit group this short shows that the disk has time to spare.
-const SHORT_GROUP_BYTES: usize = 16 << 10;
+const SHORT_GROUP_BYTES: usize = (16 << 10) + PARITY_BYTES;
 /// A full disk waits this long before it spends its reserve on freeing padding. Whatever filled it may still be writing.
 const PADDING_DRAIN_DELAY: Duration = Duration::from_secs(30);
 static ZEROS: [u8; 256 << 10] = [0; 256 << 10];

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::messages::chunkserver_control::LostFrame;
+use runtime::disk::BLOCK_BYTES;
 use sim_runtime::{Machine, Volume};
 use tallyfs_store::{CHUNKS, Config, QUARANTINE, SegmentId, Store, StoreError};
 
@@ -14,7 +15,6 @@ use crate::sample::{LEASED, SEALED, Sample, until};
 use crate::simulated::*;
 
 const SECTOR_BYTES: usize = 512;
-const GROUP_BYTES: usize = 4096;
 /// The replicas that have a frame in each commit group.
 const GROUPS: [&[usize]; 9] = [&[0], &[1], &[2], &[3], &[0, 1], &[1, 2], &[0, 2], &[0, 1], &[1, 2]];
 const LAST_GROUP: usize = (GROUPS.len() - 1) * GROUP_BYTES;
@@ -352,7 +352,7 @@ fn a_torn_frame_with_a_bad_sector_in_it_is_silence_only_while_that_hides_the_tea
             machine.cut_power();
             on(&machine, async move |disk| {
                 let path = segments(&disk)[0].path(Path::new(DIR));
-                overwrite(&path, GROUP_BYTES + MISSED_SECTOR * SECTOR_BYTES, vec![0; SECTOR_BYTES]).await;
+                tear(&disk, &path, GROUP_BYTES + MISSED_SECTOR * SECTOR_BYTES);
                 assert!(disk.make_bad_sector(&path, GROUP_BYTES + bad_sector * SECTOR_BYTES));
             })
             .await;
@@ -378,8 +378,11 @@ fn a_bad_block_is_passed_over_whole_by_a_start_and_by_a_copy() {
         async |_| Sample::new(0, [20_000; 5]).append_each(&open().await).await,
         async |disk| {
             let (sample, segment) = (Sample::new(0, [20_000; 5]), segments(&disk)[0].path(Path::new(DIR)));
-            disk.set_sector_bytes(GROUP_BYTES);
-            assert!(disk.make_bad_sector(&segment, GROUP_BYTES) && disk.make_bad_sector(&segment, 90_000));
+            disk.set_sector_bytes(BLOCK_BYTES);
+            assert!(
+                disk.make_bad_sector(&segment, BLOCK_BYTES)
+                    && disk.make_bad_sector(&segment, 90_000 + 4 * BLOCK_BYTES)
+            );
             let store = open().await;
             store.quarantine(sample.handle).await.unwrap();
             // Going through even one of them by sectors of 512 bytes would fail two reads for each.

@@ -44,7 +44,7 @@ fn samples() -> [Sample; 2] {
 }
 
 fn config() -> Config {
-    Config { segment_bytes: 8192, transfer_bytes: 2048, ..never_draining() }
+    Config { segment_bytes: 2 * GROUP_BYTES as u64, transfer_bytes: 2048, ..never_draining() }
 }
 
 impl Change {

@@ -40,18 +40,22 @@ fn a_segment_and_its_index_are_as_documented() {
         on(&machine, async |disk| {
             let (id, [a, b]) = (segments(&disk)[0], [0, 1].map(Sample::small));
             let first = [(a.handle, [0, 1048, 68])];
-            let second = [(b.handle, [0, 1048, 4096 + 96])];
-            let third = [(a.handle, [1048, 3144, 8192 + 124]), (b.handle, [1048, 1048, 8192 + 124 + 3144])];
+            let second = [(b.handle, [0, 1048, 8192 + 96])];
+            let third =
+                [(a.handle, [1048, 3144, 16_384 + 124]), (b.handle, [1048, 1048, 16_384 + 124 + 3144])];
             let mut expected = Vec::new();
             for (table, frames) in [
-                (table(id.salt, [0, 4096, 0], &first, &[]), a.bytes(1)),
-                (table(id.salt, [4096, 8192, 0], &second, &first), b.bytes(1)),
+                (table(id.salt, [0, 8192, 0], &first, &[]), a.bytes(1)),
+                (table(id.salt, [8192, 16_384, 0], &second, &first), b.bytes(1)),
                 (
-                    table(id.salt, [8192, 16_384, 4096], &third, &second),
+                    table(id.salt, [16_384, 28_672, 8192], &third, &second),
                     [&a.frames[1..4], &b.frames[1..2]].concat().concat(),
                 ),
             ] {
                 expected.extend([&table[..], &frames].concat());
+                for at in frames.len()..frames.len() + 4096 {
+                    expected.push(frames.iter().skip(at % 4096).step_by(4096).fold(0xff, |sum, it| sum ^ it));
+                }
                 expected.resize((expected.len() + 512).next_multiple_of(4096) - 512, 0);
                 expected.extend(table);
                 expected.resize(expected.len().next_multiple_of(4096), 0);

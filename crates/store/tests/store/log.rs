@@ -346,7 +346,10 @@ fn nothing_from_a_segments_earlier_use_counts_or_can_be_read_wherever_a_write_is
                 let_upkeep_finish().await;
                 victim().append(&store, 0).await.unwrap();
                 let head = disk.read(segments(&disk).last().unwrap().path(Path::new(DIR))).unwrap();
-                assert!(head[4096..].iter().all(|byte| *byte == 0), "it holds bytes of an earlier use");
+                assert!(
+                    head[GROUP_BYTES..].iter().all(|byte| *byte == 0),
+                    "it holds bytes of an earlier use"
+                );
                 store
             })
             .await;

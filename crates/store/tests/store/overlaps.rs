@@ -13,8 +13,8 @@ use tallyfs_store::{CHUNKS, Config};
 
 use crate::sample::{LEASED, SEALED, Sample, until};
 use crate::simulated::{
-    DIR, across_a_power_cut, files_in, hide_tables, in_a_process, never_draining, on, open, open_with,
-    segments, until_health_is, whole_path, with_a_machine,
+    DIR, GROUP_BYTES, across_a_power_cut, files_in, hide_tables, in_a_process, never_draining, on, open,
+    open_with, segments, until_health_is, whole_path, with_a_machine,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -48,8 +48,8 @@ fn an_unreadable_table_is_silence_though_the_one_before_it_is_rotten() {
         async |_| Sample::small(0).append_each(&open().await).await,
         async |disk| {
             let (sample, segment) = (Sample::small(0), segments(&disk)[0].path(Path::new(DIR)));
-            assert!(disk.rot(&segment, 3 * BLOCK_BYTES) && disk.rot(&segment, 4 * BLOCK_BYTES - 512));
-            hide_tables(&disk, &segment, 4 * BLOCK_BYTES);
+            assert!(disk.rot(&segment, 3 * GROUP_BYTES) && disk.rot(&segment, 4 * GROUP_BYTES - 512));
+            hide_tables(&disk, &segment, 4 * GROUP_BYTES);
             let store = open().await;
             store.examine_rest(sample.handle, sample.prefixes[3], u32::MAX).await.unwrap_err();
 
@@ -71,7 +71,7 @@ fn a_read_of_a_frame_whose_table_is_unreadable_fails_until_the_table_reads_again
             async move |disk| {
                 let (sample, segment) = (Sample::small(0), segments(&disk)[0].path(Path::new(DIR)));
                 let position = sample.prefixes[blocks[0]].length;
-                blocks.iter().for_each(|block| hide_tables(&disk, &segment, block * BLOCK_BYTES));
+                blocks.iter().for_each(|block| hide_tables(&disk, &segment, block * GROUP_BYTES));
                 let store = open().await;
                 let read_from = async |position| store.read(sample.handle, LEASED, position, 1).await;
                 assert_eq!(read_from(0).await.unwrap().len(), 1);
@@ -96,7 +96,7 @@ fn a_table_that_reads_again_does_not_lengthen_a_replica_that_is_taking_a_seal() 
         },
         async |disk| {
             let (sample, other) = (Sample::small(0), Sample::small(1));
-            assert!(disk.make_bad_sector(segments(&disk)[0].path(Path::new(DIR)), 6 * BLOCK_BYTES));
+            assert!(disk.make_bad_sector(segments(&disk)[0].path(Path::new(DIR)), 6 * GROUP_BYTES));
             let store = open().await;
             sleep(SECOND / 2).await;
             disk.set_latency(DiskLatency { sync: 2 * SECOND..=2 * SECOND, ..DiskLatency::default() });
@@ -117,8 +117,12 @@ fn a_table_that_reads_again_does_not_lengthen_a_replica_that_is_taking_a_seal() 
 /// An index lists only confirmed appends. A start that can't read it finds the others too, and a seal may keep them.
 #[test]
 fn an_index_that_reads_again_does_not_hide_frames_that_were_sealed_without_it() {
-    let config =
-        || Config { segment_bytes: 8192, drain_delay: HOUR, idle_timeout: HOUR, ..Config::default() };
+    let config = || Config {
+        segment_bytes: 2 * GROUP_BYTES as u64,
+        drain_delay: HOUR,
+        idle_timeout: HOUR,
+        ..Config::default()
+    };
     with_a_machine(async move |machine| {
         on(&machine, async move |_| {
             let (store, sample) = (open_with(config()).await, Sample::small(0));
@@ -208,7 +212,7 @@ fn a_replica_whose_end_may_be_in_an_unreadable_table_neither_adopts_nor_refuses_
         async |_| Sample::small(0).append_each(&open().await).await,
         async |disk| {
             let (sample, segment) = (Sample::small(0), segments(&disk)[0].path(Path::new(DIR)));
-            assert!(disk.make_bad_sector(&segment, 4 * BLOCK_BYTES));
+            assert!(disk.make_bad_sector(&segment, 4 * GROUP_BYTES));
             let store = open().await;
             store.adopt(sample.handle, SEALED, sample.whole()).await.unwrap_err();
 

@@ -14,6 +14,8 @@ use tallyfs_store::{Config, Extent, LOG, ReplicaName, SegmentId, Store, extents_
 use crate::sample::{Sample, TestStore, until};
 
 pub const DIR: &str = "/disk";
+/// The length of a commit group whose frames are short.
+pub const GROUP_BYTES: usize = 2 * disk::BLOCK_BYTES;
 const SEEDS: u64 = 20;
 
 pub async fn open() -> TestStore {
@@ -96,10 +98,15 @@ pub fn durable_extents(disk: &Volume) -> Vec<(Handle, Extent, Vec<u8>)> {
     found
 }
 
-/// Makes both tables of a commit group of one block unreadable.
+/// Makes both tables of a short commit group unreadable.
 pub fn hide_tables(disk: &Volume, segment: &Path, group_offset: usize) {
-    let copy_offset = group_offset + disk::BLOCK_BYTES - sim_runtime::SECTOR_BYTES;
+    let copy_offset = group_offset + GROUP_BYTES - sim_runtime::SECTOR_BYTES;
     assert!(disk.make_bad_sector(segment, group_offset) && disk.make_bad_sector(segment, copy_offset));
+}
+
+/// Makes it seem that a write missed a sector of a short commit group, and the parity that would rebuild it.
+pub fn tear(disk: &Volume, segment: &Path, offset: usize) {
+    assert!(disk.zero_sector(segment, offset) && disk.zero_sector(segment, offset + disk::BLOCK_BYTES));
 }
 
 pub async fn overwrite(path: &Path, offset: usize, bytes: Vec<u8>) {

@@ -168,8 +168,8 @@ fn a_finished_chunk_whose_end_is_in_three_unreadable_logs_is_not_lost() {
             // Only the first commit group is left, since each table is repeated by the next.
             let stored = replica.stored_replica(lease.id.handle(lease.first)).unwrap();
             let (segment, _) = stored.places(0).remove(0);
-            for block in 1..8 {
-                let [table, copy] = [0, BLOCK_BYTES - 1].map(|offset| block * BLOCK_BYTES + offset);
+            for group in 1..8 {
+                let [table, copy] = [0, 2 * BLOCK_BYTES - 1].map(|offset| group * 2 * BLOCK_BYTES + offset);
                 assert!(
                     stored.disk.make_bad_sector(&segment, table)
                         && stored.disk.make_bad_sector(&segment, copy)
