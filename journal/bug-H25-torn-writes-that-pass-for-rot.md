@@ -1,4 +1,4 @@
-# H25: Two rare torn writes pass for rot, so that a seal may wait for an operator (open)
+# H25: Two rare torn writes passed for rot, so that a seal could wait for an operator
 
 ## How it showed
 
@@ -10,15 +10,23 @@ That consequence was read from the seal's code, and not run on a cluster.
 
 ## Cause
 
-A seal takes any bad frame below a replica's length for rot. An extension is written in place, and nothing marks it as unfinished. A start that can't judge a group keeps the frames on both sides of the bad sector, and
-a later reading that finds the group torn takes none of them away.
+A seal takes any bad frame below a replica's length for rot. An extension was written in place, and nothing marked it as unfinished. A start that can't judge a group keeps the frames on both sides of the bad sector, and
+a later reading that found the group torn took none of them away.
 
 ## Fix
 
-There is none yet. An extension could first make a durable note of the replica's length, which a start would cut it back to. For the second case a replica would have to drop frames that a seal may already have counted.
+- An extension now goes through the log, like any append. So a start judges it as it does any commit group, and a failed one leaves nothing in the replica's file. A durable note of the replica's length would have been a second mechanism, with two more syncs.
+- A reading that finds a group torn after all cuts each waiting replica at the tear, as a start would have. A seal may already have counted the frames that go. That is safe, since this disk never confirmed them, so they were never acknowledged,
+  and a restart would have dropped them too. A replica that has taken a seal is never cut.
 
 ## Test
 
     cargo test --workspace --test store -- a_torn_extension a_bad_sector_hid
 
-Both are expected to fail.
+## Cost
+
+An extension, which is at most 1 MiB, is written twice, since it is later drained. It queues with appends and not with repair. No format changed.
+
+## What is left
+
+Nothing is known.

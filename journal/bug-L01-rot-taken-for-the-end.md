@@ -35,7 +35,6 @@ Speed wasn't measured, since appends run no new code.
 ## What is left
 
 - [L29](bug-L29-a-seal-from-one-old-image.md), [L30](bug-L30-giving-up-beside-an-old-image.md) and [W22](bug-W22-a-frame-hidden-in-a-record.md) are open.
-- A replica that lacks a sealed chunk's last frames is given them in place. If a power cut tears that write and all the chunk's holders are then lost, the second seal waits for an operator.
 
 ## Review
 

@@ -933,3 +933,14 @@ An independent review read both changes, without running them, and found `flood`
 
 `barriers_on_many_wide_files_wait_for_no_more_than_two_rotations` checked that new writers followed the old ones' records after a barrier, and that the barrier's wait was bounded. [Buckets](bug-W17-two-gateways.md) have replaced barriers, and have no such wait.
 `sim/tests/buckets.rs` checks the same order for new writers and for old ones, by offset and for a follower, and under failovers too. The test of a gateway's restarts on real processes is unchanged.
+
+## Tests that knew the length of a commit group
+
+[L26](bug-L26-zeros-in-the-last-group.md) made each commit group 4,096 bytes longer. No seed or time limit changed.
+
+- Tests that damage a place in a segment now count in groups of two blocks. Two that wanted two short groups in a segment, and one that wanted ten, have segments twice as long.
+- **Four tests made a torn write by zeroing one sector**, which a start now rebuilds. They also zero that sector's parity, and expect what they did before. They are `a_torn_last_group_is_cut…`, `a_torn_frame_with_a_bad_sector…`,
+  `a_torn_write_that_a_bad_sector_hid…` and `replicas_that_lack_only_their_last_frame…`.
+- **L26's own test** expected an error in place of the frame. `parity.rs` expects the frame itself, for a sector or a block of zeros at every place in the group.
+- **In `full_disk.rs`**, the tests that fill a disk with a log that is 95% frames have a disk and records five times as large, which keeps that share and two groups in each segment. Two others drain their large replica
+  as they write it, since its log would no longer fit.

@@ -116,7 +116,7 @@ async fn check_is_mounted(dir: &Path) -> io::Result<()> {
     )))
 }
 
-/// The last process may have died before it synced a drain, an extension or a cut. A seal is about to rely on what these
+/// The last process may have died before it synced a drain or a cut. A seal is about to rely on what these
 /// files seem to hold, and the log to let go of it. A file has a whole replica's name only once it has been synced.
 async fn sync_partial_files(dir: &Path) -> io::Result<()> {
     let entries = disk::list(&dir.join(CHUNKS)).await?;

@@ -1,5 +1,5 @@
 //! Writing a whole replica under a temporary name, and putting it in place: a copy from other disks (S21), or of our own.
-//! A replica that only lacks its last frames is given those in place.
+//! A replica that only lacks its last frames is given just those.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -9,12 +9,12 @@ use bytes::Bytes;
 use protocol::{ChunkDigest, Handle, Version};
 use runtime::disk::{self, File, Mode};
 
-use crate::StoreError;
 use crate::disk::{Disk, ReplicaGuard, remove_leftover, run_to_completion};
 use crate::layout::{CHUNKS, INCOMING, ReplicaName};
 use crate::read::{Source, read};
-use crate::state::{Access, Class, Damage, Verified};
+use crate::state::{Access, Append, Class, Damage, Verified};
 use crate::verifier::Verifier;
+use crate::{StoreError, write};
 
 /// A file that nobody sees until it is given its real name. Dropping it discards it.
 pub(crate) struct Draft {
@@ -203,7 +203,7 @@ pub(crate) fn extendable_prefix(disk: &Disk, handle: Handle) -> Option<Verified>
     })
 }
 
-/// The frames go straight to the replica's file, beyond all of its extents. So a crash can tear only them.
+/// The frames go through the log like an append, since only there can a start tell a torn write from rot.
 pub(crate) async fn extend(
     disk: Arc<Disk>,
     handle: Handle,
@@ -218,21 +218,20 @@ pub(crate) async fn extend(
     if !fits || verifier.feed(&frames, |_, _, _| ()).is_err() || verifier.digest != sealed {
         return Err(StoreError::BadCopy(handle));
     }
-    // The file may have a bad sector, so if this fails, the next try makes a whole copy.
-    disk.state().locked_replica(handle).0.verified = None;
-    let (name, length) = guard.name_and_length();
-    let file = disk::open(&name.path(&disk.dir), Mode::Update).await;
-    let file = file.map_err(|error| disk.write_failed(&error))?;
-    let (class, written_bytes) = (Class::Repair, length.into());
-    Draft { disk: disk.clone(), class, path: None, file, written_bytes }.write(frames).await?;
+    let (position, queued) = (prefix.digest.length, runtime::now());
+    let append = Append { position, frames: vec![frames], digest: sealed, queued, is_extension: true };
+    disk.step(|state| state.handle_extension(guard.handle, append))?;
+    write::submit(&disk);
+    disk.close(handle).await;
     disk.change(|state| {
-        // A scrub takes no lock, so it may have found rot in the prefix meanwhile (S21).
-        let is_sound = !state.replicas.is_damaged(handle);
         let (replica, _) = state.locked_replica(handle);
-        replica.length = sealed.length;
-        replica.verified = is_sound.then_some(Verified { digest: sealed, scanned_bytes: None, ..prefix });
-    });
-    Ok(())
+        if replica.length < sealed.length {
+            return state.check_writable().and(Err(StoreError::BadCopy(handle)));
+        }
+        // The prefix is trusted for no longer than its scan is.
+        replica.verified.iter_mut().for_each(|it| it.expires = prefix.expires);
+        Ok(())
+    })
 }
 
 fn check_not_superseded(disk: &Disk, handle: Handle, version: Version) -> Result<(), StoreError> {

@@ -117,7 +117,7 @@ impl Store {
         let runs = frames.chunk_by(|piece, next| is_small(piece) && is_small(next));
         let frames =
             runs.map(|run| if is_small(&run[0]) { run.concat().into() } else { run[0].clone() }).collect();
-        let append = Append { position, frames, digest, queued: runtime::now() };
+        let append = Append { position, frames, digest, queued: runtime::now(), is_extension: false };
         self.disk.step(|state| state.handle_append(handle, append));
     }
 

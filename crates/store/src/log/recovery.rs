@@ -40,6 +40,8 @@ pub struct Recovered {
     pub patches: Vec<Patch>,
     /// A table or a frame is rotten or unreadable, and not torn.
     pub has_rot: bool,
+    /// Where each extent that a torn write cut short or left out would have gone on, in its chunk.
+    pub cuts: Vec<(Handle, u32)>,
     /// Where the first group begins that was taken for torn, and all that was written from there on.
     pub torn: Option<(usize, Vec<u8>)>,
 }
@@ -292,6 +294,7 @@ fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[Range<usize>]) -> Re
                 recovered.extents.push((handle, extent));
                 continue;
             } else if torn_leases.contains(&handle.lease) {
+                recovered.cuts.push((handle, extent.position));
                 continue;
             }
             let mut kept = verified_parts(handle, extent, &image);
@@ -305,6 +308,7 @@ fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[Range<usize>]) -> Re
                 Written::Torn => {
                     runtime::cover("a commit group was torn");
                     kept.retain(|part| part.position == extent.position);
+                    recovered.cuts.push((handle, kept.first().map_or(extent.position, |part| part.end())));
                     torn_leases.insert(handle.lease);
                     accounted_bytes = accounted_bytes.min(group.offsets.start);
                 }

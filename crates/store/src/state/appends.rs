@@ -12,6 +12,8 @@ pub struct Append {
     /// The chunk up to the end of these frames.
     pub digest: ChunkDigest,
     pub queued: Instant,
+    /// It completes a closed replica, and the store's user gets no outcome for it.
+    pub is_extension: bool,
 }
 
 impl Append {
@@ -85,6 +87,14 @@ impl FairOrder {
 impl Appends {
     pub fn open(&mut self, handle: Handle) {
         assert!(self.open.insert(handle, OpenReplica::default()).is_none(), "a replica is opened once");
+    }
+
+    /// Opens a closed replica again, for one last append.
+    pub fn reopen_for(&mut self, handle: Handle, append: Append) {
+        let replica = OpenReplica { end: append.position, has_file: true, ..OpenReplica::default() };
+        assert!(self.open.insert(handle, replica).is_none(), "only a closed replica is extended");
+        assert!(self.push(handle, append), "it begins where the replica ends");
+        self.begin_closing(handle);
     }
 
     pub fn is_open(&self, handle: Handle) -> bool {

@@ -204,6 +204,19 @@ impl<W> State<W> {
         }
     }
 
+    /// Queues the frames that complete a closed and locked replica. It closes again once they are confirmed or have failed.
+    pub fn handle_extension(&mut self, handle: Handle, append: Append) -> Result<(), StoreError> {
+        self.check_writable()?;
+        // A write that was given up on would be taken for this one when it returns.
+        let is_being_written =
+            self.groups.iter().flat_map(|it| &it.extents).any(|(other, _)| *other == handle);
+        if is_being_written || append.position != self.locked_replica(handle).0.length {
+            return Err(StoreError::BadCopy(handle));
+        }
+        self.appends.reopen_for(handle, append);
+        Ok(())
+    }
+
     /// A new file for a replica that has been removed would make its extents count again, so only a new chunk gets one.
     /// Where syncs are slow, the files that appends are waiting for would queue behind it.
     fn create_file_ahead(&mut self, handle: Handle) {
@@ -258,7 +271,7 @@ impl<W> State<W> {
         if self.appends.lacks_file(handle) {
             self.replicas.remove(handle, &mut self.log);
         }
-        let failed = self.appends.abort(handle).into_iter();
+        let failed = self.appends.abort(handle).into_iter().filter(|it| !it.is_extension);
         self.appended.extend(failed.map(|it| Appended {
             handle,
             end: it.digest.length,
@@ -329,7 +342,9 @@ impl<W> State<W> {
         for &(handle, extent) in extents {
             let mut digest: Option<ChunkDigest> = None;
             while let Some(append) = self.appends.pop_durable(handle, extent.end()) {
-                self.appended.push(Appended { handle, end: append.digest.length, result: Ok(()) });
+                if !append.is_extension {
+                    self.appended.push(Appended { handle, end: append.digest.length, result: Ok(()) });
+                }
                 self.replicas.cache(handle, append.position, append.frames, now);
                 oldest = oldest.min(append.queued);
                 digest = Some(append.digest);
@@ -363,6 +378,19 @@ impl<W> State<W> {
         for (handle, extent) in &recovered.extents {
             if let Some(replica) = self.replicas.get_mut(*handle).filter(|replica| replica.may_be_short()) {
                 replica.recover(*extent, &mut self.log);
+            }
+        }
+        // What follows a tear was kept while a bad sector hid it. It goes as it would at a start, or the gap would pass for rot.
+        for &(handle, position) in &recovered.cuts {
+            if let Some(replica) = self.replicas.get_mut(handle)
+                && replica.may_be_short()
+                && replica.gap.is_some()
+                && replica.name == ReplicaName::first(handle)
+                && position < replica.length
+            {
+                replica.cut(position);
+                replica.release_extents_past_end(&mut self.log);
+                replica.verified = None;
             }
         }
         if !recovered.is_incomplete() && self.log.get_mut(segment).stage == Stage::Incomplete {

@@ -27,7 +27,10 @@ fn queue(appends: &mut Appends, handle: Handle, lengths: &[u32]) {
     appends.note_file(handle);
     lengths.iter().fold(0, |position, length| {
         let digest = ChunkDigest { length: position + length, ..ChunkDigest::default() };
-        assert!(appends.push(handle, Append { position, frames: Vec::new(), digest, queued: START }));
+        assert!(appends.push(
+            handle,
+            Append { position, frames: Vec::new(), digest, queued: START, is_extension: false }
+        ));
         digest.length
     });
 }

@@ -285,6 +285,7 @@ fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
     }
     for mark in [
         "a commit group was torn",
+        "frames of the log are rebuilt from parity",
         "a seal cut a replica short",
         "a replica didn't match its seal",
         "a read raced with a rename",
