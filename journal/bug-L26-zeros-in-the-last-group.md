@@ -33,7 +33,7 @@ We rejected three other fixes, without building them:
 ## Cost
 
 The disk format changes. Each group is exactly 4,096 bytes longer, with no further sync. So a lone append of 1 KiB writes 8 KiB to the log and not 4, and a group of 256 KiB grows by 1.6%. The zeros that short groups write ahead grow with them.
-The drain copies no parity. Each appended byte is XORed once on each disk, which in a loop by itself took 0.04 s of CPU for each GB from the processor's cache, and 0.2 s from memory, on a busy machine. The whole system's speed wasn't measured.
+The drain copies no parity, but a read of neighbouring extents reads across it. Each appended byte is XORed once on each disk, which in a loop by itself took 0.04 s of CPU for each GB from the processor's cache, and 0.2 s from memory, on a busy machine. The whole system's speed wasn't measured.
 
 ## What is left
 

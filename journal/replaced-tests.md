@@ -936,7 +936,7 @@ An independent review read both changes, without running them, and found `flood`
 
 ## Tests that knew the length of a commit group
 
-[L26](bug-L26-zeros-in-the-last-group.md) made each commit group 4,096 bytes longer. No seed or time limit changed.
+[L26](bug-L26-zeros-in-the-last-group.md) made each commit group 4,096 bytes longer. No seed changed.
 
 - Tests that damage a place in a segment now count in groups of two blocks. Two that wanted two short groups in a segment, and one that wanted ten, have segments twice as long.
 - **Four tests made a torn write by zeroing one sector**, which a start now rebuilds. They also zero that sector's parity, and expect what they did before. They are `a_torn_last_group_is_cut…`, `a_torn_frame_with_a_bad_sector…`,
@@ -944,3 +944,5 @@ An independent review read both changes, without running them, and found `flood`
 - **L26's own test** expected an error in place of the frame. `parity.rs` expects the frame itself, for a sector or a block of zeros at every place in the group.
 - **In `full_disk.rs`**, the tests that fill a disk with a log that is 95% frames have a disk and records five times as large, which keeps that share and two groups in each segment. Two others drain their large replica
   as they write it, since its log would no longer fit.
+- **`a_trim_of_chunks_whose_seal_is_being_finalized_raises_no_alarm`** has disks that read 1,500 bytes a second. The drain's one read of two groups now takes them over 8 s, so they counted as hung, and the alarm was true.
+  The story now allows a disk 16 s before it counts as hung. Its read rate, its moments and its assertion are the same.
