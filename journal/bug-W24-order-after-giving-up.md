@@ -1,26 +1,40 @@
-# W24: A resent copy of a record that was given up on is read out of order (open)
+# W24: A resent copy of a record that was given up on was read out of order
 
 ## How it showed
 
 An independent review of [L1](bug-L01-rot-taken-for-the-end.md) found it. A writer's records 0 to 3 are in one chunk, and an operator gives up on the frame of record 2. The writer had sent records 1 to 4 again, into the next chunk.
-A reader then gets 0, 1, 3, 2, 4 with no error. That breaks the order of promise 12.
+A reader then got 0, 1, 3, 2, 4 with no error. That breaks the order of promise 12.
+
+Other holes did the same. A reader got 2, 3, 1 if it began at record 2, and the first copy of record 1 had been trimmed, was damaged on every replica, was in a lost chunk, or had been cut by a second seal.
+The guide admitted that, and the checker excused it.
 
 ## Cause
 
-Since L1's fix, giving up keeps the frames after the lost one. The reader has delivered record 3 by the time that it meets the only remaining copy of record 2, and it must not drop that copy ([W4](bug-W04-the-only-copy.md)).
+The reader has delivered record 3 by the time that it meets the only remaining copy of record 2, and it must not drop that copy ([W4](bug-W04-the-only-copy.md)). Nothing compared the two numbers.
 
 ## Fix
 
-None has been tried yet. The reader could look ahead for a resent copy when it meets a void, or fail at the late copy unless its caller allows that. L1's fix stays meanwhile, since the older behaviour lost the later records.
+The duplicate filter keeps the highest sequence number that has been delivered of each writer. A look-back supplies it for a cursor's earlier readers and for a job's earlier splits. A resent record with a lower number, and no earlier copy,
+stops the reader with the new error `OutOfOrder`. The error says to allow repeats, and that read gives the record. `cat --allow-repeats` no longer needs a starting place, and splits and Python's `scan` take `allow_repeats` too.
+
+A primary takes a writer's records only in order, from its oldest outstanding one (S8). So a lease that holds record 3 also holds record 2 if that is resent later, and an honest record is late only for a reader that missed a part of that lease.
+The check is therefore made only if the reader began after the record's first send, or has passed a void. A lease that merely loses its end, as by a second seal or a restore, can't reorder anything for a reader that saw its start.
+
+The reader can't put the records back in order. When it meets record 3 after a void, the resend may not have been stored yet, and if record 2 was acknowledged it never will be. Holding record 3 back would stop the file for ever in that case.
 
 ## Test
 
 ```sh
-cargo test --workspace --test scripted not_reordered_in_silence
+cargo test --workspace --test scripted order::
 ```
 
-It is marked as expected to fail.
+The checker now excuses disorder only in a reader from the end or the last records, which allows repeats without being asked.
 
 ## Cost
 
-It takes a frame that is lost on every disk, an operator's `repair give-up`, and a resend of that very record. Each record has its writer's sequence number, by which a consumer can notice it.
+A read that used to succeed out of order now fails, until it is made with repeats allowed or starts elsewhere. After `repair give-up` that lasts until the chunk is trimmed. With no operator involved, it takes a trim that falls
+between two records that one writer had in flight at a failover. A hostile writer can cause the error for readers that didn't see the file's first record. Each remembered writer takes 16 more bytes. Speed was not measured.
+
+## What is left
+
+A reader from the end or the last records waits only 3 s for the seal of a chunk before its start. It then delivers a resent record that it couldn't check, as the guide says, even after a later one of that writer.

@@ -83,6 +83,17 @@ pub enum Error {
         /// Where the resent record is.
         offset: Offset,
     },
+    /// The next record is the only copy that is left of one that was resent, and a later record of its writer has been
+    /// delivered (S16). See [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
+    #[error(
+        "the record at offset {offset} is out of order: its first copy was trimmed, lost or given up on, and this \
+         resent copy comes after later records of its writer; to get it and go on, make the same read with repeats \
+         allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
+    )]
+    OutOfOrder {
+        /// Where the resent record is.
+        offset: Offset,
+    },
     /// [`Client::read_at`](crate::Client::read_at) was given an offset at which no record starts.
     #[error("no record starts at offset {offset}")]
     NoRecord {

@@ -129,10 +129,12 @@ impl Session {
         path: String,
         cursor: String,
         stop_cursor: String,
+        allow_repeats: bool,
     ) -> PyResult<Bound<'py, PyCapsule>> {
         let arguments = ReadArguments {
             cursor: Some(cursor),
             stop_cursor: Some(stop_cursor),
+            allow_repeats,
             ..ReadArguments::default()
         };
         let part = Part::Read(path, Box::new(arguments.into_options(self.timeout).map_err(raise)?));

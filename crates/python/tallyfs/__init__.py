@@ -94,24 +94,24 @@ class FileSystem:
         A file is read from its beginning, or the offset `start`, or its `last` so many records, or an earlier
         reader's `cursor`; and up to its end, or the offset `stop`, or another reader's `stop_cursor`, or with `follow`
         for ever. `frames` shows duplicates and padding too. `allow_repeats` gives a resent record where the reader
-        would otherwise fail because it can't tell whether that is a repeat.
+        would otherwise fail because it can't tell whether that is a repeat, or because it is out of its writer's order.
 
         Where the file was wide, `start` and `stop` raise `AmbiguousOffset`, and `seek` takes them all the same. Resuming
         with `seek` misses records, unless the offset came from a follower with `offset_order`.
         """
         places = dict(start=start, stop=stop, last=last, cursor=cursor, stop_cursor=stop_cursor)
-        flags = dict(follow=follow, seek=seek, offset_order=offset_order, frames=frames, allow_repeats=allow_repeats)
+        flags = dict(follow=follow, seek=seek, offset_order=offset_order, frames=frames)
         if isinstance(source, Split):
             if any(flags.values()) or any(place is not None for place in places.values()):
-                raise Invalid("a split is read whole, with no options")
-            return self._session.read_split(source._json)
+                raise Invalid("a split is read whole, with no options but allow_repeats")
+            return self._session.read_split(source._text(allow_repeats))
         if (start, last, cursor).count(None) < 2:
             raise Invalid("give only one of start, last and cursor")
         if stop is not None and stop_cursor is not None:
             raise Invalid("give only one of stop and stop_cursor")
         if seek and start is None and stop is None:
             raise Invalid("seek needs start or stop")
-        reader = self._session.read(source, {**places, **flags})
+        reader = self._session.read(source, {**places, **flags, "allow_repeats": allow_repeats})
         if cursor is None:
             self._warn_of_order(source)
         return reader
@@ -130,20 +130,21 @@ class FileSystem:
         self._warn_of_order(path)
         return splits
 
-    def scan(self, source: str | Split, *, cursor: str | None = None) -> Scan:
+    def scan(self, source: str | Split, *, cursor: str | None = None, allow_repeats: bool = False) -> Scan:
         """A file as it is now, or a split, for anything that takes an Arrow stream.
 
         With a `cursor` it covers only what follows that, and the scan's own `cursor` is where the next should begin.
+        `allow_repeats` is as for `read`.
         """
         if isinstance(source, Split):
             if cursor is not None:
-                raise Invalid("a split is read whole, with no options")
-            return Scan(self, (source,))
+                raise Invalid("a split is read whole, with no options but allow_repeats")
+            return Scan(self, (source,), _allow_repeats=allow_repeats)
         if cursor is None:
-            scan = Scan(self, tuple(map(Split._parse, self._session.splits(source, _WHOLE_FILE))))
+            splits = tuple(map(Split._parse, self._session.splits(source, _WHOLE_FILE)))
             self._warn_of_order(source)
-            return scan
-        return Scan(self, (), self._session.end_cursor(source, cursor), (source, cursor))
+            return Scan(self, splits, _allow_repeats=allow_repeats)
+        return Scan(self, (), self._session.end_cursor(source, cursor), (source, cursor), allow_repeats)
 
     def stat(self, path: str) -> Entry:
         """Describes a file or directory."""
@@ -204,6 +205,9 @@ class Split:
         fields = json.loads(text)
         return Split(fields["from"], fields["to"], fields["bytes"], tuple(fields["servers"]), text)
 
+    def _text(self, allow_repeats: bool) -> str:
+        return json.dumps({**json.loads(self._json), "allow_repeats": True}) if allow_repeats else self._json
+
 
 @dataclass(frozen=True)
 class Scan:
@@ -215,11 +219,12 @@ class Scan:
     """Where it ends, if it began at a cursor."""
     _since: tuple[str, str] | None = field(default=None, repr=False)
     """The path and the cursor that it began at."""
+    _allow_repeats: bool = field(default=False, repr=False)
 
     def __arrow_c_stream__(self, requested_schema: object | None = None) -> object:
         if self._since and self.cursor:
-            return self.fs._session.scan_between(*self._since, self.cursor)
-        return self.fs._session.scan([split._json for split in self.splits])
+            return self.fs._session.scan_between(*self._since, self.cursor, self._allow_repeats)
+        return self.fs._session.scan([split._text(self._allow_repeats) for split in self.splits])
 
 
 @dataclass(frozen=True)

@@ -275,8 +275,8 @@ impl<'a> ReadCheck<'a> {
             || self.first_delivery_at.is_some_and(|at| checker.history().sent_at(id) > at + checker.skew_s)
     }
 
-    /// A record comes once, from its first copy, and after its writer's earlier ones. The only excuse for disorder is what
-    /// became of that very record's earlier copy, and there is none for a repeat.
+    /// A record comes once, from its first copy, and after its writer's earlier ones. There is no excuse for a repeat.
+    /// Only a reader from the end, which allows repeats, has one for disorder: what became of that very record's earlier copy.
     fn check_once_in_order(&mut self, id: AppendId, offset: Offset, report: &mut impl Report) {
         let (checker, read) = (self.checker, self.read);
         let trimmed_below = checker.exemptions.trimmed_below;
@@ -293,8 +293,9 @@ impl<'a> ReadCheck<'a> {
             // The reader began after this record's first copy, and a look-back couldn't count on that. A second seal that
             // cut the copy also cut the one that the reader began with.
             let (first_sequence, first_offset) = delivered.first;
-            let was_cut = read.from != ReadStart::Offset(Offset(0)) && checker.was_cut(first_offset);
-            id.sequence < first_sequence && (was_cut || is_passed_over || checker.may_have_trimmed_copy(id))
+            !matches!(read.from, ReadStart::Offset(_))
+                && id.sequence < first_sequence
+                && (checker.was_cut(first_offset) || is_passed_over || checker.may_have_trimmed_copy(id))
         };
         let unexcused = later_record.filter(|_| !(is_new && is_excused()));
 

@@ -265,10 +265,11 @@ fn sealed_twice(copies: &[(u32, u64)]) -> Checker {
 const FROM_THE_END: Read = Read { from: ReadStart::End { opened: 9.0 }, began: 9.0, ..Read::FINAL };
 
 #[test]
-fn disorder_is_excused_only_if_the_reader_began_among_copies_that_were_cut() {
+fn disorder_is_excused_only_if_a_reader_from_the_end_began_among_copies_that_were_cut() {
     let copies = [(1, 1000), (0, 2000)];
     let cut = sealed_twice(&[(0, 2000), (1, 3000)]);
-    assert_eq!(read(&cut, from(1000), &copies), []);
+    assert_eq!(read(&cut, FROM_THE_END, &copies), []);
+    assert_eq!(read(&cut, from(1000), &copies), [Reordered]);
     assert_eq!(read(&cut, from(0), &copies), [Reordered]);
     let kept = sealed_twice(&[(0, 0), (1, 1000), (0, 2000)]);
     assert_eq!(read(&kept, from(1000), &copies), [Reordered]);
@@ -276,7 +277,9 @@ fn disorder_is_excused_only_if_the_reader_began_among_copies_that_were_cut() {
 
     // Record 1 can't have been before the reader's start, since record 0 was after it.
     let cut = sealed_twice(&[(0, 3000), (1, 4000), (2, 5000)]);
-    assert_eq!(read(&cut, from(1000), &[(0, 1000), (2, 2000), (1, 4000)]), [Reordered]);
+    for start in [from(1000), FROM_THE_END] {
+        assert_eq!(read(&cut, start, &[(0, 1000), (2, 2000), (1, 4000)]), [Reordered]);
+    }
 }
 
 #[test]
@@ -292,7 +295,7 @@ fn a_copy_that_was_cut_excuses_no_repeat() {
     let checker = sealed_twice(&[(0, 5000), (1, 6000)]);
     assert_eq!(read(&checker, from(1000), &[(0, 1000), (0, 5000)]), [Repeated]);
     assert_eq!(read(&checker, from(0), &[(0, 1000), (0, 5000)]), [Repeated]);
-    assert_eq!(read(&checker, from(1000), &[(1, 2000), (0, 3000), (0, 5000)]), [Repeated]);
+    assert_eq!(read(&checker, from(1000), &[(1, 2000), (0, 3000), (0, 5000)]), [Repeated, Reordered]);
 }
 
 #[test]
@@ -314,9 +317,10 @@ fn a_trim_excuses_no_repeat_and_disorder_only_of_a_record_that_it_may_have_taken
     assert_eq!(read(&checker, from(0), &[(0, 1000), (0, 2000)]), [Repeated]);
 
     let late = [(1, 4000), (0, 5000)];
-    assert_eq!(read(&checker, from(0), &late), []);
+    assert_eq!(read(&checker, FROM_THE_END, &late), []);
+    assert_eq!(read(&checker, from(0), &late), [Reordered]);
     assert_eq!(read(&checker, from(0), &[(0, 1000), (2, 6000), (1, 7000)]), [Reordered]);
     checker.exemptions.look_backs.insert(id(0), Offset(1000));
-    assert_eq!(read(&checker, from(0), &late), [Reordered]);
+    assert_eq!(read(&checker, FROM_THE_END, &late), [Reordered]);
     assert_eq!(store(&mut checker, &late), [Reordered]);
 }

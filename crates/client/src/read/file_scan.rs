@@ -61,6 +61,7 @@ pub struct FileScanner {
     first_version: Option<Version>,
     /// The reader wants whatever is left below this offset, so until it has had a frame, a trim there is no error.
     pub may_skip_below: Offset,
+    has_passed_void: bool,
     /// The scan of exclusive leases. There is none while a concurrent lease is being read.
     head: Option<FrameScanner>,
     /// The scans of concurrent leases that aren't running, starting with the one that ran last.
@@ -83,6 +84,7 @@ impl FileScanner {
             to: to.unwrap_or(Position::before(Offset(u64::MAX))),
             first_version: None,
             may_skip_below: Offset(0),
+            has_passed_void: false,
             head: None,
             idle: VecDeque::new(),
             running: FuturesUnordered::new(),
@@ -97,6 +99,11 @@ impl FileScanner {
 
     pub fn position(&self) -> &Position {
         &self.position
+    }
+
+    /// Whether it has passed a frame that an operator gave up on, in any lease.
+    pub fn has_passed_void(&self) -> bool {
+        self.has_passed_void
     }
 
     pub fn follows(&self) -> bool {
@@ -140,6 +147,7 @@ impl FileScanner {
         }
         let head = self.head.as_mut().expect("it was just made");
         let scanned = head.next().await;
+        self.has_passed_void |= head.has_passed_void;
         let frames = skip_trim(scanned, head, self.may_skip_below)?;
         self.first_version = head.locator.first_version;
         self.position.version = head.locator.history.map(|history| history.version);
@@ -260,6 +268,7 @@ impl FileScanner {
 
     fn handle_scanned(&mut self, mut scan: LeaseScan, scanned: Scanned) -> Result<FrameBatch, Error> {
         self.first_version = self.first_version.or(scan.scanner.locator.first_version);
+        self.has_passed_void |= scan.scanner.has_passed_void;
         let (version, is_provisional) = (scan.version, scan.scanner.is_provisional());
         let Some(scanned) = skip_trim(scanned, &mut scan.scanner, self.may_skip_below).transpose() else {
             // A lease that was read only to a commit mark, or to the reader's bound, keeps its position (W4).

@@ -65,13 +65,13 @@ pub struct ReadOptions {
     /// doesn't need it, and the default is zero.
     pub hold_back_for: Duration,
     /// Prefer a possible repeat to [`Error::Unfinalized`](crate::Error::Unfinalized) and
-    /// [`Error::MayRepeat`](crate::Error::MayRepeat).
+    /// [`Error::MayRepeat`](crate::Error::MayRepeat), and a late record to [`Error::OutOfOrder`](crate::Error::OutOfOrder).
     ///
     /// A resent record's first copy may be just before the reader's start, in a chunk whose seal isn't finalized.
     /// With this set, the reader waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) and then returns
     /// the record. A look-back also goes no further than [`Config::look_back_bytes_max`](crate::Config::look_back_bytes_max).
     /// [`Start::End`] and [`Start::Last`] imply it, since they continue from no other reader, but never for a record that
-    /// the reader has returned itself.
+    /// the reader has returned itself, and no longer once it has passed a frame that was given up on.
     pub allow_repeats: bool,
 }
 

@@ -34,6 +34,8 @@ pub struct FrameScanner {
     /// Some replica gave bad bytes for the next frame, so that frame is to be fetched whole from a single replica.
     refetches_frame: bool,
     is_provisional: bool,
+    /// It has passed a frame that an operator gave up on.
+    pub has_passed_void: bool,
 }
 
 enum Fetch {
@@ -59,6 +61,7 @@ impl FrameScanner {
             decoder: None,
             refetches_frame: false,
             is_provisional: false,
+            has_passed_void: false,
         }
     }
 
@@ -186,6 +189,7 @@ impl FrameScanner {
         self.at = decoder.offset();
         // A void is made only in a chunk that isn't finalized, so it is older than any split that begins after it.
         let voids = mem::take(&mut decoder.voids);
+        self.has_passed_void |= !voids.is_empty();
         if self.locator.mode != ReadMode::OtherSplits {
             voids.into_iter().for_each(|void| self.locator.gone.insert(void));
         }

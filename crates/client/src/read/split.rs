@@ -35,6 +35,9 @@ pub struct Split {
     pub bytes: u64,
     /// The servers that held its first chunk, for a scheduler that cares about locality.
     pub servers: Vec<Addr>,
+    /// Set it to read the split with [`ReadOptions::allow_repeats`], as a job must that meets [`Error::OutOfOrder`].
+    #[serde(default)]
+    pub allow_repeats: bool,
     /// The commit marks of the concurrent leases that were open in the range. The split ends at each, so that it
     /// doesn't grow with them.
     marks: Vec<LeasePosition>,
@@ -83,8 +86,12 @@ impl Client {
 
     /// Opens a reader for the records of one split. It leaves out duplicates of records that earlier splits deliver.
     pub async fn read_split(&self, split: &Split) -> Result<Reader, Error> {
-        let options = ReadOptions { from: Start::Seek(split.from), ..ReadOptions::default() };
-        let source = self.source(
+        let options = ReadOptions {
+            from: Start::Seek(split.from),
+            allow_repeats: split.allow_repeats,
+            ..ReadOptions::default()
+        };
+        let mut source = self.source(
             Opened {
                 cluster: split.cluster,
                 file: split.file,
@@ -94,6 +101,7 @@ impl Client {
             },
             options.give_up_after,
         );
+        source.allows_repeats = split.allow_repeats;
         let from = Position::new(source.place_at(split.from));
         let cursor = Cursor { origin: Some(Origin::at(split.origin)), ..source.cursor_at(from) };
         let to = Some(Position { leases: split.marks.clone(), ..Position::before(split.to) });
@@ -138,6 +146,7 @@ impl Splitter {
                     origin,
                     bytes,
                     servers,
+                    allow_repeats: false,
                     marks: Vec::new(),
                 });
             }

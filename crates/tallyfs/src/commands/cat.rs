@@ -44,8 +44,8 @@ pub struct Cat {
     /// Show duplicates and padding too, and the kind of each
     #[arg(long)]
     frames: bool,
-    /// Print a resent record, and don't wait or fail, where it can't be known whether that came before --from or --cursor
-    #[arg(long, requires = "start")]
+    /// Print a resent record, and don't wait or fail, where it may be a repeat or is out of its writer's order
+    #[arg(long)]
     allow_repeats: bool,
 }
 

@@ -42,7 +42,7 @@ pub struct Tail {
     /// Before it exits, tail waits for a pipe to be read to its end. After Ctrl-C or SIGTERM no record is repeated.
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
-    /// Print a resent record, and don't wait or fail, where it can't be known whether that came before --from or --cursor
+    /// Print a resent record, and don't wait or fail, where it may be a repeat or is out of its writer's order
     #[arg(long)]
     allow_repeats: bool,
     /// [default: lines]

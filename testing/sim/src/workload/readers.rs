@@ -134,6 +134,12 @@ impl<'a> FileReader<'a> {
                 released_below > Offset(0)
                     || !self.cluster.wire_state.borrow_mut().file(self.file.id).given_up.is_empty()
             }
+            // A second seal can also cut a copy from before the start of a reader that had the next record.
+            Error::OutOfOrder { .. } => {
+                let mut wire_state = self.cluster.wire_state.borrow_mut();
+                let file = wire_state.file(self.file.id);
+                released_below > Offset(0) || !file.given_up.is_empty() || !file.provisional.is_empty()
+            }
             Error::AmbiguousLast => {
                 !self.cluster.wire_state.borrow_mut().file(self.file.id).concurrent.is_empty()
             }

@@ -37,6 +37,8 @@ pub enum Classification {
     Duplicate,
     /// Nobody can tell, since a first copy may have been delivered from a part of the file that is gone.
     Unknown,
+    /// It is the first copy that is left, but a later record of its writer has been delivered.
+    Late,
     /// The filter can't tell yet. Scan this range into a [`LookBack`], pass that to
     /// [`DuplicateFilter::handle_look_back`], and classify the record again.
     LookBack(Range<Offset>),
@@ -47,6 +49,10 @@ pub struct DuplicateFilter {
     writers: Writers,
     /// Nothing below this has been delivered, by this reader or by those that it was resumed from.
     delivered_from: Option<Offset>,
+    /// Where the first of those readers began.
+    start: Offset,
+    /// Some frames after `start` couldn't be read, and never will be.
+    has_hole: bool,
     /// What they delivered from provisional chunks, which a look-back may not find.
     provisional_deliveries: ProvisionalDeliveries,
     /// Every frame that the reader has passed is accounted for in `writers`, unless it is at one of these offsets.
@@ -71,6 +77,8 @@ pub struct DuplicateFilter {
 #[derive(Default)]
 pub(super) struct WriterHistory {
     seen: SequenceSet,
+    /// The highest of those numbers that this reader, or one that it was resumed from, may have delivered.
+    newest_delivered: Option<Sequence>,
     /// The writer's last frame is no later than this.
     last_offset: Offset,
     /// This writer's frames are accounted for from here, even where those of other writers aren't.
@@ -98,6 +106,7 @@ impl WriterHistory {
     fn merge(&mut self, found: Self) -> usize {
         let before = self.seen.extra_runs();
         self.seen.merge(found.seen);
+        self.newest_delivered = self.newest_delivered.max(found.newest_delivered);
         self.last_offset = self.last_offset.max(found.last_offset);
         self.seen.extra_runs().saturating_sub(before)
     }
@@ -113,7 +122,10 @@ pub struct LookBack {
     resender: WriterId,
     /// The offsets of evicted provisional deliveries at which no frame has been seen yet.
     unconfirmed: BTreeSet<Offset>,
+    delivered_from: Option<Offset>,
     gone: OffsetSet,
+    /// The scan has passed a void, which for a split is not among what is `gone`.
+    pub(super) has_hole: bool,
     writers: Writers,
     capacity: usize,
     extra_runs: usize,
@@ -154,7 +166,11 @@ impl LookBack {
             self.overflowed = true;
             return;
         }
-        self.extra_runs += self.writers.entry(header.writer).or_default().add(header.sequence, offset);
+        let history = self.writers.entry(header.writer).or_default();
+        if self.delivered_from.is_some_and(|from| from <= offset) {
+            history.newest_delivered = history.newest_delivered.max(Some(header.sequence));
+        }
+        self.extra_runs += history.add(header.sequence, offset);
         if self.extra_runs > EXTRA_RUNS_MAX {
             self.writers.retain(|writer, _| *writer == self.resender);
             self.extra_runs = 0;
@@ -186,6 +202,8 @@ impl DuplicateFilter {
         Self {
             writers: Writers::default(),
             delivered_from,
+            start: Offset(0),
+            has_hole: false,
             provisional_deliveries,
             uncovered: passed,
             gone: OffsetSet::default(),
@@ -198,7 +216,17 @@ impl DuplicateFilter {
         }
     }
 
-    /// Has a record count as a first copy where it would be [`Classification::Unknown`], or take too long to tell.
+    /// Says where the first of the readers began.
+    pub(super) fn with_start(self, start: Offset) -> Self {
+        Self { start, ..self }
+    }
+
+    /// Notes that the reader has passed frames that are gone.
+    pub(super) fn handle_hole(&mut self) {
+        self.has_hole = true;
+    }
+
+    /// Has a record count as a first copy where it would be unknown or late, or take too long to tell.
     pub(crate) fn with_repeats_allowed(self, allows_repeats: bool) -> Self {
         Self { allows_repeats, ..self }
     }
@@ -237,8 +265,21 @@ impl DuplicateFilter {
             {
                 return Classification::Unknown;
             }
+            // An honest writer's record is late only if the readers have missed a copy of it (S8). So a writer that
+            // numbers its records backwards stops nobody who has seen the whole file.
+            Kind::Resent { look_back_to }
+                if !self.allows_repeats
+                    && (self.has_hole || Some(look_back_to) < self.delivered_from.max(Some(self.start)))
+                    && history.newest_delivered.max(self.provisional_deliveries.newest(header.writer))
+                        > Some(header.sequence) =>
+            {
+                return Classification::Late;
+            }
             // Only a record's first send isn't marked as resent, so an unmarked frame is always a first copy.
-            _ => Classification::First,
+            _ => {
+                history.newest_delivered = history.newest_delivered.max(Some(header.sequence));
+                Classification::First
+            }
         };
         self.extra_runs += history.add(header.sequence, offset);
         self.credit_bytes = LOOK_BACK_CREDIT_BYTES.min(self.credit_bytes + header.frame_bytes() as i64);
@@ -265,7 +306,9 @@ impl DuplicateFilter {
             wanted: self.uncovered.within(range),
             resender,
             unconfirmed: self.provisional_deliveries.evicted().clone(),
+            delivered_from: self.delivered_from,
             gone: OffsetSet::default(),
+            has_hole: false,
             writers: Writers::default(),
             capacity,
             extra_runs: 0,
@@ -277,6 +320,7 @@ impl DuplicateFilter {
     /// Merges what a look-back found. Even one that overflowed missed nothing of the writers that it kept.
     pub fn handle_look_back(&mut self, mut found: LookBack) {
         found.writers.entry(found.resender).or_default();
+        self.has_hole |= found.has_hole;
         // Another writer may have frames in a lease that was left out, or is above the resender's (W6).
         let suits_every_writer = self.uncovered.within(found.from..Offset(u64::MAX)) == found.wanted;
         for (writer, history) in found.writers {

@@ -246,6 +246,7 @@ impl LookBacks {
                     charge.cover(found.writers(), frames.len())?;
                 }
                 Ok(None) => {
+                    found.has_hole |= scan.has_passed_void;
                     scan.locator.gone.ranges().iter().for_each(|range| found.observe_gone(range.clone()));
                     return Ok(());
                 }

@@ -58,7 +58,7 @@ pub struct DedupReader {
     pub look_backs: LookBacks,
     pub keeps_all_frames: bool,
     /// Repeats are allowed only because the reader continues from no other. That excuses none of its own records, so it
-    /// ends once the filter forgets a writer.
+    /// ends once the filter forgets a writer, or the scan passes a void.
     pub are_repeats_implied: bool,
     /// The records that `Start::Last` counted and that have yet to be returned. They are delivered even if a
     /// look-back would now find an earlier copy.
@@ -79,6 +79,7 @@ impl DedupReader {
         let look_backs = LookBacks::new(source, scan.follows(), start.clone(), scanned_from);
         let limit = source.client.config().remembered_writers;
         let filter = DuplicateFilter::resume(start.passed(), delivered_from, provisional_deliveries, limit)
+            .with_start(scanned_from)
             .with_writers_limit_max(WRITERS_GROWTH_FACTOR_MAX * limit)
             .with_repeats_allowed(source.allows_repeats);
         Self {
@@ -110,9 +111,12 @@ impl DedupReader {
             self.is_provisional = is_provisional;
         }
         self.filter_charge.cover(self.filter.writers(), self.unclassified.len())?;
+        if self.scan.has_passed_void() {
+            self.filter.handle_hole();
+        }
         let (mut records, mut resent) = (Vec::with_capacity(self.unclassified.len()), Vec::new());
         while let Some(Frame { offset, header, .. }) = self.unclassified.front() {
-            if self.are_repeats_implied && self.filter.has_evicted() {
+            if self.are_repeats_implied && (self.filter.has_evicted() || self.scan.has_passed_void()) {
                 self.are_repeats_implied = false;
                 self.filter.forbid_repeats();
                 self.look_backs.forbid_repeats();
@@ -130,7 +134,8 @@ impl DedupReader {
                         Classification::First => RecordKind::Record,
                         Classification::Duplicate => RecordKind::Duplicate,
                         // What is ready goes out first, since a look-back can be slow, or fail.
-                        Classification::LookBack(_) | Classification::Unknown if !records.is_empty() => break,
+                        _ if !records.is_empty() => break,
+                        Classification::Late => return Err(Error::OutOfOrder { offset: *offset }),
                         Classification::Unknown => return Err(Error::MayRepeat { offset: *offset }),
                         Classification::LookBack(range) => {
                             let (lease, overlaps) = (self.lease, self.scan.overlaps_of(self.lease));

@@ -42,6 +42,11 @@ impl ProvisionalDeliveries {
         self.run_from(writer, sequence).is_some_and(|run| sequence <= run.last)
     }
 
+    /// The highest sequence number among the writer's runs.
+    pub fn newest(&self, writer: WriterId) -> Option<Sequence> {
+        self.run_from(writer, Sequence(u64::MAX)).map(|run| run.last)
+    }
+
     pub fn evicted(&self) -> &BTreeSet<Offset> {
         &self.evicted
     }
