@@ -26,10 +26,6 @@ In each case the first copy was gone, the cursor had no note of having delivered
 
 In the first two cases the reader now fails, and needs one run with repeats allowed. An incremental scan waits for a failover's seal to be finalized, and fails if that takes longer than the client's timeout. Speed was not measured.
 
-## What is left
-
-A cursor can't see a hole that the layout doesn't show. That is [W15](bug-W15-a-repeat-after-three-losses.md).
-
 ## Review
 
 An independent review found two faults, and mended both.

@@ -948,6 +948,12 @@ An independent review read both changes, without running them, and found `flood`
   The story now allows a disk 16 s before it counts as hung. Its read rate, its moments and its assertion are the same.
 ## Tests that expected a writer's records out of order
 
-Since [W24](bug-W24-order-after-giving-up.md), a reader stops with `OutOfOrder` before a resent record that follows a later one of its writer. Six tests in `client/tests/scripted/repeats.rs` had asserted the silent disorder.
+Since [W24](bug-W24-order-after-giving-up.md), a reader stops with `OutOfOrder` before a resent record that follows a later one of its writer. Seven tests in `client/tests/scripted` had asserted the silent disorder.
 Each now demands that error at that record, and then the same records as before from a read that allows repeats, so none lets a record be dropped. Two of them moved to `order.rs`, wholly or in part.
 Three tests of the checker's excuses for disorder now expect `Reordered` from a reader that starts at an offset, and keep the excuse only for one from the end.
+Two tests of the checker's excuses for disorder now expect `Reordered` from a reader that starts at an offset, and keep the excuse only for one from the end.
+
+## A lease's end that was lost from a finalized chunk
+
+The test of [W15](bug-W15-a-repeat-after-three-losses.md) was meant to read an open lease, but its fake cluster had only finalized chunks, one of which it removed. No seal shortens a finalized chunk, and a cursor keeps nothing of one.
+The test of the same name in `client/tests/scripted/lost_ends.rs` reads an open lease, exclusive and concurrent, which is then sealed short. It demands `MayRepeat` at the resend, where the old one took any error.

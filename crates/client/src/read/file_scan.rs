@@ -16,6 +16,7 @@ use super::cursor::not_a_cursor;
 use super::decode::Frame;
 use super::lease_watch::LeaseWatch;
 use super::locate::{Locator, Scope};
+use super::plan::Finality;
 use super::position::{LeasePosition, Place, Position};
 use super::read_ahead::ReadAhead;
 use super::scan::FrameScanner;
@@ -39,8 +40,7 @@ pub struct FrameBatch {
     pub frames: Vec<Frame>,
     /// The concurrent lease that they are from, or `None` for the head.
     pub lease: Option<Version>,
-    /// The frames could yet be truncated by a second seal (S13).
-    pub is_provisional: bool,
+    pub finality: Finality,
 }
 
 type Scanned = Result<Option<Vec<Frame>>, Error>;
@@ -151,8 +151,8 @@ impl FileScanner {
         let frames = skip_trim(scanned, head, self.may_skip_below)?;
         self.first_version = head.locator.first_version;
         self.position.version = head.locator.history.map(|history| history.version);
-        let (at, is_provisional) = (head.at(), head.is_provisional());
-        Ok(frames.map(|frames| self.advance(None, at, frames, is_provisional)))
+        let (at, finality) = (head.at(), head.finality());
+        Ok(frames.map(|frames| self.advance(None, at, frames, finality)))
     }
 
     /// Enters the concurrent lease at which the head has stopped. False if it stopped because the read is over.
@@ -269,15 +269,15 @@ impl FileScanner {
     fn handle_scanned(&mut self, mut scan: LeaseScan, scanned: Scanned) -> Result<FrameBatch, Error> {
         self.first_version = self.first_version.or(scan.scanner.locator.first_version);
         self.has_passed_void |= scan.scanner.has_passed_void;
-        let (version, is_provisional) = (scan.version, scan.scanner.is_provisional());
+        let (version, finality) = (scan.version, scan.scanner.finality());
         let Some(scanned) = skip_trim(scanned, &mut scan.scanner, self.may_skip_below).transpose() else {
             // A lease that was read only to a commit mark, or to the reader's bound, keeps its position (W4).
             self.position.leases.retain(|lease| lease.version != version || !lease.is_finished());
-            return Ok(FrameBatch { frames: Vec::new(), lease: None, is_provisional: false });
+            return Ok(FrameBatch { frames: Vec::new(), lease: None, finality: Finality::Final });
         };
         let at = scan.scanner.at();
         self.idle.push_front(scan);
-        Ok(self.advance(Some(version), at, scanned?, is_provisional))
+        Ok(self.advance(Some(version), at, scanned?, finality))
     }
 
     fn advance(
@@ -285,7 +285,7 @@ impl FileScanner {
         lease: Option<Version>,
         at: Offset,
         mut frames: Vec<Frame>,
-        is_provisional: bool,
+        finality: Finality,
     ) -> FrameBatch {
         if !frames.is_empty() {
             self.may_skip_below = Offset(0);
@@ -296,7 +296,7 @@ impl FileScanner {
         if at >= place.offset {
             *place = Place::boundary(at);
         }
-        FrameBatch { frames, lease, is_provisional }
+        FrameBatch { frames, lease, finality }
     }
 }
 

@@ -30,13 +30,17 @@ mod split;
 mod tests;
 mod visibility;
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, vec};
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use protocol::messages::layout::Layout;
 use protocol::messages::namespace::Opened;
-use protocol::{Chunk, Offset, Version};
+use protocol::{Offset, Version};
 use runtime::Task;
 
 pub use self::cursor::Cursor;
@@ -47,6 +51,7 @@ pub(crate) use self::fetch::ReplicaSelector;
 use self::file_scan::{FileScanner, Order};
 use self::last::LastRecords;
 pub use self::options::{ReadOptions, Start, Stop};
+use self::plan::Finality;
 use self::position::{Place, Position};
 pub use self::record::{Record, RecordKind};
 use self::source_file::SourceFile;
@@ -67,7 +72,9 @@ pub struct Reader {
     batches: BoxStream<'static, Result<Option<RecordBatch>, Error>>,
     /// The rest of the current batch.
     ready: vec::IntoIter<Record>,
-    is_ready_provisional: bool,
+    ready_finality: Finality,
+    /// The offset of the current batch's last record that has been returned.
+    last_returned: Option<Offset>,
     /// The concurrent lease that the current batch is from.
     ready_lease: Option<Version>,
     /// The position after the current batch.
@@ -77,9 +84,13 @@ pub struct Reader {
     /// The cursor's origin and provisional deliveries, which cover only the records that have been returned.
     origin: Option<Origin>,
     provisional_deliveries: ProvisionalDeliveries,
+    /// The last offset that this reader has returned from an open lease, at the head and in each unfinished lease.
+    last_committed: BTreeMap<Option<Version>, Offset>,
+    /// Where look-backs find the last offsets of those deliveries.
+    last_offsets: Arc<Mutex<BTreeSet<Offset>>>,
     source: SourceFile,
     /// A look-up of the chunks that the cursor's provisional deliveries came from, to see if they are finalized.
-    pruning: Option<Task<Vec<Chunk>>>,
+    pruning: Option<Task<Option<(Offset, Layout)>>>,
 }
 
 impl Client {
@@ -175,9 +186,12 @@ impl Reader {
         dedup.look_backs.delivered_mode = delivered_mode;
         dedup.expected = last;
         let mut reader = Self {
+            last_offsets: dedup.look_backs.last_offsets.clone(),
             batches: stream::unfold(dedup, |mut dedup| async { Some((dedup.next().await, dedup)) }).boxed(),
             ready: Vec::new().into_iter(),
-            is_ready_provisional: false,
+            ready_finality: Finality::Final,
+            last_returned: None,
+            last_committed: BTreeMap::new(),
             ready_lease: None,
             start: start.head,
             end: start,
@@ -198,16 +212,26 @@ impl Reader {
             if let Some(record) = self.next_ready() {
                 return Ok(Some(record));
             }
+            if let Some((lease_start, last)) = self.committed_delivery() {
+                self.provisional_deliveries.handle_committed(lease_start, last);
+                let is_unfinished = |version| self.end.leases.iter().any(|lease| lease.version == version);
+                self.last_committed.retain(|lease, _| lease.is_none_or(is_unfinished));
+                self.last_committed.insert(self.ready_lease, last);
+            }
+            self.last_returned = None;
             self.prune_provisional_deliveries(self.source.client.config().finalize_timeout);
-            let Some(RecordBatch { records, lease, end, is_provisional, .. }) =
+            self.last_offsets.lock().clone_from(self.provisional_deliveries.last_offsets());
+            let Some(RecordBatch { records, lease, end, finality, .. }) =
                 self.batches.next().await.expect("it never ends")?
             else {
                 return Ok(None);
             };
             self.ready = records.into_iter();
-            self.is_ready_provisional = is_provisional;
+            self.ready_finality = finality;
             self.ready_lease = lease;
             self.end = end;
+            // A reader that takes only one batch prunes its cursor too.
+            self.finish_pruning();
         }
     }
 
@@ -219,11 +243,9 @@ impl Reader {
         }
         let record = self.ready.next()?;
         if record.kind == RecordKind::Record {
-            self.provisional_deliveries.handle_delivery(
-                &record,
-                self.is_ready_provisional,
-                self.source.chunk_size,
-            );
+            let is_provisional = self.ready_finality == Finality::Provisional;
+            self.provisional_deliveries.handle_delivery(&record, is_provisional, self.source.chunk_size);
+            self.last_returned = Some(record.offset);
         }
         Some(record)
     }
@@ -231,11 +253,17 @@ impl Reader {
     /// The position after the last record that was returned, to resume from with [`Start::Cursor`]. Save it only once
     /// every record returned so far has been processed.
     pub fn cursor(&self) -> Cursor {
-        Cursor {
-            origin: self.origin,
-            provisional_deliveries: self.provisional_deliveries.clone(),
-            ..self.source.cursor_at(self.position())
+        let mut provisional_deliveries = self.provisional_deliveries.clone();
+        if let Some((lease_start, last)) = self.committed_delivery() {
+            provisional_deliveries.handle_committed(lease_start, last);
         }
+        Cursor { origin: self.origin, provisional_deliveries, ..self.source.cursor_at(self.position()) }
+    }
+
+    /// If the current batch is from an open lease, that lease's start and the last offset that has been returned.
+    fn committed_delivery(&self) -> Option<(Offset, Offset)> {
+        let Finality::Committed { lease_start } = self.ready_finality else { return None };
+        Some((lease_start, self.last_returned?))
     }
 
     fn position(&self) -> Position {
@@ -261,18 +289,28 @@ impl Reader {
     /// Drops the cursor's provisional deliveries whose chunks have been finalized, to keep the cursor short. The
     /// look-up runs in the background, so no record waits for it.
     fn prune_provisional_deliveries(&mut self, delay: Duration) {
-        if let Some(chunks) = self.pruning.as_mut().and_then(FutureExt::now_or_never) {
-            self.provisional_deliveries.handle_chunks(&chunks, self.source.chunk_size);
-            self.pruning = None;
-        }
-        if self.pruning.is_none() && !self.provisional_deliveries.is_empty() {
-            let (source, offset) =
-                (self.source.clone(), self.provisional_deliveries.random_offset().unwrap_or_default());
+        self.finish_pruning();
+        let is_passed = |offset| {
+            let rest_of_chunk = offset..self.source.chunk_end(offset);
+            !self.end.places().any(|place| rest_of_chunk.contains(&place.offset))
+                && !self.last_committed.values().any(|last| *last == offset)
+        };
+        if self.pruning.is_none()
+            && let Some(offset) = self.provisional_deliveries.random_offset(is_passed)
+        {
+            let source = self.source.clone();
             self.pruning = Some(Task::spawn(async move {
                 runtime::sleep(delay).await;
-                let layout = source.locate(source.chunk_size.index_of(offset), u32::MAX).await;
-                layout.map(|layout| layout.chunks).unwrap_or_default()
+                Some((offset, source.locate(source.chunk_size.index_of(offset), u32::MAX).await.ok()?))
             }));
+        }
+    }
+
+    fn finish_pruning(&mut self) {
+        let Some(found) = self.pruning.as_mut().and_then(FutureExt::now_or_never) else { return };
+        self.pruning = None;
+        if let Some((asked, layout)) = found {
+            self.provisional_deliveries.handle_layout(asked, &layout, self.source.chunk_size);
         }
     }
 }

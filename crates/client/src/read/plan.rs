@@ -21,8 +21,18 @@ pub struct Extent {
     /// with a pad.
     pub to: u32,
     pub ending: ExtentEnd,
-    /// Its chunk is provisional or not yet sealed, so a later seal could truncate it (S13).
-    pub is_provisional: bool,
+    pub finality: Finality,
+}
+
+/// Whether a seal could yet cut some frames from the file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finality {
+    /// Their chunk is finalized.
+    Final,
+    /// They are below the commit mark of an open lease, so only a loss on all three of its disks could (S10).
+    Committed { lease_start: Offset },
+    /// Their chunk is provisional, or their lease has ended and isn't sealed (S13).
+    Provisional,
 }
 
 /// What is known about the end of an [`Extent`].
@@ -77,7 +87,8 @@ impl ReadPlan {
 
     pub fn add_recorded(&mut self, chunk: Chunk) {
         let Chunk { handle, version, holders, digest, provisional } = chunk;
-        self.add(handle, version, holders, digest.length, ExtentEnd::EndOfChunk, provisional);
+        let finality = if provisional { Finality::Provisional } else { Finality::Final };
+        self.add(handle, version, holders, digest.length, ExtentEnd::EndOfChunk, finality);
     }
 
     /// Adds what restarted replicas have verified of an unsealed lease. It stops after the first chunk that isn't
@@ -85,7 +96,7 @@ impl ReadPlan {
     pub fn add_verified(&mut self, chunks: Vec<Chunk>) {
         for Chunk { handle, version, holders, digest, .. } in chunks {
             let ending = if digest.padded { ExtentEnd::EndOfChunk } else { ExtentEnd::FrameBoundary };
-            self.add(handle, version, holders, digest.length, ending, true);
+            self.add(handle, version, holders, digest.length, ending, Finality::Provisional);
             if !digest.padded {
                 return;
             }
@@ -107,7 +118,7 @@ impl ReadPlan {
                 lease.replicas.iter().map(ReplicaSlot::holder).collect(),
                 to,
                 ending,
-                false,
+                Finality::Committed { lease_start: self.chunk_size.start_of(lease.first) },
             );
         }
     }
@@ -119,16 +130,16 @@ impl ReadPlan {
         mut holders: Vec<Holder>,
         to: u32,
         ending: ExtentEnd,
-        is_provisional: bool,
+        finality: Finality,
     ) {
         let start = self.chunk_size.start_of(handle.index);
         let from = self.end.0.saturating_sub(start.0);
         if from < u64::from(to) {
             let first = self.seed.wrapping_add(handle.index.0) as usize % holders.len().max(1);
             holders.rotate_left(first);
-            let may_have_others = is_provisional && holders.len() < 3;
+            let may_have_others = finality == Finality::Provisional && holders.len() < 3;
             let replicas = Arc::new(ChunkReplicas { handle, start, version, holders, may_have_others });
-            self.extents.push_back(Extent { replicas, from: from as u32, to, ending, is_provisional });
+            self.extents.push_back(Extent { replicas, from: from as u32, to, ending, finality });
         }
         let covered = if ending == ExtentEnd::EndOfChunk { self.chunk_size.bytes() } else { to };
         self.end = self.end.max(start + u64::from(covered));

@@ -11,7 +11,7 @@ use runtime::Task;
 use super::decode::{Frame, FrameDecoder};
 use super::fetch::Preference;
 use super::locate::Locator;
-use super::plan::{Extent, ExtentEnd};
+use super::plan::{Extent, ExtentEnd, Finality};
 use super::read_ahead::{ReadAhead, Share};
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
@@ -33,7 +33,7 @@ pub struct FrameScanner {
     decoder: Option<FrameDecoder>,
     /// Some replica gave bad bytes for the next frame, so that frame is to be fetched whole from a single replica.
     refetches_frame: bool,
-    is_provisional: bool,
+    finality: Finality,
     /// It has passed a frame that an operator gave up on.
     pub has_passed_void: bool,
 }
@@ -60,7 +60,7 @@ impl FrameScanner {
             planned_to: from,
             decoder: None,
             refetches_frame: false,
-            is_provisional: false,
+            finality: Finality::Final,
             has_passed_void: false,
         }
     }
@@ -69,9 +69,9 @@ impl FrameScanner {
         self.at
     }
 
-    /// Whether the frames that were returned last could yet be truncated by a second seal (S13).
-    pub fn is_provisional(&self) -> bool {
-        self.is_provisional
+    /// Whether the frames that were returned last could yet be cut by a seal.
+    pub fn finality(&self) -> Finality {
+        self.finality
     }
 
     /// Moves on to a later frame boundary.
@@ -119,7 +119,7 @@ impl FrameScanner {
                 Fetch::Done(fetched) => fetched,
                 Fetch::Running(task) => task.await?,
             };
-            self.is_provisional = extent.is_provisional;
+            self.finality = extent.finality;
             if !self.decode(&extent, bytes, &mut frames) {
                 self.locator.source.client.report_damage(extent.replicas.handle, &holder);
                 self.refetches_frame = true;

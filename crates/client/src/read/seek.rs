@@ -20,6 +20,11 @@ use crate::{Client, Error};
 impl SourceFile {
     /// Finds a position that is after every acknowledged record, and before every record that is appended later.
     pub async fn find_end(&self) -> Result<Position, Error> {
+        self.find_end_and_marks().await.map(|(end, _)| end)
+    }
+
+    /// The same, with the range from the start to the commit mark of each open lease that has unrecorded frames.
+    async fn find_end_and_marks(&self) -> Result<(Position, Vec<Range<Offset>>), Error> {
         let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
         loop {
             let timeout = self.give_up_after.min(self.client.config().timeout);
@@ -33,7 +38,7 @@ impl SourceFile {
     }
 
     /// Asks every lease of one list for its commit mark (W5). A skipped lease acknowledges no more, and is passed.
-    async fn end_of(&self, mut list: LeaseList) -> Result<Position, Error> {
+    async fn end_of(&self, mut list: LeaseList) -> Result<(Position, Vec<Range<Offset>>), Error> {
         list.leases.retain(|it| !it.is_skipped);
         if let Some(ending) = list.leases.iter().find(|it| !it.is_open) {
             return Err(Error::Unsealed { offset: self.chunk_size.start_of(ending.lease.unrecorded) });
@@ -47,7 +52,11 @@ impl SourceFile {
         let marks = join_all(list.leases.iter().map(ask)).await.into_iter().collect::<Result<Vec<_>, _>>()?;
 
         let mut end = Position::at_version(self.chunk_size.start_of(list.next), list.version);
+        let mut committed = Vec::new();
         for (UnsealedLease { lease, concurrent, .. }, mark) in list.leases.iter().zip(marks) {
+            if mark > self.chunk_size.start_of(lease.unrecorded) {
+                committed.push(self.chunk_size.start_of(lease.first)..mark);
+            }
             let (version, next) = (lease.id.version, Place::boundary(mark));
             if concurrent.is_some() {
                 end.leases.push(LeasePosition { version, next, end: self.chunk_size.start_of(lease.limit) });
@@ -56,7 +65,7 @@ impl SourceFile {
             }
         }
         end.leases.retain(|lease| !lease.is_finished());
-        Ok(end)
+        Ok((end, committed))
     }
 
     /// The start of the last chunk that may hold something before `offset`, and its lease. Indices can skip by
@@ -153,15 +162,27 @@ impl Client {
     pub async fn cursor_at_end(&self, path: &str, since: &Cursor) -> Result<Cursor, Error> {
         let source = self.source(self.open(path, false).await?, self.config().timeout);
         source.check_cursor(since, path)?;
-        let (start, end) = (since.position(), source.find_end().await?);
+        let start = since.position();
+        let (end, committed) = source.find_end_and_marks().await?;
         source.await_finalized(start.lowest()..end.head.offset).await?;
         let origin =
             Origin { scanned_from: source.boundary_at_or_after(start.head), delivered_from: start.lowest() };
-        Ok(Cursor {
-            origin: since.origin.or(Some(origin)),
-            provisional_deliveries: since.provisional_deliveries.clone(),
-            ..source.cursor_at(end)
-        })
+        let mut provisional_deliveries = since.provisional_deliveries.clone();
+        // No reader prunes this cursor, so each scan does, until it meets an offset that has to stay.
+        while let Some(asked) =
+            provisional_deliveries.random_offset(|offset| !committed.iter().any(|it| it.contains(&offset)))
+        {
+            let before = provisional_deliveries.clone();
+            let layout = source.locate(source.chunk_size.index_of(asked), u32::MAX).await?;
+            provisional_deliveries.handle_layout(asked, &layout, source.chunk_size);
+            if provisional_deliveries == before {
+                break;
+            }
+        }
+        for Range { start, end } in committed {
+            provisional_deliveries.handle_committed(start, Offset(end.0 - 1));
+        }
+        Ok(Cursor { origin: since.origin.or(Some(origin)), provisional_deliveries, ..source.cursor_at(end) })
     }
 
     /// Reads the one record that starts at `offset`, such as an offset that an [`Ack`](crate::Ack) gave. It returns

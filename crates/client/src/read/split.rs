@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cursor::Origin;
 use super::locate::Locator;
-use super::plan::{Extent, ReadPlan};
+use super::plan::{Extent, Finality, ReadPlan};
 use super::position::{LeasePosition, Position};
 use super::visibility::ReadMode;
 use super::{Cursor, ReadOptions, Reader, Start};
@@ -151,11 +151,15 @@ impl Splitter {
                 });
             }
         }
-        self.is_unfinalized |= extent.is_provisional;
+        self.is_unfinalized |= extent.finality == Finality::Provisional;
         self.marks.clear();
     }
 }
 
 fn goes_past_provisional_chunk(plan: &ReadPlan) -> bool {
-    plan.extents.iter().rev().skip(usize::from(plan.is_last)).any(|extent| extent.is_provisional)
+    plan.extents
+        .iter()
+        .rev()
+        .skip(usize::from(plan.is_last))
+        .any(|extent| extent.finality == Finality::Provisional)
 }

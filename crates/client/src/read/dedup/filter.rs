@@ -120,7 +120,7 @@ pub struct LookBack {
     wanted: OffsetSet,
     /// The writer whose resent record caused the look-back. It is kept even if the table is full.
     resender: WriterId,
-    /// The offsets of evicted provisional deliveries at which no frame has been seen yet.
+    /// The [last offsets](ProvisionalDeliveries::last_offsets) of deliveries, at which no frame has been seen yet.
     unconfirmed: BTreeSet<Offset>,
     delivered_from: Option<Offset>,
     gone: OffsetSet,
@@ -152,10 +152,19 @@ impl LookBack {
         Self { wanted: self.wanted.without(offsets), ..self }
     }
 
+    /// Adds offsets up to which records were delivered, so that whatever has no frame at one counts as gone.
+    pub(super) fn expect_frames_at(&mut self, offsets: &BTreeSet<Offset>) {
+        self.unconfirmed.extend(offsets);
+    }
+
+    /// Notes that frames still fill these offsets.
+    pub(super) fn confirm(&mut self, offsets: Range<Offset>) {
+        self.unconfirmed.retain(|offset| !offsets.contains(offset));
+    }
+
     /// Notes the next frame of the scan.
     pub fn observe(&mut self, offset: Offset, header: &Header) {
         self.scanned_bytes += header.frame_bytes() as i64;
-        self.unconfirmed.remove(&offset);
         if header.kind == Kind::Pad {
             return;
         }
@@ -305,7 +314,7 @@ impl DuplicateFilter {
             from: range.start,
             wanted: self.uncovered.within(range),
             resender,
-            unconfirmed: self.provisional_deliveries.evicted().clone(),
+            unconfirmed: self.provisional_deliveries.last_offsets().clone(),
             delivered_from: self.delivered_from,
             gone: OffsetSet::default(),
             has_hole: false,

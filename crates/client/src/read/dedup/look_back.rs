@@ -1,8 +1,10 @@
 //! Look-backs: scanning earlier frames for a resent record's first copy (S16, W6).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use protocol::frame::{Header, Kind};
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{Offset, Version, WriterId};
@@ -52,6 +54,8 @@ pub struct LookBacks {
     origin: Offset,
     /// How that part is read.
     pub delivered_mode: ReadMode,
+    /// The last offsets of the reader's cursor, which covers all that has been classified when a look-back begins.
+    pub last_offsets: Arc<Mutex<BTreeSet<Offset>>>,
     limits: BTreeMap<Option<Version>, Limits>,
     /// The leases that the latest resends were first sent to, newest first. Many writers come from each.
     first_leases: VecDeque<FirstLease>,
@@ -66,6 +70,7 @@ impl LookBacks {
             start,
             origin,
             delivered_mode: ReadMode::Delivered,
+            last_offsets: Arc::default(),
             limits: BTreeMap::new(),
             first_leases: VecDeque::new(),
             empty_count: 0,
@@ -120,6 +125,7 @@ impl LookBacks {
             }
             Err(error) => return Err(error),
         };
+        found.expect_frames_at(&self.last_offsets.lock());
         let parts = self.parts(found.wanted());
         let mut charge = TableCharge::new(self.source.client.config().reader_memory.clone());
         for (mode, part) in &parts {
@@ -243,6 +249,13 @@ impl LookBacks {
                 Ok(Some(frames)) => {
                     let wanted = frames.iter().filter(|frame| frame.offset >= range.start);
                     wanted.for_each(|frame| found.observe(frame.offset, &frame.header));
+                    if let (Some(first), Some(last)) = (frames.first(), frames.last()) {
+                        let end = match last.header.kind {
+                            Kind::Pad => source.chunk_end(last.offset),
+                            _ => last.offset + last.header.frame_bytes() as u64,
+                        };
+                        found.confirm(first.offset..end);
+                    }
                     charge.cover(found.writers(), frames.len())?;
                 }
                 Ok(None) => {

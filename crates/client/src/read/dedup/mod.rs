@@ -23,6 +23,7 @@ use super::cursor::Origin;
 use super::decode::Frame;
 use super::file_scan::{FileScanner, FrameBatch};
 use super::last::LastRecords;
+use super::plan::Finality;
 use super::position::{Place, Position};
 use super::source_file::SourceFile;
 use super::{Record, RecordKind};
@@ -39,8 +40,7 @@ pub struct RecordBatch {
     /// The concurrent lease that the records are from, or `None` for the head.
     pub lease: Option<Version>,
     pub end: Position,
-    /// The records are from a provisional chunk or an unsealed lease (S13).
-    pub is_provisional: bool,
+    pub finality: Finality,
 }
 
 /// Reads frames from a [`FileScanner`] through a [`DuplicateFilter`], and runs the look-backs that the filter asks
@@ -52,7 +52,7 @@ pub struct DedupReader {
     unclassified: VecDeque<Frame>,
     /// The concurrent lease that the batch is from.
     lease: Option<Version>,
-    is_provisional: bool,
+    finality: Finality,
     filter: DuplicateFilter,
     filter_charge: TableCharge,
     pub look_backs: LookBacks,
@@ -87,7 +87,7 @@ impl DedupReader {
             scan,
             unclassified: VecDeque::new(),
             lease: None,
-            is_provisional: false,
+            finality: Finality::Final,
             filter,
             filter_charge: TableCharge::new(source.client.config().reader_memory.clone()),
             look_backs,
@@ -100,7 +100,7 @@ impl DedupReader {
     /// The next batch of records. `None` is the end. After an error, it can be called again.
     pub async fn next(&mut self) -> Result<Option<RecordBatch>, Error> {
         if self.unclassified.is_empty() {
-            let Some(FrameBatch { frames, lease, is_provisional }) = self.scan.next().await? else {
+            let Some(FrameBatch { frames, lease, finality }) = self.scan.next().await? else {
                 return self.check_expected_were_delivered().await.map(|()| None);
             };
             if frames.is_empty() {
@@ -108,7 +108,7 @@ impl DedupReader {
             }
             self.unclassified = frames.into();
             self.lease = lease;
-            self.is_provisional = is_provisional;
+            self.finality = finality;
         }
         self.filter_charge.cover(self.filter.writers(), self.unclassified.len())?;
         if self.scan.has_passed_void() {
@@ -135,7 +135,10 @@ impl DedupReader {
                         Classification::Duplicate => RecordKind::Duplicate,
                         // What is ready goes out first, since a look-back can be slow, or fail.
                         _ if !records.is_empty() => break,
-                        Classification::Late => return Err(Error::OutOfOrder { offset: *offset }),
+                        Classification::Late => {
+                            runtime::cover("a reader stops at a late record");
+                            return Err(Error::OutOfOrder { offset: *offset });
+                        }
                         Classification::Unknown => return Err(Error::MayRepeat { offset: *offset }),
                         Classification::LookBack(range) => {
                             let (lease, overlaps) = (self.lease, self.scan.overlaps_of(self.lease));
@@ -154,7 +157,8 @@ impl DedupReader {
                 let record = Record::new(frame, kind);
                 if kind == RecordKind::Record {
                     self.expected.records = self.expected.records.saturating_sub(1);
-                    self.filter.handle_delivery(&record, self.is_provisional, self.source.chunk_size);
+                    let is_provisional = self.finality == Finality::Provisional;
+                    self.filter.handle_delivery(&record, is_provisional, self.source.chunk_size);
                 }
                 records.push(record);
             }
@@ -163,7 +167,7 @@ impl DedupReader {
         if let Some(frame) = self.unclassified.front() {
             *end.place_mut(self.lease) = Place::boundary(frame.offset);
         }
-        Ok(Some(RecordBatch { records, resent, lease: self.lease, end, is_provisional: self.is_provisional }))
+        Ok(Some(RecordBatch { records, resent, lease: self.lease, end, finality: self.finality }))
     }
 
     /// Fails if records that `Start::Last` counted have since been truncated (S13), so that a short answer isn't

@@ -1,6 +1,7 @@
 //! The records that a reader has delivered from provisional chunks, which a second seal could still truncate (S13).
 //!
-//! A look-back can't find a copy that has been truncated, so a cursor carries these itself (S16).
+//! A look-back can't find a copy that has been truncated, so a cursor carries these itself (S16). Of an open lease, which
+//! is cut only if all three of its disks lose data, it carries just the last offset, by which a look-back sees the cut.
 //!
 //! A reader has two such sets. The duplicate filter's is updated as each batch is classified. The cursor's is updated
 //! as each record is returned, since a cursor that named a record not yet returned would lose it.
@@ -8,6 +9,7 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
+use protocol::messages::layout::Layout;
 use protocol::{Chunk, ChunkSize, Offset, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +21,10 @@ const RUNS_MAX: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProvisionalDeliveries {
     runs: BTreeSet<Run>,
-    /// The last offset of the evicted runs in each chunk. A seal keeps a prefix, so while a frame is still there, a
-    /// look-back finds those runs' records. Once it isn't, nobody can say which records they were.
-    evicted: BTreeSet<Offset>,
+    /// The last offset of the deliveries that no run lists: of the evicted runs in each chunk, and of each lease that was
+    /// read while it was open. A seal keeps a prefix, so while a frame is still there, a look-back finds those records.
+    /// Once it isn't, nobody can say which records they were.
+    last_offsets: BTreeSet<Offset>,
 }
 
 /// Some consecutive records of one writer.
@@ -34,8 +37,8 @@ struct Run {
 }
 
 impl ProvisionalDeliveries {
-    pub fn is_empty(&self) -> bool {
-        self.runs.is_empty() && self.evicted.is_empty()
+    fn is_empty(&self) -> bool {
+        self.runs.is_empty() && self.last_offsets.is_empty()
     }
 
     pub fn contains(&self, writer: WriterId, sequence: Sequence) -> bool {
@@ -47,8 +50,8 @@ impl ProvisionalDeliveries {
         self.run_from(writer, Sequence(u64::MAX)).map(|run| run.last)
     }
 
-    pub fn evicted(&self) -> &BTreeSet<Offset> {
-        &self.evicted
+    pub fn last_offsets(&self) -> &BTreeSet<Offset> {
+        &self.last_offsets
     }
 
     /// The writer's last run that starts at or below `sequence`.
@@ -79,34 +82,47 @@ impl ProvisionalDeliveries {
         self.runs.insert(Run { writer, first, last: sequence, last_offset: offset });
     }
 
-    /// Drops the runs whose last record is in one of these chunks, if that chunk is finalized.
-    pub fn handle_chunks(&mut self, chunks: &[Chunk], chunk_size: ChunkSize) {
-        for chunk in chunks.iter().filter(|chunk| !chunk.provisional) {
-            let start = chunk_size.start_of(chunk.handle.index);
-            let kept = start..start + u64::from(chunk.digest.length);
+    /// Notes that records were delivered from an open lease, which starts at `lease_start`, up to the frame at `last`.
+    pub fn handle_committed(&mut self, lease_start: Offset, last: Offset) {
+        self.last_offsets.retain(|offset| !(lease_start..last).contains(offset));
+        self.last_offsets.insert(last);
+    }
+
+    /// Drops what is safe by the layout from the chunk of offset `asked` on: what is in a finalized chunk, and that offset
+    /// if a look-back would see that it has been trimmed.
+    pub fn handle_layout(&mut self, asked: Offset, layout: &Layout, chunk_size: ChunkSize) {
+        if asked < layout.trimmed_to && !layout.trimmed_gap.as_ref().is_some_and(|gap| gap.contains(&asked)) {
+            self.last_offsets.remove(&asked);
+        }
+        for Chunk { handle, digest, .. } in layout.chunks.iter().filter(|chunk| !chunk.provisional) {
+            let start = chunk_size.start_of(handle.index);
+            let kept =
+                start..start + u64::from(if digest.padded { chunk_size.bytes() } else { digest.length });
             self.runs.retain(|run| !kept.contains(&run.last_offset));
-            self.evicted.retain(|offset| !kept.contains(offset));
+            self.last_offsets.retain(|offset| !kept.contains(offset));
         }
     }
 
     /// The last offset of some run, to look up its chunk. The run is drawn at random, so that one that was truncated,
-    /// and is never finalized, doesn't keep the others from being pruned.
-    pub fn random_offset(&self) -> Option<Offset> {
-        let draw = runtime::random() as usize % (self.runs.len() + self.evicted.len()).max(1);
-        self.runs.iter().map(|run| run.last_offset).chain(self.evicted.iter().copied()).nth(draw)
+    /// and is never finalized, doesn't keep the others from being pruned. An open lease isn't worth looking up, so a last
+    /// offset is drawn only once it `is_passed`.
+    pub fn random_offset(&self, is_passed: impl Fn(Offset) -> bool) -> Option<Offset> {
+        let passed = self.last_offsets.iter().copied().filter(|offset| is_passed(*offset));
+        let offsets = Vec::from_iter(self.runs.iter().map(|run| run.last_offset).chain(passed));
+        (!offsets.is_empty()).then(|| offsets[runtime::random() as usize % offsets.len()])
     }
 
-    /// The count of evicted offsets, those offsets, and four numbers for each run. An empty set has no numbers.
+    /// The count of last offsets, those offsets, and four numbers for each run. An empty set has no numbers.
     pub fn to_numbers(&self) -> impl Iterator<Item = u64> {
-        let count = (!self.is_empty()).then_some(self.evicted.len() as u64);
+        let count = (!self.is_empty()).then_some(self.last_offsets.len() as u64);
         let runs =
             self.runs.iter().flat_map(|run| [run.writer.0, run.first.0, run.last.0, run.last_offset.0]);
-        count.into_iter().chain(self.evicted.iter().map(|offset| offset.0)).chain(runs)
+        count.into_iter().chain(self.last_offsets.iter().map(|offset| offset.0)).chain(runs)
     }
 
     pub fn from_numbers(numbers: &[u64]) -> Option<Self> {
         let Some((count, numbers)) = numbers.split_first() else { return Some(Self::default()) };
-        let (evicted, numbers) = numbers.split_at_checked(usize::try_from(*count).ok()?)?;
+        let (last_offsets, numbers) = numbers.split_at_checked(usize::try_from(*count).ok()?)?;
         let (runs, []) = numbers.as_chunks() else { return None };
         let run = |&[writer, first, last, offset]: &[u64; 4]| Run {
             writer: WriterId(writer),
@@ -114,8 +130,8 @@ impl ProvisionalDeliveries {
             last: Sequence(last),
             last_offset: Offset(offset),
         };
-        let evicted = evicted.iter().copied().map(Offset).collect();
-        (runs.len() <= RUNS_MAX).then(|| Self { runs: runs.iter().map(run).collect(), evicted })
+        let last_offsets = last_offsets.iter().copied().map(Offset).collect();
+        (runs.len() <= RUNS_MAX).then(|| Self { runs: runs.iter().map(run).collect(), last_offsets })
     }
 
     fn evict_half(&mut self, chunk_size: ChunkSize) {
@@ -124,9 +140,9 @@ impl ProvisionalDeliveries {
         self.runs.retain(|run| run.last_offset > evicted_to);
 
         offsets.retain(|offset| *offset <= evicted_to);
-        offsets.extend(&self.evicted);
+        offsets.extend(&self.last_offsets);
         offsets.sort_by(|lower, higher| higher.cmp(lower));
         offsets.dedup_by_key(|offset| chunk_size.index_of(*offset));
-        self.evicted = offsets.into_iter().collect();
+        self.last_offsets = offsets.into_iter().collect();
     }
 }
