@@ -4,16 +4,17 @@
 //! The rules are the `checker` crate's, as are all the others about what clients see. This module applies them to the
 //! simulator's history, and tells them what only the wiretap and the disks know.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Arguments;
 
-use checker::{Anomaly, Checker, Delivery, Exemptions, ReadCheck};
+use checker::{Anomaly, Checker, Delivery, Exemptions, Payload, ReadCheck};
 use client::Record;
 use protocol::{FileId, Offset};
 
 use super::{Contents, same_bytes};
 use crate::Cluster;
-use crate::history::{RecordId, RecordedRead};
+use crate::history::{History, RecordId, RecordedRead};
+use crate::wire_state::FileWireState;
 
 /// Ends the run, naming the module here whose promise the anomaly breaks, as `require!` does.
 fn fail(anomaly: Anomaly, what: Arguments<'_>) {
@@ -116,19 +117,46 @@ pub(crate) fn is_above_cursor(recorded: &RecordedRead, offset: Offset) {
     );
 }
 
-/// A follower that has come to the end with no error has had every first send from `from` on. A trim is no excuse,
+/// A follower that has come to the end with no error has had every record from `from` on. A trim is no excuse,
 /// since it would have been told of that (W8).
 pub(crate) fn on_follower_done(cluster: &Cluster, read: usize, from: Offset) {
     let (history, mut wire_state) = (cluster.history.borrow(), cluster.wire_state.borrow_mut());
-    let RecordedRead { file, deliveries, read, .. } = &history.reads[read];
-    let delivered: BTreeSet<_> = deliveries.iter().map(|delivery| delivery.offset).collect();
+    let recorded @ RecordedRead { file, .. } = &history.reads[read];
     let wire_state = wire_state.file(*file);
     // It stops at the closing record. An append whose writer had given up on it may still land after that.
     let closer = history.closers.get(file);
     let owed = wire_state.acknowledged.range(from..).take_while(|(_, record)| Some(&record.writer) != closer);
+    require_delivered(&history, wire_state, recorded, from, owed);
+}
+
+/// The same for a consumer that has read to the end, and is `owed` what had been acknowledged when it last began to. It
+/// trims what it has read, which the final check would take for an excuse.
+pub(crate) fn on_consumer_caught_up(
+    cluster: &Cluster,
+    read: usize,
+    from: Offset,
+    owed: &BTreeMap<Offset, RecordId>,
+) {
+    let (history, mut wire_state) = (cluster.history.borrow(), cluster.wire_state.borrow_mut());
+    let recorded = &history.reads[read];
+    require_delivered(&history, wire_state.file(recorded.file), recorded, from, owed.range(from..));
+}
+
+/// The only excuse for a record is that its first copy may be before the reader's start.
+fn require_delivered<'a>(
+    history: &History,
+    wire_state: &FileWireState,
+    recorded: &RecordedRead,
+    from: Offset,
+    owed: impl Iterator<Item = (&'a Offset, &'a RecordId)>,
+) {
+    let RecordedRead { file, deliveries, read, .. } = recorded;
+    let id_of = |delivery: &Delivery| if let Payload::Of(id) = delivery.payload { Some(id) } else { None };
+    let delivered: BTreeSet<_> = deliveries.iter().filter_map(id_of).collect();
     for (offset, record) in owed {
         require!(
-            delivered.contains(offset) || wire_state.look_backs.contains_key(record),
+            history.id_of(*file, *record).is_some_and(|id| delivered.contains(&id))
+                || wire_state.look_backs.get(record).is_some_and(|first_sent| *first_sent < from),
             "a {} of file {file} from {from} came to the end without {record}, at offset {offset}",
             read.name
         );

@@ -23,15 +23,27 @@ impl FileReader<'_> {
         Ok(())
     }
 
-    /// Reads to the end a few times, each from the cursor that the last gave, and then perhaps follows the file.
+    /// Reads from the file's start or its middle to its end, and then a few more times from the cursor that the last read
+    /// gave. It trims to that cursor, and may go on to follow the file.
     pub async fn poll_by_cursors(&self) -> Result<(), Error> {
-        let mut read = self.begin(Read { name: "poll by cursors", ..Read::FINAL });
-        let mut reader = self.open(ReadOptions::default()).await?;
+        let acknowledged = || self.cluster.wire_state.borrow_mut().file(self.file.id).acknowledged.clone();
+        let middle = self.cluster.random().one_in(3).then(|| self.recent_offset());
+        let from = ReadStart::Offset(middle.unwrap_or_default());
+        let mut read = self.begin(Read { name: "poll by cursors", from, ..Read::FINAL });
+        let mut owed = acknowledged();
+        let from = middle.map_or(Start::Beginning, Start::Seek);
+        let mut reader = self.open(ReadOptions { from, ..ReadOptions::default() }).await?;
         for _ in 0..self.cluster.random().between(1..=4) {
             while self.advance(read, &mut reader).await? {}
+            // A reader from the beginning passes over whatever is trimmed before its first record.
+            let first = self.cluster.history.borrow().reads[read].deliveries.first().map(|it| it.offset);
+            if let Some(from) = middle.or(first) {
+                read_once::on_consumer_caught_up(self.cluster, read, from, &owed);
+            }
             read = self.go_on_after(read);
             self.trim_to_cursor(&reader).await?;
             self.cluster.sleep_between_ms(10, 1000).await;
+            owed = acknowledged();
             reader = self.resume(read, &reader, ReadOptions::default()).await?;
         }
         if self.cluster.random().one_in(2) {
