@@ -83,4 +83,3 @@ The last drops the check for a trim in `await_leases_from`, and now has a test t
 - A look-back holds up every lease of its reader while it runs. A reader makes none over what it has read itself, unless it has had to forget writers.
 - That a look-back leaves out the leases that overlap the first send's follows from W2, and the random tests and the simulator check it. The exhaustive model doesn't have it.
 - A bounded read gets three disks' speed, however wide the file. Splits are the way to go faster.
-- `Trimmed` can be a false alarm for a position that is below the 128 gaps that its file remembers.

@@ -100,7 +100,8 @@ impl Catalog {
         };
         let &File { version, start, trimmed_to, .. } = file;
         let asked_from = self.chunk_size().start_of(locate.from);
-        let trimmed_gap = file.trimmed_gaps.iter().find(|gap| asked_from < gap.end).cloned();
+        let trimmed_gap =
+            file.trimmed_gaps.iter().map(|gap| &gap.offsets).find(|gap| asked_from < gap.end).cloned();
         Ok(Layout { cluster, version, start, trimmed_to, trimmed_gap, chunks, tail, concurrent })
     }
 

@@ -56,6 +56,14 @@ impl NodeLocation {
     }
 }
 
+/// Trimmed offsets that held no record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrimmedGap {
+    pub offsets: Range<Offset>,
+    /// Every lease whose unused end is among those offsets has one of these versions.
+    pub leases: Range<Version>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct File {
     pub version: Version,
@@ -63,9 +71,9 @@ pub struct File {
     pub start: Offset,
     /// Where the last trimmed record ended. Only padding lay between that and `start`.
     pub trimmed_to: Offset,
-    /// The last few gaps that trims have passed between concurrent leases' records, in order. A cursor has a position at
+    /// Some of the gaps that trims have passed between concurrent leases' records, in order. A cursor has a position at
     /// the end of each lease that it has caught up with, and these show that it has missed nothing there (W8).
-    pub trimmed_gaps: Vec<Range<Offset>>,
+    pub trimmed_gaps: Vec<TrimmedGap>,
     /// The frontier: where the next lease starts, once an exclusive one is out of the way. It never goes down (W1).
     pub next: ChunkIndex,
     /// The totals of the file's chunks in the table.

@@ -6,13 +6,14 @@ use std::time::Duration;
 use protocol::messages::chunkserver_control::DiscardMode;
 use protocol::messages::housekeeping::{Keep, Retention, SetRetention};
 use protocol::messages::width::MAX_WIDTH;
-use protocol::{ChunkIndex, FileId, Handle, Lease, Offset, Refusal};
+use protocol::{ChunkIndex, FileId, Handle, Lease, Offset, Refusal, Version};
 
+use crate::catalog::namespace::TrimmedGap;
 use crate::catalog::{Answer, Catalog, DiskNumber, Grant, ROOT, Row, Stage, Uptime};
 
 /// A row's time is rounded down to this.
 pub(super) const ROW_TIME_RESOLUTION: Duration = Duration::from_secs(1);
-/// How many trimmed gaps a file remembers: one for each of a cursor's positions, and for as many leases between them.
+/// How many trimmed gaps a file remembers: one for each of a cursor's positions, and as many to spare.
 const TRIMMED_GAPS_MAX: usize = 2 * MAX_WIDTH as usize;
 
 /// Chunks that one command has taken out of the table.
@@ -156,11 +157,16 @@ impl Catalog {
             };
             let start = self.chunk_size().start_of(until);
             // Once a concurrent lease is forgotten, nothing else would refuse the offset after its last record (W7).
-            let ends_concurrent_range = self.concurrent.contains_key(&(file, until));
+            let ended = self.concurrent.get(&(file, until)).map(|record| record.lease.clone());
             self.file_mut(file).start = start;
-            self.file_mut(file).trimmed_to = if ends_concurrent_range { start } else { records_end };
-            if ends_concurrent_range {
-                self.add_trimmed_gap(file, records_end..start);
+            self.file_mut(file).trimmed_to = if ended.is_some() { start } else { records_end };
+            if let Some(lease) = ended {
+                self.add_trimmed_gap(
+                    file,
+                    records_end..start,
+                    Version(lease.version.0.saturating_add(1)),
+                    &lease.overlaps,
+                );
             }
             self.forget_concurrent_leases(file, until);
             dropped.chunks_left -= 1;
@@ -169,21 +175,34 @@ impl Catalog {
 
     /// If `index` is the next chunk to be trimmed and a concurrent lease's first, remembers the gap below it.
     fn note_gap_before(&mut self, file: FileId, index: ChunkIndex) {
-        if self.concurrent_record_at(file, index).is_some_and(|record| record.lease.chunks.start == index) {
+        let record = self.concurrent_record_at(file, index).filter(|it| it.lease.chunks.start == index);
+        if let Some(lease) = record.map(|record| record.lease.clone()) {
             let gap = self.file_mut(file).trimmed_to..self.chunk_size().start_of(index);
-            self.add_trimmed_gap(file, gap);
+            self.add_trimmed_gap(file, gap, lease.version, &lease.overlaps);
         }
     }
 
-    fn add_trimmed_gap(&mut self, file: FileId, gap: Range<Offset>) {
-        if gap.is_empty() {
+    /// Remembers a gap in leases older than `below`. `overlaps` are those of the lease whose records are being trimmed.
+    ///
+    /// A reader that has had those records can have a position only in a lease that overlaps theirs (W3). Any other
+    /// reader has missed them, so no other lease's gap is needed to avoid a false alarm.
+    fn add_trimmed_gap(
+        &mut self,
+        file: FileId,
+        offsets: Range<Offset>,
+        below: Version,
+        overlaps: &[Version],
+    ) {
+        if offsets.is_empty() {
             return;
         }
         let gaps = &mut self.file_mut(file).trimmed_gaps;
+        let leases = gaps.last().map_or(Version(0), |last| last.leases.end)..below;
         if gaps.len() == TRIMMED_GAPS_MAX {
-            gaps.remove(0);
+            let is_needed = |gap: &TrimmedGap| overlaps.iter().any(|lease| gap.leases.contains(lease));
+            gaps.remove(gaps.iter().position(|gap| !is_needed(gap)).unwrap_or(0));
         }
-        gaps.push(gap);
+        gaps.push(TrimmedGap { offsets, leases });
     }
 
     pub(super) fn set_retention(
