@@ -1,5 +1,6 @@
 //! Running out of space, undeleting and trimming, and commands that reach a disk out of order.
 
+use protocol::messages::admin::Status;
 use protocol::messages::chunkserver_control::{Adopt, Discard, DiscardMode};
 use protocol::messages::data::{Check, Ping};
 use protocol::messages::heartbeat::Heartbeat;
@@ -41,6 +42,21 @@ fn a_full_cluster_says_so_serves_reads_and_recovers_once_there_is_room() {
         for server in &cluster.servers {
             let kept = server.disk().files().into_iter().filter(|(path, _)| !path.ends_with("reserve"));
             assert!(kept.map(|(_, length)| length).sum::<usize>() < 256 << 10, "they were only moved aside");
+        }
+    });
+}
+
+/// Other programs fill the disks one after another. The first three leave enough servers for a lease.
+#[test]
+fn status_says_that_disks_are_out_of_space_while_a_cluster_fills() {
+    on_cluster(async |cluster| {
+        for (full, server) in (1..).zip(&cluster.servers) {
+            server.disk().set_capacity(Some(0));
+            runtime::sleep(10 * SECOND).await;
+            let status = cluster.client.call(&Status).await.unwrap();
+            let said = [status.alarms, status.notices].concat().join("; ");
+            assert!(said.contains(&format!("disks that are out of space: {full} of 6")), "{said}");
+            assert_eq!(said.contains("the cluster is out of space"), full > 3, "{said}");
         }
     });
 }

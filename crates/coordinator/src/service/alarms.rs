@@ -9,7 +9,7 @@ use protocol::{ChunkIndex, Holder, LeaseId};
 use runtime::Instant;
 
 use crate::catalog::{
-    Catalog, DiskNumber, DiskState, Grant, Holdings, MAX_LEASES_PER_SERVER, Provisional, Server,
+    Catalog, DiskNumber, DiskState, Grant, Holdings, MAX_LEASES_PER_SERVER, Provisional, STORM_WINDOW, Server,
 };
 use crate::servers::{ServerRegistry, ServerState};
 
@@ -94,6 +94,24 @@ impl Alarms {
             format!("disk {dir} of {addr} is out of use until it works again or is replaced: {cause}")
         };
         self.warnings.extend(first_few(failed.map(describe), "disks that are out of use"));
+    }
+
+    /// Disks that fill up end their leases, so they come before a warning of too many failovers. Otherwise they are a notice.
+    pub fn add_space_and_failovers(
+        &mut self,
+        catalog: &Catalog,
+        registry: &ServerRegistry,
+        excess_failovers: Option<u64>,
+    ) {
+        let up = || catalog.disks().map(|(disk, _)| disk).filter(|disk| registry.is_up(*disk));
+        let full = up().filter(|disk| !registry.has_space(*disk)).count();
+        let space = (full > 0).then(|| {
+            format!("disks that are out of space: {full} of {}; they take no new leases", up().count())
+        });
+        let Some(count) = excess_failovers else { return self.notices.extend(space) };
+        let window = STORM_WINDOW.as_secs();
+        self.warnings.extend(space);
+        self.warnings.push(format!("leases keep failing: {count} failovers in the last {window} s"));
     }
 
     /// A file that is short of indices is a notice at first, and a warning once seven eighths are gone.

@@ -12,7 +12,7 @@ use protocol::messages::traffic::{GetTraffic, Traffic};
 
 use super::Leader;
 use super::alarms::{Alarms, first_few};
-use crate::catalog::{Catalog, STORM_WINDOW, Stage};
+use crate::catalog::{Catalog, Stage};
 use crate::repair;
 use crate::servers::ServerRegistry;
 
@@ -117,10 +117,7 @@ impl Leader {
         alarms.add_files_short_of_indices(catalog);
         alarms.add_coordinators(members);
         alarms.warnings.extend(self.cloned_disk_alarm());
-        if let Some(count) = catalog.excess_failovers(self.clock.uptime()) {
-            let window = STORM_WINDOW.as_secs();
-            alarms.warnings.push(format!("leases keep failing: {count} failovers in the last {window} s"));
-        }
+        alarms.add_space_and_failovers(catalog, registry, catalog.excess_failovers(self.clock.uptime()));
         alarms
     }
 }
