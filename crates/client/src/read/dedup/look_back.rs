@@ -228,9 +228,26 @@ impl LookBacks {
         parts
     }
 
+    /// Fails unless the chunk of a frame that is damaged on all its holders has three of them. A disk that has ceased to
+    /// be a holder may still have the frame, and repair would then take it from there.
+    async fn check_is_beyond_repair(&self, offset: Offset) -> Result<(), Error> {
+        if self.source.allows_repeats {
+            return Ok(());
+        }
+        let layout = self.source.locate(self.source.chunk_size.index_of(offset), 1).await?;
+        if layout.chunks.first().is_none_or(|chunk| chunk.holders.len() >= 3) {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "can't tell yet whether the next record is a repeat: the frame at offset {offset} is damaged on the \
+             replicas that are left, and repair may find it on another disk; try again, see `tallyfs status`, or read \
+             with `--allow-repeats`"
+        )))
+    }
+
     /// Scans `range` into a look-back.
     ///
-    /// Data that is trimmed or damaged on every replica is skipped, and the filter is told, since it matters only if
+    /// Data that is trimmed or damaged on all three replicas is skipped, and the filter is told, since it matters only if
     /// records were delivered from there. Data that is unreachable or not finalized is waited for, or is an error. In another split's
     /// range nothing is skipped, because that split may have delivered the copy before it went.
     async fn scan_into(
@@ -268,7 +285,8 @@ impl LookBacks {
                     runtime::cover("a look-back meets a trim");
                     scan.skip_to(start);
                 }
-                Err(error @ Error::Damaged { .. }) => {
+                Err(error @ Error::Damaged { offset }) => {
+                    self.check_is_beyond_repair(offset).await?;
                     runtime::cover("a look-back passes over a damaged chunk");
                     tracing::warn!(%error, "can't look for a record's earlier copy");
                     found.observe_gone(scan.at()..source.chunk_end(scan.at()));
