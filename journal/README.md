@@ -116,7 +116,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 ## Bugs
 
 Each bug has a file that says how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The open ones are also in
-[the README's known issues](../README.md#known-issues). [The attacks that the security guide admits](admitted-attacks.md) are judged apart.
+[the README's known issues](../README.md#known-issues). [The attacks that the security guide admits](admitted-attacks.md) are judged apart, as are [the wrong answers that the documents admitted](admitted-wrong-answers.md).
 
 | Lost data | State | What happened |
 |---|---|---|
