@@ -23,13 +23,25 @@ These twins were fixed too. A late `server forget` could declare the disks of a 
 maintenance could call off a drain that had just replaced it. A removal, a rename or an undelete that was never answered could take effect after the same change had been made again and taken back. Each node now
 keeps the index of the entry that last moved it, and those requests say when their caller looked.
 
+Five more changes could take effect when their only copy arrived late, over a state that their caller never saw. Each is now bound to a look.
+
+| Change | What a late copy did | What it is bound to |
+|---|---|---|
+| `member forget` | The others went on without a member that had since committed a change which only it held. With `--accept-loss`, they gave that change up | The member's Raft id, the other members' processes, and the newest entry in their logs. The logs may have grown only under one leader that has had no answer from the member. Each member checks the logs again when the declaration is passed on to it |
+| `server forget` | It declared destroyed the disks of a server that had been cut off, back, and cut off again | The leader epoch, and the uptime of the look. No later heartbeat may have shown one of the disks to be up |
+| `accept-loss` | It accepted a later, different loss | A random id of the alarm |
+| `mkdir`, a create | It brought back a name that had been removed | The log index of the look. The catalog remembers the last 65,536 vacated names. The client looks again if it is refused, up to 16 times |
+
 The simulator's random runs have an operator who holds back copies of changes, delivers them after later ones, and checks that the later ones stand (`testing/sim/src/nemesis/late_copies.rs`).
+Another holds back trims, modes and `server forget`s (`late_first_copies.rs`), and the consensus simulation holds back `member forget`s.
 
 ## Test
 
     cargo test -p tallyfs-client --test cluster late_copies
     cargo test -p tallyfs-sim --test operators late_copy
     cargo test -p tallyfs-coordinator --test catalog revisions
+    cargo test --workspace --test simulated late_forgets
+    cargo test --workspace --test rolled_back_coordinators late_acceptance
     testing/promises/check/run.py target/debug/tallyfs --duration 0 --probes lost_replies
 
 ## Cost
@@ -37,15 +49,12 @@ The simulator's random runs have an operator who holds back copies of changes, d
 A change to a setting, a rename and an undelete each take one more round trip, as does `rm`, and a trim one more round trip and one more log entry. The time was not measured. Of two callers that set one setting to different values at once, one now gets an error.
 The requests' layouts changed, and a snapshot has a new kind of part, with one entry for each setting that has been set and two for each server. Each file and directory takes 8 more bytes of memory.
 
+A `mkdir`, a create and a `member forget` each take one more round trip. `server forget`, `member forget` and `accept-loss` have to be typed again if an election falls between the look and the change.
+A token that may append to a path can now ask for its revision, and so learns the log's position. The vacated names take up to 65,536 parts of a snapshot.
+
 ## What is left
 
-These changes can still take effect when their only copy arrives late, after their caller was told that the outcome is unknown. No command takes any of them back, so none undoes a later one of its kind.
-
-- `member forget` and `accept-loss` are checked against the state in which they arrive, and not the one that their caller saw.
-- `server forget` is refused if the server has registered since. A server that was only cut off, came back and fell silent again has not registered.
-
-A `mkdir` or a create whose only copy arrives after the same path was made again and removed makes an empty directory or file there.
-The simulator's random runs deliver no late trims, modes or `forget`s. Only the scripted tests in `late_copies.rs` do.
+A change whose outcome was reported as unknown can still take effect later, but only over the state that its caller saw. The random runs deliver no late `accept-loss`, since they never lose history.
 
 ## Review
 

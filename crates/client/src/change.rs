@@ -6,8 +6,10 @@ use protocol::messages::housekeeping::{
     EmptyTrash, Forget, GiveUp, PreviewDrop, Rebalance, SetLimits, SetMode, SetRetention, Trim, TrimTo,
     Undelete,
 };
-use protocol::messages::members::{AddMember, ForgetMember, GetMembersRevision, OverMembers, RemoveMember};
-use protocol::messages::namespace::{MakeDirectory, Remove, Rename};
+use protocol::messages::members::{
+    Absence, AddMember, ForgetMember, GetAbsence, GetMembersRevision, OverMembers, RemoveMember,
+};
+use protocol::messages::namespace::{Creation, MakeDirectory, Remove, Rename};
 use protocol::messages::quotas::SetQuota;
 use protocol::messages::recovery::AcceptLoss;
 use protocol::messages::tokens::{CreateToken, RevokeToken, RotateSigningKey};
@@ -15,6 +17,9 @@ use protocol::messages::width::SetWidth;
 use protocol::{FilePath, Nonce, Request};
 
 use crate::{Client, Error};
+
+/// How often a creation is tried, if its path is vacated each time between the look and the request.
+const CREATION_TRIES_MAX: usize = 16;
 
 /// A message of the `protocol` crate that changes the cluster. [`Client::change`] takes one.
 pub trait Change {
@@ -67,7 +72,7 @@ macro_rules! sent_over_members {
 }
 
 sent_as_they_are!(MakeDirectory, Rename, Remove, Undelete, EmptyTrash, TrimTo, GiveUp, FailOver);
-sent_as_they_are!(CreateToken, RevokeToken, AcceptLoss, ForgetMember);
+sent_as_they_are!(CreateToken, RevokeToken, AcceptLoss);
 sent_over_members!(AddMember, RemoveMember);
 
 sent_once! {
@@ -79,6 +84,17 @@ sent_once! {
     Forget: |_| None;
     Rebalance: |_| None;
     RotateSigningKey: |_| None;
+}
+
+impl Change for ForgetMember {
+    type Request = OverMembers<Self, Absence>;
+
+    async fn prepare(&self, client: &Client) -> Result<Self::Request, Error> {
+        Ok(OverMembers {
+            seen: client.call(&GetAbsence { addr: self.addr.clone() }).await?,
+            change: self.clone(),
+        })
+    }
 }
 
 impl Change for Trim {
@@ -105,6 +121,23 @@ impl Client {
     /// Get it before reading whatever the change is decided on.
     pub async fn revision(&self, path: Option<&FilePath>) -> Result<Revision, Error> {
         self.call(&GetRevision { path: path.cloned() }).await
+    }
+
+    /// Looks at `path`, and has `send` create it. If it is removed in between, this caller still wants it made, and so
+    /// looks again. A copy of the request that arrives late has nobody to do that for it.
+    pub(crate) async fn create<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        path: &FilePath,
+        send: impl Fn(Creation) -> F,
+    ) -> Result<T, Error> {
+        for _ in 0..CREATION_TRIES_MAX {
+            let seen = self.revision(Some(path)).await?.position.index;
+            match send(Creation { nonce: Nonce(runtime::random()), seen }).await {
+                Err(Error::Replaced(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::Replaced(path.clone()))
     }
 
     /// Like [`change`](Self::change), but it is refused if the setting has been set since the revision `seen`.

@@ -135,7 +135,8 @@ impl Client {
         let path: FilePath = path.parse()?;
         match self.call(&Open { path: path.clone(), create: None }).await {
             Err(Error::NotFound(_)) if create => {
-                self.call(&Open { path, create: Some(Nonce(runtime::random())) }).await
+                let open = |creation| Open { path: path.clone(), create: Some(creation) };
+                self.create(&path, |creation| async move { self.call(&open(creation)).await }).await
             }
             found => found,
         }
@@ -171,7 +172,9 @@ impl Client {
 
     /// Makes a directory and those above it. It is no error if it is already there.
     pub async fn make_directory(&self, path: &str) -> Result<(), Error> {
-        self.change(&MakeDirectory { nonce: Nonce(runtime::random()), path: path.parse()? }).await
+        let path: FilePath = path.parse()?;
+        let make = |creation| MakeDirectory { creation, path: path.clone() };
+        self.create(&path, |creation| async move { self.change(&make(creation)).await }).await
     }
 
     /// Moves a file or directory atomically. Appenders and readers follow a file to its new name. With `replace`, a
@@ -202,7 +205,7 @@ impl Client {
     /// else takes the path during the call, and [`Error::Unknown`] if the removal may or may not have happened.
     pub async fn remove(&self, path: &str, recursive: bool) -> Result<(), Error> {
         let path = path.parse()?;
-        let Revision { position, node } = self.revision(Some(&path)).await?;
+        let Revision { position, node, .. } = self.revision(Some(&path)).await?;
         self.send_removal(Remove {
             nonce: Nonce(runtime::random()),
             seen: position.index,

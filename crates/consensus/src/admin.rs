@@ -1,11 +1,10 @@
-//! `tallyfs member list`, `add`, `remove` and `forget`.
+//! `tallyfs member list`, `add` and `remove`.
 
 use std::sync::Arc;
 
-use futures::future::join_all;
 use protocol::messages::members::{
-    self, AddMember, Condition, ForgetMember, GetMembersRevision, ListMembers, MembersRevision, OverMembers,
-    RemoveMember, Role,
+    self, AddMember, Condition, GetMembersRevision, ListMembers, MembersRevision, OverMembers, RemoveMember,
+    Role,
 };
 use protocol::{Addr, LogIndex, Refusal, Request};
 use rpc::Router;
@@ -14,7 +13,7 @@ use crate::leadership::Term;
 use crate::member::Member;
 use crate::member_revisions::{MemberRevisions, revision_at};
 use crate::membership::{MemberIds, Membership, quorum};
-use crate::messages::{DiskDestroyed, GetStatus};
+use crate::messages::GetStatus;
 use crate::raft_types::{LoggedMembership, RaftId};
 use crate::status::MemberStatuses;
 use crate::{Leadership, StateMachine};
@@ -23,12 +22,7 @@ use crate::{Leadership, StateMachine};
 pub const MAX_MEMBERS: usize = 9;
 
 pub fn add_routes<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
-    router
-        .call(member, list)
-        .call(member, get_revision)
-        .call(member, add)
-        .call(member, remove)
-        .call(member, forget);
+    router.call(member, list).call(member, get_revision).call(member, add).call(member, remove);
 }
 
 pub async fn list<M: StateMachine>(
@@ -166,58 +160,7 @@ async fn answer_overtaken<M: StateMachine>(term: Arc<Term<M>>, is_as_asked: bool
     is_as_asked.then_some(()).ok_or_else(|| Refusal::Invalid(format!("{reason}; look, and try again")))
 }
 
-/// Declares a member's disk destroyed. The running members keep that in memory, until they have a leader and it changes
-/// the membership.
-async fn forget<M: StateMachine>(
-    member: Arc<Member<M>>,
-    ForgetMember { addr, accept_loss }: ForgetMember,
-) -> Result<Option<String>, Refusal> {
-    let (mut statuses, membership) = newest_membership(&member).await?;
-    let unknown = || Refusal::Invalid(format!("{addr} is not a coordinator; see `tallyfs member list`"));
-    let id = membership.id_at(&addr).ok_or_else(unknown)?;
-    if statuses.of(id).is_some_and(|status| !status.is_disk_hung) {
-        return Err(Refusal::Invalid(format!(
-            "{addr} is running and has its data; to take it out, use `tallyfs member remove`"
-        )));
-    }
-    statuses.0.retain(|_, status| status.id != id);
-    announce(&member, &statuses, DiskDestroyed { member: id, loss_accepted: false }).await;
-    if accept_loss {
-        let gone = member.peers.gone.lock().clone();
-        if let Err(obstacle) = check_loss_can_be_accepted(&statuses, &membership, &gone) {
-            return Ok(Some(obstacle));
-        }
-        // What is given up is whatever the survivors lack, whichever of the others held it.
-        let accept = |id| announce(&member, &statuses, DiskDestroyed { member: id, loss_accepted: true });
-        join_all(gone.into_iter().map(accept)).await;
-    }
-    Ok(None)
-}
-
-async fn announce<M: StateMachine>(member: &Member<M>, statuses: &MemberStatuses, destroyed: DiskDestroyed) {
-    member.peers.forget(&destroyed);
-    let timeout = member.config().status_timeout;
-    let others = statuses.0.keys().filter(|other| **other != member.options.addr);
-    join_all(others.map(|other| member.peers.control.call(other, &destroyed, timeout))).await;
-}
-
-/// The survivors will rewrite history past their own logs, so no member may be left that could hold more of it.
-fn check_loss_can_be_accepted(
-    statuses: &MemberStatuses,
-    membership: &Membership,
-    gone: &MemberIds,
-) -> Result<(), String> {
-    let newest = membership.voters().into_iter().filter_map(|id| statuses.of(id)?.last).max();
-    membership.members.iter().try_for_each(|(id, addr)| match statuses.of(*id) {
-        None if !gone.contains(id) => Err(format!("{addr} may still have its data; start it, or forget it too")),
-        Some(learner) if learner.last > newest => Err(format!(
-            "the learner at {addr} is ahead of every surviving voter; keep a copy of its directory, and empty it"
-        )),
-        _ => Ok(()),
-    })
-}
-
-async fn newest_membership<M: StateMachine>(
+pub async fn newest_membership<M: StateMachine>(
     member: &Member<M>,
 ) -> Result<(MemberStatuses, Membership), Refusal> {
     let cluster = *member.cluster.get().ok_or_else(|| member.not_leader())?;

@@ -10,6 +10,7 @@
 mod admin;
 mod config;
 mod error;
+mod forget;
 mod init;
 mod leadership;
 mod member;
@@ -63,6 +64,7 @@ impl<M: StateMachine> Consensus<M> {
         let member = Member::start(options, stopped).await?;
         routes::add(&member, router);
         admin::add_routes(&member, router);
+        forget::add_routes(&member, router);
         Ok(Self { member, _running: Arc::new(running) })
     }
 

@@ -351,6 +351,7 @@ impl<M: StateMachine> Member<M> {
             last: log.last(),
             membership: log.membership(),
             is_disk_hung: self.is_disk_hung.load(Ordering::Relaxed),
+            matched: self.peers.matched.lock().clone(),
         }
     }
 

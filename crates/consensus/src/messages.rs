@@ -1,7 +1,10 @@
 //! The RPCs between members, and those that `init` sends them.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use protocol::messages::Visitor;
+use protocol::messages::members::Absence;
 use protocol::{Access, Addr, ClusterId, Incarnation, Request};
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +123,8 @@ pub struct MemberStatus {
     pub last: Option<EntryId>,
     pub membership: Option<LoggedMembership>,
     pub is_disk_hung: bool,
+    /// The last index that each other member has told this process it holds, when this process was leading.
+    pub matched: BTreeMap<RaftId, u64>,
 }
 
 /// Has a member compute flat out for up to a second, to see how much CPU time it can get.
@@ -150,7 +155,7 @@ pub struct JoinCluster {
 /// Passes on an operator's declaration that a member's disk is destroyed.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DiskDestroyed {
-    pub member: RaftId,
+    pub seen: Absence,
     pub loss_accepted: bool,
 }
 

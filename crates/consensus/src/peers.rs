@@ -16,8 +16,7 @@ use runtime::Instant;
 use crate::Config;
 use crate::membership::{MemberIds, quorum};
 use crate::messages::{
-    AppendEntries, AppendEntriesReply, DiskDestroyed, MemberReply, RaftMessage, RequestVote, ToMember,
-    VoteReply,
+    AppendEntries, AppendEntriesReply, MemberReply, RaftMessage, RequestVote, ToMember, VoteReply,
 };
 use crate::raft_types::{EntryId, RaftId, Vote};
 use crate::reply_expiry::{QuorumReplies, QuorumReply};
@@ -68,7 +67,7 @@ pub struct Peers {
     /// How full each other member's log was when it last answered, and when that was.
     log_percents: Mutex<BTreeMap<RaftId, (u64, Instant)>>,
     /// How far each other member's log is known to match this one's.
-    matched: Mutex<BTreeMap<RaftId, u64>>,
+    pub matched: Mutex<BTreeMap<RaftId, u64>>,
     /// See [`Consensus::is_history_checked`](crate::Consensus::is_history_checked).
     pub is_history_checked: AtomicBool,
     /// Members whose disks are gone: another Raft id answers at the address, or an operator has said so (S17, S18).
@@ -288,10 +287,10 @@ impl Peers {
     }
 
     /// Treats a member's disk as gone because an operator says so, until the member answers after all.
-    pub fn forget(&self, DiskDestroyed { member, loss_accepted }: &DiskDestroyed) {
-        if *member != self.me {
-            self.gone.lock().insert(*member);
-            self.loss_accepted.lock().extend(loss_accepted.then_some(*member));
+    pub fn forget(&self, member: RaftId, loss_accepted: bool) {
+        if member != self.me {
+            self.gone.lock().insert(member);
+            self.loss_accepted.lock().extend(loss_accepted.then_some(member));
         }
     }
 

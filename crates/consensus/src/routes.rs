@@ -9,9 +9,8 @@ use rpc::Router;
 use crate::member::Member;
 use crate::membership::MemberIds;
 use crate::messages::{
-    AppendEntries, AppendEntriesReply, Bootstrap, DiskDestroyed, GetStatus, InstallSnapshotEnd,
-    InstallSnapshotPiece, JoinCluster, MeasureCpu, MemberReply, RaftMessage, RequestVote, ToMember,
-    TransferLeader, VoteReply,
+    AppendEntries, AppendEntriesReply, Bootstrap, GetStatus, InstallSnapshotEnd, InstallSnapshotPiece,
+    JoinCluster, MeasureCpu, MemberReply, RaftMessage, RequestVote, ToMember, TransferLeader, VoteReply,
 };
 use crate::raft::Raft;
 use crate::raft_types::{Ballot, Content, Entry, EntryId, Generation, Vote};
@@ -22,8 +21,7 @@ pub fn add<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
         .call(member, async |member, _: GetStatus| member.disk().map(|_| member.status()))
         .call(member, async |_, MeasureCpu| Ok(starvation::measure_cpu().await))
         .call(member, bootstrap)
-        .call(member, join_cluster)
-        .call(member, disk_destroyed);
+        .call(member, join_cluster);
     add_raft(member, router, append_entries);
     add_raft(member, router, request_vote);
     add_raft(member, router, transfer_leader);
@@ -147,14 +145,6 @@ async fn join_cluster<M: StateMachine>(member: Arc<Member<M>>, request: JoinClus
         return Err(restarted_meanwhile());
     }
     member.join(request.cluster, request.generation, request.peers, Vec::new()).await
-}
-
-async fn disk_destroyed<M: StateMachine>(
-    member: Arc<Member<M>>,
-    destroyed: DiskDestroyed,
-) -> Result<(), Refusal> {
-    member.peers.forget(&destroyed);
-    Ok(())
 }
 
 fn restarted_meanwhile() -> Refusal {

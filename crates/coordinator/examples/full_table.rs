@@ -5,6 +5,7 @@
 use consensus::StateMachine;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::layout::Locate;
+use protocol::messages::namespace::Creation;
 use protocol::{ChunkDigest, ChunkIndex, DiskId, FileId, Incarnation, LogIndex, Nonce, Version};
 use tallyfs_coordinator::catalog::{Catalog, Command, LeaseTerms, Proposal};
 use tallyfs_coordinator::repair::ReplicationScan;
@@ -27,7 +28,9 @@ fn main() {
             Register { addr, rack, incarnation: Incarnation(n), disks: vec![DiskId(n)], log_position: None };
         apply(&mut catalog, Command::Register(register));
     }
-    (0..FILES).for_each(|n| apply(&mut catalog, Command::Create(Nonce(n), format!("/{n}").parse().unwrap())));
+    (0..FILES).for_each(|n| {
+        apply(&mut catalog, Command::Create(Creation::regardless(Nonce(n)), format!("/{n}").parse().unwrap()))
+    });
 
     let mut registry = ServerRegistry::new(&catalog, Config::default(), runtime::now());
     timed("placing, granting and recording 470,100 leases", || {

@@ -17,7 +17,7 @@ use protocol::messages::admin::Status;
 use protocol::messages::chunkserver_control::NotifyLease;
 use protocol::messages::layout::AwaitLease;
 use protocol::messages::members::CountServerCalls;
-use protocol::messages::namespace::Open;
+use protocol::messages::namespace::{Creation, Open};
 use protocol::messages::width::{SetWidth, WidthLimits};
 use protocol::{Addr, FileId, LeaseId, Nonce, Version};
 use rpc::{Identity, Pool};
@@ -115,7 +115,8 @@ impl Bench {
     }
 
     async fn time_a_crowd_of_writers(&self) {
-        let open = Open { path: "/wide".parse().unwrap(), create: Some(Nonce(u64::MAX)) };
+        let open =
+            Open { path: "/wide".parse().unwrap(), create: Some(Creation::regardless(Nonce(u64::MAX))) };
         let file = self.client.call(&open).await.unwrap().file;
         let limits = Some(WidthLimits { min: 16, max: 16 });
         self.client.change(&SetWidth { path: open.path, limits }).await.unwrap();
@@ -132,7 +133,10 @@ impl Bench {
     async fn make_files(&mut self, count: u64, at_once: usize) {
         let numbers = futures::stream::iter(self.file_count..self.file_count + count);
         let make = async |number| {
-            let open = Open { path: format!("/{number}").parse().unwrap(), create: Some(Nonce(number)) };
+            let open = Open {
+                path: format!("/{number}").parse().unwrap(),
+                create: Some(Creation::regardless(Nonce(number))),
+            };
             let file = self.client.call(&open).await.unwrap().file;
             while self.client.call(&AwaitLease { file, past: Version(0) }).await.unwrap().is_empty() {}
         };

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use coordinator_client::CoordinatorClient;
-use protocol::messages::members::{Condition, GetMembersRevision, ListMembers, Member, OverMembers, Role};
+use protocol::messages::members::{
+    Absence, Condition, ForgetMember, GetAbsence, GetMembersRevision, ListMembers, Member, OverMembers, Role,
+};
 use protocol::{Addr, Refusal, Request};
 use rpc::{CallError, Identity, Router};
 use sim_runtime::{Machine, World};
@@ -258,6 +260,19 @@ impl Cluster {
         OverMembers<C>: Request<Reply = ()>,
     {
         self.call(&OverMembers { seen: self.call(&GetMembersRevision).await?, change: change.clone() }).await
+    }
+
+    pub async fn prepare_to_forget(
+        &self,
+        node: &Node,
+        accept_loss: bool,
+    ) -> Result<OverMembers<ForgetMember, Absence>, CallError> {
+        let seen = self.call(&GetAbsence { addr: node.addr.clone() }).await?;
+        Ok(OverMembers { seen, change: ForgetMember { addr: node.addr.clone(), accept_loss } })
+    }
+
+    pub async fn forget(&self, node: &Node, accept_loss: bool) -> Result<Option<String>, CallError> {
+        self.call(&self.prepare_to_forget(node, accept_loss).await?).await
     }
 
     pub async fn member(&self, node: &Node) -> Option<Member> {

@@ -1,6 +1,6 @@
 //! Members whose disks lose state: wiped and damaged ones (S17), and old images (S18).
 
-use protocol::messages::members::{AddMember, Condition, ForgetMember, Role};
+use protocol::messages::members::{AddMember, Condition, Role};
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{ClusterId, Refusal};
 use sim_runtime::{DiskLatency, Job, Machine, World};
@@ -174,9 +174,7 @@ fn the_survivors_of_a_destroyed_majority_go_on_only_when_the_loss_is_accepted() 
             cluster.converge().await;
             let destroyed = &cluster.nodes[..size / 2 + 1];
             destroyed.iter().for_each(wipe);
-            let forget = async |node: &Node, accept_loss| {
-                cluster.call(&ForgetMember { addr: node.addr.clone(), accept_loss }).await
-            };
+            let forget = async |node: &Node, accept_loss| cluster.forget(node, accept_loss).await;
             assert!(forget(&destroyed[0], true).await.unwrap().is_some(), "the others are merely silent");
             cluster.start_all();
             runtime::sleep(seconds(2)).await;
@@ -199,7 +197,7 @@ fn one_survivor_of_five_goes_on_once_each_of_the_others_is_forgotten_with_its_lo
         destroyed.iter().for_each(wipe);
         for (node, is_last) in destroyed.iter().zip([false, false, false, true]) {
             cluster.stays_leaderless().await;
-            let outcome = cluster.call(&ForgetMember { addr: node.addr.clone(), accept_loss: true }).await;
+            let outcome = cluster.forget(node, true).await;
             assert_eq!(outcome.unwrap().is_none(), is_last);
         }
         cluster.commit(1).await;
@@ -406,10 +404,7 @@ fn four_of_five_that_all_restart_go_on_only_if_at_most_one_can_be_on_an_old_imag
             cluster.nodes[1..].iter().for_each(|node| cluster.start(node));
             if old_images_tolerated == 2 {
                 cluster.stays_leaderless().await;
-                cluster
-                    .call(&ForgetMember { addr: cluster.nodes[0].addr.clone(), accept_loss: false })
-                    .await
-                    .unwrap();
+                cluster.forget(&cluster.nodes[0], false).await.unwrap();
             }
             cluster.commit(1).await;
         });
@@ -426,11 +421,8 @@ fn three_members_wait_for_a_silent_one_until_it_is_declared_destroyed() {
         [&second, &third].into_iter().for_each(|node| cluster.start(node));
         cluster.stays_leaderless().await;
 
-        assert!(
-            cluster.call(&ForgetMember { addr: second.addr.clone(), accept_loss: false }).await.is_err(),
-            "that one is running"
-        );
-        cluster.call(&ForgetMember { addr: destroyed.addr.clone(), accept_loss: false }).await.unwrap();
+        assert!(cluster.forget(&second, false).await.is_err(), "that one is running");
+        cluster.forget(&destroyed, false).await.unwrap();
         cluster.commit(1).await;
         wipe(&destroyed);
         cluster.start(&destroyed);
@@ -485,7 +477,7 @@ fn two_destroyed_members_of_five_leave_no_quorum_of_two() {
         let [leader, _, third, fourth, fifth] = cluster.roles().await;
         for node in [&fourth, &fifth] {
             wipe(node);
-            cluster.call(&ForgetMember { addr: node.addr.clone(), accept_loss: false }).await.unwrap();
+            cluster.forget(node, false).await.unwrap();
         }
         runtime::sleep(seconds(5)).await;
         cluster.commit_at(&leader).await.unwrap();
@@ -569,7 +561,7 @@ fn a_lone_voter_keeps_its_last_command_through_rot_though_it_has_a_learner() {
         let cluster = Cluster::new(&world, 2).await;
         let [voter, destroyed] = cluster.roles().await;
         wipe(&destroyed);
-        cluster.call(&ForgetMember { addr: destroyed.addr.clone(), accept_loss: false }).await.unwrap();
+        cluster.forget(&destroyed, false).await.unwrap();
         cluster
             .until("a demotion", async || cluster.member(&destroyed).await.unwrap().role == Role::Learner)
             .await;

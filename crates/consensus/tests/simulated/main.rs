@@ -2,6 +2,7 @@
 
 mod cluster;
 mod elections;
+mod late_forgets;
 mod lost_state;
 mod membership;
 mod other_histories;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use parking_lot::Mutex;
+use protocol::messages::members::{Absence, ForgetMember, OverMembers};
 use sim_runtime::{DiskLatency, Image, World};
 use tallyfs_consensus::Config;
 
@@ -13,12 +14,13 @@ use crate::cluster::{Cluster, Node, millis, seconds};
 const ROUNDS: usize = 3;
 const MAX_THREADS: usize = 8;
 
-const COVERAGE_MARKS: [&str; 10] = [
+const COVERAGE_MARKS: [&str; 11] = [
     "a coordinator receives a snapshot",
     "a coordinator rewrites a rotten file from memory",
     "a coordinator whose disk is gone loses its vote",
     "a coordinator's damaged data is set aside",
     "a coordinator's log has a torn tail",
+    "a late forget of a member arrives",
     "a leader is cut off from its quorum",
     "a restarted coordinator won't vote for an older log than it heard of",
     "a snapshot's upper layers are merged",
@@ -68,10 +70,15 @@ async fn run(world: World) -> World {
     cluster.nodes.iter().for_each(|node| node.machine.set_clock_drift(random.below(20_000) as i64 - 10_000));
     cluster.init().await;
     let mut images: Vec<_> = cluster.nodes.iter().map(|node| vec![node.machine.disk().image()]).collect();
+    let (mut late_forgets, mut ever_forgetful) = (Vec::new(), BTreeSet::new());
     for _ in 0..ROUNDS {
         let loading = Rc::new(Cell::new(true));
         world.spawn(load(cluster.clone(), loading.clone()));
         let forgetful = random.below(cluster.nodes.len());
+        ever_forgetful.insert(forgetful);
+        // A member that loses its disk is rightly taken for gone.
+        late_forgets.retain(|(absent, _)| *absent != forgetful);
+        let held = world.spawn(hold_forgets(cluster.clone(), late_forgets.clone(), loading.clone()));
         for _ in 0..random.between(3..=30) {
             runtime::sleep(random.time(millis(5)..=seconds(4))).await;
             if cluster.nodes.len() > 1 && random.one_in(4) {
@@ -83,10 +90,32 @@ async fn run(world: World) -> World {
         heal_all(&cluster);
         restart_failed(&cluster).await;
         loading.set(false);
+        late_forgets.extend(held.await.unwrap().into_iter().filter(|it| !ever_forgetful.contains(&it.0)));
         cluster.converge().await;
         runtime::sleep(seconds(1)).await;
     }
     world
+}
+
+/// A `member forget` that hasn't been sent, and the index of its node.
+type HeldForget = (usize, OverMembers<ForgetMember, Absence>);
+
+/// Prepares to forget the members that are away. Meanwhile it sends the requests of earlier rounds, whose members have
+/// all been back since, and so must be spared (S22).
+async fn hold_forgets(cluster: Cluster, late: Vec<HeldForget>, loading: Rc<Cell<bool>>) -> Vec<HeldForget> {
+    let (random, mut held) = (cluster.world.random(), Vec::new());
+    while loading.get() {
+        runtime::sleep(random.time(millis(100)..=seconds(4))).await;
+        let index = random.below(cluster.nodes.len());
+        let prepared = cluster.prepare_to_forget(&cluster.nodes[index], random.one_in(2)).await;
+        held.extend(prepared.ok().map(|request| (index, request)));
+        if !late.is_empty() {
+            let (_, request) = random.pick(&late);
+            assert!(cluster.call(request).await.is_err(), "a late forget took effect: {request:?}");
+            runtime::cover("a late forget of a member arrives");
+        }
+    }
+    held
 }
 
 /// Calls whoever thinks it leads, without waiting for the answers.

@@ -10,7 +10,7 @@ use protocol::messages::admin::Reason;
 use protocol::messages::changes::Revision;
 use protocol::messages::chunkserver_control::Discard;
 use protocol::messages::heartbeat::{Progress, Register};
-use protocol::messages::namespace::{Remove, Rename};
+use protocol::messages::namespace::{Creation, Remove, Rename};
 use protocol::messages::quotas::SetQuota;
 use protocol::messages::tokens::CreateToken;
 use protocol::messages::width::SetWidth;
@@ -53,8 +53,8 @@ pub enum Command {
     BeginEpoch(LeaderEpoch),
     Register(Register),
 
-    Create(Nonce, FilePath),
-    MakeDirectory(Nonce, FilePath),
+    Create(Creation, FilePath),
+    MakeDirectory(Creation, FilePath),
     Rename(Rename),
     Remove(Remove),
 
@@ -203,11 +203,12 @@ impl Catalog {
             Command::Register(register) => self.register(register, false)?,
             Command::RegisterPartial(register) => self.register(register, true)?,
 
-            Command::Create(nonce, path) => {
-                return self.apply_once(nonce, |it| it.create(&path).map(Answer::File));
+            Command::Create(creation, path) => {
+                return self.create_once(creation, &path, |it| it.create(&path).map(Answer::File));
             }
-            Command::MakeDirectory(nonce, path) => {
-                return self.apply_once(nonce, |it| it.make_directory(&path).map(|_| Answer::Done));
+            Command::MakeDirectory(creation, path) => {
+                return self
+                    .create_once(creation, &path, |it| it.make_directory(&path).map(|_| Answer::Done));
             }
             Command::Rename(rename) => {
                 return self

@@ -169,6 +169,8 @@ struct Indices {
     /// The entries of the trash that can still be brought back.
     recoverable: path_index::PathIndex,
     leases: lease_index::LeaseIndex,
+    /// The revisions of vacated names, oldest first.
+    vacated: OrdSet<(LogIndex, revisions::Setting)>,
     nonces: OrdMap<Nonce, LogIndex>,
     answers_by_owner: OrdSet<(quotas::Owner, LogIndex)>,
     addrs: OrdMap<protocol::Addr, ServerNumber>,

@@ -353,6 +353,7 @@ impl Catalog {
             Some(_) if self.file(moving).is_none() => return Err(Refusal::NotADirectory(to.clone())),
             Some(old) => self.check_unmoved(to, old, seen).and_then(|()| self.move_to_trash(old, to))?,
         }
+        self.revise_name_of(moving);
         self.move_node(moving, NodeLocation::In { directory, name: name.into() });
         Ok(())
     }
@@ -382,6 +383,7 @@ impl Catalog {
             self.check_name_quota(location.quota_units())?;
             self.charge_node_to_caller(id);
         }
+        self.revise_name_of(id);
         self.move_node(id, location);
         self.changes.push(Change::File(id));
         Ok(())

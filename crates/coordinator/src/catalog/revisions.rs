@@ -3,14 +3,19 @@
 //! The catalog keeps the index of the entry that last set each setting, and goes on keeping it when the setting is
 //! cleared. Comparing values would let a late change through once the old value had been put back.
 
+use protocol::frame::crc;
 use protocol::messages::changes::Revision;
 use protocol::messages::housekeeping::{Retention, SetRetention};
+use protocol::messages::namespace::Creation;
 use protocol::messages::quotas::{Resource, SetQuota};
 use protocol::messages::width::SetWidth;
 use protocol::{FileId, FilePath, LogIndex, Refusal};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Catalog, Command, Housekeeping, ROOT, ServerNumber};
+use super::{Answer, Catalog, Command, Housekeeping, NodeLocation, ROOT, ServerNumber};
+
+/// How many vacated names are remembered. A creation that looked before the oldest of them has to look again.
+const VACATED_NAMES_MAX: usize = 1 << 16;
 
 /// Something that an operator's change replaces, or is decided on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,10 +29,12 @@ pub(super) enum Setting {
     Registration(ServerNumber),
     /// Which of the nodes beneath a directory have rules of their own. It is set when one of them loses its rule.
     RulesBeneath(FileId),
+    /// The names with this checksum in a directory. It is set when a node leaves one of them.
+    Vacated(u32, FileId),
 }
 
 impl Setting {
-    /// The two numbers that name its part of a snapshot.
+    /// The two numbers that name its part of a snapshot. They must sort as the settings do.
     pub fn to_key(self) -> (u64, u64) {
         match self {
             Self::Retention(node) => (0, node.0),
@@ -39,6 +46,7 @@ impl Setting {
             Self::Mode(server) => (4, server.0.into()),
             Self::Registration(server) => (5, server.0.into()),
             Self::RulesBeneath(node) => (6, node.0),
+            Self::Vacated(name, directory) => (1 << 32 | u64::from(name), directory.0),
         }
     }
 
@@ -53,6 +61,7 @@ impl Setting {
             (4, server) => Self::Mode(ServerNumber(server.try_into().ok()?)),
             (5, server) => Self::Registration(ServerNumber(server.try_into().ok()?)),
             (6, node) => Self::RulesBeneath(FileId(node)),
+            (name, directory) if name >> 32 == 1 => Self::Vacated(name as u32, FileId(directory)),
             _ => return None,
         })
     }
@@ -66,6 +75,7 @@ impl Setting {
             Self::Mode(_) => "the server's mode has been set",
             Self::Registration(_) => "the server has registered again",
             Self::RulesBeneath(_) => "a retention rule beneath the directory has been cleared",
+            Self::Vacated(..) => "the name has been vacated",
         };
         Refusal::Invalid(format!("{what} since this change looked, so it was not made; look, and try again"))
     }
@@ -73,7 +83,54 @@ impl Setting {
 
 impl Catalog {
     pub fn revision(&self, path: Option<&FilePath>) -> Revision {
-        Revision { position: self.log_position(), node: path.and_then(|path| self.resolve(path).ok()) }
+        let node = path.and_then(|path| self.resolve(path).ok());
+        Revision { position: self.log_position(), node, uptime: self.uptime().0 }
+    }
+
+    /// Has `create` make what is missing of `path`, unless something may have left that path since its caller looked.
+    pub(super) fn create_once(
+        &mut self,
+        Creation { nonce, seen }: Creation,
+        path: &FilePath,
+        create: impl FnOnce(&mut Self) -> Result<Answer, Refusal>,
+    ) -> Result<Answer, Refusal> {
+        self.apply_once(nonce, |catalog| {
+            if catalog.is_missing_and_vacated_since(path, seen) {
+                return Err(Refusal::Replaced(path.clone()));
+            }
+            create(catalog)
+        })
+    }
+
+    fn is_missing_and_vacated_since(&self, path: &FilePath, seen: LogIndex) -> bool {
+        let vacated = &self.indices.vacated;
+        let oldest = vacated.get_min().filter(|_| vacated.len() >= VACATED_NAMES_MAX);
+        let mut may_be_vacated =
+            seen < self.head.lost_history.abandoned_through || oldest.is_some_and(|(at, _)| *at > seen);
+        let mut directory = ROOT;
+        for name in path.names() {
+            may_be_vacated |= self.is_set_since(Setting::Vacated(crc(name.as_bytes()), directory), seen);
+            match self.child(directory, name) {
+                Some(child) => directory = child,
+                None => return may_be_vacated,
+            }
+        }
+        false
+    }
+
+    /// Notes that the entry being applied takes `node` away from its name.
+    pub(super) fn revise_name_of(&mut self, node: FileId) {
+        let NodeLocation::In { directory, name } = &self.nodes[&node].location else { return };
+        let setting = Setting::Vacated(crc(name.as_bytes()), *directory);
+        if let Some(earlier) = self.revisions.insert(setting, self.head.applied) {
+            self.indices.vacated.remove(&(earlier, setting));
+        }
+        self.indices.vacated.insert((self.head.applied, setting));
+        if self.indices.vacated.len() > VACATED_NAMES_MAX
+            && let Some((_, oldest)) = self.indices.vacated.remove_min()
+        {
+            self.revisions.remove(&oldest);
+        }
     }
 
     /// Refuses to move or remove the node at `path` if it has been elsewhere since `seen`, as it may have by an earlier

@@ -141,6 +141,8 @@ impl StateMachine for Catalog {
         self.nodes.iter().for_each(|(id, node)| indices.insert_node(*id, &node.location));
         self.leases().for_each(|grant| indices.insert_lease(grant));
         indices.disk_ids.extend(self.disks().map(|(number, disk)| (disk.id, number)));
+        let vacated = self.revisions.iter().filter(|(setting, _)| matches!(setting, Setting::Vacated(..)));
+        indices.vacated.extend(vacated.map(|(setting, index)| (*index, *setting)));
         indices.nonces.extend(self.answers.iter().map(|(index, (nonce, _))| (*nonce, *index)));
         for (index, (_, answer)) in &self.answers {
             self.ledgers.answers.recharge(index, answer_quota_units(answer));

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::housekeeping::{Keep, PreviewDrop, Retention, SetRetention};
 use protocol::messages::layout::Locate;
-use protocol::messages::namespace::{List, Remove, Rename};
+use protocol::messages::namespace::{Creation, List, Remove, Rename};
 use protocol::messages::width::SetWidth;
 use protocol::{FilePath, LogIndex, Offset, ReplicaSlot, Version};
 
@@ -44,7 +44,7 @@ impl Catalog {
         catalog.create_leased("/t/f");
         for nth in 0..others {
             catalog.create_leased(&format!("/big/{nth}/f"));
-            catalog.commit(Command::Create(catalog.nonce(), path("/big/old")));
+            catalog.commit(Command::Create(Creation::regardless(catalog.nonce()), path("/big/old")));
             catalog.commit_removal("/big/old");
         }
         catalog
@@ -68,7 +68,7 @@ impl Catalog {
     }
 
     fn create_leased(&mut self, name: &str) {
-        self.commit(Command::Create(self.nonce(), path(name)));
+        self.commit(Command::Create(Creation::regardless(self.nonce()), path(name)));
         self.commit(Command::Grant { file: self.id(name), past: Version(0), terms: vec![Self::terms()] });
     }
 
@@ -110,7 +110,7 @@ fn no_request_visits_more_for_the_files_and_leases_of_others() {
         ("create and grant", |it| it.create_leased("/t/d/new")),
         ("release", |it| it.commit_release(it.id("/t/f"))),
         ("remove an empty directory", |it| {
-            it.commit(Command::MakeDirectory(it.nonce(), path("/t/empty")));
+            it.commit(Command::MakeDirectory(Creation::regardless(it.nonce()), path("/t/empty")));
             it.commit_removal("/t/empty");
         }),
         ("remove a big directory, and seal a lease", |it| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use protocol::messages::changes::Once;
+use protocol::messages::changes::{Once, Revision};
 use protocol::messages::housekeeping::{
     DiskInfo, EmptyTrash, Forget, GetRepairInfo, GetRetention, Keep, ListServers, ListTrash, Mode, Rebalance,
     RepairInfo, ReplicationStats, RetentionInfo, ServerInfo, SetLimits, SetMode, SetRetention, TrashPage,
@@ -122,10 +122,16 @@ pub async fn forget(
     request: Once<Forget>,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
-    leader.change_once(request, token, |change| check_forget(&leader, change)).await.map(drop)
+    let seen = request.seen;
+    leader.change_once(request, token, |change| check_forget(&leader, seen, change)).await.map(drop)
 }
 
-async fn check_forget(leader: &Leader, Forget { addr, disk }: Forget) -> Result<Command, Refusal> {
+/// Refuses to forget a disk that may have been up since the caller looked (S22).
+async fn check_forget(
+    leader: &Leader,
+    seen: Revision,
+    Forget { addr, disk }: Forget,
+) -> Result<Command, Refusal> {
     let catalog = current_catalog(leader).await?;
     let server = catalog.server(catalog.find_server(&addr)?).expect("it was just found");
     let is_named = |number: &DiskNumber| disk.is_none_or(|id| catalog.disk(*number).id == id);
@@ -133,18 +139,31 @@ async fn check_forget(leader: &Leader, Forget { addr, disk }: Forget) -> Result<
     if disks.is_empty() {
         return Err(Refusal::Invalid(format!("{addr} has no such disk; see `server list --json`")));
     }
-    // A server that was stopped a moment ago counts as up until its heartbeats time out.
-    let is_working = || disks.iter().any(|disk| leader.registry.read().is_up(*disk));
-    let (asked, config) = (runtime::now(), &leader.config);
-    while is_working() {
-        let number = catalog.disk(disks[0]).server;
-        let last_heard = leader.registry.read().state_of(number).and_then(|state| state.last_heard);
-        if last_heard > Some(asked + config.repair.tick_interval) {
+    if seen.position.epoch != catalog.log_position().epoch {
+        return Err(Refusal::Invalid(format!(
+            "another coordinator has taken the lead since this change looked, and can't tell whether {addr} has been \
+             back; look, and try again"
+        )));
+    }
+    let (number, tick_interval) = (catalog.disk(disks[0]).server, leader.config.repair.tick_interval);
+    loop {
+        let since_look = leader.clock.uptime().0.saturating_sub(seen.uptime);
+        let (last_up, is_up) = {
+            let registry = leader.registry.read();
+            let last_up = |disk| registry.state_of(number)?.disks_last_up.get(disk).copied();
+            (disks.iter().filter_map(last_up).max(), disks.iter().any(|disk| registry.is_up(*disk)))
+        };
+        // A server's last heartbeat may have been on its way during the look.
+        if last_up.is_some_and(|at| at.elapsed() + tick_interval < since_look) {
             return Err(Refusal::Invalid(format!(
-                "{addr} is running; drain it, stop it, and then forget it"
+                "{addr} is running, or has been since this change looked; drain it, stop it, and then forget it"
             )));
         }
-        runtime::sleep(config.repair.tick_interval).await;
+        if !is_up {
+            break;
+        }
+        // A server that was stopped a moment ago counts as up until its heartbeats time out.
+        runtime::sleep(tick_interval).await;
     }
     Ok(Command::Housekeeping(Housekeeping::Forget(disks.iter().map(|disk| catalog.disk(*disk).id).collect())))
 }

@@ -65,6 +65,8 @@ pub struct ServerState {
     machine: Machine,
     /// `None` if it hasn't been heard from since the election, which isn't the same as missing.
     pub last_heard: Option<Instant>,
+    /// When a heartbeat last showed each of its disks to be up.
+    pub disks_last_up: BTreeMap<DiskNumber, Instant>,
     /// When this leader learned of the process.
     known_since: Instant,
     /// How long earlier leaders had not heard from it.
@@ -217,6 +219,9 @@ impl ServerRegistry {
             if let Some(entry) = self.disk_entries.get_mut(disk) {
                 let report = heartbeat.disks.iter().find(|report| report.disk == entry.id);
                 entry.report = report.cloned().map(DiskReport::clamped);
+                if report.is_none_or(|report| report.health != DiskHealth::Failed) {
+                    state.disks_last_up.insert(*disk, now);
+                }
             }
         }
         self.handle_lease_reports(number, &heartbeat.leases, now);
@@ -321,6 +326,7 @@ impl ServerState {
             machine: Machine(FxBuildHasher.hash_one(server.addr.host())),
             server,
             last_heard: None,
+            disks_last_up: BTreeMap::new(),
             known_since: now,
             inherited_silence: Duration::ZERO,
             missing: false,

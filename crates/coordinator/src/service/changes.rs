@@ -14,7 +14,7 @@ impl Leader {
         GetRevision { path }: GetRevision,
     ) -> Result<Revision, Refusal> {
         self.confirm().await?;
-        Ok(self.read(|catalog| catalog.revision(path.as_ref())))
+        Ok(Revision { uptime: self.clock.uptime().0, ..self.read(|catalog| catalog.revision(path.as_ref())) })
     }
 
     /// A repeat needs no entry in the log. A first try does, even if it changes nothing: its nonce has to be remembered,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use protocol::messages::recovery::{AcceptLoss, GetLoss, Loss};
-use protocol::{Addr, LogPosition, Refusal};
+use protocol::{Addr, LogPosition, Nonce, Refusal};
 use runtime::Instant;
 use tokio::sync::SetOnce;
 
@@ -18,6 +18,8 @@ const UNREPORTED_SERVERS_MAX: usize = 2;
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct HistoryAlarm {
+    /// Names this alarm to an operator who accepts its loss (S22).
+    id: Nonce,
     /// When the alarm was raised. No lease has been renewed since.
     raised: Instant,
     /// The newest log position that isn't in our history, and when a server last showed one.
@@ -30,7 +32,13 @@ pub(super) struct HistoryAlarm {
 
 impl HistoryAlarm {
     fn new(is_latched: bool) -> Self {
-        Self { raised: runtime::now(), shown: None, is_latched, heard: BTreeSet::new() }
+        Self {
+            id: Nonce(runtime::random()),
+            raised: runtime::now(),
+            shown: None,
+            is_latched,
+            heard: BTreeSet::new(),
+        }
     }
 
     pub fn from_catalog(catalog: &Catalog) -> Option<Self> {
@@ -135,10 +143,10 @@ impl Leader {
         self.check_history().err()?;
         self.read(|catalog| {
             let alarm = self.history_alarm.lock();
-            let HistoryAlarm { shown, heard, .. } = alarm.as_ref()?;
+            let HistoryAlarm { id, shown, heard, .. } = alarm.as_ref()?;
             let addrs = catalog.servers().map(|(_, server)| &server.addr);
             let silent = addrs.filter(|addr| !heard.contains(*addr)).cloned().collect();
-            Some(Loss { newest_shown: shown.map(|(log_position, _)| log_position.index), silent })
+            Some(Loss { alarm: *id, newest_shown: shown.map(|(log_position, _)| log_position.index), silent })
         })
     }
 
@@ -150,7 +158,14 @@ impl Leader {
         };
         // Every lease has to run out first, those of the lost history too (S3).
         runtime::sleep_until(raised + self.read(|catalog| catalog.settings().lease_duration_max())).await;
-        let Some(Loss { newest_shown, silent }) = self.loss() else { return Ok(()) };
+        let Some(Loss { alarm, newest_shown, silent }) = self.loss() else { return Ok(()) };
+        if alarm != accept.alarm {
+            return Err(Refusal::Invalid(
+                "the alarm has been raised anew since this change looked, and may be for another loss, which was not \
+                 accepted; look, and try again"
+                    .to_owned(),
+            ));
+        }
         if silent.len() > UNREPORTED_SERVERS_MAX && !accept.without_silent {
             return Err(Refusal::Invalid(format!(
                 "{} servers, such as {}, haven't said how far the lost history went; start them, or give \

@@ -19,7 +19,7 @@ impl Leader {
         token: Option<TokenId>,
     ) -> Result<Opened, Refusal> {
         let file = match create {
-            Some(nonce) => match self.propose_once(nonce, Command::Create(nonce, path).by(token)).await? {
+            Some(it) => match self.propose_once(it.nonce, Command::Create(it, path).by(token)).await? {
                 Answer::File(file) => file,
                 _ => return Err(nonce_reused()),
             },
@@ -59,10 +59,10 @@ impl Leader {
 
     pub async fn make_directory(
         self: Arc<Self>,
-        MakeDirectory { nonce, path }: MakeDirectory,
+        MakeDirectory { creation, path }: MakeDirectory,
         token: Option<TokenId>,
     ) -> Result<(), Refusal> {
-        self.propose_once(nonce, Command::MakeDirectory(nonce, path).by(token)).await.map(drop)
+        self.propose_once(creation.nonce, Command::MakeDirectory(creation, path).by(token)).await.map(drop)
     }
 
     pub async fn rename(self: Arc<Self>, rename: Rename, token: Option<TokenId>) -> Result<(), Refusal> {

@@ -15,7 +15,7 @@ const OTHER: TokenId = TokenId(2);
 
 impl Log {
     fn create_by(&mut self, token: TokenId, name: &str) -> Result<Answer, Refusal> {
-        self.apply(Command::Create(Nonce(self.entries), path(name)).by(Some(token)))
+        self.apply(Command::Create(Creation::regardless(Nonce(self.entries)), path(name)).by(Some(token)))
     }
 
     pub fn set_quota(&mut self, resource: Resource, cluster: u64, per_token: u64) {
@@ -83,7 +83,7 @@ proptest! {
             match action {
                 0..4 => {
                     let deeper = format!("{to}{}", format!("/d{}", "x".repeat(name_bytes)).repeat(depth));
-                    let make = |path| log.apply(Command::MakeDirectory(Nonce(log.entries), path));
+                    let make = |path| log.apply(Command::MakeDirectory(Creation::regardless(Nonce(log.entries)), path));
                     let _ = deeper.parse().map(make);
                 }
                 4 => _ = log.remove(&log.path_of(from), true),

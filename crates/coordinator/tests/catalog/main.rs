@@ -23,7 +23,7 @@ use std::time::{Duration, SystemTime};
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::layout::{Layout, Locate};
-use protocol::messages::namespace::{Remove, Rename};
+use protocol::messages::namespace::{Creation, Remove, Rename};
 use protocol::{
     ChunkDigest, ChunkIndex, DiskId, FileId, FilePath, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce,
     Offset, Refusal, ReplicaSlot, Version,
@@ -80,7 +80,7 @@ impl Log {
     }
 
     fn try_create(&mut self, name: &str) -> Result<Answer, Refusal> {
-        self.apply(Command::Create(Nonce(self.entries), path(name)))
+        self.apply(Command::Create(Creation::regardless(Nonce(self.entries)), path(name)))
     }
 
     fn create(&mut self, name: &str) -> FileId {

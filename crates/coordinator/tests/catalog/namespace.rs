@@ -23,7 +23,7 @@ fn creating_a_file_makes_the_directories_above_it_and_is_safe_to_repeat() {
 #[test]
 fn a_late_retry_of_a_creation_does_not_bring_a_removed_file_back() {
     let mut log = Log::new(0, 1);
-    let create = Command::Create(Nonce(u64::MAX), path("/file"));
+    let create = Command::Create(Creation::regardless(Nonce(u64::MAX)), path("/file"));
     let first = log.apply(create.clone());
     log.remove("/file", false).unwrap();
     assert_eq!(log.apply(create), first);

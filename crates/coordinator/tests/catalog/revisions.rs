@@ -193,3 +193,26 @@ fn a_directory_comes_under_no_rule_if_one_beneath_it_has_been_cleared_since_its_
     assert!(matches!(log.set_rule(seen, "/dir", ONE_BYTE), Err(Refusal::Invalid(_))));
     log.set_rule(seen, "/dir", FOREVER).unwrap();
 }
+
+#[test]
+fn a_late_creation_is_refused_after_a_snapshot_and_after_its_name_has_been_forgotten() {
+    let mut log = Log::new(4, 1);
+    let seen = log.revision(None).position.index;
+    let create = |log: &mut Log, seen| {
+        log.apply(Command::Create(Creation { nonce: Nonce(log.entries), seen }, path("/0")))
+    };
+    for nth in 0..=1 << 16 {
+        let name = format!("/{nth}");
+        log.create(&name);
+        log.remove(&name, false).unwrap();
+        if nth == 0 {
+            assert_eq!(create(&mut log, seen), Err(Refusal::Replaced(path("/0"))));
+        }
+    }
+    let mut snapshot = Snapshot::default();
+    snapshot.update(&log);
+    log.catalog = snapshot.restore();
+    assert_eq!(create(&mut log, seen), Err(Refusal::Replaced(path("/0"))));
+    let seen = log.revision(None).position.index;
+    create(&mut log, seen).unwrap();
+}

@@ -90,7 +90,10 @@ fn apply_random_command(log: &mut Log, (action, a, b): (u8, u64, u64)) {
         }
         22 => log.apply(Command::RevokeToken(TokenId(a % 8))),
         23 => log.apply(Command::SetSigningKey(Secret::draw(|| a))),
-        24 => log.apply(Command::Create(Nonce(log.entries), path(&name(a))).by(Some(TokenId(b % 3)))),
+        24 => log.apply(
+            Command::Create(Creation::regardless(Nonce(log.entries)), path(&name(a)))
+                .by(Some(TokenId(b % 3))),
+        ),
         25 => log.apply(
             Command::Grant { file, past: Version(0), terms: vec![terms([0, 1, 2])] }.by(Some(TokenId(b % 3))),
         ),

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::messages::namespace::MakeDirectory;
+use protocol::messages::namespace::{Creation, MakeDirectory};
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::{FilePath, Nonce};
 use rpc::{Connection, Identity};
@@ -42,7 +42,10 @@ impl Cluster {
             let connection = Connection::open(through.clone().unwrap_or(leader.clone()), Identity::client());
             let sending = (0..2000).map(async |_| {
                 loop {
-                    let request = MakeDirectory { nonce: Nonce(runtime::random()), path: path.clone() };
+                    let request = MakeDirectory {
+                        creation: Creation::regardless(Nonce(runtime::random())),
+                        path: path.clone(),
+                    };
                     let hop = Hop::ToFollower { leader: leader.clone() };
                     let reply = match through {
                         Some(_) => connection.send(&Relayed { hop, request }, &[]).await,
@@ -117,7 +120,7 @@ fn a_log_that_outgrows_slow_snapshots_holds_clients_back_but_not_seals() {
 #[test]
 fn a_repeated_request_adds_nothing_to_the_log() {
     with_small_log(|cluster| async move {
-        let request = MakeDirectory { nonce: Nonce(1), path: "/a".parse().unwrap() };
+        let request = MakeDirectory { creation: Creation::regardless(Nonce(1)), path: "/a".parse().unwrap() };
         let before = cluster.leader().await.1.log_position().index;
         let repeating = |client: client::Client| async move {
             for _ in 0..100 {

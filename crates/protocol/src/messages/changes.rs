@@ -1,11 +1,13 @@
 //! Operator to coordinator: making a change once, and only over what its caller saw (S22).
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{FileId, FilePath, LogPosition, Nonce, Rights};
 
 requests! {
-    750: GetRevision => Revision, |it| it.path.as_ref().map_or(Admin, |path| Path(Rights::ADMIN, path)), reads 0;
+    750: GetRevision => Revision, |it| it.path.as_ref().map_or(Admin, |path| Path(Rights::APPEND, path)), reads 0;
 }
 
 /// Asks for the present revision, before a change to `path`, or with `None` to a setting of the cluster.
@@ -20,6 +22,8 @@ pub struct Revision {
     pub position: LogPosition,
     /// The id of what was at the path, if the caller gave one and anything was there.
     pub node: Option<FileId>,
+    /// The cluster's uptime by the leader's clock, which dates the look more finely than an idle log can.
+    pub uptime: Duration,
 }
 
 /// A change that takes effect at most once, and never over a later one.

@@ -4,17 +4,18 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, LogIndex};
+use crate::{Addr, Incarnation, LogIndex};
 
 requests! {
     800: ListMembers => Vec<Member>, |_| Observer, waits Duration::from_secs(1), repeatable "it changes nothing";
     801: OverMembers<AddMember> => (), |_| Admin, waits Duration::from_secs(5), repeatable "it is made only over what its caller saw";
     802: OverMembers<RemoveMember> => (), |_| Admin, waits Duration::from_secs(5), repeatable "it is made only over what its caller saw";
-    803: ForgetMember => Option<String>, |_| Operator, waits Duration::from_secs(2), repeatable "it is refused for a member that has its data";
+    803: OverMembers<ForgetMember, Absence> => Option<String>, |_| Operator, waits Duration::from_secs(2), repeatable "it is made only over what its caller saw";
     804: FindLeader => Addr, |_| Anyone, repeatable "it changes nothing";
     806: CountServerCalls => u64, |_| Coordinator, repeatable "it changes nothing";
     807: GetMembers => Vec<Addr>, |_| Anyone, reads 0;
     808: GetMembersRevision => MembersRevision, |_| Admin, waits Duration::from_secs(5), reads 0;
+    809: GetAbsence => Absence, |_| Operator, waits Duration::from_secs(1), repeatable "it changes nothing";
 }
 
 /// Asks which member leads. A leader that its quorum confirms gives its own address, and other members refuse with a
@@ -77,10 +78,10 @@ pub struct MembersRevision {
 }
 
 /// A change to the membership, which is refused if its address may have been added or removed since `seen`, unless the
-/// address already is as asked (S22).
+/// address already is as asked (S22). [`ForgetMember`] needs no leader, and so goes by an [`Absence`] instead.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OverMembers<C> {
-    pub seen: MembersRevision,
+pub struct OverMembers<C, Seen = MembersRevision> {
+    pub seen: Seen,
     pub change: C,
 }
 
@@ -94,6 +95,24 @@ pub struct AddMember {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemoveMember {
     pub addr: Addr,
+}
+
+/// Asks any member how the others stand without the one at `addr`, before that one is forgotten.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetAbsence {
+    pub addr: Addr,
+}
+
+/// The state over which a member may be forgotten. [`ForgetMember`] is refused if one of the witnesses has stopped since,
+/// or if the member may have been sent a later entry than the newest that the others had (S22).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absence {
+    /// The absent member's Raft id.
+    pub member: u64,
+    /// The processes of the other members that were running.
+    pub witnesses: Vec<Incarnation>,
+    /// The newest entry in their logs, and the Raft id of the leader that made it.
+    pub newest: Option<(MembersRevision, u64)>,
 }
 
 /// Declares a member's disk destroyed, so that the others stop waiting for it (S18). Needs no leader.

@@ -27,7 +27,7 @@
 macro_rules! requests {
     ($($method:literal: $request:ty => $reply:ty, |$it:pat_param| $access:expr $(, waits $hold:expr)? $(, reads $bytes:expr)? $(, once $nonce:ident)? $(, repeatable $why:literal)? $(, cancellable $cancellable:literal)?;)*) => {$(
         const _: () = {
-            $(let _: fn(&$request) -> Option<$crate::Nonce> = |request| request.$nonce.into();)?
+            $(let _: fn(&$request) -> &dyn $crate::messages::HasNonce = |request| &request.$nonce;)?
             let choices: &[&str] = &[$(stringify!($bytes),)? $(stringify!($nonce),)? $($why,)?];
             assert!(
                 choices.len() == 1 || matches!($method, 300..500 | 600..700),
@@ -91,6 +91,13 @@ const LAYOUT_BYTES: usize = 288 << 10;
 const PATHS_BYTES: usize = 4 << 20;
 /// The largest report: a line for each server or token of a large cluster.
 const REPORT_BYTES: usize = 1 << 20;
+
+/// A field that `requests!` accepts after `once`.
+trait HasNonce {}
+
+impl HasNonce for crate::Nonce {}
+impl HasNonce for namespace::Creation {}
+impl<T: HasNonce> HasNonce for Option<T> {}
 
 /// A visitor of each type of request, so that a test can cover them all without a list of its own.
 pub trait Visitor {

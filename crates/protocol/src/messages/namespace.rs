@@ -10,7 +10,7 @@ requests! {
     100: Open => Opened, |it| Path(it.create.map_or(Rights::ANY, |_| Rights::APPEND), &it.path), once create, cancellable true;
     101: Stat => Entry, |it| Path(Rights::ANY, &it.path), reads 0;
     102: List => Page, |it| Path(Rights::READ, &it.path), reads super::PAGE_BYTES;
-    103: MakeDirectory => (), |it| Path(Rights::APPEND, &it.path), once nonce;
+    103: MakeDirectory => (), |it| Path(Rights::APPEND, &it.path), once creation;
     104: Rename => (), |it| Move(&it.from, &it.to), once nonce;
     105: Remove => (), |it| Path(Rights::ADMIN, &it.path), once nonce;
     106: ListFiles => FilesPage, |it| Path(Rights::READ, &it.path), reads super::PATHS_BYTES;
@@ -20,9 +20,24 @@ requests! {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Open {
     pub path: FilePath,
-    /// Create the file, and the directories above it, if they are missing. That is done once for the nonce, or a
-    /// try that was held up on the way could bring the file back after it has been removed.
-    pub create: Option<Nonce>,
+    /// Create the file, and the directories above it, if they are missing.
+    pub create: Option<Creation>,
+}
+
+/// What keeps a creation that was held up on its way from bringing back a name that has been removed (S22).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Creation {
+    pub nonce: Nonce,
+    /// The index of the caller's [`Revision`](super::changes::Revision). Nothing is made if anything has left the path,
+    /// or a path above it, since then. The refusal is `Replaced`.
+    pub seen: LogIndex,
+}
+
+impl Creation {
+    /// A creation that is made whatever has become of its path, for a caller whose requests can't be late.
+    pub fn regardless(nonce: Nonce) -> Self {
+        Self { nonce, seen: LogIndex(u64::MAX) }
+    }
 }
 
 /// What a client needs to append to a file or read it.
@@ -116,7 +131,7 @@ pub struct FilesPage {
 /// Makes a directory and those above it. It is no error if it is already there.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MakeDirectory {
-    pub nonce: Nonce,
+    pub creation: Creation,
     pub path: FilePath,
 }
 

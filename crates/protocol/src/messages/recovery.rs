@@ -11,7 +11,7 @@ requests! {
     702: BeginBackup => CatalogInfo, |_| Operator, waits BeginBackup::REPORT_TIMEOUT, once nonce;
     703: ReadBackup => Option<Bytes>, |_| Operator, waits Duration::from_secs(5), repeatable "it changes nothing in the catalog";
     704: GetLoss => Option<Loss>, |_| Observer, repeatable "it changes nothing";
-    705: AcceptLoss => (), |_| Operator, waits Duration::from_secs(15), repeatable "it does nothing unless the leader has stopped for a loss";
+    705: AcceptLoss => (), |_| Operator, waits Duration::from_secs(15), repeatable "it ends only the alarm that its caller saw";
 }
 
 /// Accepting a loss raises each file's version by at least this much, which is how a reader notices it (S19).
@@ -51,6 +51,8 @@ pub struct GetLoss;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
+    /// Drawn when the leader raised its alarm, so no other alarm has it.
+    pub alarm: Nonce,
     /// The newest log index that a server has reported, and that the catalog lacks.
     pub newest_shown: Option<LogIndex>,
     /// Servers in the catalog that haven't said what they know.
@@ -60,6 +62,8 @@ pub struct Loss {
 /// Gives up the history that the catalog lacks, and carries on. It is no error if there is none to give up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AcceptLoss {
+    /// From the [`Loss`] that the caller saw. Any other loss is left alone (S22).
+    pub alarm: Nonce,
     /// Go ahead even if so many servers are silent that a whole lease could have been on them.
     pub without_silent: bool,
 }

@@ -11,7 +11,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use protocol::messages::data::{Append, Appended, Check};
 use protocol::messages::layout::{AwaitLease, Watch};
-use protocol::messages::namespace::{MakeDirectory, Stat};
+use protocol::messages::namespace::{Creation, MakeDirectory, Stat};
 use protocol::messages::recovery::ReadBackup;
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{
@@ -299,7 +299,12 @@ fn hanging_up_cancels_reads_and_requests_for_leases_but_no_change() {
         let connection = connect();
         drop(connection.send(&watch(), &[]));
         drop(connection.send(&AwaitLease { file: FileId(1), past: Version(0) }, &[]));
-        drop(connection.send(&MakeDirectory { nonce: Nonce(0), path: FilePath::root() }, &[]));
+        drop(
+            connection.send(
+                &MakeDirectory { creation: Creation::regardless(Nonce(0)), path: FilePath::root() },
+                &[],
+            ),
+        );
         runtime::sleep(A_WHILE).await;
         assert_eq!(service.polls(), 3);
         drop(connection);

@@ -41,7 +41,9 @@ impl AcceptLoss {
         }
         self.consent.ask(WHAT_IS_LOST)?;
         say!("Waiting for the old leases to run out.");
-        client.change(&recovery::AcceptLoss { without_silent: self.without_silent }).await?;
+        client
+            .change(&recovery::AcceptLoss { alarm: loss.alarm, without_silent: self.without_silent })
+            .await?;
         say!("The cluster is running again. Check it with `tallyfs fsck`, and take a new backup.");
         Ok(())
     }

@@ -248,7 +248,11 @@ fn a_command_that_fails_after_its_change_was_made_exits_5() {
     let mut router = rpc::Router::default();
     router.call(&Arc::new(()), async |_, _: Once<SetQuota>| Ok(()));
     router.call(&Arc::new(()), async |_, _: GetRevision| {
-        Ok(Revision { position: LogPosition { epoch: LeaderEpoch(1), index: LogIndex(1) }, node: None })
+        Ok(Revision {
+            position: LogPosition { epoch: LeaderEpoch(1), index: LogIndex(1) },
+            node: None,
+            uptime: Default::default(),
+        })
     });
     router.call(&Arc::new(()), async |_, GetQuotas| Err(Refusal::Unavailable("it is busy".to_owned())));
     let coordinator = tokio::runtime::Runtime::new().unwrap();

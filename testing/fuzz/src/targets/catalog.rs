@@ -16,7 +16,7 @@ use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::layout::Locate;
-use protocol::messages::namespace::{List, Remove, Rename};
+use protocol::messages::namespace::{Creation, List, Remove, Rename};
 use protocol::messages::width::{SetWidth, WidthLimits};
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{
@@ -91,7 +91,7 @@ impl Log {
             log.apply(Command::Register(Register { addr, rack, incarnation, disks, log_position: None }));
         }
         for name in ["/a/a", "/a/b", "/b", "/c/a"] {
-            log.apply(Command::Create(log.nonce(), name.parse().unwrap()));
+            log.apply(Command::Create(Creation::regardless(log.nonce()), name.parse().unwrap()));
             let file = log.leader.resolve(&name.parse().unwrap()).unwrap();
             let terms = LeaseTerms { replicas: [0, 1, 2].map(replica), chunk_allowance: 200 };
             log.apply(
@@ -114,7 +114,7 @@ impl Log {
             }
         }
         let path: FilePath = "/wide".parse().unwrap();
-        log.apply(Command::Create(log.nonce(), path.clone()));
+        log.apply(Command::Create(Creation::regardless(log.nonce()), path.clone()));
         let file = log.leader.resolve(&path).unwrap();
         log.apply(Command::SetWidth(SetWidth { path, limits: Some(WidthLimits { min: 2, max: 3 }) }));
         let terms = LeaseTerms { replicas: [0, 1, 2].map(replica), chunk_allowance: 2 };

@@ -19,7 +19,7 @@ use protocol::messages::layout::{
     Locate, TailViaLeader, Watch,
 };
 use protocol::messages::members::{FindLeader, GetMembers};
-use protocol::messages::namespace::{List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
+use protocol::messages::namespace::{Creation, List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
 use protocol::messages::width::{self, GetWidth, WidthLimits};
 use protocol::messages::{Visitor, visit_requests};
@@ -70,11 +70,11 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         Open => create(it).await;
         MakeDirectory "same" => {
-            it.call(MakeDirectory { nonce: nonce(), path: it.path(vec!["x".repeat(255); 15].join("/")) }).await
+            it.call(MakeDirectory { creation: Creation::regardless(nonce()), path: it.path(vec!["x".repeat(255); 15].join("/")) }).await
         };
         MakeDirectory "deep" => {
             let path = path(&format!("{}{}", it.new_path(), "/x".repeat(60)));
-            it.call(MakeDirectory { nonce: nonce(), path }).await
+            it.call(MakeDirectory { creation: Creation::regardless(nonce()), path }).await
         };
         Rename => {
             let (from, node) = create(it).await?;
@@ -235,7 +235,8 @@ async fn set_width(sender: &Sender, path: FilePath, limits: Option<WidthLimits>)
 
 async fn create(sender: &Sender) -> Option<(FilePath, FileId)> {
     let path = sender.new_path();
-    let opened = sender.call(Open { path: path.clone(), create: Some(nonce()) }).await?;
+    let opened =
+        sender.call(Open { path: path.clone(), create: Some(Creation::regardless(nonce())) }).await?;
     Some((path, opened.file))
 }
 

@@ -10,7 +10,7 @@ use protocol::messages::changes::Once;
 use protocol::messages::data::{Append, Check, Read, ReportDamage, Tail};
 use protocol::messages::housekeeping::{Keep, PreviewDrop, Retention, SetRetention, Trim, TrimTo};
 use protocol::messages::layout::{AwaitLease, CannotReach, ListLeases, Locate, TailViaLeader, Watch};
-use protocol::messages::namespace::{MakeDirectory, Open};
+use protocol::messages::namespace::{Creation, MakeDirectory, Open};
 use protocol::messages::width::{SetWidth, WidthLimits};
 use protocol::wire::decode_message;
 use protocol::{ChunkIndex, FilePath, Nonce, Offset, Request, Sequence, WriterId};
@@ -41,8 +41,22 @@ impl Attacker {
         for _ in 0..100 {
             let (path, nonce, past) = (path.clone(), Nonce(random.number()), id.version);
             match random.below(20) {
-                0 => send_mutated(random, &mut leader, Open { path, create: Some(nonce) }).await,
-                1 => send_mutated(random, &mut leader, MakeDirectory { nonce, path: HOME.parse()? }).await,
+                0 => {
+                    send_mutated(
+                        random,
+                        &mut leader,
+                        Open { path, create: Some(Creation::regardless(nonce)) },
+                    )
+                    .await
+                }
+                1 => {
+                    send_mutated(
+                        random,
+                        &mut leader,
+                        MakeDirectory { creation: Creation::regardless(nonce), path: HOME.parse()? },
+                    )
+                    .await
+                }
                 2 => send_mutated(random, &mut leader, AwaitLease { file, past }).await,
                 3 => send_mutated(random, &mut leader, Locate { file, from: ChunkIndex(0), limit: 1 }).await,
                 4 => send_mutated(random, &mut leader, Watch { file, past }).await,

@@ -8,12 +8,12 @@ use futures::future::LocalBoxFuture;
 use protocol::messages::housekeeping::{
     GetRepairInfo, GetRetention, Limits, Retention, SetLimits, SetRetention, Undelete,
 };
-use protocol::messages::namespace::{Remove, Rename};
+use protocol::messages::namespace::{Creation, MakeDirectory, Open, Remove, Rename};
 use protocol::messages::quotas::{GetQuotas, Resource, SetQuota};
 use protocol::messages::width::{SetWidth, WidthLimits};
-use protocol::{FileId, FilePath, Nonce};
+use protocol::{FileId, FilePath, LogIndex, Nonce};
 
-use super::Nemesis;
+use super::{Nemesis, late_first_copies};
 use crate::Cluster;
 use crate::promises::one_history::on_answer;
 
@@ -26,7 +26,8 @@ impl Nemesis {
             return;
         }
         let (cluster, time) = (self.cluster.clone(), self.ends - self.cluster.world.now());
-        self.cluster.operator.run(async move { _ = runtime::timeout(time, run(cluster)).await }).await;
+        let operators = futures::future::join(run(cluster.clone()), late_first_copies::run(cluster));
+        self.cluster.operator.run(async move { _ = runtime::timeout(time, operators).await }).await;
     }
 }
 
@@ -88,6 +89,9 @@ impl Operator {
     async fn change(&mut self, kind: usize, values @ [_, last]: [u64; 2]) -> Result<(), Error> {
         let (path, node, nonce) = (self.path.clone(), self.file, || Nonce(runtime::random()));
         let seen = self.client.revision(Some(&path)).await?.position.index;
+        if self.expected.name.is_some() {
+            self.hold_creations(seen);
+        }
         match kind {
             _ if self.expected.name.is_none() => {
                 let undelete =
@@ -151,6 +155,17 @@ impl Operator {
         Ok(())
     }
 
+    /// Holds back a creation of each kind for the file's present path, which it may have left by the time they arrive.
+    fn hold_creations(&mut self, seen: LogIndex) {
+        let (client, path) = (self.client.clone(), self.path.clone());
+        let creation = move || Creation { nonce: Nonce(runtime::random()), seen };
+        let creating = async move {
+            _ = client.call(&Open { path: path.clone(), create: Some(creation()) }).await;
+            _ = client.call(&MakeDirectory { creation: creation(), path }).await;
+        };
+        self.held.push(creating.boxed_local());
+    }
+
     /// Makes the second change, and holds back both the first and a copy of the second.
     async fn overtake<C: Change>(&mut self, [first, second]: [C; 2]) -> Result<(), Error> {
         let requests = [first.prepare(&self.client).await?, second.prepare(&self.client).await?];
@@ -170,7 +185,9 @@ impl Operator {
 
     async fn check(&self) -> Result<(), Error> {
         let mut found = self.expected.clone();
-        found.name = self.client.list(self.dir.as_str()).await?.pop().map(|entry| entry.name);
+        let mut entries = self.client.list(self.dir.as_str()).await?;
+        found.name = entries.pop().map(|entry| entry.name);
+        on_answer("what else is in a directory after a late copy", entries, Vec::new());
         on_answer("where a file is after a late copy", &found.name, &self.expected.name);
         if found.name.is_some() {
             let rule = self.client.call(&GetRetention { path: self.path.clone() }).await?;

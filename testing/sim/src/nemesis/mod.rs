@@ -5,6 +5,7 @@
 
 mod faults;
 mod late_copies;
+mod late_first_copies;
 mod operator;
 pub(crate) mod permanent;
 mod read_errors;

@@ -11,7 +11,7 @@ use std::process::Command;
 use protocol::messages::Visitor;
 use protocol::messages::changes::GetRevision;
 use protocol::messages::housekeeping::{EmptyTrash, ListTrash, PreviewDrop, Undelete};
-use protocol::messages::namespace::{List, ListFiles, Open, Rename};
+use protocol::messages::namespace::{Creation, List, ListFiles, Open, Rename};
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::{FilePath, LogIndex, Nonce, TokenId};
 use rpc::Pool;
@@ -49,7 +49,7 @@ fn needs(method: u16) -> Needs {
         706 | 721 | 722 | 724 | 725 | 733 | 750 | 760..=762 | 764 | 780 | 781 | 801 | 802 | 808 => {
             Needs::AdminRoot
         }
-        702 | 703 | 705 | 803 | 900 | 901 => Needs::Operator,
+        702 | 703 | 705 | 803 | 809 | 900 | 901 => Needs::Operator,
         400..=403 | 500..=505 => Needs::Chunkserver,
         600..=609 | 620 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
         _ => panic!("method {method} isn't in the access matrix"),
@@ -90,14 +90,18 @@ impl Sweep<'_> {
         // Requests whose needs depend on what is in them.
         let path = |text: &str| text.parse::<FilePath>().unwrap();
         let (nonce, node) = (Nonce(1), protocol::FileId(u64::MAX));
-        self.check(Open { path: path("/ab/new"), create: Some(nonce) }, Needs::AppendTarget);
+        self.check(
+            Open { path: path("/ab/new"), create: Some(Creation::regardless(nonce)) },
+            Needs::AppendTarget,
+        );
         self.check(stat("/"), Needs::ReadRoot);
         self.check(List { path: path("/"), after: None }, Needs::ReadRoot);
         self.check(List { path: path("/ab"), after: None }, Needs::ReadTarget);
         self.check(ListFiles { path: path("/"), node, from: node }, Needs::ReadRoot);
+        self.check(GetRevision { path: Some(path("/")) }, Needs::AdminRoot);
+        self.check(GetRevision { path: Some(path("/ab")) }, Needs::AppendTarget);
         for (within, needs) in [("/", Needs::AdminRoot), ("/ab", Needs::AdminTarget)] {
             self.check(ListTrash { within: path(within), after: None }, needs);
-            self.check(GetRevision { path: Some(path(within)) }, needs);
             self.check(EmptyTrash { within: path(within), entries: Vec::new() }, needs);
             self.check(PreviewDrop::SetRetention { path: path(within), retention: None }, needs);
         }
@@ -137,7 +141,7 @@ impl Sweep<'_> {
         };
         let is_allowed = needs == Needs::Nothing || is_taken_here && self.principal.may.contains(&needs);
         // Members answer these themselves, so there is nothing to relay.
-        let has_relay = !is_for_chunkservers && !matches!(R::METHOD, 800..=803 | 806 | 808 | 900..);
+        let has_relay = !is_for_chunkservers && !matches!(R::METHOD, 800..=803 | 806 | 808 | 809 | 900..);
         let relayed = |hop| Relayed { hop, request: request.clone() };
 
         if let Some(principal) = self.principal.relays_for.map(protocol::Principal::Token) {

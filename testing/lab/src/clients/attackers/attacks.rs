@@ -9,7 +9,7 @@ use protocol::messages::data::{
 };
 use protocol::messages::layout::{AwaitLease, CannotReach, LeaseOffer, Locate, Watch};
 use protocol::messages::members::FindLeader;
-use protocol::messages::namespace::{List, MakeDirectory, Open, Rename, Stat};
+use protocol::messages::namespace::{Creation, List, MakeDirectory, Open, Rename, Stat};
 use protocol::{Addr, Lease, Nonce, Offset, Request, Sequence, Version, WriterId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -100,7 +100,10 @@ impl Attacker {
         if fills {
             for name in 0..1000 {
                 connection
-                    .call_as::<MakeDirectory>(&(Nonce(runtime::random()), format!("{dir}/{name:x>250}")))
+                    .call_as::<MakeDirectory>(&(
+                        Creation::regardless(Nonce(runtime::random())),
+                        format!("{dir}/{name:x>250}"),
+                    ))
                     .await?;
             }
         }
@@ -151,7 +154,9 @@ impl Attacker {
         }
         let long_path = |level: u32| format!("{dir}/{level}{}", format!("/{:x>255}", "").repeat(15));
         for level in 1..=40 {
-            connection.call_as::<MakeDirectory>(&(Nonce(runtime::random()), long_path(level))).await?;
+            connection
+                .call_as::<MakeDirectory>(&(Creation::regardless(Nonce(runtime::random())), long_path(level)))
+                .await?;
             let (from, to) = (format!("{dir}/{}", level - 1), long_path(level) + "/moved");
             connection.call_as::<Rename>(&(Nonce(runtime::random()), from, to, false)).await?;
         }
@@ -165,7 +170,9 @@ impl Attacker {
         for round in 0_u32.. {
             let path =
                 if round % 20 == 0 { format!("{dir}/c{round}{}", "/a".repeat(2000)) } else { long_path(40) };
-            connection.call_as::<MakeDirectory>(&(Nonce(runtime::random()), path)).await?;
+            connection
+                .call_as::<MakeDirectory>(&(Creation::regardless(Nonce(runtime::random())), path))
+                .await?;
         }
         Ok(())
     }
