@@ -15,7 +15,7 @@ A restarted replica gave the same answer for a rotten frame as for its own end. 
 - A replica that has synced bytes where its good frames stop says that it has *lost* a frame. The seal takes the frame from another disk, or waits, with an alarm that names one `repair give-up` command.
   It goes on by itself if a disk that was thought replaced comes back. A torn write is not a lost frame, so a power cut needs no operator.
 - Giving up writes a mark in place of the frame, in a durable copy of the replica, and the request names the frame's offset, so a resend gives up on no other.
-  Voids then fill the frame's place, and the later frames and chunks are sealed as usual. The lease ends at the frame only if that is above the commit mark, and no more disks had it than end before it.
+  Voids then fill the frame's place, and the later frames and chunks are sealed as usual.
 - A second seal follows the same rule, and asks for no operator while one of its disks is silent.
 - A seal with no live replica no longer gives back the rest of the lease's range. So no offset is given out twice, even where nothing on the disks shows a loss.
 
@@ -34,7 +34,7 @@ Speed wasn't measured, since appends run no new code.
 
 ## What is left
 
-- [L29](bug-L29-a-seal-from-one-old-image.md), [L30](bug-L30-giving-up-beside-an-old-image.md) and [W22](bug-W22-a-frame-hidden-in-a-record.md) are open.
+- [L29](bug-L29-a-seal-from-one-old-image.md) is open.
 
 ## Review
 
@@ -48,7 +48,7 @@ An independent review ran new stories in `hidden_losses.rs`. The first two of th
 
 A resent copy of a voided record is now read, as `a_cursor_repeats_nothing_in_silence_after_an_operator…` in the client's scripted tests shows.
 
-Two doubts come from reading alone. With several voids in one chunk, no order of the sources may add up to the seal.
+Two doubts come from reading alone. With several voids in one chunk, no order of the sources may add up to the seal, which proved true ([H31](bug-H31-several-voids-in-one-chunk.md)).
 And splits pass over a void, so a batch job that read an acknowledged record before it was given up on may get its resent copy in another split.
 
 A second independent review read those fixes (473ded3, 5e0641b), and found no way for them to lose a record or to panic. It found one cost, by reading alone. If two disks have rot in the same unacknowledged frame and the third never got it,

@@ -1,4 +1,4 @@
-# W22: A frame that is hidden in a record is read once that record is given up on (open)
+# W22: A frame that is hidden in a record was read once that record was given up on
 
 ## How it showed
 
@@ -7,13 +7,33 @@ After `repair give-up`, readers got the hidden frame as a record.
 
 ## Cause
 
-Where a header is lost, the next frame is found by its header's checksum, and that has no secret in it.
+Where a header was lost, the next frame was found by its header's checksum, and that has no secret in it.
+
+## Fix
+
+The primary puts a tag in each header: a keyed hash of the frame's place, under a key that only coordinators and chunkservers have. After a lost header, the next frame is the first that has the right tag.
+A writer can copy tags from the file, but each is good for one place, and no frame begins inside its own payload. Readers and copies follow lengths from a known boundary, so they ignore tags.
+
+These other ways were weighed, and not built:
+
+| Way | Why it lost |
+|---|---|
+| Take the length from what is left of the header | A bad sector takes the whole header |
+| Take boundaries from the log's extents | They mark batches and not frames, and they are gone once the log is drained |
+| Ask the other replicas | They have lost the same frame, or else nobody would give up on it |
+| Refuse to resume where it is ambiguous | Any header within 256 KiB of a lost one is ambiguous, so this loses good records in the usual case |
 
 ## Test
 
-    cargo test -p tallyfs-sim --test hidden_losses hidden_in_a_record    # expected to fail
+    cargo test --workspace --test hidden_losses hidden_in_a_record
+
+The host's header loses one bit, or a bit of every byte. The first case was seen to fail before the fix.
+
+## Cost
+
+The frame format changes: the tag takes the header's word that was reserved for [a record's position](frame-header.md), so headers are no longer. The primary computes one BLAKE3 block for each record, whose effect on throughput wasn't measured.
+A heartbeat's reply and `ExamineRest` carry the 32-byte key. It is derived from the catalog's writer key, which clusters without credentials now have too.
 
 ## What is left
 
-The writer could have appended those bytes anyway, but here it can also give them another writer's id. A fix needs a secret in each header's checksum, which is a new format of frames, or else must give up on the rest of the chunk, which
-loses good records in the far likelier case. Neither was tried.
+In a cluster without credentials anybody can ask for the key, just as anybody there can append under any writer's id.

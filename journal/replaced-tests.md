@@ -963,3 +963,12 @@ The test of the same name in `client/tests/scripted/lost_ends.rs` reads an open 
 
 The access matrix expected `GetRevision` for a path to be refused to a token that may only append there. A creation now begins with that request ([L3](bug-L03-late-changes.md)), so the matrix expects it to need the right to append.
 It is still refused to readers and to other paths' tokens, and for the whole cluster it still needs an administrator.
+
+## Giving up on a frame never ends a lease, and headers have a tag
+
+- `only_an_operator_ends_a_chunk_at_a_rotten_frame…` in `coordinator/tests/seal.rs` expected a lease to end at a given-up frame that only one disk had. That was [L30](bug-L30-giving-up-beside-an-old-image.md). It now expects a hole there.
+- `the_fields_that_are_not_yet_used…` no longer covers bytes 24 to 31 of a header, which now hold the tag ([W22](bug-W22-a-frame-hidden-in-a-record.md)).
+- The store's `a_rotten_frame_is_not_the_end_of_its_replica…` now asks `find_next_frame` where a frame with a lost header ends, and expects the same place as before.
+- The trap `a_batch_that_arrives_after_a_second_seal…` tells the checkers which frame it gives up on, since that now leaves a void where it left an empty chunk.
+- The probe `forged_record` reads the honest frame's tag from the disk, still requires that whole frame to be there, and puts the same tag in its forgery. Its expectations are unchanged.
+- In the simulator's last reads, a scan by cursors may stop with `MayRepeat`, but only beyond a frame that the operator gave up on. The client's guide has always said that it may.

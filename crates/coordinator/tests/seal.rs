@@ -124,21 +124,20 @@ fn a_chunk_ends_only_where_no_replica_might_have_the_next_frame() {
 }
 
 #[test]
-fn only_an_operator_ends_a_chunk_at_a_rotten_frame_or_takes_it_past_one() {
+fn only_an_operator_takes_a_chunk_past_a_rotten_frame_and_nothing_ends_it_there() {
     let (prefix, longer) = (chunk(300), chunk(400));
     let (ends, goes_on) = (Continuation::Verified(prefix), Continuation::Verified(longer));
     let rotten = Continuation::Lost(LostFrame { until: Some(400), is_given_up: false });
     let given_up = Continuation::Lost(LostFrame { until: Some(500), is_given_up: true });
-    let decide = |answers: &[Continuation]| (extend(prefix, answers), find_hole(prefix, answers, false));
+    let decide = |answers: &[Continuation]| (extend(prefix, answers), find_hole(prefix, answers));
     assert_eq!(decide(&[rotten, given_up, goes_on]), (Some(longer), None));
     assert_eq!(decide(&[rotten, ends, ends]), (None, None));
     assert_eq!(decide(&[rotten, rotten, rotten]), (None, None));
     assert_eq!(decide(&[rotten, given_up, Continuation::Unknown]), (None, None));
-    assert_eq!(decide(&[given_up, ends, ends]), (Some(prefix), None));
-    assert_eq!(decide(&[given_up, ends]), (Some(prefix), None));
+    assert_eq!(decide(&[given_up, ends, ends]), (None, Some(Hole { marked: 0, until: Some(500) })));
+    assert_eq!(decide(&[ends, given_up]), (None, Some(Hole { marked: 1, until: Some(500) })));
     assert_eq!(decide(&[ends, rotten, given_up]).1, Some(Hole { marked: 2, until: Some(400) }));
-    assert_eq!(find_hole(prefix, &[ends, given_up, ends], true), Some(Hole { marked: 1, until: Some(500) }));
-    assert_eq!(find_hole(prefix, &[given_up, goes_on], true), None);
+    assert_eq!(find_hole(prefix, &[given_up, goes_on]), None);
     assert_eq!(decide(&[rotten, given_up]), (None, Some(Hole { marked: 1, until: Some(400) })));
 }
 

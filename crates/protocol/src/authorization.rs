@@ -40,6 +40,17 @@ impl Secret {
     pub fn fingerprint(&self) -> Fingerprint {
         Fingerprint::of(&self.0)
     }
+
+    /// A secret for another purpose, which gives nothing of this one away.
+    pub(crate) fn derive(&self, purpose: &str) -> Self {
+        Self(blake3::derive_key(purpose, &self.0))
+    }
+
+    /// A hash that nobody can compute without the secret.
+    pub(crate) fn hash(&self, bytes: &[u8]) -> u64 {
+        let hash = blake3::keyed_hash(&self.0, bytes);
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
 }
 
 impl PartialEq for Secret {
@@ -171,8 +182,7 @@ impl WriterId {
     /// The hash is keyed because 64 bits are few enough to search for an id that gives another token's.
     #[must_use]
     pub fn bind(self, key: &Secret, token: TokenId, file: FileId) -> Self {
-        let hash = blake3::keyed_hash(&key.0, [token.0, file.0, self.0].map(u64::to_le_bytes).as_flattened());
-        Self(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+        Self(key.hash([token.0, file.0, self.0].map(u64::to_le_bytes).as_flattened()))
     }
 }
 

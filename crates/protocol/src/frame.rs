@@ -6,11 +6,14 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
 
-use crate::{ChunkDigest, Handle, Offset, Sequence, WriterId};
+use crate::{ChunkDigest, Handle, Offset, Secret, Sequence, WriterId};
 
 pub const HEADER_BYTES: usize = 48;
 pub const MAX_RECORD_BYTES: usize = 256 << 10;
+
+const PLACE_BYTES: usize = 20;
 
 /// Far more than any writer sends, and low enough that counting on from it can't overflow.
 const MAX_SEQUENCE: u64 = u64::MAX / 2;
@@ -39,7 +42,7 @@ pub enum Kind {
     Void,
 }
 
-/// The stored header also has fields for a record's position, a count of records, a codec, flags and the records' size
+/// The stored header also has fields for a count of records, a codec, flags and the records' size
 /// before compression. Each has only one lawful value so far, so they aren't kept here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -47,10 +50,40 @@ pub struct Header {
     pub payload_bytes: u32,
     pub writer: WriterId,
     pub sequence: Sequence,
+    /// The primary's proof that a frame begins here: see [`FrameKey`]. Readers ignore it.
+    pub tag: u64,
     /// Computed by the writer, and checked by everyone after it.
     pub payload_checksum: u32,
     /// Covers the fields above, the chunk's handle and the frame's position. Zero until stamped.
     pub checksum: u32,
+}
+
+/// The key to the tags in frames' headers, which only coordinators and chunkservers have.
+///
+/// A writer can work out where its record will lie, and put a header with a good checksum in the payload. It can't give
+/// that header its tag. So where a header is lost, the next frame is the first that has one (S10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrameKey(Secret);
+
+impl FrameKey {
+    pub fn derive(cluster_secret: &Secret) -> Self {
+        Self(cluster_secret.derive("tallyfs frame tags"))
+    }
+
+    pub fn tag(&self, handle: Handle, position: u32) -> u64 {
+        self.0.hash(&place(handle, position))
+    }
+}
+
+/// A frame's place, as its checksum and its tag cover it.
+fn place(handle: Handle, position: u32) -> [u8; PLACE_BYTES] {
+    let mut bytes = [0; PLACE_BYTES];
+    let mut out = &mut bytes[..];
+    out.put_u64_le(handle.lease.file.0);
+    out.put_u32_le(handle.lease.version.0);
+    out.put_u32_le(handle.index.0);
+    out.put_u32_le(position);
+    bytes
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,6 +102,7 @@ impl Header {
         payload_bytes: 0,
         writer: WriterId(0),
         sequence: Sequence(0),
+        tag: 0,
         payload_checksum: 0,
         checksum: 0,
     };
@@ -81,6 +115,7 @@ impl Header {
             payload_bytes,
             writer,
             sequence,
+            tag: 0,
             payload_checksum: crc(payload),
             checksum: 0,
         }
@@ -93,13 +128,9 @@ impl Header {
     /// Binds the frame to its place, so that it verifies nowhere else.
     #[must_use]
     pub fn stamp(self, handle: Handle, position: u32) -> Self {
-        let mut covered = [0; HEADER_BYTES + 16];
+        let mut covered = [0; HEADER_BYTES - 4 + PLACE_BYTES];
         covered[..HEADER_BYTES].copy_from_slice(&self.encode());
-        let mut place = &mut covered[HEADER_BYTES - 4..];
-        place.put_u64_le(handle.lease.file.0);
-        place.put_u32_le(handle.lease.version.0);
-        place.put_u32_le(handle.index.0);
-        place.put_u32_le(position);
+        covered[HEADER_BYTES - 4..].copy_from_slice(&place(handle, position));
         Self { checksum: crc(&covered), ..self }
     }
 
@@ -115,7 +146,7 @@ impl Header {
         out.put_u64_le(first_word(kind, self.payload_bytes));
         out.put_u64_le(self.writer.0);
         out.put_u64_le(self.sequence.0);
-        out.put_u64_le(0); // The record's position.
+        out.put_u64_le(self.tag);
         out.put_u64_le(look_back_to);
         out.put_u32_le(self.payload_checksum);
         out.put_u32_le(self.checksum);
@@ -128,10 +159,10 @@ impl Header {
         let word = bytes.get_u64_le();
         let writer = bytes.get_u64_le();
         let sequence = bytes.get_u64_le();
-        let record_position = bytes.get_u64_le();
+        let tag = bytes.get_u64_le();
         let look_back_to = bytes.get_u64_le();
         let payload_bytes = (word >> 8) as u32 % (1 << SIZE_BITS);
-        if word != first_word(word as u8, payload_bytes) || record_position != 0 {
+        if word != first_word(word as u8, payload_bytes) {
             return Err(BadFrame::Header);
         }
         let kind = match (word as u8, payload_bytes as usize, sequence, look_back_to) {
@@ -148,6 +179,7 @@ impl Header {
             payload_bytes,
             writer: WriterId(writer),
             sequence: Sequence(sequence),
+            tag,
             payload_checksum: bytes.get_u32_le(),
             checksum: bytes.get_u32_le(),
         })

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::task::Poll;
 use std::time::Duration;
 
+use protocol::frame::FrameKey;
 use protocol::messages::data::Appended;
 use protocol::messages::heartbeat::{Assignment, Cause, Close, LeaseReport, Progress, Release};
 use protocol::messages::replication::{Confirm, Replicate};
@@ -83,7 +84,13 @@ struct Unanswered<A> {
 
 impl<A> Primary<A> {
     /// It accepts nothing until its life is first [extended](Self::extend_life).
-    pub fn new(assignment: &Assignment, chunk_size: ChunkSize, config: Config, now: Instant) -> Self {
+    pub fn new(
+        assignment: &Assignment,
+        chunk_size: ChunkSize,
+        frame_key: FrameKey,
+        config: Config,
+        now: Instant,
+    ) -> Self {
         let lease = &assignment.lease;
         Self {
             lease: lease.id,
@@ -93,7 +100,7 @@ impl<A> Primary<A> {
             stage: Stage::Serving,
             live_until: Instant::default(),
             last_append: now,
-            sequencer: Sequencer::new(lease, chunk_size, config),
+            sequencer: Sequencer::new(lease, chunk_size, frame_key, config),
             inflights: Inflights::new(chunk_size, lease.first),
             barrier: ReadBarrier::default(),
             unanswered: VecDeque::new(),

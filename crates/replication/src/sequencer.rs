@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::BytesMut;
-use protocol::frame::{HEADER_BYTES, Header, Kind};
+use protocol::frame::{FrameKey, HEADER_BYTES, Header, Kind};
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal};
 
 use crate::Config;
@@ -32,6 +32,7 @@ pub struct Placed {
 pub struct Sequencer {
     lease: LeaseId,
     chunk_size: ChunkSize,
+    frame_key: FrameKey,
     first: ChunkIndex,
     limit: ChunkIndex,
     config: Config,
@@ -43,10 +44,11 @@ pub struct Sequencer {
 }
 
 impl Sequencer {
-    pub fn new(lease: &Lease, chunk_size: ChunkSize, config: Config) -> Self {
+    pub fn new(lease: &Lease, chunk_size: ChunkSize, frame_key: FrameKey, config: Config) -> Self {
         Self {
             lease: lease.id,
             chunk_size,
+            frame_key,
             first: lease.first,
             limit: lease.limit,
             config,
@@ -165,7 +167,8 @@ impl Sequencer {
     /// Stamps a frame where it lies, so that its payload is never copied.
     fn push(&mut self, header: Header, mut frame: BytesMut) {
         let (index, position) = (self.index, self.chunk.length);
-        let header = header.stamp(self.lease.handle(index), position);
+        let handle = self.lease.handle(index);
+        let header = Header { tag: self.frame_key.tag(handle, position), ..header }.stamp(handle, position);
         frame[..HEADER_BYTES].copy_from_slice(&header.encode());
         self.chunk.add(&header);
         assert!(index < self.limit, "a primary writes only the chunks that its lease covers");

@@ -93,7 +93,7 @@ impl<A, B> Shard<A, B> {
 
     /// Activates, renews and forgets this disk's leases as a heartbeat reply says, unless the reply is out of date.
     pub fn handle_renewal(&mut self, renewal: &Renewal, now: Instant) -> Changes {
-        let &Renewal { reply, asked, renews_all, chunk_size } = renewal;
+        let &Renewal { reply, asked, renews_all, .. } = renewal;
         let mut changes = Changes::default();
         let follows_on = reply.since.is_none() || reply.since == self.complete_as_of;
         // A later leader's index is lower only if entries were lost, and it has checked that we acted on none (S19).
@@ -105,7 +105,7 @@ impl<A, B> Shard<A, B> {
         self.complete_as_of = Some(reply.log_position);
         let live_until = asked + reply.lease_duration;
         for assignment in &reply.assignments {
-            if self.activate(assignment, chunk_size, now) {
+            if self.activate(assignment, renewal, now) {
                 changes.activated.push(assignment.lease.clone());
             }
             self.update(assignment, live_until, now);
@@ -126,8 +126,8 @@ impl<A, B> Shard<A, B> {
     }
 
     /// S1: a process takes part only in a lease that names its incarnation. Returns whether the lease is new to it.
-    fn activate(&mut self, assignment: &Assignment, chunk_size: ChunkSize, now: Instant) -> bool {
-        let lease = &assignment.lease;
+    fn activate(&mut self, assignment: &Assignment, renewal: &Renewal, now: Instant) -> bool {
+        let (lease, chunk_size) = (&assignment.lease, renewal.chunk_size);
         let slot = lease.replicas.iter().find(|slot| slot.incarnation == self.incarnation);
         if slot.is_none_or(|slot| slot.disk != self.disk) || self.leases.contains_key(&lease.id) {
             return false;
@@ -135,7 +135,7 @@ impl<A, B> Shard<A, B> {
         let primary = (slot == Some(lease.primary())).then(|| {
             self.out.push(Action::Connect(lease.clone()));
             self.tick_by(now + IDLE_SLOWDOWN * self.tick_interval);
-            Box::new(Primary::new(assignment, chunk_size, self.config, now))
+            Box::new(Primary::new(assignment, chunk_size, renewal.reply.frame_key, self.config, now))
         });
         let replica = Replica::new(lease.id, chunk_size, lease.first);
         self.leases.insert(lease.id, ActiveLease { replica, primary });

@@ -1,10 +1,11 @@
 //! Frames that a replica has lost: how far the damage goes, the mark of an operator's giving up, and the voids that let
 //! a seal go past it (S10).
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use protocol::frame::{self, HEADER_BYTES, Header, crc};
+use protocol::frame::{self, FrameKey, HEADER_BYTES, Header, crc};
 use protocol::messages::chunkserver_control::LostFrame;
 use protocol::{ChunkDigest, Handle};
 
@@ -30,50 +31,56 @@ fn decode_mark(bytes: &[u8], position: u32) -> Option<LostFrame> {
     bytes.starts_with(&mark(position, until)).then_some(LostFrame { until, is_given_up: true })
 }
 
-/// Describes the bad frame at `position`. If its header is gone too, the damage ends at the next header that was stamped
-/// for its place.
+/// Describes the bad frame at `position`. Where it ends is left open if its header is gone too.
 pub async fn describe(disk: &Arc<Disk>, handle: Handle, position: u32) -> Result<LostFrame, StoreError> {
-    let mut window = read_or_zeros(disk, handle, position).await?;
-    let mut start = position;
-    let mut from = HEADER_BYTES;
-    let ends_at = |until| Ok(LostFrame { until, is_given_up: false });
-    loop {
-        if start == position {
-            if let Some(given_up) = decode_mark(&window, position) {
-                return Ok(given_up);
-            }
-            if let Ok(header) = Header::decode_at(&window, handle, position) {
-                return ends_at(Some(position + header.frame_bytes() as u32));
-            }
-        }
-        let candidates = from..(window.len() + 1).saturating_sub(HEADER_BYTES);
-        let is_header = |at: &usize| Header::decode_at(&window[*at..], handle, start + *at as u32).is_ok();
-        if let Some(at) = candidates.clone().find(is_header) {
-            return ends_at(Some(start + at as u32));
-        }
-        if !candidates.is_empty() {
-            window.drain(..candidates.end);
-            start += candidates.end as u32;
-            from = 0;
-        }
-        let more = read_or_zeros(disk, handle, start + window.len() as u32).await?;
-        if more.is_empty() {
-            return ends_at(None);
-        }
-        window.extend(more);
-    }
+    let mut bytes = Vec::new();
+    while bytes.len() < HEADER_BYTES && read_more(disk, handle, position, &mut bytes).await? {}
+    let header = Header::decode_at(&bytes, handle, position).ok();
+    let until = header.map(|header| position + header.frame_bytes() as u32);
+    Ok(decode_mark(&bytes, position).unwrap_or(LostFrame { until, is_given_up: false }))
 }
 
-/// A replica's next bytes, with zeros for a sector that can't be read. There are none only at its end.
-async fn read_or_zeros(disk: &Arc<Disk>, handle: Handle, position: u32) -> Result<Vec<u8>, StoreError> {
+/// The first header after the one at `position` that the primary wrote. The search goes through a payload, in which a writer
+/// may have put headers of its own, so a good checksum isn't enough.
+pub async fn find_next_frame(
+    disk: &Arc<Disk>,
+    handle: Handle,
+    position: u32,
+    key: FrameKey,
+) -> Result<Option<u32>, StoreError> {
+    let (mut start, mut window) = (position + HEADER_BYTES as u32, Vec::new());
+    while read_more(disk, handle, start, &mut window).await? {
+        let is_header = |(bytes, at): &(&[u8], u32)| {
+            Header::decode_at(bytes, handle, *at).is_ok_and(|header| header.tag == key.tag(handle, *at))
+        };
+        if let Some((_, at)) = window.windows(HEADER_BYTES).zip(start..).find(is_header) {
+            return Ok(Some(at));
+        }
+        let searched = window.len().saturating_sub(HEADER_BYTES - 1);
+        window.drain(..searched);
+        start += searched as u32;
+    }
+    Ok(None)
+}
+
+/// Adds a replica's next bytes to `window`, which begins at `start`, with zeros for a sector that can't be read. Returns
+/// false at the replica's end.
+async fn read_more(
+    disk: &Arc<Disk>,
+    handle: Handle,
+    start: u32,
+    window: &mut Vec<u8>,
+) -> Result<bool, StoreError> {
+    let position = start + window.len() as u32;
     let positions = position..position.saturating_add(disk.config.piece_bytes());
     let read = read(disk, handle, positions, Class::Tail, Source::Drive).await;
     let mut bytes = read.pieces.concat();
     bytes.resize(bytes.len() + read.unreadable_bytes, 0);
+    window.extend(&bytes);
     match read.error {
         Some(error @ StoreError::Exhausted(_)) => Err(error),
         Some(error) if bytes.is_empty() => Err(error),
-        _ => Ok(bytes),
+        _ => Ok(!bytes.is_empty()),
     }
 }
 
@@ -93,21 +100,23 @@ pub async fn patched_copy(
     Ok((copy, length.max(end)))
 }
 
-/// Puts voids, or else a pad, in place of a frame that has been given up on. It does nothing to any other frame.
+/// Puts voids in place of a frame that has been given up on. It does nothing to any other frame.
 pub async fn fill_hole(
     disk: Arc<Disk>,
     handle: Handle,
     after: ChunkDigest,
     until: Option<u32>,
+    at_most: u32,
 ) -> Result<(), StoreError> {
     let guard = disk.lock_closed(handle).await.ok_or(StoreError::NoReplica)?;
     disk.state().check_writable()?;
     let ((name, length), position) = (guard.name_and_length(), after.length);
-    let Some(lost) = decode_mark(&read_or_zeros(&disk, handle, position).await?, position) else {
+    let lost = describe(&disk, handle, position).await?;
+    if !lost.is_given_up {
         return Ok(());
-    };
-    let (patch, length) = match (until, lost.until) {
-        (None, None) => (Header::PAD.stamp(handle, position).encode().to_vec(), position),
+    }
+    let (patch, length) = match (until.map(|until| until.min(at_most)), lost.until) {
+        (None, None) => (last_frames(handle, position..length.min(at_most)), position),
         (Some(until), own) if (position + HEADER_BYTES as u32..=own.unwrap_or(until)).contains(&until) => {
             (frame::voids(handle, position..until), length)
         }
@@ -116,4 +125,18 @@ pub async fn fill_hole(
     let (copy, length) = patched_copy(&disk, &guard, length, position, patch.into()).await?;
     runtime::cover("a seal goes past a frame that was given up on");
     copy.install(&guard, name.version, length).await
+}
+
+/// What takes the place of a replica's whole end. Wherever there was room for a record there is a void, by which readers know
+/// of the loss. Wherever there was room for a pad there is one, so that the lease's later chunks are kept.
+fn last_frames(handle: Handle, positions: Range<u32>) -> Vec<u8> {
+    let pad = |position| Header::PAD.stamp(handle, position).encode().to_vec();
+    if positions.len() <= HEADER_BYTES {
+        pad(positions.start)
+    } else if positions.len() < 2 * HEADER_BYTES {
+        frame::voids(handle, positions)
+    } else {
+        let last = positions.end - HEADER_BYTES as u32;
+        [frame::voids(handle, positions.start..last), pad(last)].concat()
+    }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use protocol::frame::FrameKey;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport};
 use protocol::stats::StoreStats;
 use protocol::{ChunkDigest, ClusterId, DiskId, Handle, LeaseId, LogPosition, Version};
@@ -238,20 +239,32 @@ impl Store {
         self.unless_hung(scan::examine_rest(&self.disk, handle, after, at_most)).await
     }
 
+    /// Where the first frame after a lost header begins. A [`StoreError::Lost`] says that only if the header is sound.
+    pub async fn find_next_frame(
+        &self,
+        handle: Handle,
+        position: u32,
+        key: FrameKey,
+    ) -> Result<Option<u32>, StoreError> {
+        self.unless_hung(lost_frames::find_next_frame(&self.disk, handle, position, key)).await
+    }
+
     /// Gives up on the frame that follows `after`, unless it can be read after all (S10). The replica is moved whole to
     /// quarantine, for good, and a copy with a mark in place of the frame takes its place.
     pub async fn give_up(&self, handle: Handle, after: ChunkDigest) -> Result<(), StoreError> {
         self.run(quarantine::give_up(self.disk.clone(), handle, after)).await
     }
 
-    /// Puts voids from the frame that was given up on to `until`, or else a pad, so that the chunk can be sealed whole.
+    /// Puts voids from the frame that was given up on to `until`, or else to the replica's end, so that the chunk can be sealed
+    /// whole. They end within `at_most` bytes.
     pub async fn fill_hole(
         &self,
         handle: Handle,
         after: ChunkDigest,
         until: Option<u32>,
+        at_most: u32,
     ) -> Result<(), StoreError> {
-        self.run(lost_frames::fill_hole(self.disk.clone(), handle, after, until)).await
+        self.run(lost_frames::fill_hole(self.disk.clone(), handle, after, until, at_most)).await
     }
 
     /// Closes the replica, and takes `version` if that isn't older than its own and its frames begin with exactly

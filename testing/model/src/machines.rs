@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::task::Poll;
 use std::time::Duration;
 
+use protocol::frame::FrameKey;
 use protocol::messages::chunkserver_control::FenceReply;
 use protocol::messages::heartbeat::{Assignment, HeartbeatReply, Phase};
 use protocol::{
@@ -161,6 +162,7 @@ pub fn gives_mark(confirmed: [bool; 2], is_fenced: bool, has_expired: bool) -> b
         lease_duration,
         interval: lease_duration,
         file_tokens: None,
+        frame_key: FrameKey::derive(&protocol::Secret::draw(|| 0)),
         members: Vec::new(),
     };
     let mut shard = Shard::<(), ()>::new(Incarnation(0), DiskId(0), Config::default(), lease_duration);

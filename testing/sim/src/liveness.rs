@@ -11,7 +11,7 @@ use client::{AppendOptions, Client, Error, Start};
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers, Mode, SetMode, UnreadableFrame};
 use protocol::messages::layout::{LayoutTail, Locate};
-use protocol::{Chunk, ChunkIndex, FileId, frame};
+use protocol::{Chunk, ChunkIndex, FileId, Offset, frame};
 use sim_runtime::Volume;
 use store::SegmentId;
 
@@ -31,6 +31,12 @@ impl Cluster {
     /// promise.
     pub fn expect_no_alarm(&self) {
         one_history::no_alarm(self);
+    }
+
+    /// Gives up on a frame, and lets the checkers accept a void in its place.
+    pub async fn give_up(&self, client: &Client, frame: &UnreadableFrame) -> Result<(), Error> {
+        self.wire_state.borrow_mut().file(frame.handle.lease.file).given_up.insert(frame.offset);
+        client.change(&frame.give_up()).await
     }
 
     /// Ends the workload, waits for the cluster to be whole again, and checks every promise.
@@ -96,9 +102,7 @@ impl LivenessPhase<'_> {
             let Ok(info) = self.client.call(&GetRepairInfo).await else { continue };
             for frame in info.unreadable_frames {
                 if self.is_counted_as_lost(&frame).await && !self.can_some_disk_give(&frame) {
-                    let file = frame.handle.lease.file;
-                    self.cluster.wire_state.borrow_mut().file(file).given_up.insert(frame.offset);
-                    let _ = self.client.change(&frame.give_up()).await;
+                    let _ = self.cluster.give_up(&self.client, &frame).await;
                 }
             }
         }
@@ -249,11 +253,19 @@ impl LivenessPhase<'_> {
         Ok(())
     }
 
+    fn follows_void(&self, file: FileId, offset: Offset) -> bool {
+        self.cluster.wire_state.borrow_mut().file(file).given_up.range(..offset).next().is_some()
+    }
+
     async fn read_every_way(&self, file: &QueueFile) -> Result<(), Error> {
         let reader = FileReader::new(self.cluster, &self.client, file.clone());
         reader.scan(Start::Beginning, None).await?;
         reader.scan_splits().await?;
-        reader.scan_by_cursors().await?;
+        match reader.scan_by_cursors().await {
+            // A cursor doesn't say whether its readers had a record before it was given up on.
+            Err(Error::MayRepeat { offset }) if self.follows_void(file.id, offset) => {}
+            other => other?,
+        }
         for _ in 0..3 {
             for outcome in [reader.scan_from(reader.recent_offset(), None).await, reader.read_at().await] {
                 match outcome {

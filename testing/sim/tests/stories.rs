@@ -226,7 +226,10 @@ fn an_urgent_copy_does_not_wait_for_those_that_are_taking_their_time() {
             let log_position = LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0) };
             let (disk, version) = (target.disk, lease.id.version);
             let adopt = Adopt { log_position, disk, handle, version, digest };
-            connection.send(&MakeCopy { adopt, sources, spread_over: Duration::ZERO, is_urgent }, &[])
+            connection.send(
+                &MakeCopy { adopt, sources, route: Vec::new(), spread_over: Duration::ZERO, is_urgent },
+                &[],
+            )
         };
 
         // A frozen source keeps these busy for seconds, and they are more than a server does at once.

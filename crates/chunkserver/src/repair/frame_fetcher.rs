@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use protocol::frame::{self, BadFrame};
-use protocol::messages::chunkserver_control::{Adopt, MakeCopy};
+use protocol::messages::chunkserver_control::{Adopt, Leg, MakeCopy};
 use protocol::messages::data::ReportDamage;
 use protocol::messages::replication::Fetch;
 use protocol::{ChunkDigest, DiskId, Holder, Refusal};
@@ -101,6 +101,7 @@ pub struct FrameFetcher<'a> {
     chunk: &'a Adopt,
     /// In the order to try them.
     sources: Vec<Source<'a>>,
+    route: &'a [Leg],
     is_urgent: bool,
     began: Instant,
     verified: ChunkDigest,
@@ -124,6 +125,7 @@ impl<'a> FrameFetcher<'a> {
             server,
             chunk: &request.adopt,
             sources: request.sources.iter().map(source).collect(),
+            route: &request.route,
             is_urgent: request.is_urgent,
             began: runtime::now(),
             verified,
@@ -139,6 +141,9 @@ impl<'a> FrameFetcher<'a> {
         }
         // A source keeps its place for as long as it is quick enough. After that the fastest goes first.
         self.sources.sort_by_key(|source| source.piece_time.max(FETCH_TIMEOUT));
+        if let Some(leg) = self.route.iter().find(|leg| leg.end > self.verified.length) {
+            self.sources.sort_by_key(|source| source.holder.disk != leg.disk);
+        }
         let (asked, progress_time) = (runtime::now(), self.began.elapsed());
         let mut failures = BTreeMap::new();
         for round in 0.. {

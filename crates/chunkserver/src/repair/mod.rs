@@ -117,14 +117,22 @@ async fn examine(server: Arc<Server>, request: Examine) -> Result<ChunkDigest, R
 }
 
 async fn examine_rest(server: Arc<Server>, request: ExamineRest) -> Result<Rest, Refusal> {
-    match server.disk(request.disk)?.examine_rest(request.handle, request.after, request.at_most).await {
-        Err(StoreError::Lost { frame, .. }) => Ok(Rest::Lost(frame)),
+    let ExamineRest { disk, handle, after, at_most, frame_key } = request;
+    let store = server.disk(disk)?;
+    match store.examine_rest(handle, after, at_most).await {
+        Err(StoreError::Lost { mut frame, position, .. }) => {
+            if frame.until.is_none() {
+                frame.until = store.find_next_frame(handle, position, frame_key).await?;
+            }
+            Ok(Rest::Lost(frame))
+        }
         verified => Ok(Rest::Verified(verified?)),
     }
 }
 
 async fn fill_hole(server: Arc<Server>, request: FillHole) -> Result<(), Refusal> {
-    Ok(server.disk(request.disk)?.fill_hole(request.handle, request.after, request.until).await?)
+    let FillHole { disk, handle, after, until, at_most } = request;
+    Ok(server.disk(disk)?.fill_hole(handle, after, until, at_most).await?)
 }
 
 async fn set_aside(server: Arc<Server>, request: SetAside) -> Result<(), Refusal> {

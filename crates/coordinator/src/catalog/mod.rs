@@ -119,7 +119,7 @@ pub struct Catalog {
     tokens: OrdMap<TokenId, Arc<tokens::IssuedToken>>,
     /// Leases that ended with no fault: by a hand-over, or with their file's removal.
     planned_move_count: u64,
-    /// Binds writer ids to tokens (S8). It never changes, since a writer keeps its id for as long as it runs.
+    /// Binds writer ids to tokens (S8), and gives the key to frames' tags (S10). It never changes, since a writer keeps its id for as long as it runs.
     writer_key: Option<Secret>,
     quotas: quotas::Quotas,
     ledgers: quotas::Ledgers,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use protocol::frame::FrameKey;
 use protocol::messages::tokens::{CreateToken, TokenInfo};
 use protocol::{
     Access, FileId, FilePath, FileToken, FileTokenRules, Fingerprint, Refusal, Rights, Secret, TokenId,
@@ -100,6 +101,11 @@ impl Catalog {
 
     pub fn writer_key(&self) -> Option<Secret> {
         self.writer_key
+    }
+
+    /// `None` only until the cluster's first leader has begun.
+    pub fn frame_key(&self) -> Option<FrameKey> {
+        self.writer_key.as_ref().map(FrameKey::derive)
     }
 
     /// Only someone who knows a token's secret is told what became of it.

@@ -105,7 +105,7 @@ pub enum Continuation {
 }
 
 /// The furthest that any replica carries `prefix`. That is `prefix` itself only if the chunk ends there, and `None`
-/// while some replica might have the next frame, or has lost it and no operator has given up on it.
+/// while some replica might have the next frame, or has lost it.
 pub fn extend(prefix: ChunkDigest, answers: &[Continuation]) -> Option<ChunkDigest> {
     let verified = answers.iter().filter_map(|answer| match answer {
         Continuation::Verified(digest) => Some(*digest),
@@ -115,14 +115,8 @@ pub fn extend(prefix: ChunkDigest, answers: &[Continuation]) -> Option<ChunkDige
     if longest.length > prefix.length {
         Some(longest)
     } else {
-        (!answers.contains(&Continuation::Unknown) && !awaits_operator(answers)).then_some(prefix)
+        answers.iter().all(|answer| matches!(answer, Continuation::Verified(_))).then_some(prefix)
     }
-}
-
-/// Whether the next frame is rotten on some disk, and has been given up on at none.
-fn awaits_operator(answers: &[Continuation]) -> bool {
-    let lost = || answers.iter().filter_map(Continuation::lost);
-    lost().next().is_some() && lost().all(|frame| !frame.is_given_up)
 }
 
 /// Frames that no replica has, and that an operator has given up on.
@@ -136,15 +130,14 @@ pub struct Hole {
 
 /// The hole after `prefix` that the seal is to go past, if there is one.
 ///
-/// A replica that ends at `prefix` says that nothing from there on was acknowledged. Going on would then put a writer's
-/// later records before its resend of this one. But that replica may be an old image, so it is believed only above the
-/// commit mark, and only if no more replicas had the frame than lack it.
-pub fn find_hole(prefix: ChunkDigest, answers: &[Continuation], is_committed: bool) -> Option<Hole> {
-    let lost: Vec<_> = answers.iter().filter_map(Continuation::lost).collect();
-    let ended = answers.iter().filter(|answer| **answer == Continuation::Verified(prefix)).count();
+/// A replica that ends at `prefix` may be an old image, so it doesn't show that the frames after the hole were never
+/// acknowledged. They are always kept. If the lost record's writer has sent it again, readers see that copy come late (S16).
+pub fn find_hole(prefix: ChunkDigest, answers: &[Continuation]) -> Option<Hole> {
+    let lacks_frame =
+        |answer: &Continuation| answer.lost().is_some() || *answer == Continuation::Verified(prefix);
     let marked = answers.iter().position(|answer| answer.lost().is_some_and(|frame| frame.is_given_up))?;
-    let is_hole = lost.len() + ended == answers.len() && (is_committed || lost.len() > ended);
-    is_hole.then(|| Hole { marked, until: lost.iter().filter_map(|frame| frame.until).min() })
+    let until = answers.iter().filter_map(|answer| answer.lost()?.until).min();
+    answers.iter().all(lacks_frame).then_some(Hole { marked, until })
 }
 
 impl Continuation {

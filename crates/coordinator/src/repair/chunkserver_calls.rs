@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use protocol::messages::chunkserver_control::{Adopt, CopyState, Discard, MakeCopy};
+use protocol::messages::chunkserver_control::{Adopt, CopyState, Discard, Leg, MakeCopy};
 use protocol::{Addr, DiskId, Handle, Refusal, Request, Version};
 use rpc::CallError;
 
@@ -104,24 +104,31 @@ pub async fn call<R: Request>(
     reply
 }
 
+/// Where a copy takes its frames from. See [`MakeCopy`].
+pub struct Sources<'a> {
+    pub disks: &'a [DiskNumber],
+    pub route: &'a [Leg],
+}
+
 /// Makes `to.target` a holder, or says why it couldn't. The copy counts once it is committed (S21).
 pub async fn copy(
     leader: &Arc<Leader>,
     handle: Handle,
     version: Version,
     to: Move,
-    sources: &[DiskNumber],
+    Sources { disks, route }: Sources<'_>,
     spread_over: Duration,
     is_urgent: bool,
 ) -> Result<(), CopyError> {
     let mut outcome = Ok(());
     for attempt in 0..COMMIT_ATTEMPTS {
         let (request, sources) = leader.read(|catalog| {
-            let sources = sources.iter().filter_map(|disk| catalog.holder(*disk)).collect();
+            let sources = disks.iter().filter_map(|disk| catalog.holder(*disk)).collect();
             (AdoptRequest::new(catalog, handle, version, to.target), sources)
         });
         let request = request.ok_or(CopyError::Gone)?;
-        let make_copy = MakeCopy { adopt: request.adopt.clone(), sources, spread_over, is_urgent };
+        let make_copy =
+            MakeCopy { adopt: request.adopt.clone(), sources, route: route.to_vec(), spread_over, is_urgent };
         if let Err(error) = await_copy(leader, &request.addr, to.target, &make_copy).await {
             runtime::cover("a copy failed");
             tracing::debug!(%handle, to = %request.addr, %error, "a copy failed");

@@ -247,7 +247,7 @@ impl CopyJob {
             handle,
             row.version,
             to,
-            &self.sources,
+            chunkserver_calls::Sources { disks: &self.sources, route: &[] },
             self.spread_over,
             is_urgent,
         );

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use protocol::messages::chunkserver_control::Examine;
+use protocol::messages::chunkserver_control::{Examine, Leg};
 use protocol::{ChunkDigest, ChunkIndex, Handle, Incarnation, LeaseId, Version};
 use rpc::CallError;
 
 use super::adoptions::{AdoptReply, Adoptions};
-use super::chunkserver_calls::{self, AdoptRequest, CopyError};
+use super::chunkserver_calls::{self, AdoptRequest, CopyError, Sources};
 use super::disk_status::Liveness;
 use super::plan::Move;
 use super::priority::ChunkHealth;
@@ -123,6 +123,8 @@ struct ChunkRecovery {
     /// Whether to try a copy that merges the partial replicas. Set when something has been learned since the last
     /// try.
     should_try_merge: bool,
+    /// How the partial replicas last added up to the seal. Empty until a copy has failed without it.
+    route: Vec<Leg>,
     failed_target: Option<DiskNumber>,
     failed_copies: u32,
 }
@@ -139,6 +141,7 @@ impl ChunkRecovery {
             adoptions: Adoptions::default(),
             answered: BTreeSet::new(),
             should_try_merge: false,
+            route: Vec::new(),
             failed_target: None,
             failed_copies: 0,
         }
@@ -368,27 +371,19 @@ impl ChunkRecovery {
                 .or_else(|| place(&|_| true));
             let mut sources = self.candidates(row);
             sources.sort_by_key(|disk| (Some(*disk) != source, registry.read_order(*disk)));
-            if row.holders.iter().next().is_none() && self.failed_copies > 0 {
-                // One disk may have a frame where another has a void, and only some orders then add up to the seal.
-                let (turn, count) = (self.failed_copies as usize, sources.len());
-                sources.rotate_left(turn % count);
-                if turn / count % 2 == 1 {
-                    sources.reverse();
-                }
-                sources.sort_by_key(|disk| !registry.is_up(*disk));
-            }
             (target, sources)
         });
         let target = target.ok_or(chunkserver_calls::NO_TARGET)?;
         let to = Move { target, replaces: self.holder_replaced_by(leader, target, row) };
         self.failed_target = Some(target);
         self.adoptions.cancel(target);
+        let route = if self.confirmed.is_empty() { &self.route[..] } else { &[] };
         let copy = chunkserver_calls::copy(
             leader,
             self.handle,
             self.version,
             to,
-            &sources,
+            Sources { disks: &sources, route },
             Duration::ZERO,
             is_urgent,
         );
@@ -441,6 +436,8 @@ impl ChunkRecovery {
                 .to_owned();
         };
         if merged != longest && merged == row.digest() {
+            let walk = follow_good_frames(leader, self.handle, &disks, ChunkDigest::default(), merged.length);
+            self.route = walk.await.map(|walk| walk.route).unwrap_or_default();
             self.should_try_merge = true;
             return "a sealed chunk has yet to be merged from its partial replicas".to_owned();
         }

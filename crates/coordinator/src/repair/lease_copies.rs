@@ -74,7 +74,8 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
     leader.repair.wait_for_budget(leader, &transfer, bytes).await.then_some(())?;
     for Chunk { handle, version, digest, holders, .. } in chunks {
         let adopt = Adopt { log_position, disk: holder.disk, handle, version, digest };
-        let request = MakeCopy { adopt, sources: holders, spread_over: Duration::ZERO, is_urgent };
+        let request =
+            MakeCopy { adopt, sources: holders, route: Vec::new(), spread_over: Duration::ZERO, is_urgent };
         let copied = chunkserver_calls::await_copy(leader, &holder.addr, target, &request).await;
         leader.repair.audits.lock().request_audit(target);
         copied.ok()?;
@@ -91,7 +92,8 @@ async fn has_bad_frame_after(leader: &Leader, holder: &Holder, last: &Chunk) -> 
         true => (last.handle.lease.handle(last.handle.index + 1), ChunkDigest::default()),
         false => (last.handle, last.digest),
     };
-    let request = ExamineRest { disk: holder.disk, handle, after, at_most: u32::MAX };
+    let frame_key = leader.read(|catalog| catalog.frame_key())?;
+    let request = ExamineRest { disk: holder.disk, handle, after, at_most: u32::MAX, frame_key };
     let reply = leader.repair.connections.call(&holder.addr, &request, leader.config.repair.request_timeout);
     match reply.await {
         Ok(Rest::Verified(verified)) => (verified == after).then_some(false),

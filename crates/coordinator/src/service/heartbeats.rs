@@ -64,6 +64,7 @@ impl Leader {
                     .identity
                     .credentials()
                     .and_then(|_| catalog.file_token_rules(runtime::wall_time())),
+                frame_key: catalog.frame_key().expect("a leader sets the key before it serves"),
                 members,
             })
         })

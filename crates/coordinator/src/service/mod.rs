@@ -219,7 +219,7 @@ async fn open_epoch(
     identity: &Identity,
 ) -> Result<(), Refusal> {
     leadership.propose(clock.stamp(Command::BeginEpoch(LeaderEpoch(runtime::random())))).await?;
-    if identity.credentials().is_some() && consensus.read(Catalog::writer_key).is_none() {
+    if consensus.read(Catalog::writer_key).is_none() {
         leadership.propose(clock.stamp(Command::SetWriterKey(Secret::draw(runtime::random)))).await?;
     }
     if identity.credentials().is_some()

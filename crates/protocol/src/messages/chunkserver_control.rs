@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::frame::FrameKey;
 use crate::inventory::{BucketHashes, Listing};
 use crate::{
     ChunkDigest, ChunkIndex, DiskId, Handle, Holder, Incarnation, LeaseId, LogPosition, Offset, ReplicaSlot,
@@ -80,10 +81,20 @@ pub struct MakeCopy {
     pub adopt: Adopt,
     /// The first is used until it fails, is slow or gives a bad frame, and then the next.
     pub sources: Vec<Holder>,
+    /// If not empty, the source to ask first for each run of frames. One replica may have a void where another has a
+    /// record, and only the seal's own choices then add up to its digest (S13).
+    pub route: Vec<Leg>,
     /// The copy takes at least this long, so that it keeps to repair's budgets and isn't a burst on the network.
     pub spread_over: Duration,
     /// The chunk has at most one good replica, so the copy doesn't wait for others that the server is making.
     pub is_urgent: bool,
+}
+
+/// A run of frames that one disk has. It begins where the one before it ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leg {
+    pub disk: DiskId,
+    pub end: u32,
 }
 
 impl MakeCopy {
@@ -122,6 +133,8 @@ pub struct ExamineRest {
     pub handle: Handle,
     pub after: ChunkDigest,
     pub at_most: u32,
+    /// For finding the next frame after a lost header.
+    pub frame_key: FrameKey,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,14 +163,16 @@ pub struct SetAside {
     pub after: ChunkDigest,
 }
 
-/// Has a disk that has given up on the frame after `after` put voids from there to `until`, or else a pad. No other disk
-/// has a good frame there (S10).
+/// Has a disk that has given up on the frame after `after` put voids from there to `until`, or else to its replica's
+/// end. No other disk has a good frame there (S10).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FillHole {
     pub disk: DiskId,
     pub handle: Handle,
     pub after: ChunkDigest,
     pub until: Option<u32>,
+    /// Where an earlier seal has ended the chunk.
+    pub at_most: u32,
 }
 
 /// Takes replicas off a disk (S20). The connection's handshake has named the cluster.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::traffic::RecentAppends;
+use crate::frame::FrameKey;
 use crate::{
     Addr, ChunkDigest, ChunkIndex, ChunkSize, ClusterId, DiskId, FileTokenRules, Handle, Incarnation, Lease,
     LeaseId, LogPosition, Offset,
@@ -152,6 +153,7 @@ pub struct HeartbeatReply {
     pub interval: Duration,
     /// `None` in a cluster without credentials.
     pub file_tokens: Option<FileTokenRules>,
+    pub frame_key: FrameKey,
     /// The coordinators' addresses, at which the server can look for the next leader.
     pub members: Vec<Addr>,
 }

@@ -142,8 +142,8 @@ fn senseless_fields_are_refused_even_under_a_good_checksum() {
 
 #[test]
 fn the_fields_that_are_not_yet_used_have_one_lawful_value() {
-    let (codec_and_flags, size_and_count, position) = (2..8, 30..64, 192..256);
-    for bit in codec_and_flags.chain(size_and_count).chain(position) {
+    let (codec_and_flags, size_and_count) = (2..8, 30..64);
+    for bit in codec_and_flags.chain(size_and_count) {
         for header in [Header::record(WRITER, Sequence(0), b"x"), Header::PAD] {
             let mut bytes = header.encode();
             bytes[bit / 8] ^= 1 << (bit % 8);

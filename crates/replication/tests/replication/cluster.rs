@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use protocol::frame::{HEADER_BYTES, Header};
+use protocol::frame::{FrameKey, HEADER_BYTES, Header};
 use protocol::messages::chunkserver_control::FenceReply;
 use protocol::messages::data::Append;
 use protocol::messages::heartbeat::{Assignment, Cause, HeartbeatReply, Phase};
@@ -89,6 +89,7 @@ impl Cluster {
             lease_duration: LEASE_DURATION,
             interval: Duration::from_secs(1),
             file_tokens: None,
+            frame_key: FrameKey::derive(&protocol::Secret::draw(|| 0)),
             members: Vec::new(),
         };
         let renewal = Renewal { reply: &reply, asked: self.now, renews_all: true, chunk_size: chunk_size() };

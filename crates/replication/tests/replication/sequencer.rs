@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use protocol::frame::{self, HEADER_BYTES, Header, Kind};
+use protocol::frame::{self, FrameKey, HEADER_BYTES, Header, Kind};
 use protocol::messages::data::Append;
 use protocol::{ChunkDigest, ChunkIndex, Offset, Refusal, Sequence, WriterId};
 use tallyfs_replication::frames::{Batch, Records};
@@ -16,7 +16,7 @@ const CHUNK_BYTES: u64 = 1000;
 const OUT_OF_ORDER: Result<Vec<u64>, Rejection> = Err(Rejection::Refused(Refusal::OutOfOrder));
 
 fn sequencer(limit: u32, config: &Config) -> Sequencer {
-    Sequencer::new(&lease(limit), chunk_size(), *config)
+    Sequencer::new(&lease(limit), chunk_size(), FrameKey::derive(&protocol::Secret::draw(|| 0)), *config)
 }
 
 /// Sends records from `first` on, whose frames have the given sizes, and gives their offsets.

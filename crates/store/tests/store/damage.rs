@@ -5,13 +5,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::future::join_all;
+use protocol::frame::HEADER_BYTES;
 use protocol::messages::chunkserver_control::LostFrame;
 use runtime::disk::BLOCK_BYTES;
 use sim_runtime::{Machine, Volume};
 use tallyfs_store::{CHUNKS, Config, QUARANTINE, SegmentId, Store, StoreError};
 
 use crate::format::table;
-use crate::sample::{LEASED, SEALED, Sample, until};
+use crate::sample::{LEASED, SEALED, Sample, frame_key, until};
 use crate::simulated::*;
 
 const SECTOR_BYTES: usize = 512;
@@ -286,14 +287,15 @@ fn a_rotten_frame_is_not_the_end_of_its_replica_and_only_a_marked_one_is_filled(
                 Err(StoreError::Lost {
                     handle,
                     position: before.length,
-                    frame: LostFrame { until, is_given_up },
+                    frame: LostFrame { until: until.filter(|_| within >= HEADER_BYTES), is_given_up },
                 })
             };
-            store.fill_hole(handle, before, until).await.unwrap();
+            store.fill_hole(handle, before, until, u32::MAX).await.unwrap();
             assert_eq!(store.examine_rest(handle, before, u32::MAX).await, lost(false));
             store.give_up(handle, before).await.unwrap();
             assert_eq!(store.examine_rest(handle, before, u32::MAX).await, lost(true));
-            store.fill_hole(handle, before, until).await.unwrap();
+            assert_eq!(store.find_next_frame(handle, before.length, frame_key()).await, Ok(until));
+            store.fill_hole(handle, before, until, u32::MAX).await.unwrap();
             let (filled, whole) = (store.verify(handle).await.unwrap(), sample.prefixes[5]);
             assert_eq!((filled.length, filled.records), (whole.length, whole.records - 1));
         });

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use protocol::frame::Header;
+use protocol::frame::{FrameKey, Header};
 use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, LeaseId, Sequence, Version, WriterId};
 use runtime::Task;
 use tallyfs_store::{Config, OpenError, Store, StoreError};
@@ -74,7 +74,8 @@ impl Sample {
         for (sequence, payload) in payloads.into_iter().enumerate() {
             let mut digest = sample.whole();
             let header = Header::record(WriterId(1), Sequence(sequence as u64), &payload);
-            let header = header.stamp(handle, digest.length);
+            let header =
+                Header { tag: frame_key().tag(handle, digest.length), ..header }.stamp(handle, digest.length);
             digest.add(&header);
             sample.frames.push([&header.encode()[..], &payload].concat().into());
             sample.prefixes.push(digest);
@@ -148,4 +149,8 @@ pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
     runtime::timeout(Duration::from_secs(60), waiting)
         .await
         .unwrap_or_else(|_| panic!("never saw that {what}"));
+}
+
+pub fn frame_key() -> FrameKey {
+    FrameKey::derive(&protocol::Secret::draw(|| 0))
 }

@@ -31,8 +31,8 @@ pub enum Repair {
     },
     /// Stop waiting for a frame that is rotten or can't be read, and seal its chunk without it
     ///
-    /// The frame may have been acknowledged. The good frames after it are kept, unless only this disk had it and another
-    /// ends before it. The replica is kept whole in the disk's quarantine. `status` and `repair status` name the chunk and the disk.
+    /// The frame may have been acknowledged. The good frames after it are kept.
+    /// The replica is kept whole in the disk's quarantine. `status` and `repair status` name the chunk and the disk.
     GiveUp {
         /// The chunk's id, such as 7-2-31: its file's id, its lease and its index
         #[arg(value_name = "CHUNK", required = true)]
@@ -122,9 +122,9 @@ async fn give_up(
         warning += &format!("{}{known}.\n", show_frame(frame));
         requests.push(GiveUp { even_if_acknowledged, ..frame.give_up() });
     }
-    warning += "Unless another disk can still read such a frame, its record is given up for good. If only this \
-                disk had the frame, and another of the lease's disks ends before it, all that follows it in the lease \
-                may go too. Those records may have been acknowledged.";
+    warning += "Unless another disk can still read such a frame, its record is given up for good. It may have been \
+                acknowledged. The records after it are kept, so if its writer has sent it again, readers meet that copy \
+                out of order.";
     consent.ask(&warning)?;
     for (index, request) in requests.iter().enumerate() {
         let given_up = client.change(request).await;

@@ -202,7 +202,7 @@ fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
         // The first fences never arrive: those still waiting for a connection go when the attempt is given up.
         sleep(6 * SECOND).await;
 
-        // The coordinator reaches the other two, and seals the chunk again, empty.
+        // The coordinator reaches the other two, and seals the chunk again, with a void in place of the record.
         for (replica, coordinator) in pairs(cluster, &[&primary, &late]) {
             network.reset_connections(&coordinator.machine, 1);
             network.lower_firewall(&coordinator.machine, &replica.machine);
@@ -210,7 +210,7 @@ fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
         while !cluster.world.coverage().contains_key("a chunk is sealed again") {
             // The rotten frame might have been acknowledged, for all that the disks show.
             for frame in cluster.operator_client().call(&GetRepairInfo).await.unwrap().unreadable_frames {
-                let _ = cluster.operator_client().change(&frame.give_up()).await;
+                let _ = cluster.give_up(&cluster.operator_client(), &frame).await;
             }
             sleep(SECOND / 100).await;
         }

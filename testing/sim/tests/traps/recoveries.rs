@@ -77,6 +77,7 @@ fn disks_that_each_have_more_than_a_page_of_excess_replicas_do_not_wait_for_each
                 let order = MakeCopy {
                     adopt,
                     sources: chunk.holders,
+                    route: Vec::new(),
                     spread_over: Default::default(),
                     is_urgent: true,
                 };

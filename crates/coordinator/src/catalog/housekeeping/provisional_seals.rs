@@ -64,10 +64,10 @@ impl Catalog {
         if is_shorter && self.chunk_size().end_of(handle.index, &longest) < seal.commit {
             return Err(stale_command("no disk that is left has all of the chunk's acknowledged records"));
         }
-        // Voids have taken the place of records that an operator gave up on, or a disk has come back with those.
-        let has_voids = longest.length == row.digest().length && longest.records != row.digest().records;
-        if !is_shorter && longest != row.digest() && !has_voids {
-            return Err(stale_command("a disk has other bytes than were sealed"));
+        // At the same length it may still differ: voids have taken the place of records that an operator gave up on, or a
+        // disk has come back with those.
+        if longest.length > row.digest().length {
+            return Err(stale_command("a disk has more bytes than were sealed"));
         }
         Ok(longest)
     }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::messages::chunkserver_control::{ExamineRest, FillHole, Rest};
+use protocol::messages::chunkserver_control::{ExamineRest, FillHole, Leg, Rest};
 use protocol::messages::housekeeping::GIVE_UP_WAIT_MAX;
 use protocol::{ChunkDigest, Handle, LeaseId, Refusal};
 use rpc::CallError;
 
-use crate::catalog::DiskNumber;
+use crate::catalog::{Catalog, DiskNumber};
 use crate::lease::seal::{self, Continuation, Hole, SealInput};
 use crate::service::Leader;
 
@@ -41,16 +41,25 @@ pub async fn combined_prefix(
 ) -> Option<ChunkDigest> {
     let mut filled = None;
     loop {
-        let (after, hole) = follow_good_frames(leader, handle, disks, prefix, at_most).await?;
+        let Walk { prefix: after, hole, .. } =
+            follow_good_frames(leader, handle, disks, prefix, at_most).await?;
         let Some(Hole { marked, until }) = hole else { return Some(after) };
         if filled.replace(after) == Some(after) {
             return None;
         }
         let holder = leader.read(|catalog| catalog.holder(disks[marked]))?;
-        let request = FillHole { disk: holder.disk, handle, after, until };
+        let request = FillHole { disk: holder.disk, handle, after, until, at_most };
         leader.leases.fences.call(&holder.addr, &request, GIVE_UP_WAIT_MAX).await.ok()?;
         prefix = after;
     }
+}
+
+/// How far the good frames of several replicas go.
+pub struct Walk {
+    pub prefix: ChunkDigest,
+    pub hole: Option<Hole>,
+    /// Which disk gave each run of frames.
+    pub route: Vec<Leg>,
 }
 
 /// Like [`combined_prefix`], but it stops at a hole, and changes no replica. If a frame is rotten or can't be read, it is
@@ -61,12 +70,13 @@ pub async fn follow_good_frames(
     disks: &[DiskNumber],
     mut prefix: ChunkDigest,
     at_most: u32,
-) -> Option<(ChunkDigest, Option<Hole>)> {
-    let mut hole = None;
+) -> Option<Walk> {
+    let frame_key = leader.read(Catalog::frame_key)?;
+    let (mut hole, mut route) = (None, Vec::new());
     while !disks.is_empty() && !prefix.padded {
         let ask = async |disk: &DiskNumber| {
             let holder = leader.read(|catalog| catalog.holder(*disk))?;
-            let request = ExamineRest { disk: holder.disk, handle, after: prefix, at_most };
+            let request = ExamineRest { disk: holder.disk, handle, after: prefix, at_most, frame_key };
             Some(leader.leases.fences.call(&holder.addr, &request, EXAMINE_TIMEOUT).await)
         };
         let replies = join_all(disks.iter().map(ask)).await;
@@ -76,8 +86,7 @@ pub async fn follow_good_frames(
             Some(Err(_)) | None => Continuation::Unknown,
         };
         let answers: Vec<_> = replies.iter().map(continuation).collect();
-        let is_committed = leader.read(|catalog| catalog.is_committed_after(handle, &prefix));
-        hole = seal::find_hole(prefix, &answers, is_committed == Some(true));
+        hole = seal::find_hole(prefix, &answers);
         if hole.is_some() {
             break;
         }
@@ -101,8 +110,10 @@ pub async fn follow_good_frames(
             break;
         }
         runtime::cover("a chunk is merged from rotten replicas");
+        let giver = answers.iter().position(|answer| *answer == Continuation::Verified(longer))?;
+        route.push(Leg { disk: leader.read(|catalog| catalog.disk(disks[giver]).id), end: longer.length });
         prefix = longer;
     }
     leader.repair.unreadable_frames.lock().forget(handle);
-    Some((prefix, hole))
+    Some(Walk { prefix, hole, route })
 }

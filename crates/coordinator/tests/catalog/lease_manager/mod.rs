@@ -6,6 +6,7 @@ mod lifecycle;
 mod offers;
 mod width_limits;
 
+use protocol::frame::FrameKey;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, Heartbeat, HeartbeatReply};
 use protocol::messages::width::{SetWidth, WidthLimits};
 use runtime::Instant;
@@ -142,6 +143,7 @@ impl Leader {
             lease_duration: Duration::ZERO,
             interval: Duration::ZERO,
             file_tokens: None,
+            frame_key: FrameKey::derive(&protocol::Secret::draw(|| 0)),
             members: Vec::new(),
         }
     }
