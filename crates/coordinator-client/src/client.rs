@@ -100,11 +100,12 @@ impl CoordinatorClient {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
-        if !can_be_relayed(request) {
+        if request.access() == Access::Chunkserver {
             return self.0.call(purpose, request, timeout).await;
         }
-        // A client's call holds a place in the window, or in the line for one. So it runs in a task of its own, since its
-        // future may be put aside unpolled, as a reader's is between two records, and would then keep the other calls out.
+        // A call may hold a place in the window, in the line for one, or in the line for `discovering`. So it runs in a task of
+        // its own, since its future may be put aside unpolled, as a reader's is between two records, and would then keep the
+        // other calls out.
         let (caller, request) = (self.0.clone(), request.clone());
         Task::spawn(async move { caller.call(purpose, &request, timeout).await }).await
     }

@@ -278,3 +278,37 @@ fn a_long_partition_slows_neither_its_own_recovery_nor_the_next_failover_by_much
         assert!(took < Duration::from_millis(1500), "{took:?}, seed {seed}, {is_leader_replaced}");
     }
 }
+
+#[test]
+fn a_call_about_membership_that_is_put_aside_keeps_no_other_from_leaving_a_silent_leader() {
+    sim_runtime::run(0, async |world| {
+        let [silent, _] = ["silent", "next"].map(|name| {
+            let (machine, addr) = (world.machine(name), format!("{name}:1"));
+            let mut router = Router::default();
+            router.call(&Arc::new(Addr::from(addr.clone())), async |addr, FindLeader| Ok(Addr::clone(&addr)));
+            router.call(&Arc::new(()), async |_, GetMembers| Ok(Vec::new()));
+            router.call(&Arc::new(()), async |_, Echo(number)| Ok(number));
+            machine.spawn(async move {
+                rpc::serve(runtime::net::listen(&addr).await.unwrap(), Identity::default(), router).await;
+            });
+            machine
+        });
+        runtime::sleep(A_WHILE).await;
+        let story = async move {
+            let coordinators = CoordinatorClient::new(vec!["silent:1".into()], Identity::client());
+            coordinators.call(&Echo(0), TIMEOUT).await.unwrap();
+            coordinators.learn_members(&["silent:1".into(), "next:1".into()]);
+            silent.pause();
+
+            // It is polled only until it has begun to look for a new leader.
+            let mut put_aside = Box::pin(coordinators.call(&GetMembers, TIMEOUT));
+            assert!(put_aside.as_mut().now_or_never().is_none());
+            runtime::sleep(Duration::from_millis(450)).await;
+            let _ = put_aside.as_mut().now_or_never();
+            let began = runtime::now();
+            assert_eq!(coordinators.call(&Echo(1), TIMEOUT).await, Ok(1));
+            assert!(began.elapsed() < Duration::from_millis(500), "{:?}", began.elapsed());
+        };
+        world.machine("client").run(story).await
+    });
+}

@@ -179,7 +179,7 @@ impl Connection {
         }
         let is_alive = match was_established {
             true => self.answered() != answered_before,
-            false => self.shared.calls.lock().connected,
+            false => self.is_accepted(),
         };
         if !is_alive {
             self.close("timed out");
@@ -195,6 +195,11 @@ impl Connection {
     /// Fails every call that is waiting, and any made later.
     pub fn close(&self, reason: &str) {
         self.shared.close(reason);
+    }
+
+    /// Whether the server's machine has accepted the TCP connection, which it does however busy its process is.
+    pub fn is_accepted(&self) -> bool {
+        self.shared.calls.lock().connected
     }
 
     /// Whether the handshake is done. Until then no request has left this process.
@@ -302,6 +307,12 @@ pub struct Pending<R> {
     reply: oneshot::Receiver<(Bytes, Bytes)>,
     connection: Connection,
     request: PhantomData<fn() -> R>,
+}
+
+impl<R> Pending<R> {
+    pub(crate) fn connection(&self) -> &Connection {
+        &self.connection
+    }
 }
 
 impl<R: Request> Future for Pending<R> {

@@ -15,7 +15,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 use crate::peer::PeerAuth;
 use crate::{AuthorizationSource, Credentials};
 
-pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a connection may take to open.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const TLS_FIRST_BYTE: u8 = 22;
 /// What a caller that has a [`NodeKey`] sends before TLS. A node without credentials takes it for TLS, and hangs up.
 const CHALLENGE_ME: [u8; MAGIC.len()] = [TLS_FIRST_BYTE, b'K', b'E', b'Y'];

@@ -10,7 +10,7 @@ use protocol::messages::heartbeat::Cause;
 use protocol::{Incarnation, ReplicaSlot};
 use runtime::FailureDetector;
 
-use crate::{Connection, Pending, Pool};
+use crate::{Connection, HANDSHAKE_TIMEOUT, Pending, Pool};
 
 /// A little over TCP's shortest retransmission timeout. A server that is late gets this much longer before it is silent.
 pub const GRACE: Duration = Duration::from_millis(250);
@@ -23,6 +23,8 @@ pub struct Keepalive<'a> {
     detector: &'a mut FailureDetector,
     incarnation: Incarnation,
     connection: Connection,
+    /// The connection had yet to open when the ping was sent.
+    is_new: bool,
     answered_before: u64,
     first: Pending<Ping>,
     /// Pings on new connections, one for each [`GRACE`] that the answer has been overdue.
@@ -45,6 +47,7 @@ impl<'a> Keepalive<'a> {
         Self {
             detector,
             incarnation: server.incarnation,
+            is_new: !connection.is_established(),
             answered_before,
             first: connection.send(&Ping, &[]),
             connection,
@@ -86,6 +89,16 @@ impl<'a> Keepalive<'a> {
         }
     }
 
+    /// Whether the server's machine has accepted a connection for this ping. If so it is within reach, and a silent
+    /// server is busy or paused.
+    pub fn was_accepted(&self) -> bool {
+        self.is_new_and_accepted() || self.retries.iter().any(|retry| retry.connection().is_accepted())
+    }
+
+    fn is_new_and_accepted(&self) -> bool {
+        self.is_new && self.connection.is_accepted()
+    }
+
     fn tick(&mut self) -> Result<(), Cause> {
         let overdue = self.detector.tick(self.answered_before, true, runtime::now());
         let messages_heard = self.connection.answered() + (self.other_messages)();
@@ -97,13 +110,15 @@ impl<'a> Keepalive<'a> {
             drop(self.connection.send(&Ping, &[]));
             return Ok(());
         };
-        if overdue >= GRACE * self.retry_count {
+        // Another handshake would take as long as this one, and would add to the load of a server that is behind.
+        let is_opening = self.is_new_and_accepted() && self.detector.silence() < HANDSHAKE_TIMEOUT;
+        if overdue >= GRACE * self.retry_count && !is_opening {
             // The fault may be in this one connection, as when it has lost several packets in a row.
             if self.retries.len() == RETRIES_MAX {
                 self.retries.clear();
             }
             self.retries.push(self.connection.open_another().send(&Ping, &[]));
-            self.retry_count += 1;
+            self.retry_count = overdue.div_duration_f64(GRACE) as u32 + 1;
         }
         match overdue >= GRACE {
             true => Err(Cause::Silent),

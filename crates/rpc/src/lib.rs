@@ -24,7 +24,7 @@ use protocol::{Addr, Refusal};
 pub use connection::{Connection, Pending};
 pub use credentials::{AuthorizationSource, Authorizer, Credentials, TransportSecurity};
 pub use fair_queue::{FairQueue, Turn};
-pub use handshake::Identity;
+pub use handshake::{HANDSHAKE_TIMEOUT, Identity};
 pub use keepalive::{GRACE, Keepalive};
 pub use limiter::{ConnectionLimiter, ConnectionPermit, Limits};
 pub use memory_budget::{Account, MemoryBudget, Reservation};

@@ -242,3 +242,23 @@ fn a_primary_that_neither_a_client_nor_the_leader_can_reach_is_fenced_before_its
         assert!(longest < 2 * SECOND, "{longest:?}");
     });
 }
+
+/// Its reports of its peers still arrive, and may come before theirs of it.
+#[test]
+fn a_server_that_hears_nothing_is_left_within_two_seconds_and_stays_out_of_leases() {
+    for slot in 0..3 {
+        tell(async move |story| {
+            let Cluster { coordinators, servers, operator, world, .. } = &*story.cluster;
+            let deaf = story.replica(slot).machine.clone();
+            let machines = coordinators.iter().chain(servers).map(|node| &node.machine).chain([operator]);
+            machines.filter(|it| it.name() != deaf.name()).for_each(|it| world.network().cut(it, &deaf));
+            let longest = story.append_for(SECOND / 10).await;
+            assert!(longest < 2 * SECOND, "{longest:?}");
+            for _ in 0..15 {
+                let later = story.append_for(MILLISECOND).await;
+                assert!(later < SECOND / 2, "{later:?}");
+                sleep(SECOND).await;
+            }
+        });
+    }
+}

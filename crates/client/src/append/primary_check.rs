@@ -2,12 +2,16 @@
 //!
 //! When a server stops, every lease of it stalls at once, in every client. So all of a client's leases on one server share
 //! a ping, and take turns to report it.
+//!
+//! When a server returns, every client connects to it at once, and its handshakes fall behind. Clients that took that for
+//! a failure would all start their handshakes again, and none would ever finish. So a server whose machine accepts
+//! connections is given time. If its process has stopped, its secondaries report that.
 
 use coordinator_client::Purpose;
 use protocol::messages::heartbeat::Cause;
 use protocol::messages::layout::CannotReach;
 use protocol::{LeaseId, ReplicaSlot};
-use rpc::Keepalive;
+use rpc::{HANDSHAKE_TIMEOUT, Keepalive};
 use runtime::{FailureDetector, Instant};
 use tokio::sync::Mutex;
 
@@ -21,37 +25,57 @@ pub struct PrimaryCheck {
     reporting: Mutex<()>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PingOutcome {
+    Answered,
+    /// Its machine has accepted a connection, and its process has yet to answer.
+    Busy,
+    Failed,
+}
+
 #[derive(Clone, Copy)]
 struct Ping {
     ended_at: Instant,
-    was_answered: bool,
+    outcome: PingOutcome,
+    /// When the first was sent of the pings in a row that had a connection accepted, and no answer.
+    busy_since: Option<Instant>,
 }
 
 impl PrimaryCheck {
-    /// Whether the primary answers a ping. One that is under way, or has only just ended, will do.
-    pub async fn answers(
+    /// Pings the primary. A ping that is under way, or has only just ended, will do.
+    pub async fn ping(
         &self,
         client: &Client,
         primary: &ReplicaSlot,
         detector: &mut FailureDetector,
-    ) -> bool {
+    ) -> PingOutcome {
         let asked_at = runtime::now();
         let mut last_ping = self.last_ping.lock().await;
         if let Some(ping) = last_ping.filter(|ping| ping.ended_at + client.config().stall_timeout > asked_at)
         {
-            return ping.was_answered;
+            return ping.outcome;
         }
         let mut keepalive = Keepalive::send(&client.shared.control, primary, detector);
-        let mut outcome = keepalive.next().await;
-        if outcome == Err(Cause::Late) {
-            outcome = keepalive.next().await;
+        let mut answer = keepalive.next().await;
+        if answer == Err(Cause::Late) {
+            answer = keepalive.next().await;
         }
-        if outcome.is_err() {
+        if answer.is_err() {
             runtime::cover("a client can't reach a primary");
             client.deprioritize(&primary.addr);
         }
-        *last_ping = Some(Ping { ended_at: runtime::now(), was_answered: outcome.is_ok() });
-        outcome.is_ok()
+        let is_busy = answer == Err(Cause::Silent) && keepalive.was_accepted();
+        let busy_since = is_busy.then(|| last_ping.and_then(|ping| ping.busy_since).unwrap_or(asked_at));
+        let outcome = match answer {
+            Ok(()) => PingOutcome::Answered,
+            // There is a limit, since it may be a proxy or a firewall that accepts the connections.
+            Err(_) if busy_since.is_some_and(|since| since.elapsed() < HANDSHAKE_TIMEOUT) => {
+                PingOutcome::Busy
+            }
+            Err(_) => PingOutcome::Failed,
+        };
+        *last_ping = Some(Ping { ended_at: runtime::now(), outcome, busy_since });
+        outcome
     }
 
     pub async fn report(&self, client: &Client, lease: LeaseId) {

@@ -8,11 +8,12 @@ use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 use protocol::messages::layout::{AwaitBucketLease, AwaitFence, AwaitLease};
 use protocol::{LeaseId, Version};
-use rpc::Connection;
+use rpc::{Connection, HANDSHAKE_TIMEOUT};
 use runtime::{Backoff, FailureDetector, Instant};
 use tokio::sync::Notify;
 
 use super::file_sender::{FileSender, NextAction};
+use super::primary_check::PingOutcome;
 
 /// How many times a primary that is out of reach is reported before the reports back off.
 const QUICK_REPORTS: u32 = 4;
@@ -77,7 +78,7 @@ impl ReplyCount {
 async fn await_lease(sender: &FileSender, past: Version) -> Option<ReplyCount> {
     let (client, config) = (&sender.client, sender.client.config());
     // `AwaitLease` is answered at once if the successors are known, and then only a fence would be news.
-    if sender.inspect(past, |lease| lease.route.successors().is_some()) {
+    if has_moved(sender, past) {
         let lease = LeaseId { file: sender.file, version: past };
         while let Ok(false) =
             client.call_as(Purpose::Background, &AwaitFence { lease }, config.connect_timeout).await
@@ -98,6 +99,10 @@ async fn await_lease(sender: &FileSender, past: Version) -> Option<ReplyCount> {
     sender.inspect(past, |lease| lease.wake_supervisor.notify_one());
     runtime::sleep_until(began + runtime::jitter(config.stall_timeout)).await;
     None
+}
+
+fn has_moved(sender: &FileSender, version: Version) -> bool {
+    sender.inspect(version, |lease| lease.route.successors().is_some())
 }
 
 /// Stops waiting for the answers of a former primary that has lately been out of reach, if the requests have yet to leave.
@@ -122,6 +127,24 @@ async fn close_if_silent(count: ReplyCount, deadline: Instant) {
     }
 }
 
+/// Puts a ping off, for a limited time, while a new connection for appends shows the primary to be within reach: it has
+/// been accepted, and is in its handshake or is bringing replies. A ping would take a handshake of its own, which a server
+/// that all clients are connecting to can ill afford. After a failed ping, a connection that is open counts as new.
+async fn wait_while_connecting(sender: &FileSender, version: Version, has_ping_failed: bool) {
+    let deadline = runtime::now() + HANDSHAKE_TIMEOUT;
+    let mut is_lively = has_ping_failed;
+    while !has_moved(sender, version)
+        && runtime::now() < deadline
+        && let Some(count) = ReplyCount::of(sender, version)
+        && (count.connection.is_accepted() && !count.connection.is_closed())
+        && (is_lively || !count.connection.is_established())
+    {
+        let was_established = count.connection.is_established();
+        runtime::sleep(2 * sender.client.config().ping_delay).await;
+        is_lively = !was_established || !count.is_unchanged();
+    }
+}
+
 /// Pings the primary, to tell backpressure from an unreachable server or a dead connection. It closes the connection
 /// if that has brought no reply and either the ping fails or `silence_timeout` passes.
 async fn check_primary(sender: &FileSender, version: Version) {
@@ -132,8 +155,14 @@ async fn check_primary(sender: &FileSender, version: Version) {
     let shared_check = client.shared.primary_checks.get(lease.primary().incarnation);
     let mut before = ReplyCount::of(sender, version);
     let mut failures: u32 = 0;
+    wait_while_connecting(sender, version, false).await;
     loop {
-        let answers = shared_check.answers(client, lease.primary(), &mut detector).await;
+        let answers = match shared_check.ping(client, lease.primary(), &mut detector).await {
+            PingOutcome::Answered => true,
+            // Its writers have somewhere better to go.
+            PingOutcome::Busy => !has_moved(sender, version),
+            PingOutcome::Failed => false,
+        };
         let silent = before.as_ref().filter(|count| count.is_unchanged());
         if let Some(count) = silent
             && (!answers || count.at.elapsed() >= config.silence_timeout)
@@ -151,6 +180,7 @@ async fn check_primary(sender: &FileSender, version: Version) {
             let backoff = Backoff::new(config.stall_timeout, config.ping_interval);
             runtime::sleep(backoff.delay(failures.saturating_sub(QUICK_REPORTS))).await;
             failures = failures.saturating_add(1);
+            wait_while_connecting(sender, version, true).await;
         }
         if !was_silent || before.as_ref().is_some_and(|count| count.connection.is_closed()) {
             before = ReplyCount::of(sender, version);
