@@ -59,6 +59,29 @@ fn a_leader_that_only_one_server_can_reach_transfers_leadership() {
 }
 
 #[test]
+fn a_leader_that_one_of_only_three_servers_cannot_reach_transfers_leadership() {
+    scripted(3, |cluster| async move {
+        cluster.world.network().partition(&[cluster.leader().await.0], &cluster.servers[..1]);
+        for _ in 0..30 {
+            runtime::sleep(SECOND).await;
+            let appending = runtime::timeout(15 * SECOND, cluster.append(1));
+            assert!(appending.await.is_ok(), "one cut link stops appends");
+        }
+        cluster.assert_nothing_is_lost().await;
+    });
+}
+
+#[test]
+fn a_leader_stays_when_one_server_that_can_be_spared_cannot_reach_it() {
+    scripted(4, |cluster| async move {
+        let (leader, catalog) = cluster.leader().await;
+        cluster.world.network().partition(&[leader], &cluster.servers[..1]);
+        runtime::sleep(30 * SECOND).await;
+        assert_eq!(cluster.leader().await.1.log_position().epoch, catalog.log_position().epoch);
+    });
+}
+
+#[test]
 fn a_client_that_cannot_reach_the_leader_carries_on_through_a_failover() {
     scripted(6, |cluster| async move {
         let ((leader, _), (_, [primary, ..])) = (cluster.leader().await, cluster.lease().await);
