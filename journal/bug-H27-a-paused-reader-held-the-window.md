@@ -35,6 +35,6 @@ An independent review ran the `find_leader` and `scripted` tests, which pass. It
 - **Order.** Calls that are made at once may now be sent in any order. The callers in this repository that were found to make calls at once only read, or open files.
 - **Python.** A call is polled inside the runtime, and only after the check for a fork, so it spawns nothing in a child's copy of the runtime.
 
-It left two remarks. A panic inside a call now leaves the caller waiting, in a program that doesn't abort on a panic as `tallyfs` does. No such panic is known.
+It left two remarks. A panic inside a call now leaves the caller waiting, in a program that doesn't abort on a panic as `tallyfs` does. That is now fixed as [H37](bug-H37-a-panic-hung-a-librarys-caller.md).
 And operators' calls and calls about membership, which use no window, still ran in the caller's future. One that was put aside could hold the older lock `discovering`, so that other calls left a silent leader only when they timed out.
 Those now run in tasks too, and `a_call_about_membership_that_is_put_aside…` failed before that. Only chunkservers' calls don't, and their tasks always poll them.

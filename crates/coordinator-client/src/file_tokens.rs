@@ -58,9 +58,13 @@ impl FileTokenCache {
 
     async fn renew(&self, file: FileId) {
         runtime::cover("a client renews a file token");
-        if self.fetch(Purpose::Background, file, RENEWAL_TIMEOUT).await.is_err()
-            && let Some(entry) = self.entries.lock().get_mut(&file)
-        {
+        if self.fetch(Purpose::Background, file, RENEWAL_TIMEOUT).await.is_err() {
+            self.retry_renewal(file);
+        }
+    }
+
+    fn retry_renewal(&self, file: FileId) {
+        if let Some(entry) = self.entries.lock().get_mut(&file) {
             entry.renew_at = Some(runtime::now() + FETCH_INTERVAL_MIN * 5);
         }
     }
@@ -96,7 +100,9 @@ impl AuthorizationSource for FileTokenCache {
         });
         if entry.renew_at.take_if(|time| *time <= now).is_some() {
             let cache = self.clone();
-            runtime::spawn(async move { cache.renew(file).await });
+            runtime::spawn(async move {
+                runtime::with_panic_handler(cache.renew(file), || cache.retry_renewal(file)).await
+            });
         }
         entry.file_token.map(Authorization::FileToken)
     }

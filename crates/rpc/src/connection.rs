@@ -77,11 +77,12 @@ impl Connection {
         let driven = shared.clone();
         let (in_use, dropped) = oneshot::channel();
         runtime::spawn(async move {
+            let driving = runtime::with_panic_handler(driven.drive(), || driven.close("its task panicked"));
             tokio::select! {
                 biased;
                 _ = driven.closed.wait() => {}
                 _ = dropped => driven.close("the connection was dropped"),
-                Err(error) = driven.drive() => driven.fail(&error),
+                Err(error) = driving => driven.fail(&error),
             }
         });
         Self { shared, _in_use: Arc::new(in_use) }

@@ -2,9 +2,11 @@
 
 use std::future::poll_fn;
 use std::mem;
+use std::panic::{self, AssertUnwindSafe};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
@@ -13,6 +15,15 @@ use crate::host;
 /// Runs `task` until it ends by itself.
 pub fn spawn(task: impl Future<Output = ()> + Send + 'static) {
     host::with(|host| host.spawn(Box::pin(task)));
+}
+
+/// Runs `work`, and `on_panic` before a panic in it goes on. A program that links the client may outlive a panic, and
+/// whoever is waiting on a background task has to hear of it.
+pub async fn with_panic_handler<T>(work: impl Future<Output = T>, on_panic: impl FnOnce()) -> T {
+    AssertUnwindSafe(work).catch_unwind().await.unwrap_or_else(|cause| {
+        on_panic();
+        panic::resume_unwind(cause)
+    })
 }
 
 /// Runs `task` until it ends by itself, [on a disk thread](on_disk_thread).
@@ -42,10 +53,11 @@ pub async fn yield_now() {
     .await
 }
 
-/// Work running in the background. Awaiting this gives its result, and dropping this cancels it.
+/// Work running in the background. Awaiting this gives its result, or panics if it did. Dropping this cancels it.
 #[must_use = "dropping a task cancels it"]
 pub struct Task<T = ()> {
-    result: oneshot::Receiver<T>,
+    /// `None` if the work panicked.
+    result: oneshot::Receiver<Option<T>>,
 }
 
 impl<T: Send + 'static> Task<T> {
@@ -61,7 +73,13 @@ impl<T: Send + 'static> Task<T> {
             tokio::select! {
                 biased;
                 () = owner.closed() => {}
-                done = work => drop(owner.send(done)),
+                done = AssertUnwindSafe(work).catch_unwind() => match done {
+                    Ok(done) => drop(owner.send(Some(done))),
+                    Err(cause) => {
+                        drop(owner.send(None));
+                        panic::resume_unwind(cause)
+                    }
+                },
             }
         };
         (Self { result }, Box::pin(body))
@@ -72,7 +90,10 @@ impl<T> Future for Task<T> {
     type Output = T;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
-        // Work vanishes without a result only when its process is going down, and the waiter with it.
-        ready!(Pin::new(&mut self.result).poll(context)).map_or(Poll::Pending, Poll::Ready)
+        match ready!(Pin::new(&mut self.result).poll(context)) {
+            Ok(done) => Poll::Ready(done.expect("a background task panicked")),
+            // Work vanishes without a result only when its process is going down, and the waiter with it.
+            Err(_) => Poll::Pending,
+        }
     }
 }

@@ -35,9 +35,11 @@ impl Future for Ack {
     }
 }
 
-/// The outcome of a record whose [`AckSender`] was dropped, which happens only when the runtime shuts down.
+/// The outcome of a record whose [`AckSender`] was dropped, which happens only at a panic or when the runtime shuts down.
 pub fn stopped() -> AppendError {
-    AppendError::Unknown(Error::Unavailable("the runtime that the client ran on has shut down".to_owned()))
+    AppendError::Unknown(Error::Unavailable(
+        "the client has panicked, or its runtime has shut down".to_owned(),
+    ))
 }
 
 /// The sending half of an [`Ack`].
@@ -103,5 +105,12 @@ impl PendingAcks {
         while let Some((_, done)) = self.flushes.pop_front_if(|(records, _)| *records <= self.completed) {
             let _ = done.send(self.failure.clone().map_or(Ok(()), Err));
         }
+    }
+}
+
+impl Drop for PendingAcks {
+    /// An appender outlives this only after a panic, and must not wait for room then.
+    fn drop(&mut self) {
+        self.room.close();
     }
 }

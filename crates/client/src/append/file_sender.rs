@@ -4,23 +4,27 @@
 //! that have no lease yet wait in the sender for [`NO_LEASE`], and leave it as they would a lease that has ended.
 
 use std::collections::BTreeMap;
+use std::mem;
+use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::frame::crc;
+use protocol::messages::data::Appended;
 use protocol::messages::layout::LeaseOffer;
 use protocol::messages::namespace::Opened;
 use protocol::{ChunkSize, FileId, Sequence, Version, WriterId};
+use rpc::CallError;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::Appender;
-use super::acks::{AckSender, PendingAcks};
+use super::acks::{self, AckSender, PendingAcks};
 use super::flood::Flood;
-use super::lease_sender::{LeaseSender, no_primary};
+use super::lease_sender::{LeaseSender, SentRequest, no_primary};
 use super::offers::OfferPicker;
 use super::queue::WriterEntry;
 use super::route::{NO_LEASE, Route, StallChecks, Successors};
@@ -52,6 +56,7 @@ struct State {
     first_picker: OfferPicker,
     /// Why nothing more can be appended, and since when: the file is removed, or the token no longer allows it.
     fatal_error: Option<(Error, Instant)>,
+    has_panicked: bool,
 }
 
 /// What a supervisor does after a [`FileSender::tick`].
@@ -80,6 +85,7 @@ impl FileSender {
             lease_of: FxHashMap::default(),
             first_picker: OfferPicker::new(runtime::random()),
             fatal_error: None,
+            has_panicked: false,
         });
         let sender = Arc::new(Self {
             client: client.clone(),
@@ -133,13 +139,30 @@ impl FileSender {
     /// Makes a lease's sender, and starts its supervisor.
     fn start(self: &Arc<Self>, offer: Option<LeaseOffer>, flood: Flood, now: Instant) -> LeaseSender {
         let lease = LeaseSender::new(Route::new(offer, self.chunk_size, now), flood);
-        runtime::spawn(supervise(self.clone(), lease.route.version(), lease.wake_supervisor.clone()));
+        let supervising = supervise(self.clone(), lease.route.version(), lease.wake_supervisor.clone());
+        let sender = self.clone();
+        runtime::spawn(runtime::with_panic_handler(supervising, move || sender.handle_panic()));
         lease
+    }
+
+    /// Closes every appender, since the state can't be trusted. Dropping the queues gives each outstanding record and each
+    /// flush an unknown outcome.
+    fn handle_panic(&self) {
+        let mut state = self.state.lock();
+        state.has_panicked = true;
+        state.fatal_error = Some((acks::stopped().cause().clone(), runtime::now()));
+        state.lease_of.clear();
+        for lease in mem::take(&mut state.leases).into_values() {
+            lease.wake_supervisor.notify_one();
+        }
     }
 
     /// `None` if the writer has never appended.
     pub fn flush(&self, id: WriterId) -> Option<oneshot::Receiver<Result<(), AppendError>>> {
         let mut state = self.state.lock();
+        if state.has_panicked {
+            return Some(oneshot::channel().1);
+        }
         let version = *state.lease_of.get(&id)?;
         let flush = |entry: &mut WriterEntry| entry.acks.flush(entry.writer.outstanding().end);
         state.lease_mut(version).queue.update(id, self.client.config(), flush)
@@ -159,14 +182,27 @@ impl FileSender {
             let sender = Arc::downgrade(self);
             move |reply| {
                 let Some(sender) = sender.upgrade() else { return };
-                let (now, state) = (runtime::now(), &mut *sender.state.lock());
-                let Some(lease) = state.leases.get_mut(&version) else { return };
-                lease.handle_reply(sent, reply, now, sender.client.config());
-                if state.fatal_error.is_none() {
-                    sender.send(lease, now);
+                let handling = AssertUnwindSafe(|| sender.handle_reply(version, sent, reply));
+                if let Err(cause) = panic::catch_unwind(handling) {
+                    sender.handle_panic();
+                    panic::resume_unwind(cause);
                 }
             }
         });
+    }
+
+    fn handle_reply(
+        self: &Arc<Self>,
+        version: Version,
+        sent: SentRequest,
+        reply: Result<Appended, CallError>,
+    ) {
+        let (now, state) = (runtime::now(), &mut *self.state.lock());
+        let Some(lease) = state.leases.get_mut(&version) else { return };
+        lease.handle_reply(sent, reply, now, self.client.config());
+        if state.fatal_error.is_none() {
+            self.send(lease, now);
+        }
     }
 
     /// Takes the coordinator's reply to an `AwaitLease` for `past`, and returns whether it has news of its end.
@@ -182,6 +218,9 @@ impl FileSender {
     /// it has ended, and says what its supervisor should do next.
     pub fn tick(self: &Arc<Self>, version: Version) -> NextAction {
         let (now, state) = (runtime::now(), &mut *self.state.lock());
+        if state.has_panicked {
+            return NextAction::Exit { abandoned_requests: false };
+        }
         let lease = state.leases.get_mut(&version).expect("only its supervisor removes a lease's sender");
         let fatal_error = state.fatal_error.as_ref().map(|(cause, since)| (cause, now - *since));
         lease.give_up(fatal_error, now, self.client.config());

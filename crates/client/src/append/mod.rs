@@ -140,7 +140,7 @@ impl Appender {
         let data = data.into();
         Error::check_record(data.len(), self.max_record_bytes())?;
         let room = self.room_bytes.min(data.len() + RECORD_OVERHEAD_BYTES) as u32;
-        let permit = self.room.acquire_many(room).await.expect("it is never closed");
+        let permit = self.room.acquire_many(room).await.map_err(|_| acks::stopped().cause().clone())?;
         let (outcome_sender, outcome) = oneshot::channel();
         let ack = AckSender { outcome: outcome_sender, room };
         let sequence = self.sender.append(self, data, give_up_after, ack)?;

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use protocol::messages::layout::{LeaseList, ListLeases, Watch};
@@ -21,13 +22,19 @@ pub struct LeaseWatch {
 #[derive(Default)]
 struct NewestList {
     list: Mutex<Option<LeaseList>>,
+    has_panicked: AtomicBool,
     changed: Notify,
 }
 
 impl LeaseWatch {
     pub fn start(source: &SourceFile) -> Self {
         let newest = Arc::<NewestList>::default();
-        Self { _refresh: Arc::new(Task::spawn(refresh(source.clone(), newest.clone()))), newest }
+        let (refreshing, shared) = (refresh(source.clone(), newest.clone()), newest.clone());
+        let refreshing = runtime::with_panic_handler(refreshing, move || {
+            shared.has_panicked.store(true, Ordering::SeqCst);
+            shared.changed.notify_waiters();
+        });
+        Self { _refresh: Arc::new(Task::spawn(refreshing)), newest }
     }
 
     /// Waits for a version above `past` at which `lease` isn't open. Changes to the file's other leases wake nobody.
@@ -71,6 +78,7 @@ impl LeaseWatch {
         loop {
             let mut changed = pin!(self.newest.changed.notified());
             changed.as_mut().enable();
+            assert!(!self.newest.has_panicked.load(Ordering::SeqCst), "a background task panicked");
             if let Some(found) = self.newest.list.lock().as_ref().and_then(&examine) {
                 return found;
             }
