@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BINARY, TIMEOUT, ROOT, Cluster, Gateway, eventually
+from harness import BINARY, TIMEOUT, ROOT, Cluster, Gateway, eventually, is_stopped
 from operating import Operator
 
 LIMIT = 256 << 10
@@ -375,6 +375,70 @@ def test_a_read_resumes_from_its_last_cursor(cluster, path):
     cluster.gateway.post(path, b"second")
     assert cluster.gateway.get(f"{path}?cursor={place['cursor']}").read() == b"second\n"
     assert cluster.gateway.get(f"{path}?cursor={place['cursor']}0").status == 400
+
+
+@contextlib.contextmanager
+def record_in_doubt(path):
+    """A file of three servers, of which one has died, and the other two have stored b"in doubt". Its writer is paused until the block resumes it."""
+    with Operator.of_new_cluster(servers=3) as operator, operator.cluster.another_gateway("--timeout", "5m") as writer, ThreadPoolExecutor() as pool:
+        assert writer.post(path, b"first").status == 200
+        *holders, third = operator.cluster.replicas(path)
+        operator.cluster.signal(signal.SIGSTOP, third)
+        eventually("it has stopped", lambda: is_stopped(operator.node(third)["pid"]))
+        posting = pool.submit(writer.post, path, b"in doubt")
+        eventually("the lease is sealed with it", lambda: b"in doubt" in operator.attempt("cat", path, "--timeout", "1s").stdout)
+        writer.process.send_signal(signal.SIGSTOP)
+        operator.stop(third)
+
+        def resume_writer():
+            writer.process.send_signal(signal.SIGCONT)
+            return posting.result().json["offsets"][0]
+
+        try:
+            yield operator, holders, third, resume_writer
+        finally:
+            writer.process.kill()
+
+
+def follow(gateway, target, quiet_seconds):
+    """The offset and data of what a JSON tail gives, until it has been silent for a time."""
+    connection, records = http.client.HTTPConnection(gateway.addr, timeout=quiet_seconds), []
+    with contextlib.closing(connection), contextlib.suppress(TimeoutError):
+        connection.request("GET", f"/v1/files{target}&follow=true&format=json")
+        for record in map(json.loads, connection.getresponse()):
+            records.append((record["offset"], base64.b64decode(record["data"])))
+    return records
+
+
+def test_a_tail_that_resumes_from_an_offset_repeats_nothing_from_a_chunk_that_shrank(path):
+    """The tail that allows repeats is the control. The other used to wait only 10 s for the seal to be finalized."""
+    with record_in_doubt(path) as (operator, holders, third, resume_writer):
+        gateway = operator.cluster.gateway
+        tails = {"": follow(gateway, f"{path}?from=0", 13)}
+        tails["&allow_repeats=true"] = follow(gateway, f"{path}?from=0&allow_repeats=true", 5)
+        operator.destroy(*holders)
+        operator.start(*holders, third)
+        resume_writer()
+        assert gateway.post(path, b"last").status == 200
+        for flags, records in tails.items():
+            lines = gateway.get(f"{path}?from={records[-1][0] + 1 if records else 0}&follow=true{flags}")
+            given = [data for _, data in records] + [line.strip() for line in iter(lines.readline, b"last\n")]
+            assert given == [b"first"] + [b"in doubt"] * (2 if flags else 1)
+
+
+def test_a_tail_that_resumes_from_an_offset_stops_at_a_resend_whose_first_copy_is_trimmed(path):
+    with record_in_doubt(path) as (operator, _, third, resume_writer):
+        gateway = operator.cluster.gateway
+        operator.start(third)
+        assert (other := gateway.post(path, b"other")).status == 200
+        resume_writer()
+        assert gateway.post(path, b"last").status == 200
+        resume = f"{path}?from={other.json['offsets'][0] + 1}&follow=true"
+        assert gateway.get(resume).readline() == b"last\n"
+        operator.run("trim", path, "--before", str(other.json["offsets"][0]), "--yes")
+        with contextlib.suppress(http.client.IncompleteRead, ConnectionError):
+            assert (reply := gateway.get(resume)).status == 410 or reply.readline() == b""
+        assert gateway.get(f"{resume}&allow_repeats=true").readline() == b"in doubt\n"
 
 
 def test_a_read_that_fails_midway_does_not_look_complete(doomed, path):

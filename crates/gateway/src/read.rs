@@ -104,6 +104,7 @@ impl Options {
             offset_order,
             give_up_after,
             hold_back_for,
+            resumes: follow,
             allow_repeats,
             ..ReadOptions::default()
         })

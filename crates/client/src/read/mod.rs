@@ -122,7 +122,10 @@ impl Client {
             Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
             Start::Offset(offset) => {
                 source.check_offset(offset).await?;
-                cursor_at(Position::new(source.place_at(offset)))
+                let place = source.place_at(offset);
+                let origin =
+                    Origin { scanned_from: source.boundary_at_or_after(place), delivered_from: Offset(0) };
+                Cursor { origin: options.resumes.then_some(origin), ..cursor_at(Position::new(place)) }
             }
             Start::Seek(offset) => cursor_at(Position::new(source.place_at(offset))),
             Start::Beginning => {

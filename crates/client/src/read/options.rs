@@ -64,6 +64,9 @@ pub struct ReadOptions {
     /// avoids repeats for a follower that will be resumed from a bare offset. One that is resumed from a [`Cursor`]
     /// doesn't need it, and the default is zero.
     pub hold_back_for: Duration,
+    /// Another reader has delivered all that is before [`Start::Offset`]. A resent record whose first copy may have been
+    /// there, and is gone, then gives [`Error::MayRepeat`](crate::Error::MayRepeat), as it does after a [`Cursor`].
+    pub resumes: bool,
     /// Prefer a possible repeat to [`Error::Unfinalized`](crate::Error::Unfinalized) and
     /// [`Error::MayRepeat`](crate::Error::MayRepeat), and a late record to [`Error::OutOfOrder`](crate::Error::OutOfOrder).
     ///
@@ -85,6 +88,7 @@ impl Default for ReadOptions {
             frames: false,
             give_up_after: Duration::from_secs(30),
             hold_back_for: Duration::ZERO,
+            resumes: false,
             allow_repeats: false,
         }
     }
