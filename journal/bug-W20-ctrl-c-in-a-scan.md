@@ -1,8 +1,8 @@
-# W20: `except Exception` around a scan swallows Ctrl-C (open)
+# W20: `except Exception` around a scan swallowed Ctrl-C
 
 ## How it showed
 
-Ctrl-C during `pyarrow.table(scan)` or `polars.DataFrame(scan)` raises the engine's own exception, so a program that catches `Exception` carries on. The query does fail, so no partial result is taken for a whole one.
+Ctrl-C during `pyarrow.table(scan)` or `polars.DataFrame(scan)` raised the engine's own exception, so a program that caught `Exception` carried on. The query did fail, so no partial result was taken for a whole one.
 With every chunkserver paused, a DuckDB query on a scan was still running 8 s after Ctrl-C in three runs of four.
 
 ## Cause
@@ -11,17 +11,28 @@ Only text and an error number can pass through an Arrow stream. An engine that r
 
 ## Fix
 
-There is none. We tried raising the signal again from the stream, with `_thread.interrupt_main`. With pyarrow and Polars the `except` no longer swallowed it, but the second `KeyboardInterrupt` arrived inside the program's `finally` block, whose clean-up was then skipped.
-That is worse, so it was taken out.
+On the main thread, the stream keeps the signal handler's exception, fails as before, and sets a trace function on the frame that called the engine. Python tells that function of the engine's exception before it looks for a handler, and
+an exception from a trace function replaces the one that it was told of. So the program gets one `KeyboardInterrupt`, from the engine's call, and tracing is off again.
+
+Other threads learn of Ctrl-C from the socket that Python writes each signal's number to. One that has then waited half a second for a batch fails the stream. DuckDB releases the stream on the main thread as its query fails, and the
+package handles the signal there, in the same way.
+
+An earlier attempt raised the signal again with `_thread.interrupt_main`. The second `KeyboardInterrupt` arrived inside the program's `finally` block, whose clean-up was then skipped, so it was taken out.
+Ending the stream early without an error would also put the exception in the right place, but a query that writes its result would keep part of a scan for the whole.
 
 ## Test
 
 ```sh
-python -m pytest testing/interop -k ordinary_exception
+python -m pytest testing/interop -k ctrl_c
 ```
-
-It is marked as expected to fail.
 
 ## Cost
 
-A program that retries failed scans has to look for `KeyboardInterrupt` in the exception's text, or set a flag in a signal handler of its own.
+The package takes Python's wake-up descriptor if it is free, and keeps a socket pair. Ctrl-C ends a stalled scan on any thread of the process, and so does an earlier Ctrl-C that the program caught after that stream was opened.
+
+## What is left
+
+- Polars' lazy scans and pyarrow's `Scanner` neither look for signals nor release the stream on the main thread. Their `KeyboardInterrupt` comes as the first handler of their exception begins, as it does after any such call into C. It isn't swallowed, but
+  if that handler is a `finally` block, it is cut short.
+- With a trace function already set, the engine's exception stays, since replacing it would switch the debugger off.
+- In a program with its own handler for `SIGINT` or its own wake-up descriptor, a stalled scan on an engine's thread waits for its timeout.

@@ -972,3 +972,7 @@ It is still refused to readers and to other paths' tokens, and for the whole clu
 - The trap `a_batch_that_arrives_after_a_second_seal…` tells the checkers which frame it gives up on, since that now leaves a void where it left an empty chunk.
 - The probe `forged_record` reads the honest frame's tag from the disk, still requires that whole frame to be there, and puts the same tag in its forgery. Its expectations are unchanged.
 - In the simulator's last reads, a scan by cursors may stop with `MayRepeat`, but only beyond a frame that the operator gave up on. The client's guide has always said that it may.
+
+## Ctrl-C in a scan
+
+`test_ctrl_c_ends_any_wait` expected a program that was interrupted in a scan to exit with 1, from the engine's exception. That was [W20](bug-W20-ctrl-c-in-a-scan.md). It now expects every case to end by `SIGINT`, and has one more case.

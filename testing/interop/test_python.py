@@ -199,6 +199,7 @@ def test_children_forked_under_load_are_writers_of_their_own(fs, path):
         "with out: [out.append(bytes(1 << 18)) for _ in range(1000)]",
         "pyarrow.table(batches)",
         "polars.DataFrame(batches)",
+        "[batch for batch in pyarrow.RecordBatchReader.from_stream(batches)]",
     ],
 )
 def test_ctrl_c_ends_any_wait(doomed, wait):
@@ -221,9 +222,48 @@ print("waiting", flush=True)
             assert python.stdout.readline() == b"waiting\n"
             eventually("it sleeps", lambda: ") S " in Path(f"/proc/{python.pid}/stat").read_text())
             python.send_signal(signal.SIGINT)
-            # An engine wraps whatever ends its stream in an exception of its own.
-            assert python.wait(TIMEOUT) == (1 if "batches" in wait else -signal.SIGINT)
+            assert python.wait(TIMEOUT) == -signal.SIGINT
             assert python.stderr.read().rstrip().endswith(b"KeyboardInterrupt")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "pyarrow.table(batches)",
+        "polars.DataFrame(batches)",
+        "polars.scan_arrow_c_stream(batches).collect()",
+        "pyarrow.dataset.Scanner.from_batches(pyarrow.RecordBatchReader.from_stream(batches)).to_table()",
+        "duckdb.sql('SELECT count(*) FROM batches').fetchall()",
+    ],
+)
+def test_ctrl_c_ends_a_stalled_query_once_and_its_clean_up_runs(doomed, query):
+    """DuckDB reads on the main thread in some runs and on its own in others, so each program is interrupted six times."""
+    script = f"""
+import os, signal, sys, threading, duckdb, polars, pyarrow.dataset, tallyfs
+signal.signal(signal.SIGINT, signal.default_int_handler)
+batches, events = tallyfs.connect(timeout=float("inf")).scan("/file"), []
+note = lambda event: events.append(event)
+input("ready\\n")
+for _ in range(6):
+    threading.Timer(1, os.kill, [os.getpid(), signal.SIGINT]).start()
+    try:
+        try:
+            {query}
+        except Exception:
+            note("swallowed")
+        finally:
+            note("cleaned up")
+    except KeyboardInterrupt:
+        note("interrupted")
+assert (events, sys.gettrace()) == (["cleaned up", "interrupted"] * 6, None), events
+"""
+    doomed.run("append", "/file", input=b"record\n")
+    options = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, env={"TALLYFS_CLUSTER": doomed.addrs})
+    with running([sys.executable, "-c", script], **options) as python:
+        assert python.stdout.readline() == b"ready\n"
+        with doomed.paused(*doomed.addrs_of("chunkserver")):
+            os.write(python.stdin.fileno(), b"\n")
+            assert python.wait(TIMEOUT) == 0
 
 
 def test_the_documented_examples_run_and_the_types_are_true(doomed, tmp_path):

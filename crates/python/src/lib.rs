@@ -5,6 +5,7 @@
 
 mod append;
 mod errors;
+mod interrupts;
 mod process;
 mod read;
 mod scan;
@@ -17,6 +18,8 @@ mod _native {
 
     #[pymodule_export]
     use crate::append::{Ack, Appender};
+    #[pymodule_export]
+    use crate::interrupts::wakeup_fd;
     #[pymodule_export]
     use crate::read::{Reader, Record};
     #[pymodule_export]

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
-use std::task::Context;
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use arrow_array::builder::{BinaryBuilder, UInt64Builder};
@@ -14,12 +14,16 @@ use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 use tokio::sync::mpsc;
 
+use crate::interrupts::{InterruptWatch, raise_at_call};
 use crate::process::{ProcessLocal, ProcessRuntime, is_python_thread, lock};
 
 const BATCH_BYTES: usize = 4 << 20;
 const BATCH_RECORDS: usize = 65_536;
 /// How long an exit waits for engines. One may keep a stream that it has stopped reading.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an engine's thread goes on waiting for a batch once it has seen Ctrl-C. An engine that looks for Ctrl-C itself
+/// is to find that first, and not the stream's failure.
+const INTERRUPT_DELAY: Duration = Duration::from_millis(500);
 
 /// The streams that may be open, each with the process that made it.
 static STREAMS: Mutex<Vec<(u32, Weak<StreamState>)>> = Mutex::new(Vec::new());
@@ -58,7 +62,10 @@ pub fn stream(
     streams.retain(|(_, state)| state.strong_count() > 0);
     streams.push((std::process::id(), Arc::downgrade(&state)));
     drop(streams);
-    let batches = RecordBatchIterator::new(Batches { receiver, state }, schema());
+    let batches = RecordBatchIterator::new(
+        Batches { receiver, state, interrupts: InterruptWatch::start(py)? },
+        schema(),
+    );
     PyCapsule::new_with_value(py, FFI_ArrowArrayStream::new(Box::new(batches)), c"arrow_array_stream")
 }
 
@@ -128,6 +135,7 @@ struct BatchReceiver {
 struct Batches {
     receiver: ProcessLocal<Mutex<BatchReceiver>>,
     state: Arc<StreamState>,
+    interrupts: Option<InterruptWatch>,
 }
 
 #[derive(Default)]
@@ -143,20 +151,49 @@ impl Batches {
     /// An engine's own thread never takes the GIL. One that asked for it while Python was shutting down would be parked
     /// for ever, and the engine waits for its threads at exit.
     fn receive(&self) -> Result<Option<RecordBatch>, String> {
+        let mut interrupted_at = None;
         let poll = |receiver: &Mutex<BatchReceiver>, context: &mut Context<'_>| {
             let mut receiver = lock(receiver);
             receiver.start = None;
-            receiver.batches.poll_recv(context)
+            match receiver.batches.poll_recv(context) {
+                Poll::Pending if self.has_waited_past_ctrl_c(&mut interrupted_at) => {
+                    Poll::Ready(Err("KeyboardInterrupt"))
+                }
+                polled => polled.map(|received| received.ok_or("this scan has failed; start another")),
+            }
         };
         let received = if is_python_thread() {
             let waiting =
-                |py: Python<'_>| self.receiver.poll_until(py, None, poll).map_err(|it| it.to_string());
+                |py: Python<'_>| self.receiver.poll_until(py, None, poll).map_err(|it| raise_at_call(py, it));
             Python::try_attach(waiting).ok_or("Python is shutting down")??
         } else {
             self.state.is_read_by_engine.store(true, SeqCst);
             self.receiver.poll_without_python(&self.state.is_stopped, poll)?
         };
-        received.ok_or("this scan has failed; start another")?.map_err(|error| error.to_string())
+        received?.map_err(|error| error.to_string())
+    }
+
+    /// Only the main thread handles signals, and an engine may have it waiting for this one.
+    fn has_waited_past_ctrl_c(&self, interrupted_at: &mut Option<Instant>) -> bool {
+        self.is_interrupted() && interrupted_at.get_or_insert_with(Instant::now).elapsed() >= INTERRUPT_DELAY
+    }
+
+    fn is_interrupted(&self) -> bool {
+        self.interrupts.as_ref().is_some_and(InterruptWatch::is_interrupted)
+    }
+}
+
+impl Drop for Batches {
+    /// An engine whose own thread met Ctrl-C may let go of the stream on the main thread, as its call fails. Python would
+    /// otherwise raise `KeyboardInterrupt` a moment later, inside the program's handler for that failure.
+    fn drop(&mut self) {
+        if self.receiver.get().is_some() && self.is_interrupted() && is_python_thread() {
+            Python::try_attach(|py| {
+                let unwinding = PyErr::take(py);
+                _ = py.check_signals().map_err(|error| raise_at_call(py, error));
+                unwinding.map(|error| error.restore(py))
+            });
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 from types import TracebackType
 from typing import Any, Literal, final
 
-__all__ = ["Ack", "Appender", "Reader", "Record", "Session", "dev_cluster"]
+__all__ = ["Ack", "Appender", "Reader", "Record", "Session", "dev_cluster", "wakeup_fd"]
 
 @final
 class Ack:
@@ -59,3 +59,4 @@ class Session:
     def remove(self, path: str, recursive: bool, id: int | None) -> None: ...
 
 def dev_cluster() -> str: ...
+def wakeup_fd() -> int: ...
