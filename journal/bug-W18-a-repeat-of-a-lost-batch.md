@@ -19,6 +19,7 @@ Two losses leave no trace in the chunk table: a frame that an operator gives up 
 
 ```sh
 python -m pytest testing/interop -k 'all_forgotten or still_one_after'
+cargo test --workspace --test catalog losses
 ```
 
 The first loses an open chunk or a finished one, with and without a trim afterwards, and all four cases failed before the fix. The second shows that the loss of two replicas, or an ordinary trim, has nothing stored twice.

@@ -5,6 +5,7 @@ mod holders;
 mod lease_manager;
 mod leases;
 mod limits;
+mod losses;
 mod moves;
 mod namespace;
 mod placement;
