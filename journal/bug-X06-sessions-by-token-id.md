@@ -11,6 +11,7 @@ The gateway checked the forged token against the authority that the token named,
 ## Fix
 
 Sessions, writers, remembered batches and shares of the quotas are all keyed by a hash of the whole token. Two tokens with one id have nothing in common, whichever comes first.
+A gateway without credentials counts connections by that hash too, so a forged token can't use up its victim's share of `--max-connections`. That refusal then names the hash, and not the token's id.
 
 ## Test
 
@@ -21,10 +22,6 @@ python -m pytest testing/interop -k only_its_id
 ## Cost
 
 One more hash for each request. That was not measured.
-
-## What is left
-
-Connections are still counted by the token's id, which matters only once the gateway has reached `--max-connections`.
 
 ## Review
 

@@ -1,5 +1,6 @@
 //! The client that a request is served with, and the appenders that requests share.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -167,11 +168,10 @@ impl FromRequestParts<Arc<Shared>> for Admitted {
     async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Failure> {
         let deadline = Deadline::after(shared.config.timeout);
         let session = deadline.run("checking the token", shared.sessions.for_request(&parts.headers)).await?;
-        parts
-            .extensions
-            .get::<ConnectionPermit>()
-            .expect("the server adds it")
-            .authenticated(session.token)?;
+        // A gateway without credentials takes tokens of any authority, so a forged one can have another's id.
+        let hashed = |owner| TokenId(BuildHasherDefault::<DefaultHasher>::default().hash_one(owner));
+        let id = if shared.certificate.is_some() { session.token } else { session.owner.map(hashed) };
+        parts.extensions.get::<ConnectionPermit>().expect("the server adds it").authenticated(id)?;
         let request_claim = shared.requests.claim(session.owner, 1)?;
         Ok(Self { session, deadline, request_claim })
     }
