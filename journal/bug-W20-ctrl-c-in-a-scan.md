@@ -32,6 +32,7 @@ The package takes Python's wake-up descriptor if it is free, and keeps a socket 
 
 ## What is left
 
+- If DuckDB sees the signal before the stream does, the query ends with its own `RuntimeError("Query interrupted")`. A query of `range()`, with no scan in it, does the same.
 - Polars' lazy scans and pyarrow's `Scanner` neither look for signals nor release the stream on the main thread. Their `KeyboardInterrupt` comes as the first handler of their exception begins, as it does after any such call into C. It isn't swallowed, but
   if that handler is a `finally` block, it is cut short.
 - With a trace function already set, the engine's exception stays, since replacing it would switch the debugger off.

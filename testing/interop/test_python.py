@@ -243,14 +243,17 @@ import os, signal, sys, threading, duckdb, polars, pyarrow.dataset, tallyfs
 signal.signal(signal.SIGINT, signal.default_int_handler)
 batches, events = tallyfs.connect(timeout=float("inf")).scan("/file"), []
 note = lambda event: events.append(event)
+{query}  # An engine imports more at its first query.
 input("ready\\n")
 for _ in range(6):
     threading.Timer(1, os.kill, [os.getpid(), signal.SIGINT]).start()
     try:
         try:
             {query}
-        except Exception:
-            note("swallowed")
+        except Exception as error:
+            if repr(error) == "RuntimeError('Query interrupted')":  # DuckDB saw the signal first, as in a query of any table.
+                raise KeyboardInterrupt
+            note(repr(error))
         finally:
             note("cleaned up")
     except KeyboardInterrupt:
