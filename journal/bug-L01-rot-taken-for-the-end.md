@@ -49,7 +49,7 @@ An independent review ran new stories in `hidden_losses.rs`. The first two of th
 A resent copy of a voided record is now read, as `a_cursor_repeats_nothing_in_silence_after_an_operator…` in the client's scripted tests shows.
 
 Two doubts come from reading alone. With several voids in one chunk, no order of the sources may add up to the seal, which proved true ([H31](bug-H31-several-voids-in-one-chunk.md)).
-And splits pass over a void, so a batch job that read an acknowledged record before it was given up on may get its resent copy in another split.
+And splits pass over a void, so a batch job that read an acknowledged record before it was given up on could get its resent copy in another split ([W26](bug-W26-splits-that-span-a-loss.md)).
 
 A second independent review read those fixes (473ded3, 5e0641b), and found no way for them to lose a record or to panic. It found one cost, by reading alone. If two disks have rot in the same unacknowledged frame and the third never got it,
 giving up now keeps the later frames, so the writer's resent copy is read after its later records. The scripted test above expects that order, and the operations guide describes it, but the command's warning and promise 12 don't.

@@ -159,7 +159,16 @@ impl Client {
         give_up_after: Duration,
     ) -> SourceFile {
         let (client, hold_back_for) = (self.clone(), Duration::ZERO);
-        SourceFile { client, cluster, file, chunk_size, give_up_after, hold_back_for, allows_repeats: false }
+        SourceFile {
+            client,
+            cluster,
+            file,
+            chunk_size,
+            give_up_after,
+            hold_back_for,
+            allows_repeats: false,
+            open_when_split: Default::default(),
+        }
     }
 }
 

@@ -187,11 +187,14 @@ impl FrameScanner {
         let is_whole = bytes.len() == (piece.to - piece.from) as usize;
         let verified = decoder.decode(bytes, frames).is_ok();
         self.at = decoder.offset();
-        // A void is made only in a chunk that isn't finalized, so it is older than any split that begins after it.
-        let voids = mem::take(&mut decoder.voids);
-        self.has_passed_void |= !voids.is_empty();
-        if self.locator.mode != ReadMode::OtherSplits {
-            voids.into_iter().for_each(|void| self.locator.gone.insert(void));
+        for void in mem::take(&mut decoder.voids) {
+            self.has_passed_void = true;
+            // A finalized chunk gets no new void, so no split has had what a void there stands for.
+            if self.locator.mode != ReadMode::OtherSplits
+                || self.locator.source.open_when_split.contains(void.start)
+            {
+                self.locator.gone.insert(void);
+            }
         }
         if decoder.is_padded() {
             while self.fetches.pop_front_if(|(extent, _)| extent.replicas.handle == handle).is_some() {}

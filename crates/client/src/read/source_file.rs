@@ -7,6 +7,7 @@ use protocol::messages::layout::{Layout, LayoutTail, Locate};
 use protocol::{ChunkIndex, ChunkSize, ClusterId, ConcurrentLease, FileId, Offset, Version};
 
 use super::Cursor;
+use super::offset_set::OffsetSet;
 use super::position::{Place, Position};
 use crate::{Client, Error};
 
@@ -22,6 +23,8 @@ pub struct SourceFile {
     /// A look-back is limited in length, waits only briefly for a seal to be finalized, and never fails for a copy that
     /// is gone.
     pub allows_repeats: bool,
+    /// For a split, the parts of the file that were in open leases when the splits were made.
+    pub open_when_split: OffsetSet,
 }
 
 impl SourceFile {

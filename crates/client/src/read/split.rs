@@ -1,5 +1,7 @@
 //! Dividing a file among the workers of a batch job.
 
+use std::ops::Range;
+
 use protocol::messages::namespace::Opened;
 use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset};
 use serde::{Deserialize, Serialize};
@@ -41,6 +43,10 @@ pub struct Split {
     /// The commit marks of the concurrent leases that were open in the range. The split ends at each, so that it
     /// doesn't grow with them.
     marks: Vec<LeasePosition>,
+    /// What the earlier splits have of each lease that was open. A loss on all three of its disks can take a record from
+    /// there after one of them has delivered it.
+    #[serde(default)]
+    open_before: Vec<Range<Offset>>,
 }
 
 impl Client {
@@ -103,7 +109,11 @@ impl Client {
         );
         source.allows_repeats = split.allow_repeats;
         let from = Position::new(source.place_at(split.from));
-        let cursor = Cursor { origin: Some(Origin::at(split.origin)), ..source.cursor_at(from) };
+        let mut cursor = Cursor { origin: Some(Origin::at(split.origin)), ..source.cursor_at(from) };
+        for open in split.open_before.iter().filter(|open| !open.is_empty()) {
+            cursor.provisional_deliveries.handle_committed(open.start, Offset(open.end.0 - 1));
+            source.open_when_split.insert(open.clone());
+        }
         let to = Some(Position { leases: split.marks.clone(), ..Position::before(split.to) });
         Ok(Reader::new(&source, cursor, to, &options, ReadMode::OtherSplits, Default::default(), Offset(0)))
     }
@@ -118,11 +128,20 @@ struct Splitter {
     is_unfinalized: bool,
     /// The commit marks that have been passed since the last extent. The last split ends before them if it may.
     marks: Vec<LeasePosition>,
+    /// What has been added of each open lease.
+    open: Vec<Range<Offset>>,
 }
 
 impl Splitter {
     fn new(opened: Opened, target_bytes: u64) -> Self {
-        Self { opened, target_bytes, splits: Vec::new(), is_unfinalized: false, marks: Vec::new() }
+        Self {
+            opened,
+            target_bytes,
+            splits: Vec::new(),
+            is_unfinalized: false,
+            marks: Vec::new(),
+            open: Vec::new(),
+        }
     }
 
     fn add(&mut self, extent: &Extent) {
@@ -148,8 +167,13 @@ impl Splitter {
                     servers,
                     allow_repeats: false,
                     marks: Vec::new(),
+                    open_before: self.open.clone(),
                 });
             }
+        }
+        if let Finality::Committed { lease_start } = extent.finality {
+            self.open.pop_if(|open| open.start == lease_start);
+            self.open.push(lease_start..from + bytes);
         }
         self.is_unfinalized |= extent.finality == Finality::Provisional;
         self.marks.clear();

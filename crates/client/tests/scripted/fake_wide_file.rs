@@ -137,6 +137,11 @@ impl WideFile {
         self.add_lease(Some(open.map(|lease| lease.version).collect()))
     }
 
+    /// Grants the successor of leases that are closed, and still draining.
+    pub fn grant_early(&mut self) -> usize {
+        self.add_lease(Some(Vec::new()))
+    }
+
     pub fn grant_exclusive(&mut self) -> usize {
         assert!(self.leases.iter().all(|lease| lease.stage != Stage::Open));
         self.add_lease(None)

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use protocol::frame::{Header, Kind};
 use tallyfs_client::{Config, Error, Offset, ReadOptions, Reader, Start, Stop};
 
 use crate::fake_wide_file::{Stage, WideCluster, WideFile, given, name, on_wide_cluster, saved};
@@ -142,4 +143,40 @@ fn cursors_stay_short_over_many_leases() {
             assert!(cursor.to_string().len() < 120, "{cursor}");
         }
     });
+}
+
+/// The splits are made while a lease drains. It fails once they have its mark, and its writer's resend is below the mark
+/// of its successor. The first copy is then read, and is kept, given up on or cut off.
+#[test]
+fn a_job_of_splits_repeats_nothing_in_silence_after_a_lease_that_was_open_loses_a_record() {
+    for (kept, is_given_up) in [(5, false), (5, true), (4, false)] {
+        on_wide_cluster(async move |cluster| {
+            let lease = add_open_lease(&cluster, WideFile::grant);
+            let (successor, first_sent) = {
+                let mut file = cluster.file();
+                (file.grant_early(), file.leases[lease].offset_of(4))
+            };
+            cluster.file().append(successor, "v0");
+            cluster.file().resend(successor, "x1", first_sent);
+            let resend = cluster.file().leases[successor].offset_of(1);
+            let [_, second, last] = cluster.client.splits("/file", 1).await.unwrap().try_into().unwrap();
+            assert_eq!(given(&mut cluster.client.read_split(&second).await.unwrap()).await, "x0 x1");
+
+            {
+                let mut file = cluster.file();
+                if is_given_up {
+                    let Header { payload_bytes, payload_checksum, .. } = file.leases[lease].frames[4];
+                    file.leases[lease].frames[4] =
+                        Header { kind: Kind::Void, payload_bytes, payload_checksum, ..Header::PAD };
+                }
+                file.leases[lease].committed = kept;
+                file.seal_without_tail(lease);
+            }
+            let mut reader = cluster.client.read_split(&last).await.unwrap();
+            assert_eq!(next(&mut reader).await.unwrap(), "v0");
+            let is_lost = is_given_up || kept < 5;
+            let expected = if is_lost { Err(Error::MayRepeat { offset: resend }) } else { Ok(None) };
+            assert_eq!(reader.next().await.map(|record| record.as_ref().map(name)), expected);
+        });
+    }
 }
