@@ -12,6 +12,7 @@ as a record, so it listed the void ([L1](bug-L01-rot-taken-for-the-end.md)) as r
 ## Fix
 
 `read_from_disks` leaves voids out of a file's records, and requires each run of voids to begin at an offset where the simulator's operator gave up on a frame. A void in place of an acknowledged record still fails the run.
+A new fault schedule, which loses a frame in flight on every disk that has it, now leaves a void in about one run in twenty.
 
 ## Test
 

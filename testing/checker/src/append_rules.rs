@@ -27,6 +27,8 @@ pub struct Exemptions {
     pub provisional: Vec<(Range<Offset>, Time)>,
     /// For each record that was resent, how far back an earlier copy may be (S9).
     pub look_backs: FxHashMap<AppendId, Offset>,
+    /// The places of the frames that an operator has given up on (S10).
+    pub voids: Vec<Range<Offset>>,
 }
 
 /// Judges one file. Many threads can check reads against it at once.
@@ -183,7 +185,11 @@ impl Checker {
             }
             let (first, newest) = sequences.entry(id.writer).or_insert((id.sequence, id.sequence));
             *newest = id.sequence.max(*newest);
-            if id.sequence < *newest && !(id.sequence < *first && self.may_have_trimmed_copy(id)) {
+            let is_excused = || {
+                id.sequence < *first && self.may_have_trimmed_copy(id)
+                    || self.may_have_voided_copy(id, copy.offset)
+            };
+            if id.sequence < *newest && !is_excused() {
                 let (file, record) = (self.history.file, self.history.describe(id));
                 report(
                     Anomaly::Reordered,
@@ -259,6 +265,12 @@ impl Checker {
     /// Whether a trim may have taken an earlier copy of this record.
     pub(crate) fn may_have_trimmed_copy(&self, id: AppendId) -> bool {
         self.exemptions.look_backs.get(&id).copied().unwrap_or_default() < self.exemptions.trimmed_below
+    }
+
+    /// Whether an operator has given up on a frame between where this record was first sent and its copy at `offset`.
+    pub(crate) fn may_have_voided_copy(&self, id: AppendId, offset: Offset) -> bool {
+        let first_sent = self.exemptions.look_backs.get(&id).copied().unwrap_or_default();
+        self.exemptions.voids.iter().any(|void| first_sent < void.end && void.start < offset)
     }
 
     /// Whether a second seal has cut off the copy that a reader found at this offset (S13).

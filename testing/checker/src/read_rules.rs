@@ -293,9 +293,10 @@ impl<'a> ReadCheck<'a> {
             // The reader began after this record's first copy, and a look-back couldn't count on that. A second seal that
             // cut the copy also cut the one that the reader began with.
             let (first_sequence, first_offset) = delivered.first;
+            let began_after_it = id.sequence < first_sequence
+                && (checker.was_cut(first_offset) || is_passed_over || checker.may_have_trimmed_copy(id));
             !matches!(read.from, ReadStart::Offset(_))
-                && id.sequence < first_sequence
-                && (checker.was_cut(first_offset) || is_passed_over || checker.may_have_trimmed_copy(id))
+                && (began_after_it || checker.may_have_voided_copy(id, offset))
         };
         let unexcused = later_record.filter(|_| !(is_new && is_excused()));
 

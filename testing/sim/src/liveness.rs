@@ -3,18 +3,19 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{AppendOptions, Client, Error, Start};
+use client::{AppendOptions, Client, Error, ReadOptions, Start};
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers, Mode, SetMode, UnreadableFrame};
 use protocol::messages::layout::{LayoutTail, Locate};
-use protocol::{Chunk, ChunkIndex, FileId, Offset, frame};
+use protocol::{Chunk, ChunkIndex, FileId, frame};
 use sim_runtime::Volume;
 use store::SegmentId;
 
+use crate::history::RecordId;
 use crate::node::Role;
 use crate::promises::{Contents, one_history, read_once, saved_on_three};
 use crate::wire_state::FileWireState;
@@ -88,7 +89,7 @@ impl LivenessPhase<'_> {
 
         for (file, contents) in files.iter().zip(&contents) {
             saved_on_three::at_the_end(self.cluster, file.id, contents);
-            let reads = self.read_every_way(file).await;
+            let reads = self.read_every_way(file, contents).await;
             reads.unwrap_or_else(|error| panic!("a healthy cluster can't read file {}: {error}", file.id));
             read_once::at_the_end(self.cluster, file.id, contents);
         }
@@ -130,8 +131,10 @@ impl LivenessPhase<'_> {
         let budget = self.cluster.loss_budget.borrow();
         let mut servers = self.cluster.servers.iter().filter(|it| !budget.destroyed.contains(&it.addr));
         servers.any(|server| {
-            let has_bad_sector =
-                |disk: &Volume| disk.files().iter().any(|(path, _)| disk.has_bad_sector(path));
+            let may_hold_it = |path: &Path| store::replica_at(path).is_none_or(|(other, _)| other == handle);
+            let has_bad_sector = |disk: &Volume| {
+                disk.files().iter().any(|(path, _)| may_hold_it(path) && disk.has_bad_sector(path))
+            };
             let may_be_hidden = budget.has_lost(&server.addr, handle) && server.volumes().any(has_bad_sector);
             let mut is_intact = false;
             server.durable_replicas(|it| it == handle, |_, _, bytes| is_intact |= has_frame(bytes));
@@ -253,27 +256,46 @@ impl LivenessPhase<'_> {
         Ok(())
     }
 
-    fn follows_void(&self, file: FileId, offset: Offset) -> bool {
-        self.cluster.wire_state.borrow_mut().file(file).given_up.range(..offset).next().is_some()
-    }
-
-    async fn read_every_way(&self, file: &QueueFile) -> Result<(), Error> {
+    async fn read_every_way(&self, file: &QueueFile, contents: &Contents) -> Result<(), Error> {
         let reader = FileReader::new(self.cluster, &self.client, file.clone());
-        reader.scan(Start::Beginning, None).await?;
-        reader.scan_splits().await?;
-        match reader.scan_by_cursors().await {
-            // A cursor doesn't say whether its readers had a record before it was given up on.
-            Err(Error::MayRepeat { offset }) if self.follows_void(file.id, offset) => {}
-            other => other?,
-        }
+        let given_up = self.cluster.wire_state.borrow_mut().file(file.id).given_up.first().copied();
+        // A reader stops at a resent record whose first copy may have been given up on, and goes on only if told to.
+        let unless_past_void = |outcome| match outcome {
+            Err(Error::MayRepeat { offset } | Error::OutOfOrder { offset })
+                if given_up.is_some_and(|it| it < offset) =>
+            {
+                runtime::cover("a reader stops at a record that was resent past a void");
+                Ok(())
+            }
+            other => other,
+        };
+        unless_past_void(reader.scan(Start::Beginning, None).await)?;
+        unless_past_void(reader.scan_splits().await)?;
+        unless_past_void(reader.scan_by_cursors().await)?;
         for _ in 0..3 {
             for outcome in [reader.scan_from(reader.recent_offset(), None).await, reader.read_at().await] {
                 match outcome {
                     Err(error @ Error::Trimmed { .. }) => reader.check_error(&error),
-                    other => other?,
+                    other => unless_past_void(other)?,
                 }
             }
         }
+        if given_up.is_some() {
+            self.read_allowing_repeats(file, contents).await?;
+        }
+        Ok(())
+    }
+
+    /// Such a reader stops at nothing, and misses none of the records that the disks hold.
+    async fn read_allowing_repeats(&self, file: &QueueFile, contents: &Contents) -> Result<(), Error> {
+        let mut unread: BTreeSet<_> = contents.values().copied().collect();
+        let options = ReadOptions { allow_repeats: true, ..ReadOptions::default() };
+        let mut reader = self.client.reader(&file.path, options).await?;
+        while let Some(record) = reader.next().await? {
+            read_once::on_delivery(self.cluster, file.id, &record);
+            unread.remove(&RecordId { writer: record.writer, sequence: record.sequence });
+        }
+        assert!(unread.is_empty(), "read_once: a reader of file {} missed {unread:?}", file.id);
         Ok(())
     }
 }

@@ -45,6 +45,7 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
         "a late mode arrives",
         "a late forget arrives",
         "a seal waits for a frame that can't be read",
+        "a seal goes past a frame that was given up on",
         "a byte of the log rots",
         "a sector of the log goes bad",
         "a commit group was torn",

@@ -6,6 +6,7 @@
 mod faults;
 mod late_copies;
 mod late_first_copies;
+mod lost_frames;
 mod operator;
 pub(crate) mod permanent;
 mod read_errors;
@@ -68,7 +69,7 @@ impl Nemesis {
             if self.is_over() {
                 return;
             }
-            match self.random().below(19) {
+            match self.random().below(20) {
                 0..=2 => self.fail_any_node().await,
                 3..=5 => self.fail_node_at_reply().await,
                 6 | 7 => self.fail_node_at_coverage_mark().await,
@@ -78,6 +79,7 @@ impl Nemesis {
                 14 => self.fail_many_nodes().await,
                 15 => self.lose_acknowledgements().await,
                 16 | 17 => self.shrink_a_seal().await,
+                18 => self.lose_a_frame_in_flight().await,
                 _ => self.operate().await,
             }
         }

@@ -88,7 +88,7 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
 }
 
 /// Each header with its payload, as far as `bytes` make sense.
-fn frames(mut bytes: &[u8]) -> impl Iterator<Item = (Header, &[u8])> {
+pub(crate) fn frames(mut bytes: &[u8]) -> impl Iterator<Item = (Header, &[u8])> {
     std::iter::from_fn(move || {
         let header = Header::decode(bytes).ok()?;
         let frame = bytes.split_off(..header.frame_bytes())?;

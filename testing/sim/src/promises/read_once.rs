@@ -67,7 +67,7 @@ pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
         appends.add_concurrent_lease(lease, cluster.chunk_size());
     }
     let mut checker = Checker::new(appends, 0.0);
-    checker.exemptions = exemptions(cluster, file);
+    checker.exemptions = exemptions(cluster, file, contents);
     checker.check_appends(&mut fail);
 
     let history = cluster.history.borrow();
@@ -181,7 +181,7 @@ pub(crate) fn on_read_to_cursor(cluster: &Cluster, giver: usize, read: usize) {
     );
 }
 
-fn exemptions(cluster: &Cluster, file: FileId) -> Exemptions {
+fn exemptions(cluster: &Cluster, file: FileId, contents: &Contents) -> Exemptions {
     let (history, mut wire_state) = (cluster.history.borrow(), cluster.wire_state.borrow_mut());
     let wire_state = wire_state.file(file);
     let look_backs =
@@ -191,7 +191,12 @@ fn exemptions(cluster: &Cluster, file: FileId) -> Exemptions {
         .provisional
         .iter()
         .map(|(&(first, end), at)| (start_of(first)..start_of(end), at.as_secs_f64()));
+    let void = |&start: &Offset| {
+        let chunk_end = start_of(cluster.chunk_size().index_of(start) + 1);
+        start..contents.range(start..chunk_end).next().map_or(chunk_end, |(next, _)| *next)
+    };
     Exemptions {
+        voids: wire_state.given_up.iter().map(void).filter(|void| !void.is_empty()).collect(),
         trimmed_below: wire_state.released_below,
         provisional: provisional.collect(),
         look_backs: look_backs.collect(),
