@@ -49,7 +49,8 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
         let scrub_rates =
             runtime::on_disk_thread(async move { scrub_rates(&catalog, &statuses, &owned_config) }).await;
         let pause_min = (config.retry_interval / 2).max(PAUSE_PER_DISK * scrub_rates.len() as u32);
-        let pause = ((now - last_damage) / PAUSE_DIVISOR).max(pause_min).min(config.scrub_interval / 8);
+        // A pass is paced for seven eighths of the interval. Half of the rest is left for late ticks and a restart.
+        let pause = ((now - last_damage) / PAUSE_DIVISOR).max(pause_min).min(config.scrub_interval / 16);
         let mut due = Vec::new();
         for (disk, held, rate) in scrub_rates {
             let one_replica = Duration::from_secs_f64((held.bytes / held.chunks) as f64 / rate);
