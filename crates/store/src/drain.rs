@@ -26,7 +26,7 @@ use crate::{StoreError, scan, write};
 /// How many replicas' files may be being written at once, so that their syncs overlap.
 const CONCURRENT_REPLICAS: usize = 8;
 /// How many health checks pass, at the least, before a segment that couldn't be emptied is tried again.
-const RETRY_CHECKS: u32 = 10;
+pub const RETRY_CHECKS: u32 = 10;
 
 /// Drains segments whenever the log calls for it, for as long as the store is open.
 pub async fn run(disk: Arc<Disk>) {
@@ -195,7 +195,7 @@ async fn rewrite(disk: &Arc<Disk>, handle: Handle, class: Class) -> Result<bool,
 }
 
 /// Every extent begins and ends between frames.
-fn verify(handle: Handle, share: &Share) -> Result<(), StoreError> {
+pub fn verify(handle: Handle, share: &Share) -> Result<(), StoreError> {
     let (mut verifier, mut end) = (Verifier::new(handle, ChunkDigest::default()), 0);
     for (position, piece) in &share.pieces {
         if *position != end {

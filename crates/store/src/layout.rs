@@ -72,6 +72,19 @@ impl SegmentId {
         (parsed.to_string() == name).then_some(parsed)
     }
 
+    /// The name of a compacted copy of this segment. It is a little greater, so that a start can tell which came first.
+    pub fn successor(self, random: u64) -> Self {
+        Self { salt: self.salt + 1 + random % (1 << 16), ..self }
+    }
+
+    pub fn has_successor(self) -> bool {
+        self.salt < u64::MAX - (1 << 16)
+    }
+
+    pub fn is_successor_of(self, earlier: Self) -> bool {
+        self.number == earlier.number && self.salt > earlier.salt && self.salt - earlier.salt < 1 << 32
+    }
+
     /// The segment that a path is for, if it is one that [`path`](Self::path) gives.
     pub fn at(path: &Path) -> Option<Self> {
         Self::parse(name_in(LOG, path)?)

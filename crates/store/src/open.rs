@@ -205,7 +205,10 @@ impl Contents {
                 if id.number > SEGMENT_NUMBER_MAX {
                     return Err(io::Error::other(format!("segment {id} has a number that no log reaches")));
                 }
-                if segments.insert(id.number, (id, entry.length)).is_some() {
+                if segments.get(&id.number).is_some_and(|(earlier, _)| id.is_successor_of(*earlier)) {
+                    runtime::cover("a crash left a segment beside its compacted copy");
+                    self.leftovers.push(id.path(dir));
+                } else if segments.insert(id.number, (id, entry.length)).is_some() {
                     return Err(io::Error::other(format!("two segments of the log have the number of {id}")));
                 }
             } else if let Some(id) = entry.name.strip_suffix(".index").and_then(SegmentId::parse)

@@ -12,7 +12,7 @@ use crate::error::{is_out_of_space, is_resource_exhaustion};
 use crate::identity::{self, Identity};
 use crate::layout::{CHUNKS, RESERVE, identity_path};
 use crate::state::{Access, Liveness, TICK_INTERVAL};
-use crate::{StoreError, quarantine};
+use crate::{StoreError, compact, quarantine};
 
 const IDLE_CHECK_FACTOR: u32 = 5;
 const IDENTITY_ROOM_BYTES: [u64; 4] = [16 << 10, 32 << 10, 64 << 10, u64::MAX];
@@ -101,7 +101,7 @@ fn needs_probe(disk: &Disk) -> bool {
     state.write_error.is_some() || state.has_read_error
 }
 
-async fn check(disk: &Disk) -> io::Result<()> {
+async fn check(disk: &Arc<Disk>) -> io::Result<()> {
     // Files that are open go on taking writes after their directory is gone. This is what notices.
     disk.held.check_in_place().await?;
     let space = disk::space(&disk.dir.join(CHUNKS)).await?;
@@ -194,11 +194,16 @@ fn reserve_bytes(disk: &Disk) -> u64 {
     written_reserve_bytes(disk) + drain_reserve_bytes(disk)
 }
 
-/// A full disk gives up its reserve, but keeps the drain's part until a drain would free something. Another program would
-/// take that room meanwhile, and no deletion could then free a segment. Returns how much is kept.
-async fn keep_reserve_for_a_drain(disk: &Disk) -> u64 {
+/// A full disk gives up its reserve, but keeps the drain's part, since another program could take that room, and no deletion
+/// could then free a segment. That part goes only if a drain would free something, has no other room, and compacting the log
+/// gains nothing. Returns how much is kept.
+async fn keep_reserve_for_a_drain(disk: &Arc<Disk>) -> u64 {
     let (wanted_bytes, spare_bytes) = (drain_reserve_bytes(disk), written_reserve_bytes(disk));
-    let is_wanted_now = disk.state().log.has_space_to_free(wanted_bytes, runtime::now());
+    let lacks_room = {
+        let state = disk.state();
+        state.log.has_space_to_free(wanted_bytes, runtime::now()) && state.space.free_bytes < wanted_bytes
+    };
+    let is_wanted_now = lacks_room && !compact::compact_log(disk).await;
     let keeping = async {
         let file = disk::open(&disk.dir.join(RESERVE), Mode::Create).await?;
         let length = file.length().await?;

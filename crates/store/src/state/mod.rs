@@ -27,8 +27,9 @@ pub use self::segments::{DrainOrder, GroupWrite, Log, Segment, Stage};
 use self::watchdog::Watchdog;
 pub use self::watchdog::{Access, Liveness, TICK_INTERVAL};
 use crate::identity::Identity;
-use crate::layout::ReplicaName;
+use crate::layout::{ReplicaName, SegmentId};
 use crate::log::{Extent, Recovered};
+use crate::span::PinnedSegment;
 use crate::{Config, StoreError};
 
 /// For how long a seal takes the digest of what was appended on trust, and doesn't read the replica.
@@ -401,6 +402,28 @@ impl<W> State<W> {
         if !self.log.has_incomplete_segment() {
             self.replicas.all_mut().for_each(|replica| replica.hidden_end = 0);
         }
+    }
+
+    /// A copy of a segment's live frames is durable, and takes its place. Returns a pin of the copy.
+    pub fn handle_compacted(
+        &mut self,
+        id: SegmentId,
+        path: PathBuf,
+        bytes: u64,
+        extents: &[(Handle, Extent)],
+    ) -> PinnedSegment {
+        // An indexed segment gains no extent, so the copy has all that are still live.
+        for &(handle, copy) in extents {
+            self.replicas.get_mut(handle).into_iter().for_each(|replica| replica.move_extents_to(copy));
+        }
+        self.log.revision += 1;
+        let segment = self.log.get_mut(id.number);
+        segment.id = id;
+        segment.path = path.into();
+        segment.stage = Stage::Closed;
+        segment.bytes = bytes;
+        segment.removed_bytes = 0;
+        segment.path.clone()
     }
 
     /// All of a replica has been read from the drive, and its frames add up to `digest`.

@@ -140,6 +140,15 @@ impl Replica {
         self.extents.shrink_to(2 * self.extents.len());
     }
 
+    /// Its extents within `copy` now lie there, in a compacted copy of their segment.
+    pub fn move_extents_to(&mut self, copy: Extent) {
+        let first = self.extents.partition_point(|earlier| earlier.position < copy.position);
+        let within = self.extents[first..].iter_mut().take_while(|it| it.end() <= copy.end());
+        within
+            .filter(|it| it.segment == copy.segment)
+            .for_each(|it| *it = copy.within(it.position..it.end()));
+    }
+
     pub fn cut(&mut self, length: u32) {
         self.generation += u64::from(length < self.length);
         self.length = length;

@@ -76,6 +76,13 @@ impl Segment {
         self.stage == Stage::Open
     }
 
+    /// The most that a compacted copy of it takes.
+    fn compacted_bytes(&self) -> u64 {
+        let table_bytes = Table::encoded_bytes(self.live_extents);
+        (Table::group_bytes(table_bytes, self.live_bytes as usize) + Table::group_bytes(table_bytes, 0))
+            as u64
+    }
+
     fn is_settled(&self) -> bool {
         matches!(self.stage, Stage::Closed | Stage::Indexed)
     }
@@ -344,6 +351,18 @@ impl Log {
         sum(|it| it.removed_bytes) >= wanted_bytes
             || now - self.last_group >= PADDING_DRAIN_DELAY
                 && sum(|it| it.live_bytes) < sum(|it| it.bytes) / 8 * 7
+    }
+
+    /// The segment that compacting would shorten most, of those that are sure to fit in `room_bytes`.
+    pub fn next_to_compact(&self, room_bytes: u64, now: Instant) -> Option<&Segment> {
+        let is_ready = |it: &&Segment| {
+            it.stage == Stage::Indexed
+                && it.live_extents > 0
+                && it.backoff.retry_at <= now
+                && it.id.has_successor()
+        };
+        let fits = |it: &&Segment| it.compacted_bytes() <= room_bytes && it.compacted_bytes() < it.bytes;
+        self.all().filter(is_ready).filter(fits).max_by_key(|it| it.bytes - it.compacted_bytes())
     }
 
     /// Whether the log is idle and has segments to drain, none of which would fit.

@@ -1,0 +1,146 @@
+//! Freeing a full disk's log without taking a single new block, since another program may take each one that is free.
+//!
+//! A segment's live frames are written over the reserve, which takes the segment's place. The segment's old file then
+//! becomes the reserve.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use protocol::Handle;
+use runtime::disk::{self, Mode};
+
+use crate::disk::{Disk, remove_leftover};
+use crate::drain;
+use crate::layout::{LOG, QUARANTINE, RESERVE, SegmentId};
+use crate::log::{Extent, Table};
+use crate::read::{Share, read_shares};
+use crate::span::PinnedSegment;
+use crate::state::{Access, Class};
+
+const PIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Compacts segments for about one health check's time, and returns whether that freed anything.
+pub async fn compact_log(disk: &Arc<Disk>) -> bool {
+    let (began, mut has_freed) = (runtime::now(), false);
+    while began.elapsed() < disk.config.check_interval {
+        match compact_next(disk).await {
+            Ok(None) => break,
+            Ok(Some(is_done)) => has_freed |= is_done,
+            Err(error) => {
+                tracing::warn!(dir = %disk.dir.display(), %error, "can't compact the log of a full disk");
+                break;
+            }
+        }
+    }
+    has_freed
+}
+
+/// `None` if no segment is worth it, and `false` if the best one had to be passed over.
+async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
+    // Saving the identity may shorten the reserve.
+    let _saving = disk.saving_identity.lock().await;
+    let reserve_path = disk.dir.join(RESERVE);
+    let Ok(reserve) = disk::open(&reserve_path, Mode::Update).await else { return Ok(None) };
+    let (room_bytes, began) = (reserve.length().await?, runtime::now());
+    let chosen = disk.state().log.next_to_compact(room_bytes, began).map(|it| (it.id, it.path.clone()));
+    let Some((old, old_path)) = chosen else { return Ok(None) };
+    let Some(shares) = read_if_replaceable(disk, old).await? else {
+        let rest = disk.config.check_interval * drain::RETRY_CHECKS;
+        disk.state().log.get_mut(old.number).backoff.note_try(began, rest, runtime::now());
+        return Ok(Some(false));
+    };
+
+    let new = old.successor(runtime::random());
+    let (extents, mut unwritten) = lay_out(new, shares);
+    let length = unwritten.len() as u64;
+    while !unwritten.is_empty() {
+        let (position, wanted_bytes) = (length - unwritten.len() as u64, unwritten.len());
+        let begin = |granted_bytes: usize| {
+            let (file, piece) = (reserve.clone(), unwritten.split_to(granted_bytes.min(wanted_bytes)));
+            async move {
+                file.write_at(position, vec![piece]).await?;
+                file.sync().await
+            }
+        };
+        disk.transfer(Class::Tail, Access::Write, wanted_bytes, begin).await?;
+    }
+    reserve.set_length(length).await?;
+    disk.watch(Access::Write, reserve.sync()).await?;
+    disk::rename(&reserve_path, &new.path(&disk.dir)).await?;
+    if let Err(error) = sync_names(disk).await {
+        remove_leftover(&new.path(&disk.dir)).await;
+        return Err(error);
+    }
+
+    runtime::cover("a segment is compacted into the reserve");
+    // Whoever has pinned the old file expects the segment to stay.
+    let _pinned = disk.change(|state| state.handle_compacted(new, new.path(&disk.dir), length, &extents));
+    make_reserve_of(disk, old, old_path).await.map(|()| Some(true))
+}
+
+/// A segment's live frames, unless some are bad, or quarantine has a link to its file, which must never be overwritten.
+async fn read_if_replaceable(disk: &Arc<Disk>, id: SegmentId) -> io::Result<Option<BTreeMap<Handle, Share>>> {
+    if disk::list(&disk.dir.join(QUARANTINE)).await?.iter().any(|it| it.name.ends_with(&id.to_string())) {
+        return Ok(None);
+    }
+    let (shares, outcome) = read_shares(disk, id.number, Class::Tail, |_, _| true, drop).await;
+    let verifying = async move {
+        let is_sound = shares.iter().all(|(handle, share)| drain::verify(*handle, share).is_ok());
+        (outcome.is_ok() && is_sound).then_some(shares)
+    };
+    Ok(runtime::on_disk_thread(verifying).await)
+}
+
+/// A whole segment and its extents: one commit group, and an empty one which shows that the first isn't torn.
+fn lay_out(id: SegmentId, shares: BTreeMap<Handle, Share>) -> (Vec<(Handle, Extent)>, Bytes) {
+    let (mut extents, mut frames) = (Vec::<(Handle, Extent)>::new(), Vec::new());
+    for (handle, share) in shares {
+        for (position, piece) in share.pieces {
+            let length = piece.len() as u32;
+            match extents.last_mut().filter(|(other, last)| *other == handle && last.end() == position) {
+                Some((_, last)) => last.length += length,
+                None => extents.push((handle, Extent { position, length, segment: id.number, offset: 0 })),
+            }
+            frames.push(piece);
+        }
+    }
+    let table_bytes = Table::encoded_bytes(extents.len());
+    let mut offset = table_bytes as u32;
+    for (_, extent) in &mut extents {
+        extent.offset = offset;
+        offset += extent.length;
+    }
+    let end = Table::group_bytes(table_bytes, offset as usize - table_bytes) as u32;
+    let first = Table { end, extents: extents.clone(), ..Table::default() };
+    let last = Table {
+        offset: end,
+        end: end + Table::group_bytes(table_bytes, 0) as u32,
+        previous_extents: extents.clone(),
+        follows_confirmed: true,
+        ..Table::default()
+    };
+    (extents, [first.encode_group(id, frames), last.encode_group(id, Vec::new())].concat().concat().into())
+}
+
+async fn make_reserve_of(disk: &Disk, id: SegmentId, path: PinnedSegment) -> io::Result<()> {
+    while Arc::strong_count(&path) > 1 {
+        runtime::sleep(PIN_POLL_INTERVAL).await;
+    }
+    let reserve_path = disk.dir.join(RESERVE);
+    disk::rename(&path, &reserve_path).await?;
+    if let Err(error) = sync_names(disk).await {
+        // A power cut could still make it a segment again, so it must not be overwritten.
+        disk::remove(&reserve_path).await?;
+        return Err(error);
+    }
+    remove_leftover(&id.index_path(&disk.dir)).await;
+    Ok(())
+}
+
+async fn sync_names(disk: &Disk) -> io::Result<()> {
+    disk.watch(Access::Write, disk::sync_dir(&disk.dir.join(LOG))).await?;
+    disk.watch(Access::Write, disk::sync_dir(&disk.dir)).await
+}
