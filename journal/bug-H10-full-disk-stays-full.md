@@ -1,4 +1,4 @@
-# H10: A full disk stayed full after its data was purged (partly open)
+# H10: A full disk stayed full after its data was purged
 
 ## How it showed
 
@@ -14,7 +14,10 @@ The reserve has two parts. A full disk gives up the small one at once, for renam
 If an eighth of the log is padding, that is worth the reserve too, but only after 30 s with no append.
 Saving the identity file takes only as much of the reserve as it needs.
 
-We rejected punching holes over removed extents. Short extents fill no whole block, and a hole in a segment's last group would look like a torn write.
+A program that was still writing could take the reserve in the moment between its release and the drain. So a full disk with no room to drain now first [compacts its log](../docs/reference/chunk-format.md#the-log), which takes no new block.
+It writes a segment's live frames over the reserve, renames that into the segment's place, and makes the segment's old file the next reserve. We rejected waiting until the other program seems to have stopped, since it may start again at any moment.
+
+We also rejected punching holes over removed extents. Short extents fill no whole block, and a hole in a segment's last group would look like a torn write.
 
 ## Test
 
@@ -23,13 +26,13 @@ We rejected punching holes over removed extents. Short extents fill no whole blo
 
 ## Cost
 
-The reserve is 256 KiB larger while the log holds data.
+The reserve is 256 KiB larger while the log holds data. Frames that are compacted are written once more. A save of the identity file waits for the segment that is being compacted.
 
 ## What is left
 
-A program that is still writing when the reserve is given up can take that room before the drain does. The log then stays as it is until something else on the file system is removed.
-`deleting_half_of_the_replicas_frees_their_space_though_another_program_is_still_writing` shows it, and is expected to fail.
+The reserve is still given up if no segment can be compacted into it, as when a frame in each is rotten, and another program may then take it. So may one that is writing when a crash comes between a compaction's two renames.
+A file system that copies on write needs new blocks even to overwrite the reserve. Compacting was tested on simulated disks only.
 
 ## Review
 
-An independent review read the fix, and ran the tests of a full disk with their earlier records of 2,440 bytes, which now leave much more padding. The space came back, and that case is now a test of its own. The review did not try to fix what is left.
+An independent review read the fix, and ran the tests of a full disk with their earlier records of 2,440 bytes, which now leave much more padding. The space came back, and that case is now a test of its own. That was before compacting was added.

@@ -958,7 +958,6 @@ Two tests of the checker's excuses for disorder now expect `Reordered` from a re
 The test of [W15](bug-W15-a-repeat-after-three-losses.md) was meant to read an open lease, but its fake cluster had only finalized chunks, one of which it removed. No seal shortens a finalized chunk, and a cursor keeps nothing of one.
 The test of the same name in `client/tests/scripted/lost_ends.rs` reads an open lease, exclusive and concurrent, which is then sealed short. It demands `MayRepeat` at the resend, where the old one took any error.
 
-
 ## Who may ask for a path's revision
 
 The access matrix expected `GetRevision` for a path to be refused to a token that may only append there. A creation now begins with that request ([L3](bug-L03-late-changes.md)), so the matrix expects it to need the right to append.
@@ -977,3 +976,5 @@ It is still refused to readers and to other paths' tokens, and for the whole clu
 ## Ctrl-C in a scan
 
 `test_ctrl_c_ends_any_wait` expected a program that was interrupted in a scan to exit with 1, from the engine's exception. That was [W20](bug-W20-ctrl-c-in-a-scan.md). It now expects every case to end by `SIGINT`, and has one more case.
+
+For [H10](bug-H10-full-disk-stays-full.md), `what_a_seal_cuts_off_does_not_take_the_room…` waits until the full disk has room for the tail, and not until the reserve is gone, since compacting now makes that room.

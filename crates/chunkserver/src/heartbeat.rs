@@ -90,7 +90,7 @@ pub(crate) async fn run(server: Arc<Server>) -> StartError {
     let mut has_warned = false;
     loop {
         let disk_count = server.disks.iter().count();
-        match register(&server).await {
+        match register(&server, has_registered).await {
             Ok(chunk_size) => {
                 (has_registered, has_warned) = (true, false);
                 send_while_registered(&server, chunk_size, disk_count).await;
@@ -125,12 +125,15 @@ async fn check_cluster(server: &Server) -> Result<(), StartError> {
     }
 }
 
-async fn register(server: &Server) -> Result<ChunkSize, CallError> {
+async fn register(server: &Server, has_registered: bool) -> Result<ChunkSize, CallError> {
+    // A restart is how an operator brings back a forgotten disk that takes no writes, but may have a last copy.
+    let is_failed = |store: &&Store| store.failure().is_some() && (has_registered || store.is_silent());
     let request = Register {
         addr: server.addr.clone(),
         rack: server.rack.clone(),
         incarnation: server.incarnation,
         disks: server.disks.iter().map(Store::disk).collect(),
+        failed: server.disks.iter().filter(is_failed).map(Store::disk).collect(),
         log_position: server.newest_log_position(),
     };
     let Registered { cluster, chunk_size } = if request.disks.len() == server.disks.configured() {

@@ -24,8 +24,14 @@ fn main() {
     apply(&mut catalog, Command::Init(Settings::default()));
     for n in 0..SERVERS {
         let (addr, rack) = (format!("server{n}:7000").into(), format!("rack{}", n % RACKS));
-        let register =
-            Register { addr, rack, incarnation: Incarnation(n), disks: vec![DiskId(n)], log_position: None };
+        let register = Register {
+            addr,
+            rack,
+            incarnation: Incarnation(n),
+            disks: vec![DiskId(n)],
+            failed: Vec::new(),
+            log_position: None,
+        };
         apply(&mut catalog, Command::Register(register));
     }
     (0..FILES).for_each(|n| {

@@ -38,6 +38,7 @@ impl Catalog {
                 rack,
                 incarnation,
                 disks,
+                failed: Vec::new(),
                 log_position: None,
             }));
         }

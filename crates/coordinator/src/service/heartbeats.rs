@@ -84,8 +84,7 @@ impl Leader {
     }
 }
 
-/// A registration that takes back the forgotten disks that work again, if there are any. The server's own would name all
-/// of its disks, and so would also take back those that are still failed.
+/// A registration that takes back the forgotten disks that work again, if there are any.
 fn take_back_forgotten_disks(catalog: &Catalog, heartbeat: &Heartbeat) -> Option<Register> {
     let working = heartbeat.disks.iter().filter(|report| report.health != DiskHealth::Failed);
     let known = working.filter_map(|report| Some(catalog.disk(catalog.disk_number(report.disk)?)));
@@ -98,6 +97,7 @@ fn take_back_forgotten_disks(catalog: &Catalog, heartbeat: &Heartbeat) -> Option
         rack: server.rack.to_string(),
         incarnation: heartbeat.incarnation,
         disks: present.chain(forgotten).map(|disk| disk.id).collect(),
+        failed: Vec::new(),
         log_position: heartbeat.log_position,
     })
 }

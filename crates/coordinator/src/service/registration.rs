@@ -1,5 +1,6 @@
 //! Registering a chunkserver's process, unless it has a copy of a disk that another is running.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use protocol::messages::data::Ping;
@@ -21,7 +22,7 @@ impl Leader {
     async fn register_with(
         self: Arc<Self>,
         command: fn(Register) -> Command,
-        register: Register,
+        mut register: Register,
     ) -> Result<Registered, Refusal> {
         let server_addr =
             |catalog: &Catalog| catalog.server_at(&register.addr).map(|_| register.addr.clone());
@@ -33,6 +34,7 @@ impl Leader {
                 self.registry.write().mark_alive(number, runtime::now());
             }
         })?;
+        self.read(|catalog| leave_out_forgotten_disks(catalog, &mut register))?;
         let incarnation = register.incarnation;
         if !self.read(|catalog| catalog.is_registered(&register)) {
             self.check_for_cloned_disks(&register).await?;
@@ -99,4 +101,18 @@ impl Leader {
         let (refused, alarm) = self.last_cloned_disk.lock().clone()?;
         (refused.elapsed() < self.config.heartbeat_timeout).then_some(alarm)
     }
+}
+
+/// A forgotten disk that is still failed stays forgotten. A heartbeat takes it back once it works.
+fn leave_out_forgotten_disks(catalog: &Catalog, register: &mut Register) -> Result<(), Refusal> {
+    let state = |id| catalog.disk_number(id).map(|number| catalog.disk(number).state);
+    let forgotten: BTreeSet<_> =
+        register.failed.drain(..).filter(|id| state(*id) == Some(DiskState::Destroyed)).collect();
+    register.disks.retain(|id| !forgotten.contains(id));
+    if register.disks.is_empty() && !forgotten.is_empty() {
+        return Err(Refusal::Unavailable(
+            "this server's disks have all been forgotten, and none works".to_owned(),
+        ));
+    }
+    Ok(())
 }

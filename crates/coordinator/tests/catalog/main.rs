@@ -141,6 +141,7 @@ fn registration(server: u64, incarnation: u64, disks: &[u64]) -> Register {
         rack: "rack".to_owned(),
         incarnation: Incarnation(incarnation),
         disks,
+        failed: Vec::new(),
         log_position: None,
     }
 }

@@ -30,6 +30,8 @@ pub struct Register {
     pub rack: String,
     pub incarnation: Incarnation,
     pub disks: Vec<DiskId>,
+    /// Those of `disks` that aren't to be taken back if they have been forgotten, since they still don't work.
+    pub failed: Vec<DiskId>,
     /// The newest log position that these disks have acted on (S19).
     pub log_position: Option<LogPosition>,
 }

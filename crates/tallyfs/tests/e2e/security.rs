@@ -275,8 +275,14 @@ fn nobody_can_act_above_their_role() {
     let (lease, file_token) =
         (secured.lease(&admin).id, Authorization::FileToken(secured.file_token(&admin, FILE)));
     let (addr, rack) = ("127.0.0.1:1".into(), "rack".to_owned());
-    let register =
-        Register { addr, rack, incarnation: Incarnation(1), disks: Vec::new(), log_position: None };
+    let register = Register {
+        addr,
+        rack,
+        incarnation: Incarnation(1),
+        disks: Vec::new(),
+        failed: Vec::new(),
+        log_position: None,
+    };
     let (order, confirm) = (NotifyLease { lease }, Confirm { lease, commit: Offset(0) });
     let (coordinators, servers) = (Kind::Coordinator, Kind::Chunkserver);
 

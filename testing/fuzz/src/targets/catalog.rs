@@ -88,7 +88,14 @@ impl Log {
         };
         for ReplicaSlot { addr, disk, incarnation } in (0..4).map(replica) {
             let (rack, disks) = (format!("rack{}", disk.0 % 3), vec![disk]);
-            log.apply(Command::Register(Register { addr, rack, incarnation, disks, log_position: None }));
+            log.apply(Command::Register(Register {
+                addr,
+                rack,
+                incarnation,
+                disks,
+                failed: Vec::new(),
+                log_position: None,
+            }));
         }
         for name in ["/a/a", "/a/b", "/b", "/c/a"] {
             log.apply(Command::Create(Creation::regardless(log.nonce()), name.parse().unwrap()));

@@ -120,8 +120,14 @@ impl FakeChunkserver {
     async fn register(&self) -> Result<(), CallError> {
         let (addr, rack, log_position) =
             (self.addr.clone(), format!("ballast{}", self.rack), *self.log_position.lock());
-        let register =
-            Register { addr, rack, incarnation: self.incarnation, disks: vec![self.disk], log_position };
+        let register = Register {
+            addr,
+            rack,
+            incarnation: self.incarnation,
+            disks: vec![self.disk],
+            failed: Vec::new(),
+            log_position,
+        };
         let registered = self.coordinators.call(&register, TIMEOUT).await?;
         self.chunk_size.get_or_init(|| registered.chunk_size);
         Ok(())
