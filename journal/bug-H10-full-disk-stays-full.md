@@ -24,6 +24,8 @@ We also rejected punching holes over removed extents. Short extents fill no whol
     cargo test --workspace --test store full_disk
     testing/interop/full_disks.sh target/debug/tallyfs
 
+That script was also run once by hand, on tmpfs, with the other program writing all through the purge. The log shrank to the 14 MiB that were live, and they all read back.
+
 ## Cost
 
 The reserve is 256 KiB larger while the log holds data. Frames that are compacted are written once more. A save of the identity file waits for the segment that is being compacted.
@@ -31,7 +33,7 @@ The reserve is 256 KiB larger while the log holds data. Frames that are compacte
 ## What is left
 
 The reserve is still given up if no segment can be compacted into it, as when a frame in each is rotten, and another program may then take it. So may one that is writing when a crash comes between a compaction's two renames.
-A file system that copies on write needs new blocks even to overwrite the reserve. Compacting was tested on simulated disks only.
+A file system that copies on write needs new blocks even to overwrite the reserve. Those two cases were read and not run.
 
 ## Review
 
