@@ -14,6 +14,10 @@ A, B, C and D then hold exactly the bytes that they would hold had the change ne
 There is none that keeps that promise with quorums of three. Quorums of four would do, but five members would then not survive two failures. So this is open.
 `--old-images-tolerated 1` chooses the other side, and four then go on by themselves.
 
+One design escapes the argument, by adding a witness, and it has not been built. A leader would wait for four disks, and before it made do with three would record that on three chunkservers. Four members could then ask the chunkservers whether it ever had.
+But three running members of five could then commit nothing while the chunkservers were down, not even a server's registration, which breaks promise 13 in another place.
+A witness among the members is no help, since C and D are down while A, B and E commit, and promise 13 forbids waiting for them. Promise 17 forbids losing the change.
+
 ## Test
 
 ```sh

@@ -14,25 +14,31 @@ Absent voters were demoted for as long as two voters were left.
 A demotion must leave a quorum as large as that of all the members, and voters that can lose one more. So one of five may be demoted, which leaves three of four as a quorum, and none of three may.
 When two of five disks are gone, one of the two is still counted as a voter until a new member has caught up.
 
+If one of five had been demoted and two of the four voters then lost their disks, the other two still went on by themselves. They now lead only so as to take in members. While the applied membership has five or more members,
+and a quorum of fewer than three disks that aren't gone, the leader confirms no command and no read, even one that was in flight (`Term::check_disks`). When a third has caught up, a member that is out is counted as a fourth voter, so the quorum is three at once.
+An operator who has given `member forget --accept-loss` has asked for the survivors to go on, and they do.
+
 ## Test
 
 ```sh
 cargo test --workspace --test stalls -- outlive old_images
 cargo test --workspace --lib reconfigure
-cargo test --workspace --test simulated -- no_quorum_of_two three_of_five_ride
+cargo test --workspace --test simulated -- no_quorum_of_two three_of_five_ride two_of_five two_disks_that_are_left
 ```
 
-The simulator now destroys two of five coordinators' disks in runs with demotion too.
+The simulator now destroys two of five coordinators' disks in runs with demotion too. `two_of_five_may_be_lost_at_any_step_of_a_demotion` wipes two members, or gives them old images, before, between and after a demotion's two entries.
 
 ## Cost
 
 Availability. With one of three down, a restart of another stops the cluster until the first returns or is forgotten. That used to be so only for the first 30 s.
 With two of five down or wiped, a third failure now stops it, where three voters would have gone on.
 If all three of those restart together, they wait for one of the others, or for `member forget`.
+With three of five out, the two that are left used to serve, and now wait until a third is started and has caught up, or until `member remove` leaves four members. The leader logs that, and its health check fails.
+A restored group of five waits in the same way for its blank members, as does a group of three that is given two more members before either has caught up.
+Survivors of an accepted loss that restart before they are three have to be given `--accept-loss` again.
 
 ## What is left
 
-If one of five has been demoted and two of the four voters then lose their disks, the other two go on by themselves until a third has caught up. That takes three members out at once, which is more than five promise to survive.
 After one demotion, the loss of two more voters stops the cluster even if the learner has returned in the meantime without being promoted.
 
 ## Review

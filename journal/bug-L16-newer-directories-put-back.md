@@ -15,6 +15,8 @@ Stopping was chosen over moving the data aside, since the operator then has only
 
 The check compares entries' ids, so two histories must not share any. Members that have all restarted therefore skip a random number of terms, below 2²⁴.
 A leader whose log is purged can't show where its history began, so each member keeps the first and last committed entry of each recent term, and sends those with a snapshot.
+Those ids are taken from the log, so that none is skipped when the commit index leaps. A member that receives a snapshot keeps them too, so a leader that was rebuilt from one still knows how its history began.
+They cover 32 terms. If they don't reach back to the receiver's last entry, and every member has restarted since that entry, the receiver keeps a copy of its directory before it takes the snapshot ([L27](bug-L27-last-second-of-a-newer-directory.md)).
 
 ## Test
 
@@ -29,8 +31,7 @@ The log has a new kind of change, of about 20 bytes in each group, and one more 
 
 ## What is left
 
-The check misses a history that differs only in a group that was committed in the member's last second: see [L27](bug-L27-last-second-of-a-newer-directory.md).
-A snapshot still goes unnoticed if the stale group has had over 32 leaders since, or if its leader was itself rebuilt from a snapshot. The guide therefore says to stop every member first.
+Nothing is overwritten, but a member that keeps a copy goes on with the stale history, and an operator has to `restore` from the copy. The guide therefore still says to stop every member first.
 
 ## Review
 

@@ -46,7 +46,7 @@ It now demands a prompt exit, with code 1 and `KeyboardInterrupt` last. The othe
 
 **What the nemesis may destroy of the coordinators** (`loss_budget.rs`). It had destroyed a minority of the *members*, and the promise is of *voters*, so it was
 wrong. Old images are bounded by the setting that claims them, and the shipped one allows two. But wherever demotion is on it now takes only one disk, even when all
-five vote. Two losses are tried only with demotion off, so two losses *during* demotions are promised and untested.
+five vote. Two losses are tried only with demotion off, so two losses *during* demotions went untested until [L15](bug-L15-demotion-shrinks-the-quorum.md).
 
 ## A second reading
 
@@ -957,6 +957,13 @@ Two tests of the checker's excuses for disorder now expect `Reordered` from a re
 
 The test of [W15](bug-W15-a-repeat-after-three-losses.md) was meant to read an open lease, but its fake cluster had only finalized chunks, one of which it removed. No seal shortens a finalized chunk, and a cursor keeps nothing of one.
 The test of the same name in `client/tests/scripted/lost_ends.rs` reads an open lease, exclusive and concurrent, which is then sealed short. It demands `MayRepeat` at the resend, where the old one took any error.
+
+
+
+## How many syncs a commit takes
+
+`a_commit_takes_one_sync_and_a_confirmation_none` timed `Leadership::propose`, which now also saves the commit index ([L27](bug-L27-last-second-of-a-newer-directory.md)). The test holds `propose_with_cost`, which every decision about a lease uses,
+to the same limit of one sync, and `propose` to two. It had passed only because none of its commits came just after the periodic sync that looks for a hung disk, so that sync is now off in it.
 
 ## Who may ask for a path's revision
 

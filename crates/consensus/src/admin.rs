@@ -56,7 +56,7 @@ async fn get_revision<M: StateMachine>(
     member: Arc<Member<M>>,
     _: GetMembersRevision,
 ) -> Result<MembersRevision, Refusal> {
-    member.leadership().ok_or_else(|| member.not_leader())?.confirm().await?;
+    member.leadership().ok_or_else(|| member.not_leader())?.0.confirm().await?;
     Ok(revision_at(member.state.live.read().meta.last))
 }
 
@@ -155,7 +155,7 @@ async fn set_member<M: StateMachine>(
 }
 
 async fn answer_overtaken<M: StateMachine>(term: Arc<Term<M>>, is_as_asked: bool) -> Result<(), Refusal> {
-    Leadership(term).confirm().await?;
+    term.confirm().await?;
     let reason = "the coordinators' membership has changed since this change looked, so it was not made";
     is_as_asked.then_some(()).ok_or_else(|| Refusal::Invalid(format!("{reason}; look, and try again")))
 }

@@ -19,7 +19,7 @@ use crate::member_revisions::MemberRevisions;
 use crate::membership::{MemberIds, Membership};
 use crate::messages::RequestVote;
 use crate::peers::Peers;
-use crate::raft::{Command, Raft};
+use crate::raft::{Command, LiveState, Raft};
 use crate::raft_types::{Ballot, LoggedMembership, RaftId, Vote};
 use crate::{MAX_COMMAND_BYTES, StateMachine};
 
@@ -34,6 +34,7 @@ pub(crate) struct Term<M: StateMachine> {
     pub ballot: Ballot,
     pub raft: Raft<M>,
     peers: Arc<Peers>,
+    state: Arc<LiveState<M>>,
     _relies_on_machine: Arc<()>,
     lost: SetOnce<()>,
     round_wanted: Notify,
@@ -48,10 +49,20 @@ impl<M: StateMachine> Leadership<M> {
     ///
     /// `NotLeader` means that it certainly wasn't logged. `InDoubt` means that a later leader may yet commit it.
     pub async fn propose(&self, command: M::Command) -> Result<M::Outcome, Refusal> {
-        Ok(self.propose_with_cost(command).await?.0)
+        let (outcome, _) = self.propose_with_cost(command).await?;
+        self.save_commit_index().await;
+        Ok(outcome)
     }
 
-    /// Like [`propose`](Self::propose), and also gives how long the command kept the log from other commands.
+    /// Waits until this member's disk says that what has been applied is committed, so that its directory will never give
+    /// way to another history (S17). A slow or hung disk mustn't hold up the cluster, and isn't waited for.
+    pub async fn save_commit_index(&self) {
+        let peers = &self.0.peers;
+        drop(runtime::timeout(peers.config.heartbeat_interval, peers.log.sync()).await);
+    }
+
+    /// Like [`propose`](Self::propose), but it doesn't wait to [save the commit index](Self::save_commit_index). It also
+    /// gives how long the command kept the log from other commands.
     pub async fn propose_with_cost(&self, command: M::Command) -> Result<(M::Outcome, Duration), Refusal> {
         let term = &self.0;
         let command = Bytes::from(postcard::to_stdvec(&command).expect("every command can be encoded"));
@@ -62,12 +73,14 @@ impl<M: StateMachine> Leadership<M> {
             )));
         }
         while !self.is_lost() {
+            term.check_disks()?;
             let (responder, outcome) = ProgressResponder::complete_only();
             let write =
                 term.raft.write(Command(command.clone())).responder(responder).with_leader(term.ballot);
             let writing = async { write.await.ok().and(outcome.await.ok()) };
             match term.unless_lost(writing).await.flatten() {
                 Some(Ok(applied)) => {
+                    term.check_disks().map_err(|_| Refusal::InDoubt)?;
                     let (outcome, apply_time): (_, Duration) =
                         *applied.data.downcast().expect("a command has an outcome");
                     return Ok((outcome, apply_time + REPLICATION_TIME_PER_BYTE * command.len() as u32));
@@ -89,10 +102,7 @@ impl<M: StateMachine> Leadership<M> {
     /// Raft's ReadIndex. Returns once a quorum has confirmed this term in a round begun after the call, and everything
     /// committed before the call is applied. One round serves all who are waiting.
     pub async fn confirm(&self) -> Result<(), Refusal> {
-        let term = &self.0;
-        let needed = term.next_round();
-        term.round_wanted.notify_one();
-        term.confirmed(needed).await
+        self.0.confirm().await.and_then(|()| self.check_disks())
     }
 
     /// Like [`confirm`](Self::confirm), but waits up to `delay` for another caller to begin a round, so as to share it.
@@ -100,12 +110,16 @@ impl<M: StateMachine> Leadership<M> {
         let term = &self.0;
         let needed = term.next_round();
         if let Ok(confirmed) = runtime::timeout(delay, term.confirmed(needed)).await {
-            return confirmed;
+            return confirmed.and_then(|()| self.check_disks());
         }
         if term.next_round() == needed {
             term.round_wanted.notify_one();
         }
-        term.confirmed(needed).await
+        term.confirmed(needed).await.and_then(|()| self.check_disks())
+    }
+
+    pub(crate) fn check_disks(&self) -> Result<(), Refusal> {
+        self.0.check_disks()
     }
 
     pub async fn lost(&self) {
@@ -118,6 +132,28 @@ impl<M: StateMachine> Leadership<M> {
 }
 
 impl<M: StateMachine> Term<M> {
+    /// Fails while what is applied may be on too few disks (S18). The term goes on, so as to take in more voters, but it
+    /// confirms no command and no read. An operator who has accepted a loss has asked for the survivors to go on.
+    pub fn check_disks(&self) -> Result<(), Refusal> {
+        let (live, gone) = (self.state.live.read(), self.peers.gone.lock());
+        let has_enough = live.meta.membership.as_ref().is_none_or(|it| it.membership.has_enough_disks(&gone));
+        if has_enough || !self.peers.loss_accepted.lock().is_empty() {
+            return Ok(());
+        }
+        Err(Refusal::Unavailable(
+            "too few coordinators have caught up to put a change on three disks; start another, or use `tallyfs \
+             member remove` on those that won't be replaced"
+                .to_owned(),
+        ))
+    }
+
+    /// A ReadIndex round alone, which is enough for a change to the membership.
+    pub async fn confirm(&self) -> Result<(), Refusal> {
+        let needed = self.next_round();
+        self.round_wanted.notify_one();
+        self.confirmed(needed).await
+    }
+
     async fn unless_lost<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
@@ -247,6 +283,7 @@ impl<M: StateMachine> Member<M> {
             ballot,
             raft: raft.clone(),
             peers: self.peers.clone(),
+            state: self.state.clone(),
             _relies_on_machine: self.state.relied_on.clone(),
             lost: SetOnce::new(),
             round_wanted: Notify::new(),

@@ -17,6 +17,7 @@ mod member;
 mod member_revisions;
 mod membership;
 mod messages;
+mod other_histories;
 mod peers;
 mod raft;
 mod raft_types;
@@ -111,12 +112,17 @@ impl<M: StateMachine> Consensus<M> {
             if let Some(leadership) = self.leadership() {
                 return leadership;
             }
-            changes.changed().await.expect("the member holds the sender");
+            if self.member.leadership().is_some() {
+                runtime::sleep(self.member.config().heartbeat_interval / 10).await;
+            } else {
+                changes.changed().await.expect("the member holds the sender");
+            }
         }
     }
 
+    /// `None` too while this member leads a quorum of too few disks (S18).
     pub fn leadership(&self) -> Option<Leadership<M>> {
-        self.member.leadership()
+        self.member.leadership().filter(|leadership| leadership.check_disks().is_ok())
     }
 
     /// The refusal that redirects a caller to the leader.

@@ -17,7 +17,7 @@ use tokio::sync::{SetOnce, oneshot, watch};
 use crate::messages::MemberStatus;
 use crate::peers::Peers;
 use crate::raft::{self, Applier, LiveState, LogStore, Network, Raft, SnapshotReceiver};
-use crate::raft_types::{Entry, Generation};
+use crate::raft_types::{Entry, EntryId, Generation};
 use crate::restart_recovery::WARN_INTERVAL;
 use crate::status::{MemberStatuses, StatusClient};
 use crate::storage::{self, Directory, MemberIdentity, Snapshots, Storage};
@@ -53,7 +53,9 @@ pub struct OpenDirectory<M> {
     directory: Arc<Directory>,
     /// Locked while a blank member joins a cluster.
     identity: tokio::sync::Mutex<Option<MemberIdentity>>,
-    snapshots: Arc<Snapshots<M>>,
+    pub snapshots: Arc<Snapshots<M>>,
+    /// The last entry in the copy of the directory that this process has kept aside. Locked while a copy is made.
+    pub kept_through: tokio::sync::Mutex<Option<EntryId>>,
     pub receiver: SnapshotReceiver<M>,
     _log_writer: Task,
 }
@@ -78,6 +80,7 @@ impl<M: StateMachine> Member<M> {
             directory,
             identity: identity.clone().into(),
             snapshots,
+            kept_through: Default::default(),
             receiver,
             _log_writer: log_writer,
         };
@@ -266,6 +269,8 @@ impl<M: StateMachine> Member<M> {
             Err("its disk is hung")
         } else if self.leadership().is_none() && !self.has_leader(raft) {
             Err("it is in touch with no leader")
+        } else if self.leadership().is_some_and(|leadership| leadership.check_disks().is_err()) {
+            Err("it leads, but too few members have caught up to put a change on three disks")
         } else if !votes || self.peers.is_below_bound() {
             Err("it is catching up")
         } else {

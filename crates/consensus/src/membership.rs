@@ -27,6 +27,18 @@ pub fn min_quorum_overlap(voters: &MemberIds) -> usize {
 }
 
 impl Membership {
+    /// The fewest disks on which these members may confirm a change, however few of them vote. Five members promise to
+    /// survive the loss of any two disks.
+    pub fn disks_per_change_min(&self) -> usize {
+        if self.members.len() >= 5 { 3 } else { 1 }
+    }
+
+    /// Whether every quorum has that many disks, not counting the `gone` ones, for which others may act as proxies.
+    pub fn has_enough_disks(&self, gone: &MemberIds) -> bool {
+        let disks = |voters: &MemberIds| quorum(voters).min(voters.difference(gone).count());
+        self.voter_sets.iter().all(|voters| disks(voters) >= self.disks_per_change_min())
+    }
+
     pub fn voters(&self) -> MemberIds {
         self.voter_sets.iter().flatten().copied().collect()
     }

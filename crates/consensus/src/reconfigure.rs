@@ -20,6 +20,7 @@ use crate::member::Member;
 use crate::membership::{MemberIds, Membership, quorum};
 use crate::messages::JoinCluster;
 use crate::raft_types::RaftId;
+use crate::restart_recovery::WARN_INTERVAL;
 use crate::status::MemberStatuses;
 
 /// What the leader knows of the members.
@@ -84,7 +85,8 @@ fn stand_ins(
     membership: &Membership,
     liveness: &MemberLiveness,
 ) -> Vec<RaftId> {
-    let kept_quorum = quorum(voters).min(membership.members.len().div_ceil(2));
+    let kept_quorum =
+        quorum(voters).min(membership.members.len().div_ceil(2)).max(membership.disks_per_change_min());
     if wanted.len() < kept_quorum {
         return Vec::new();
     }
@@ -106,7 +108,7 @@ pub struct Follower {
 impl<M: StateMachine> Member<M> {
     pub async fn reconcile_membership(&self, term: &Term<M>) -> Infallible {
         let began = runtime::now();
-        let mut changed = began;
+        let (mut changed, mut last_warning) = (began, began);
         loop {
             // A follower that has matched this index by the end of the sleep counts as caught up.
             let applied = self.state.applied.borrow().0;
@@ -115,6 +117,14 @@ impl<M: StateMachine> Member<M> {
             runtime::sleep(if changed_recently { interval / 4 } else { interval * 4 }).await;
             let statuses = self.poll_statuses().await;
             self.admit_blank_members(&statuses).await;
+
+            match term.check_disks() {
+                Err(_) if last_warning.elapsed() < WARN_INTERVAL => {}
+                checked => {
+                    last_warning = runtime::now();
+                    checked.unwrap_or_else(|refusal| tracing::warn!("{refusal}"));
+                }
+            }
 
             let _changing = term.changing_membership.lock().await;
             let liveness = self.liveness(term, &statuses, began, applied);

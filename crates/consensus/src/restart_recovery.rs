@@ -5,6 +5,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use protocol::{Addr, ClusterId};
@@ -19,9 +20,9 @@ use crate::{StartError, StateMachine};
 /// How often a member that is still recovering logs which members it is waiting for.
 pub const WARN_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Members that have all restarted skip a random number of terms below this, so that two histories of one cluster don't
-/// give the same ids to different entries.
-const SKIPPED_TERMS_MAX: u64 = 1 << 24;
+/// Members that have all restarted skip a random number of terms in this range, so that two histories of one cluster don't
+/// give the same ids to different entries. It starts above what elections use up, so that a member can notice the leap.
+pub const SKIPPED_TERMS: Range<u64> = 1 << 10..1 << 24;
 
 /// An upper bound on every vote and acknowledgement from this member that a quorum may have counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,7 +127,9 @@ impl<M: StateMachine> Member<M> {
         let mut bound = recovery_bound(self.peers.me, cluster, &second, &gone, expired, old_images);
         if let Some(bound) = bound.as_mut().filter(|_| !second.within(cluster).any(|member| member.active)) {
             // All may be on old images, and the history that they lack may have used the next terms (S17).
-            let term = bound.ballot.unwrap_or_default().term + runtime::random_below(SKIPPED_TERMS_MAX);
+            let skipped =
+                SKIPPED_TERMS.start + runtime::random_below(SKIPPED_TERMS.end - SKIPPED_TERMS.start);
+            let term = bound.ballot.unwrap_or_default().term + skipped;
             bound.ballot = Some(Ballot { term, ..Ballot::default() }.end_of_term().ballot);
         }
         Ok(bound)

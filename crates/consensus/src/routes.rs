@@ -14,7 +14,7 @@ use crate::messages::{
 };
 use crate::raft::Raft;
 use crate::raft_types::{Ballot, Content, Entry, EntryId, Generation, Vote};
-use crate::{StartError, StateMachine, starvation};
+use crate::{StateMachine, starvation};
 
 pub fn add<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
     router
@@ -59,8 +59,7 @@ async fn append_entries<M: StateMachine>(
     raft: Raft<M>,
     append: AppendEntries,
 ) -> Result<AppendEntriesReply, Refusal> {
-    let theirs = append.entries.iter().map(|entry| entry.id).chain(append.previous).chain(append.committed);
-    check_same_history(&member, append.vote, theirs)?;
+    member.check_entries(&append).await?;
     if !append.entries.is_empty() && member.peers.is_log_full() {
         runtime::cover("a follower's log is full");
         return Err(Refusal::Unavailable(
@@ -108,20 +107,8 @@ async fn install_snapshot_end<M: StateMachine>(
     raft: Raft<M>,
     end: InstallSnapshotEnd,
 ) -> Result<Vote, Refusal> {
-    check_same_history(&member, end.vote, end.commit_history.iter().copied().chain(end.meta.last))?;
+    member.check_snapshot(&end).await?;
     member.disk()?.receiver.end(&raft, end).await
-}
-
-/// Stops the member rather than let a leader replace entries that were committed (S17).
-fn check_same_history<M: StateMachine>(
-    member: &Member<M>,
-    leader: Vote,
-    theirs: impl IntoIterator<Item = EntryId>,
-) -> Result<(), Refusal> {
-    if member.peers.log.is_lacked_by(leader, theirs) {
-        drop(member.failure.set(StartError::Diverged { dir: member.options.dir.clone() }));
-    }
-    member.failure.get().map_or(Ok(()), |failure| Err(Refusal::Unavailable(failure.to_string())))
 }
 
 async fn bootstrap<M: StateMachine>(member: Arc<Member<M>>, request: Bootstrap) -> Result<(), Refusal> {

@@ -142,9 +142,7 @@ impl Directory {
 
     /// Moves the data into a new subdirectory. The identity file goes first, so that a crash can't leave half a member.
     pub(super) async fn set_aside(&self) -> io::Result<PathBuf> {
-        let time = runtime::wall_time().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let aside = self.path.join(format!("damaged-{}", time.as_millis()));
-        disk::create_dir_all(&aside).await?;
+        let aside = self.create_subdirectory("damaged").await?;
         let mut names = self.data_files().await?;
         names.sort_by_key(|name| name != IDENTITY);
         for name in names {
@@ -153,6 +151,34 @@ impl Directory {
             disk::sync_dir(&self.path).await?;
         }
         Ok(aside)
+    }
+
+    /// Copies the data, with these layers, into a new subdirectory. Only segments are ever changed in place, so the other
+    /// files are linked. The identity file goes last, so that half a copy can't pass for a member.
+    pub(super) async fn copy_aside(&self, layers: &[u64]) -> io::Result<PathBuf> {
+        let aside = self.create_subdirectory("replaced").await?;
+        let copy_of = |path: &Path| aside.join(path.file_name().expect("it is a file's path"));
+        let mut linked: Vec<_> = layers.iter().map(|number| self.numbered(LAYER, *number)).collect();
+        linked.extend((!linked.is_empty()).then(|| self.path.join(MANIFEST)));
+        for path in linked {
+            disk::hard_link(&path, &copy_of(&path)).await?;
+        }
+        for number in self.numbers(SEGMENT).await? {
+            let path = self.numbered(SEGMENT, number);
+            // One that has been purged meanwhile is covered by the layers.
+            if let Some(bytes) = disk::read(&path).await? {
+                disk::replace(&copy_of(&path), bytes).await?;
+            }
+        }
+        disk::sync_dir(&aside).await?;
+        disk::hard_link(&self.path.join(IDENTITY), &aside.join(IDENTITY)).await?;
+        disk::sync_dir(&aside).await.map(|()| aside)
+    }
+
+    async fn create_subdirectory(&self, kind: &str) -> io::Result<PathBuf> {
+        let time = runtime::wall_time().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let path = self.path.join(format!("{kind}-{}", time.as_millis()));
+        disk::create_dir_all(&path).await.map(|()| path)
     }
 
     async fn data_files(&self) -> io::Result<Vec<String>> {

@@ -61,9 +61,9 @@ pub fn first_sound_block(address: BlockAddress, bytes: &[u8]) -> Option<usize> {
     (0..bytes.len()).find(|at| block::body(address.after(*at), &bytes[*at..]).is_some())
 }
 
-/// The first and the last entry of each recent ballot that were saved as committed, in order. They outlive the entries,
+/// The first and the last entry of each recent ballot that are committed, in order, with no ballot left out. They outlive the entries,
 /// and so can show that a snapshot belongs to another history than a member's log (S17).
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct CommitHistory(pub Vec<EntryId>);
 
 impl CommitHistory {

@@ -114,6 +114,28 @@ impl Contents {
             || (theirs.index >= committed.index && theirs.ballot < committed.ballot)
     }
 
+    /// What `commit_history` has yet to be told: the newest committed entry, and the two sides of each change of ballot on
+    /// the way there.
+    fn unsaved_commits(&self) -> Vec<EntryId> {
+        let saved = self.commit_history.last();
+        let Some(committed) = self.committed.max(self.snapshot.last).filter(|id| Some(*id) > saved) else {
+            return Vec::new();
+        };
+        let mut unsaved = CommitHistory::default();
+        let is_held = self.entries.get(&committed.index).is_some_and(|entry| entry.id == committed);
+        if is_held && saved.is_none_or(|saved| saved.ballot != committed.ballot) {
+            let ids = self.entries.range(..=committed.index).rev().map(|(_, entry)| entry.id);
+            let ids: Vec<_> = ids.take_while(|id| Some(*id) >= saved).collect();
+            ids.into_iter().rev().for_each(|id| unsaved.note(id));
+        }
+        unsaved.note(committed);
+        unsaved.0
+    }
+
+    fn would_follow(&self, leader: Vote) -> bool {
+        self.vote.is_none_or(|ours| ours.ballot <= leader.ballot)
+    }
+
     fn is_unbroken(&self) -> bool {
         let mut previous = self.purged;
         self.entries.values().all(|entry| {
@@ -175,12 +197,29 @@ impl Log {
     /// member would follow, unless most of the members have gone back to older data (S17).
     pub fn is_lacked_by(&self, leader: Vote, theirs: impl IntoIterator<Item = EntryId>) -> bool {
         let contents = self.contents.lock();
-        contents.vote.is_none_or(|ours| ours.ballot <= leader.ballot)
-            && theirs.into_iter().any(|id| contents.contradicts(id))
+        contents.would_follow(leader) && theirs.into_iter().any(|id| contents.contradicts(id))
+    }
+
+    /// Whether this member would follow `leader`.
+    pub fn would_follow(&self, leader: Vote) -> bool {
+        self.contents.lock().would_follow(leader)
+    }
+
+    /// Whether the log has another entry at that one's index.
+    pub fn conflicts_with(&self, theirs: EntryId) -> bool {
+        self.contents.lock().entries.get(&theirs.index).is_some_and(|ours| ours.id != theirs)
     }
 
     pub fn commit_history(&self) -> Vec<EntryId> {
-        self.contents.lock().commit_history.0.clone()
+        let contents = self.contents.lock();
+        let mut history = contents.commit_history.clone();
+        contents.unsaved_commits().into_iter().for_each(|id| history.note(id));
+        history.0
+    }
+
+    /// Takes on the history that comes with a leader's snapshot, so as to pass it on with the snapshots of this member.
+    pub async fn adopt_commit_history(&self, history: &[EntryId]) {
+        self.write(history.iter().copied().map(Change::Committed).collect(), drop).await;
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -330,9 +369,7 @@ impl Log {
             return when_synced(Err(closed(())));
         };
         let mut contents = self.contents.lock();
-        if contents.committed > contents.commit_history.last() {
-            changes.extend(contents.committed.map(Change::Committed));
-        }
+        changes.splice(..0, contents.unsaved_commits().into_iter().map(Change::Committed));
         changes.iter().for_each(|change| contents.apply(change.clone()));
         permit.send(Write {
             changes,

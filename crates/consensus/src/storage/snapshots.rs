@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -115,6 +116,14 @@ impl<M: StateMachine> Snapshots<M> {
 
     pub(super) async fn layers(&self) -> Vec<Layer> {
         self.layers.lock().await.clone()
+    }
+
+    /// Copies the whole directory, with the log as it is now, into a subdirectory that `restore` can read.
+    pub async fn copy_directory_aside(&self) -> io::Result<PathBuf> {
+        let layers = self.layers.lock().await;
+        self.log.sync().await?;
+        let numbers: Vec<_> = layers.iter().map(|layer| *layer.number).collect();
+        self.directory.copy_aside(&numbers).await
     }
 
     /// Writes the same snapshot again, from memory.

@@ -41,7 +41,10 @@ fn a_killed_leader_is_replaced_within_a_second() {
 #[test]
 fn a_commit_takes_one_sync_and_a_confirmation_none() {
     sim_runtime::run(1, |world| async move {
-        let cluster = Cluster::new(&world, 5).await;
+        // The check for a hung disk syncs too, and a commit that came just after it would wait for both.
+        let config = Config { log_stall_timeout: seconds(3600), ..Config::default() };
+        let cluster = Cluster::blank(&world, "m", 5, config);
+        cluster.init().await;
         cluster.converge().await;
         for node in &cluster.nodes {
             node.machine
@@ -51,9 +54,17 @@ fn a_commit_takes_one_sync_and_a_confirmation_none() {
         let leader = cluster.leader().await;
         for _ in 0..20 {
             runtime::sleep(millis(37)).await;
+            let (leadership, began) = (leader.leadership().unwrap(), runtime::now());
+            let put = Put { nonce: world.random().number(), slot: 0, bytes: Some(1000) };
+            leader.machine.run(async move { leadership.propose_with_cost(put).await }).await.unwrap();
+            assert!(began.elapsed() < millis(25), "it took {:?}", began.elapsed());
+        }
+        // Saving the commit index takes one more.
+        for _ in 0..20 {
+            runtime::sleep(millis(37)).await;
             let began = runtime::now();
             cluster.commit(1).await;
-            assert!(began.elapsed() < millis(25), "it took {:?}", began.elapsed());
+            assert!(began.elapsed() < millis(45), "it took {:?}", began.elapsed());
         }
         let (leadership, began) = (leader.leadership().unwrap(), runtime::now());
         let confirmed =

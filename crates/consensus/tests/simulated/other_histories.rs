@@ -1,10 +1,12 @@
 //! Directories that hold different histories of one cluster, as after a restore. None is ever overwritten (S17).
 
+use std::path::{Path, PathBuf};
+
 use protocol::Addr;
 use rpc::Identity;
 use tallyfs_consensus::{Backup, Config, StartError};
 
-use crate::cluster::{Cluster, DIR, Node, seconds};
+use crate::cluster::{Cluster, DIR, Node, millis, seconds};
 use crate::test_machine::TestMachine;
 
 async fn back_up(cluster: &Cluster) -> Backup<TestMachine> {
@@ -124,9 +126,41 @@ fn newer_directories_that_are_put_back_one_at_a_time_keep_their_history() {
     }
 }
 
-/// Three members commit `newer_commands`, and lose power `seconds_later`. They go back to older images, and commit
-/// `stale_commands`. The last leader's newer directory is then put back, and must stop rather than be overwritten.
+/// Two histories of three members. They commit `newer_commands`, and lose power `seconds_later`. They go back to older
+/// images, and commit `stale_commands`. The last leader's newer directory is then put back.
+#[derive(Clone, Copy, Default)]
+struct Fork {
+    newer_commands: usize,
+    seconds_later: u64,
+    stale_commands: usize,
+    /// It is a follower's directory that is put back.
+    is_follower: bool,
+    /// How often the stale group changes its leader.
+    stale_elections: usize,
+    /// Each of the other members is then wiped in turn, and rebuilt from a snapshot.
+    are_others_rebuilt: bool,
+}
+
+#[derive(Debug, PartialEq)]
+enum Fate {
+    /// Some member has stopped rather than follow the other history.
+    Stopped,
+    /// The newer history can be read from a copy of the directory.
+    KeptAside,
+    Overwritten,
+}
+
 fn put_back_one_directory(seed: u64, newer_commands: usize, seconds_later: u64, stale_commands: usize) {
+    let fork = Fork { newer_commands, seconds_later, stale_commands, ..Fork::default() };
+    assert_eq!(fate_of_a_newer_directory(seed, fork), Fate::Stopped, "the two histories were taken for one");
+}
+
+fn copies_kept_by(node: &Node) -> Vec<PathBuf> {
+    node.machine.disk().names(DIR, |name| name.starts_with("replaced-").then(|| Path::new(DIR).join(name)))
+}
+
+fn fate_of_a_newer_directory(seed: u64, fork: Fork) -> Fate {
+    let Fork { newer_commands, seconds_later, stale_commands, .. } = fork;
     sim_runtime::run(seed, move |world| async move {
         let config = Config { snapshot_after_bytes: 40_000, segment_bytes: 10_000, ..Config::default() };
         let cluster = Cluster::blank(&world, "m", 3, config);
@@ -141,7 +175,13 @@ fn put_back_one_directory(seed: u64, newer_commands: usize, seconds_later: u64, 
         runtime::sleep(seconds(2)).await;
         let old = if seconds_later == 0 { images() } else { old };
         cluster.commit(newer_commands).await;
-        let returning = cluster.leader().await;
+        let [leader, follower, last] = cluster.roles().await;
+        let confirmed = leader.state().unwrap();
+        let returning = if fork.is_follower { follower.clone() } else { leader.clone() };
+        if fork.is_follower {
+            // The follower has had time to sync the commands, but not their commit index.
+            runtime::sleep(millis(20)).await;
+        }
         runtime::sleep(seconds(seconds_later)).await;
         stop_all(&cluster);
         let newer = returning.machine.disk().image();
@@ -155,14 +195,34 @@ fn put_back_one_directory(seed: u64, newer_commands: usize, seconds_later: u64, 
         stop_all(&stale);
         stale.start_all();
         stale.commit(1).await;
+        for _ in 0..fork.stale_elections {
+            let leader = stale.leader().await;
+            let consensus = leader.consensus().unwrap();
+            leader.machine.run(async move { consensus.step_down().await }).await;
+            stale.commit(1).await;
+            runtime::sleep(seconds(2)).await;
+        }
+        for node in [&follower, &last].into_iter().filter(|_| fork.are_others_rebuilt) {
+            node.machine.cut_power();
+            node.machine.disk().wipe();
+            stale.start(node);
+            stale.converge().await;
+        }
 
         returning.machine.cut_power();
         returning.machine.disk().restore(&newer);
         stale.start(&returning);
         runtime::sleep(seconds(20)).await;
         let has_stopped = |node: &Node| matches!(*node.failure.borrow(), Some(StartError::Diverged { .. }));
-        assert!(cluster.nodes.iter().any(has_stopped), "the two histories were taken for one");
-    });
+        if cluster.nodes.iter().any(has_stopped) {
+            return Fate::Stopped;
+        }
+        stale.converge().await;
+        let Some(copy) = copies_kept_by(&returning).pop() else { return Fate::Overwritten };
+        let kept = returning.machine.run(async move { Backup::<TestMachine>::read(&copy).await }).await;
+        assert!(kept.unwrap().machine == confirmed);
+        Fate::KeptAside
+    })
 }
 
 #[test]
@@ -175,9 +235,73 @@ fn a_newer_directory_is_not_overwritten_by_a_snapshot_of_a_longer_stale_history(
     (0..10).for_each(|seed| put_back_one_directory(seed, 3, 2, 300));
 }
 
-/// No disk says that the command was committed, so it looks like any other that a leader's death cut short.
 #[test]
-#[should_panic(expected = "the two histories were taken for one")] // Known bug L27
 fn a_newer_directory_is_not_overwritten_though_its_only_newer_command_was_committed_as_the_power_failed() {
     put_back_one_directory(1, 1, 0, 1);
+}
+
+/// A follower's disk may not say that the command was committed, and it then looks like any other that a leader's death cut
+/// short.
+#[test]
+fn a_follower_keeps_a_copy_of_a_command_that_was_committed_as_the_power_failed() {
+    for stale_commands in [1, 300] {
+        let fork = Fork { newer_commands: 1, stale_commands, is_follower: true, ..Fork::default() };
+        let fates = Vec::from_iter((0..10).map(|seed| fate_of_a_newer_directory(seed, fork)));
+        assert!(fates.contains(&Fate::KeptAside) && !fates.contains(&Fate::Overwritten), "{fates:?}");
+    }
+}
+
+const LONG_FORK: Fork = Fork {
+    newer_commands: 3,
+    seconds_later: 2,
+    stale_commands: 300,
+    is_follower: false,
+    stale_elections: 0,
+    are_others_rebuilt: false,
+};
+
+#[test]
+fn a_newer_directory_is_not_overwritten_by_a_leader_that_was_itself_rebuilt_from_a_snapshot() {
+    for seed in 0..5 {
+        assert_eq!(
+            fate_of_a_newer_directory(seed, Fork { are_others_rebuilt: true, ..LONG_FORK }),
+            Fate::Stopped
+        );
+    }
+}
+
+#[test]
+fn a_newer_directory_is_kept_aside_if_the_stale_group_no_longer_knows_how_its_history_began() {
+    let fork = Fork { stale_elections: 40, ..LONG_FORK };
+    let fates = Vec::from_iter((0..5).map(|seed| fate_of_a_newer_directory(seed, fork)));
+    // If the newer history drew the higher term, the ballots alone tell the two apart.
+    assert!(fates.contains(&Fate::KeptAside) && !fates.contains(&Fate::Overwritten), "{fates:?}");
+}
+
+#[test]
+fn ordinary_truncations_snapshots_and_power_cuts_keep_nothing_aside() {
+    sim_runtime::run(1, |world| async move {
+        let cluster =
+            Cluster::blank(&world, "m", 3, Config { snapshot_after_bytes: 40_000, ..Config::default() });
+        cluster.init().await;
+        for commands in [1, 300] {
+            let deposed = cluster.leader().await;
+            cluster.isolate(&deposed);
+            cluster.commit_at(&deposed).await.unwrap_err();
+            deposed.machine.cut_power();
+            world.network().heal();
+            cluster.commit(commands).await;
+            cluster.start_all();
+            cluster.converge().await;
+
+            let [_, _, behind] = cluster.roles().await;
+            behind.machine.cut_power();
+            cluster.commit(commands).await;
+            stop_all(&cluster);
+            cluster.start_all();
+            cluster.converge().await;
+        }
+        assert!(world.coverage().contains_key("a coordinator receives a snapshot"));
+        assert!(cluster.nodes.iter().all(|node| copies_kept_by(node).is_empty()));
+    });
 }

@@ -306,7 +306,7 @@ pub async fn undelete(
     };
     leader.query(check).await??;
     leader
-        .propose(Command::Housekeeping(Housekeeping::Undelete { nonce, seen, node, to }).by(token))
+        .propose_change(Command::Housekeeping(Housekeeping::Undelete { nonce, seen, node, to }).by(token))
         .await
         .map(drop)
 }

@@ -22,8 +22,16 @@ impl Leader {
     pub async fn propose_once(self: &Arc<Self>, nonce: Nonce, command: Command) -> Result<Answer, Refusal> {
         match self.answer_to(nonce) {
             Some(answer) => answer,
-            None => self.propose(command).await,
+            None => self.propose_change(command).await,
         }
+    }
+
+    /// Commits a change that no chunkserver will act on, so that none could show it to be lost (S19). The leader's
+    /// directory has to be able to (S17).
+    pub async fn propose_change(self: &Arc<Self>, command: Command) -> Result<Answer, Refusal> {
+        let answer = self.propose(command).await?;
+        self.leadership.save_commit_index().await;
+        Ok(answer)
     }
 
     /// Commits the command that `decide` makes of a change. If `decide` finds the change invalid, that is committed
@@ -41,7 +49,7 @@ impl Leader {
             decided @ (Ok(_) | Err(Refusal::Invalid(_))) => decided.map(Box::new),
             Err(refusal) => return Err(refusal),
         };
-        self.propose(Command::Once { nonce, seen, command }.by(token)).await
+        self.propose_change(Command::Once { nonce, seen, command }.by(token)).await
     }
 
     /// Like [`change_once`](Self::change_once), for a change that the leader has nothing to check in.

@@ -21,11 +21,11 @@ impl Leader {
 
     pub async fn create_token(self: Arc<Self>, request: CreateToken) -> Result<(), Refusal> {
         self.check_secured()?;
-        self.propose(Command::CreateToken(request)).await.map(drop)
+        self.propose_change(Command::CreateToken(request)).await.map(drop)
     }
 
     pub async fn revoke_token(self: Arc<Self>, RevokeToken { id }: RevokeToken) -> Result<(), Refusal> {
-        self.propose(Command::RevokeToken(id)).await.map(drop)
+        self.propose_change(Command::RevokeToken(id)).await.map(drop)
     }
 
     pub async fn rotate_signing_key(
