@@ -11,6 +11,7 @@ Rot in the last block looks like a torn write, so the block was cut off. With se
 ## Fix
 
 A cluster's only voter writes each group twice, in one write and under one sync. A start uses whichever block is sound, anywhere in the log, and the other is written again. Only a group with no sound block counts as torn.
+The first block is padded to the end of a 4 KiB sector, so that the loss of one sector never takes both.
 
 ## Test
 
@@ -18,15 +19,15 @@ A cluster's only voter writes each group twice, in one write and under one sync.
 cargo test --workspace --test simulated a_lone_member_keeps
 ```
 
-It rots each byte of the log in turn.
+One test rots each byte of the log in turn, and the other turns each 4 KiB of it to zeros.
 
 ## Cost
 
-Each block of the log has one byte more. A lone coordinator's log takes twice the space. Speed was not measured.
+Each block of the log has one byte more. A lone coordinator's log takes twice the space, and at least 4 KiB for each group. Speed was not measured.
 
 ## What is left
 
-The two blocks are adjacent. A disk that silently loses a whole sector, or a whole write, can take both, which leaves the member as an old image would (S19).
+A disk that loses a whole write after syncing it takes both blocks, which leaves the member as an old image would (S19).
 
 ## Review
 

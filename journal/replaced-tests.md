@@ -965,6 +965,11 @@ The test of the same name in `client/tests/scripted/lost_ends.rs` reads an open 
 `a_commit_takes_one_sync_and_a_confirmation_none` timed `Leadership::propose`, which now also saves the commit index ([L27](bug-L27-last-second-of-a-newer-directory.md)). The test holds `propose_with_cost`, which every decision about a lease uses,
 to the same limit of one sync, and `propose` to two. It had passed only because none of its commits came just after the periodic sync that looks for a hung disk, so that sync is now off in it.
 
+## Where a member's log is rotted
+
+`a_damaged_member_sets_its_data_aside_and_rejoins` needs rot in a group that isn't mirrored. The mirrored groups at the start of the log are now padded ([L25](bug-L25-lone-coordinator-last-change.md)), and reach past three quarters of it,
+so the test rots the byte 1,000 before the end. Its assertions are the same.
+
 ## Who may ask for a path's revision
 
 The access matrix expected `GetRevision` for a path to be refused to a token that may only append there. A creation now begins with that request ([L3](bug-L03-late-changes.md)), so the matrix expects it to need the right to append.

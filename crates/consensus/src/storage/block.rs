@@ -27,6 +27,11 @@ impl BlockAddress {
         Self { position: self.position + bytes as u64, ..self }
     }
 
+    /// The size of a block here, once it is padded to end at a multiple of `alignment`.
+    pub fn padded(self, size: usize, alignment: u64) -> usize {
+        (self.after(size).position.next_multiple_of(alignment) - self.position) as usize
+    }
+
     fn checksum(self, length: u32, body_checksum: u32) -> u32 {
         let fields = u64::from(length) | u64::from(body_checksum) << 32;
         crc([self.member.0, self.file, self.position, fields].map(u64::to_le_bytes).as_flattened())
@@ -34,8 +39,14 @@ impl BlockAddress {
 }
 
 pub fn encode(address: BlockAddress, value: &impl Serialize) -> Bytes {
+    encode_padded(address, value, 1)
+}
+
+/// A block whose body goes on in zeros after the value, up to a multiple of `alignment` in the file.
+pub fn encode_padded(address: BlockAddress, value: &impl Serialize, alignment: u64) -> Bytes {
     let mut block =
         postcard::to_extend(value, vec![0; HEADER_BYTES]).expect("everything stored can be encoded");
+    block.resize(address.padded(block.len(), alignment), 0);
     let (header, body) = block.split_at_mut(HEADER_BYTES);
     let (length, checksum) = (u32::try_from(body.len()).expect("blocks are bounded"), crc(body));
     let fields = [length, checksum, address.checksum(length, checksum)];

@@ -3,8 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::block::{self, BlockAddress};
+use super::block::{self, BlockAddress, HEADER_BYTES};
 use crate::raft_types::{Entry, EntryId, Vote};
+
+/// A disk may lose this much at once, so a group's two copies are never in the same such sector.
+const SECTOR_BYTES: u64 = 4096;
 
 /// One change to the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,8 +32,9 @@ pub struct Group {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum BlockKind {
     Single,
+    /// Its body is padded with zeros to the end of a sector.
     Original,
-    /// It follows its original, and is of the same size.
+    /// It follows its original, and is of the same size but for the padding.
     Mirror,
 }
 
@@ -39,7 +43,7 @@ impl Group {
         if !self.is_mirrored {
             return vec![block::encode(address, &(BlockKind::Single, &self.changes))];
         }
-        let original = block::encode(address, &(BlockKind::Original, &self.changes));
+        let original = block::encode_padded(address, &(BlockKind::Original, &self.changes), SECTOR_BYTES);
         let mirror = block::encode(address.after(original.len()), &(BlockKind::Mirror, &self.changes));
         vec![original, mirror]
     }
@@ -47,11 +51,14 @@ impl Group {
     /// The group that `bytes` starts with, if one of its blocks is sound, and the size that it has when whole.
     pub fn decode(address: BlockAddress, bytes: &[u8]) -> Option<(Self, usize)> {
         let at = first_sound_block(address, bytes)?;
-        let ((kind, changes), size) = block::decode(address.after(at), &bytes[at..])?;
+        let body = block::body(address.after(at), &bytes[at..])?;
+        let ((kind, changes), padding) = postcard::take_from_bytes(body).ok()?;
+        let size = HEADER_BYTES + body.len() - padding.len();
+        let padded = address.padded(size, SECTOR_BYTES);
         match kind {
             BlockKind::Single if at == 0 => Some((Self { changes, is_mirrored: false }, size)),
-            BlockKind::Original if at == 0 => Some((Self { changes, is_mirrored: true }, 2 * size)),
-            BlockKind::Mirror if at == size => Some((Self { changes, is_mirrored: true }, 2 * size)),
+            BlockKind::Original if at == 0 => Some((Self { changes, is_mirrored: true }, padded + size)),
+            BlockKind::Mirror if at == padded => Some((Self { changes, is_mirrored: true }, padded + size)),
             _ => None,
         }
     }

@@ -112,7 +112,7 @@ fn a_damaged_member_sets_its_data_aside_and_rejoins() {
         // The first groups are mirrored, since they were written by the only voter.
         let (segment, files) = ("/data/log-000000000001", damaged.machine.disk().files());
         let (_, length) = files.iter().find(|(path, _)| path.ends_with(segment)).unwrap();
-        assert!(damaged.machine.disk().rot(segment, length * 3 / 4));
+        assert!(damaged.machine.disk().rot(segment, length - 1000));
         cluster.start(&damaged);
         cluster.converge().await;
         let is_kept = |(path, _): &(std::path::PathBuf, _)| path.to_string_lossy().contains("damaged-");
@@ -658,6 +658,25 @@ fn a_lone_member_keeps_its_last_command_through_rot_in_any_byte_of_its_log() {
             assert!(machine.disk().rot(segment, position));
             cluster.start_all();
             assert!(cluster.leader().await.state() == confirmed, "rot at byte {position} of {length}");
+            machine.cut_power();
+        }
+    });
+}
+
+#[test]
+fn a_lone_member_keeps_its_last_command_though_any_4_kib_of_its_log_turn_to_zeros() {
+    sim_runtime::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 1).await;
+        cluster.commit(10).await;
+        let (machine, segment) = (&cluster.nodes[0].machine, "/data/log-000000000001");
+        let confirmed = cluster.nodes[0].state();
+        machine.cut_power();
+        let (image, length) = (machine.disk().image(), machine.disk().read(segment).unwrap().len());
+        for start in (0..length).step_by(4096).rev() {
+            machine.disk().restore(&image);
+            (start..start + 4096).step_by(512).for_each(|at| _ = machine.disk().zero_sector(segment, at));
+            cluster.start_all();
+            assert!(cluster.leader().await.state() == confirmed, "zeros at byte {start} of {length}");
             machine.cut_power();
         }
     });
