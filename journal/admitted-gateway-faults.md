@@ -15,7 +15,7 @@ It costs memory and waiting during an outage. Such a batch counts against its to
 After an outage of over two minutes, a record may be resent beyond the default `--resend-window`. A consumer that trims to its cursor may then get an error, where it used to get a duplicate in silence.
 
 A batch without a number has no fix. Its retry is byte for byte the same as a new batch of equal lines, which must be stored if it gets 200 (promise 55 of [the frozen list](../testing/promises/PROMISES.md)), and which would get 503 for ever if it were refused (56).
-A retry that reaches another gateway process is still stored twice, and so is one whose first attempt was cut short by a removal that was then undone.
+A retry that reaches another gateway process is still stored twice ([W33](bug-W33-a-retry-at-another-gateway.md)), and so is one whose first attempt was cut short by a removal that was then undone.
 
 ## A tail that resumed from an offset repeated records: fixed
 

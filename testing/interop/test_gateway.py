@@ -253,6 +253,14 @@ def test_a_numbered_batch_is_appended_once_however_its_retries_overlap(cluster, 
     assert [reply.getheader("Tallyfs-Repeat") for reply in replies].count("true") == 15
 
 
+@pytest.mark.known_bug("W33", "stored twice")
+def test_a_numbered_batch_is_appended_once_through_two_gateways(cluster, path):
+    with cluster.another_gateway() as other:
+        for gateway in [cluster.gateway, other]:
+            assert gateway.post(path, b"paid", headers=numbered(1)).status == 200
+    assert cluster.lines(path) == [b"paid"], "it was stored twice"
+
+
 def test_equal_batches_are_all_appended_without_a_sequence_and_counted_as_repeats_under_one(cluster, path):
     with cluster.another_gateway() as gateway:
         for body, headers in [(b"named", {"Tallyfs-Producer": "p"}), (b"numbered", numbered(0))]:
