@@ -51,10 +51,14 @@ impl Catalog {
         self.head.lost_history.is_restored
     }
 
+    /// Whether the lease is from before a loss was accepted, so that a lost history may have sealed it and moved its chunks.
+    pub fn is_abandoned(&self, lease: LeaseId) -> bool {
+        self.file(lease.file).is_some_and(|file| lease.version <= file.lost_through)
+    }
+
     /// Whether a lost history may have made this chunk.
     pub(super) fn may_have_lost(&self, Handle { lease, .. }: Handle) -> bool {
-        self.file(lease.file).is_some_and(|file| lease.version <= file.lost_through)
-            || self.is_skipped_file_id(lease.file)
+        self.is_abandoned(lease) || self.is_skipped_file_id(lease.file)
     }
 
     pub(super) fn is_skipped_file_id(&self, id: FileId) -> bool {
@@ -102,9 +106,9 @@ impl Catalog {
         (file.lost_through, file.next) = (file.version, next);
     }
 
-    /// Has a lease sealed from whatever its disks still hold. Its servers may have seen it sealed and forgotten it,
+    /// Has a lease sealed from whatever any disk still holds. Its servers may have seen it sealed and forgotten it,
     /// so none counts as a live replica (S10). Its commit mark still holds: disks that fall short of it leave the
-    /// lease unsealed, with an alarm, since nothing says whether its chunks were trimmed or only moved.
+    /// lease unsealed, with an alarm, since nothing says whether its chunks were trimmed or are out of reach.
     fn abandon_lease(&mut self, id: LeaseId, limit: Option<ChunkIndex>) {
         let grant = Arc::make_mut(&mut self.leases[&id]);
         self.indices.remove_lease(&grant.lease);

@@ -160,7 +160,8 @@ impl Failover {
         }
         self.withdraw_outdated_replies(grant, cx, actions);
         let input = self.seal_input(grant, cx);
-        if !input.all_restarted_or_destroyed() {
+        let may_have_moved = input.are_all_destroyed() && cx.catalog.is_abandoned(grant.lease.id);
+        if !input.all_restarted_or_destroyed() && !may_have_moved {
             return self.decide(grant, input, cx, actions);
         }
         // With no live replica, the seal mustn't stop at a bad frame which another disk has whole.

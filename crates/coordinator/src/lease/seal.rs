@@ -165,10 +165,16 @@ fn contiguous_prefix(chunks: impl Iterator<Item = ChunkDigest>) -> Vec<ChunkDige
 }
 
 impl SealInput {
-    /// Whether no replica is live or silent, and at least one has restarted. The seal then rests on disks alone.
+    /// Whether no replica is live or silent, and at least one has restarted or the chunks have been found elsewhere (S19).
+    /// The seal then rests on disks alone.
     pub fn all_restarted_or_destroyed(&self) -> bool {
         let is_final = |report: &ReplicaReport| *report != ReplicaReport::Silent && report.live().is_none();
-        self.reports.iter().all(is_final) && self.reports.iter().any(|it| *it != ReplicaReport::Destroyed)
+        let is_found = self.merged.first().is_some_and(|chunk| chunk.length > 0);
+        self.reports.iter().all(is_final) && (is_found || !self.are_all_destroyed())
+    }
+
+    pub fn are_all_destroyed(&self) -> bool {
+        self.reports.iter().all(|report| *report == ReplicaReport::Destroyed)
     }
 
     /// The most that is known to be left of the `nth` chunk.

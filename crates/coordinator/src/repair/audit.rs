@@ -188,6 +188,9 @@ async fn apply_result(
     result: Option<AuditResult>,
     is_undecided: bool,
 ) {
+    if let Some(result) = result.as_ref().filter(|result| !result.is_partial) {
+        leader.read(|it| leader.repair.strays.lock().note_listing(it, disk, &result.differences.orphans));
+    }
     let (mut is_clean, mut is_complete) = (false, false);
     if let Some(AuditResult { differences: Differences { missing, mismatched, orphans }, is_partial, .. }) =
         result

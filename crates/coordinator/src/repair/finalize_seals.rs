@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use protocol::messages::chunkserver_control::{Examine, Leg};
+use protocol::messages::chunkserver_control::Leg;
 use protocol::{ChunkDigest, ChunkIndex, Handle, Incarnation, LeaseId, Version};
 use rpc::CallError;
 
@@ -20,8 +20,8 @@ use super::chunkserver_calls::{self, AdoptRequest, CopyError, Sources};
 use super::disk_status::Liveness;
 use super::plan::Move;
 use super::priority::ChunkHealth;
-use super::propose;
 use super::source_turns::{Demand, Turn};
+use super::{propose, strays};
 use crate::catalog::{Catalog, DiskNumber, DiskState, HolderChange, Housekeeping, Reseal, Row};
 use crate::service::Leader;
 use crate::service::leases::{combined_prefix, follow_good_frames};
@@ -113,6 +113,8 @@ struct ChunkRecovery {
     version: Version,
     /// The disks of the lease's three replicas.
     lease_disks: [DiskNumber; 3],
+    /// The disks that a lost history had moved the chunk to (S19).
+    stray_disks: Vec<DiskNumber>,
     /// Holders that have the chunk at this version.
     confirmed: Vec<DiskNumber>,
     /// The disks that have replied that they lack the chunk, and the process that replied.
@@ -136,6 +138,7 @@ impl ChunkRecovery {
             handle,
             version,
             lease_disks,
+            stray_disks: Vec::new(),
             confirmed,
             lacking,
             adoptions: Adoptions::default(),
@@ -159,7 +162,8 @@ impl ChunkRecovery {
     /// The disks that may have some of the chunk, likeliest first.
     fn candidates(&self, row: &Row) -> Vec<DiskNumber> {
         let mut disks = self.confirmed.clone();
-        for disk in row.holders.iter().chain(self.lease_disks).chain(self.lacking.keys().copied()) {
+        let others = self.stray_disks.iter().chain(self.lacking.keys()).copied();
+        for disk in row.holders.iter().chain(self.lease_disks).chain(others) {
             if !disks.contains(&disk) {
                 disks.push(disk);
             }
@@ -185,6 +189,8 @@ impl ChunkRecovery {
         if self.confirmed.len() == 3 {
             return;
         }
+        self.stray_disks =
+            leader.read(|catalog| leader.repair.strays.lock().disks_with(catalog, self.handle));
         for request in leader.read(|catalog| self.adopt_requests(catalog, &row)) {
             self.adoptions.send(leader, request);
         }
@@ -421,14 +427,19 @@ impl ChunkRecovery {
         if !holders.is_empty() {
             return NO_HOLDER.to_owned();
         }
-        let [a, b, c] = self.lease_disks.map(|disk| self.examine(leader, disk, row));
+        let (handle, length) = (self.handle, row.digest().length);
+        let [a, b, c] = self.lease_disks.map(|disk| strays::examine_replica(leader, disk, handle, length));
         let verified: [_; 3] = tokio::join!(a, b, c).into();
-        let disks: Vec<_> =
+        let mut disks: Vec<_> =
             (0..3).filter_map(|slot| verified[slot].map(|_| self.lease_disks[slot])).collect();
         let is_left = |disk: &DiskNumber| leader.read(|it| it.disk(*disk).state != DiskState::Destroyed);
         if self.lease_disks.iter().any(|disk| is_left(disk) && !disks.contains(disk)) {
             return "a disk that had the chunk is silent; bring it back, or `server forget` it".to_owned();
         }
+        let Some((others, _)) = strays::examine(leader, handle, &disks, length).await else {
+            return "a restored chunk is being looked for on every server".to_owned();
+        };
+        disks.extend(others);
         let longest = verified.into_iter().flatten().max_by_key(|it| it.length).unwrap_or_default();
         let Some(merged) = combined_prefix(leader, self.handle, &disks, longest, row.digest().length).await
         else {
@@ -470,13 +481,5 @@ impl ChunkRecovery {
             return;
         }
         follow_good_frames(leader, self.handle, &disks, ChunkDigest::default(), row.digest().length).await;
-    }
-
-    async fn examine(&self, leader: &Leader, disk: DiskNumber, row: &Row) -> Option<ChunkDigest> {
-        let (holder, log_position) =
-            leader.read(|catalog| Some((catalog.holder(disk)?, catalog.log_position())))?;
-        let request =
-            Examine { log_position, disk: holder.disk, handle: self.handle, at_most: row.digest().length };
-        chunkserver_calls::call(leader, &holder.addr, disk, &request, Duration::ZERO).await.ok()
     }
 }

@@ -6,6 +6,7 @@
 //! | [`lease_copies`] | Copies what is left of a lease whose seal is waiting for absent servers |
 //! | [`scan`], [`copy_scheduler`] | Find the chunks that need a copy, and copy them by [`priority`] within the [`budget`] |
 //! | [`audit`], [`reconcile`] | Compare each disk with the chunk table, and add or remove holders where they differ |
+//! | [`strays`] | Finds the chunks of a lease that a lost history has moved, for its seal |
 //! | [`gc`] | Discards orphan and excess replicas |
 //! | [`scrub`] | Has every replica read now and then |
 //! | [`expiry`] | Applies retention, empties the trash, and ends maintenance windows |
@@ -34,6 +35,7 @@ mod reconcile;
 mod scan;
 mod scrub;
 mod source_turns;
+pub(crate) mod strays;
 #[cfg(test)]
 mod tests;
 pub(crate) mod unreadable_frames;
@@ -57,6 +59,7 @@ use self::finalize_seals::PendingSeals;
 pub use self::scan::ReplicationScan;
 pub(crate) use self::scan::replication_stats;
 use self::source_turns::SourceTurns;
+use self::strays::Strays;
 use self::unreadable_frames::UnreadableFrames;
 use crate::catalog::{Answer, Catalog, Command, DiskNumber, Housekeeping};
 use crate::service::Leader;
@@ -68,6 +71,7 @@ const SCAN_PAUSE_FACTOR: u32 = 4;
 pub(crate) struct Repair {
     pub connections: Pool,
     pub unreadable_frames: Mutex<UnreadableFrames>,
+    pub strays: Mutex<Strays>,
     call_timeouts: Mutex<CallTimeouts>,
     status_table: Mutex<Option<(Instant, Arc<DiskStatusTable>)>>,
     pending_seals: Mutex<PendingSeals>,
@@ -89,6 +93,7 @@ impl Repair {
         Self {
             connections: Pool::new(identity),
             unreadable_frames: Mutex::default(),
+            strays: Mutex::default(),
             call_timeouts: Mutex::new(CallTimeouts::new(config.request_timeout)),
             status_table: Mutex::default(),
             pending_seals: Mutex::default(),

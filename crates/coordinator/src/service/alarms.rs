@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use protocol::messages::heartbeat::{DiskHealth, FailedDisk};
 use protocol::messages::housekeeping::{Mode, ReplicationStats, UnreadableFrame};
 use protocol::messages::members::{Condition, Member};
-use protocol::{ChunkIndex, Holder, LeaseId};
+use protocol::{Addr, ChunkIndex, Holder, LeaseId};
 use runtime::Instant;
 
 use crate::catalog::{
@@ -169,6 +169,23 @@ impl Alarms {
         if catalog.reached_quotas(None).next().is_none() {
             let refusals = catalog.largest_tokens().flat_map(|token| catalog.reached_quotas(Some(token)));
             self.notices.extend(refusals.map(|refusal| refusal.to_string()));
+        }
+    }
+
+    /// After a loss of history, the leases that were unsealed wait until their chunks have been looked for (S19).
+    pub fn add_search_for_strays(&mut self, catalog: &Catalog, awaited: impl FnOnce() -> Vec<Addr>) {
+        if catalog.unsealed_leases().any(|grant| catalog.is_abandoned(grant.lease.id)) {
+            let describe = |addr| {
+                format!(
+                    "the leases that were open when history was lost can't be sealed until server {addr} has listed its \
+                     chunks; if it is down, start it, or run `tallyfs server forget {addr}` if it is gone for good"
+                )
+            };
+            self.outages.extend(describe_first_few(
+                awaited().into_iter(),
+                describe,
+                "servers to be searched",
+            ));
         }
     }
 

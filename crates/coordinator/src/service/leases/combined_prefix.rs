@@ -10,22 +10,27 @@ use rpc::CallError;
 
 use crate::catalog::{Catalog, DiskNumber};
 use crate::lease::seal::{self, Continuation, Hole, SealInput};
+use crate::repair::strays;
 use crate::service::Leader;
 
 const EXAMINE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Each of a lease's open chunks, as far as `disks` hold it between them. `None` while that can't be known.
+/// Each of a lease's open chunks, as far as `disks` and any that a lost history moved it to hold it between them. `None`
+/// while that can't be known.
 pub async fn merge_chunks(
     leader: &Leader,
     lease: LeaseId,
     mut input: SealInput,
     disks: &[DiskNumber],
 ) -> Option<Vec<ChunkDigest>> {
-    while input.merged.last().is_none_or(|chunk| chunk.padded)
-        && let Some(prefix) = input.longest_of(input.merged.len())
-    {
+    while input.merged.last().is_none_or(|chunk| chunk.padded) {
         let handle = lease.handle(input.index(input.merged.len()));
-        input.merged.push(combined_prefix(leader, handle, disks, prefix, u32::MAX).await?);
+        let (others, stray) = strays::examine(leader, handle, disks, u32::MAX).await?;
+        let prefixes = input.longest_of(input.merged.len()).into_iter().chain(others.first().map(|_| stray));
+        let Some(prefix) = prefixes.max_by_key(|digest| digest.length) else { break };
+        input
+            .merged
+            .push(combined_prefix(leader, handle, &[disks, &others].concat(), prefix, u32::MAX).await?);
     }
     Some(input.merged)
 }

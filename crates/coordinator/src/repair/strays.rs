@@ -1,0 +1,93 @@
+//! Finding the chunks of a lease that was unsealed when history was lost (S19).
+//!
+//! The lost history may have sealed such a lease, and moved its chunks to any disk. Audits find them there, and the lease's
+//! seal waits for that search. What they found is only in memory: a new leader audits every disk again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use protocol::inventory::Item;
+use protocol::messages::chunkserver_control::Examine;
+use protocol::{Addr, ChunkDigest, Handle};
+
+use super::chunkserver_calls;
+use crate::catalog::{Catalog, DiskNumber, DiskState};
+use crate::servers::ServerRegistry;
+use crate::service::Leader;
+
+/// With no more servers unsearched than this, one of every chunk's three holders has been.
+const UNSEARCHED_SERVERS_MAX: usize = 2;
+
+#[derive(Default)]
+pub struct Strays {
+    searched: BTreeSet<DiskNumber>,
+    found: BTreeMap<Handle, BTreeSet<DiskNumber>>,
+}
+
+impl Strays {
+    /// `orphans` must be all the replicas that the disk has and the table doesn't expect there.
+    pub fn note_listing(&mut self, catalog: &Catalog, disk: DiskNumber, orphans: &[Item]) {
+        self.searched.insert(disk);
+        for Item { handle, .. } in orphans {
+            let is_undecided = catalog.lease(handle.lease).is_some() || catalog.is_provisional(*handle);
+            if is_undecided && catalog.is_abandoned(handle.lease) {
+                self.found.entry(*handle).or_default().insert(disk);
+            }
+        }
+    }
+
+    /// The disks on which the chunk has been found, but for those that are destroyed.
+    pub fn disks_with(&self, catalog: &Catalog, handle: Handle) -> Vec<DiskNumber> {
+        let disks = self.found.get(&handle).into_iter().flatten().copied();
+        disks.filter(|disk| catalog.disk(*disk).state != DiskState::Destroyed).collect()
+    }
+
+    /// The servers that the search is waiting for: each that is up, and those that are down if they could have a whole
+    /// chunk between them.
+    pub fn awaited_servers(&self, catalog: &Catalog, registry: &ServerRegistry) -> Vec<Addr> {
+        let is_unsearched = |disk: &DiskNumber| !self.searched.contains(disk);
+        let mut servers: Vec<_> = catalog.servers().map(|(_, server)| server).collect();
+        servers.retain(|server| server.disks.iter().any(is_unsearched));
+        if servers.len() <= UNSEARCHED_SERVERS_MAX {
+            servers.retain(|server| server.disks.iter().any(|it| is_unsearched(it) && registry.is_up(*it)));
+        }
+        servers.into_iter().map(|server| server.addr.clone()).collect()
+    }
+}
+
+/// The disks other than `asked` that have some of a chunk, and the longest prefix that one of them verifies. `None` until
+/// the search is over. Only the chunks of an abandoned lease can be on any.
+pub async fn examine(
+    leader: &Leader,
+    handle: Handle,
+    asked: &[DiskNumber],
+    at_most: u32,
+) -> Option<(Vec<DiskNumber>, ChunkDigest)> {
+    if !leader.read(|catalog| catalog.is_abandoned(handle.lease)) {
+        return Some(Default::default());
+    }
+    // A server that joined in the lost history is unknown until it registers again.
+    (leader.began.elapsed() >= leader.config.heartbeat_timeout).then_some(())?;
+    let mut disks = leader.read(|catalog| {
+        let (registry, strays) = (leader.registry.read(), leader.repair.strays.lock());
+        strays.awaited_servers(catalog, &registry).is_empty().then(|| strays.disks_with(catalog, handle))
+    })?;
+    disks.retain(|disk| !asked.contains(disk));
+    let verified = join_all(disks.iter().map(|disk| examine_replica(leader, *disk, handle, at_most))).await;
+    let longest = verified.into_iter().flatten().max_by_key(|digest| digest.length);
+    Some((disks, longest.unwrap_or_default()))
+}
+
+/// A disk's verified prefix of a chunk, if it answers. The lease is fenced there first (S13).
+pub async fn examine_replica(
+    leader: &Leader,
+    disk: DiskNumber,
+    handle: Handle,
+    at_most: u32,
+) -> Option<ChunkDigest> {
+    let (holder, log_position) =
+        leader.read(|catalog| Some((catalog.holder(disk)?, catalog.log_position())))?;
+    let request = Examine { log_position, disk: holder.disk, handle, at_most };
+    chunkserver_calls::call(leader, &holder.addr, disk, &request, Duration::ZERO).await.ok()
+}

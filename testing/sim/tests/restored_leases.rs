@@ -1,0 +1,120 @@
+//! A lease that was unsealed in a backup gets its records back, wherever the lost history has moved them (S19).
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Client, ReadOptions};
+use protocol::Nonce;
+use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::{Forget, Mode, SetMode};
+use protocol::messages::recovery::{AcceptLoss, BeginBackup};
+use runtime::sleep;
+use tallyfs_sim::{Cluster, Node, Settings, Stop};
+
+const PATH: &str = "/queues/0";
+const SECOND: Duration = Duration::from_secs(1);
+/// Three chunks and a half.
+const LETTERS: &str = "abcdefghijklmn";
+
+/// The lease's three servers are out of touch during the backup, which therefore knows of none of its records. They are
+/// then drained, and the coordinators go back to the backup. `story` is given the three, and the other servers.
+fn restore_after_a_drain(story: impl AsyncFn(&Cluster, &Client, &[Rc<Node>], &[Rc<Node>]) + Copy + 'static) {
+    for seed in 0..3 {
+        sim_runtime::run(seed, move |world| async move {
+            let settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(4096) };
+            let cluster = Cluster::start(&world, settings).await;
+            let operator = cluster.operator.clone();
+            let telling = async move {
+                let client = cluster.client();
+                let appender = client.appender(PATH).await.unwrap();
+                for letter in LETTERS.bytes() {
+                    appender.append(vec![letter; 950]).await.unwrap().await.unwrap();
+                }
+                let lease = cluster.lease(cluster.files()[0].id).unwrap();
+                let drained = cluster.replicas(&lease);
+                let machines = |nodes: &[Rc<Node>]| Vec::from_iter(nodes.iter().map(|it| it.machine.clone()));
+                cluster.world.network().partition(&machines(&drained), &machines(&cluster.coordinators));
+                client.call(&BeginBackup { nonce: Nonce(1) }).await.unwrap();
+                let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+                cluster.world.network().heal();
+                for server in &drained {
+                    client
+                        .change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining })
+                        .await
+                        .unwrap();
+                }
+                sleep(120 * SECOND).await;
+                assert!(drained.iter().all(|it| it.stored_replica(lease.id.handle(lease.first)).is_none()));
+
+                cluster.restore_coordinators(&backup);
+                sleep(10 * SECOND).await;
+                let mut others = cluster.servers.clone();
+                others.retain(|server| !drained.iter().any(|it| Rc::ptr_eq(it, server)));
+                story(&cluster, &client, &drained, &others).await;
+                sleep(60 * SECOND).await;
+                assert_eq!(
+                    (read(&client).await, alarms(&client).await),
+                    (Ok(LETTERS.to_owned()), Vec::new())
+                );
+            };
+            operator.run(telling).await;
+        });
+    }
+}
+
+async fn accept_loss(client: &Client) {
+    client.change(&AcceptLoss { without_silent: true }).await.unwrap();
+}
+
+async fn alarms(client: &Client) -> Vec<String> {
+    client.call(&Status).await.unwrap().alarms
+}
+
+async fn read(client: &Client) -> Result<String, client::Error> {
+    let (mut reader, mut letters) = (client.reader(PATH, ReadOptions::default()).await?, String::new());
+    while let Some(record) = reader.next().await? {
+        letters.push(record.data[0].into());
+    }
+    Ok(letters)
+}
+
+#[test]
+fn records_that_the_backup_did_not_know_of_are_found_where_a_drain_has_moved_them() {
+    restore_after_a_drain(async |_, client, _, _| accept_loss(client).await);
+}
+
+#[test]
+fn they_are_found_though_the_drained_servers_are_gone_for_good() {
+    restore_after_a_drain(async |_, client, drained, _| {
+        drained.iter().for_each(|server| server.stop(Stop::PowerCut));
+        accept_loss(client).await;
+        for server in drained {
+            client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn the_seal_waits_with_an_alarm_for_the_servers_that_may_have_them() {
+    restore_after_a_drain(async |_, client, _, others| {
+        others.iter().for_each(|server| server.stop(Stop::PowerCut));
+        accept_loss(client).await;
+        sleep(600 * SECOND).await;
+        read(client).await.unwrap_err();
+        let (alarms, command) = (alarms(client).await, format!("`tallyfs server forget {}`", others[0].addr));
+        assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
+        others.iter().for_each(|server| server.restart());
+    });
+}
+
+#[test]
+fn a_new_leader_finds_them_again_before_any_has_a_holder() {
+    restore_after_a_drain(async |cluster, client, _, _| {
+        accept_loss(client).await;
+        while client.call(&Status).await.unwrap().unsealed_leases > 0 {
+            sleep(SECOND / 1000).await;
+        }
+        cluster.coordinators.iter().for_each(|node| node.stop(Stop::Crash));
+        cluster.coordinators.iter().for_each(|node| node.restart());
+    });
+}
