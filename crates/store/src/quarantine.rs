@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use protocol::messages::heartbeat::LateReplica;
 use protocol::{ChunkDigest, Handle};
 use runtime::disk::{self, Entry, Mode};
 
@@ -15,6 +16,10 @@ use crate::receive::Draft;
 use crate::scan::examine_rest;
 use crate::state::{Class, Stage};
 use crate::{StoreError, lost_frames};
+
+/// The names of late replicas begin with this, so no sweep takes them.
+const LATE: &str = "late_";
+const LATE_REPLICAS_REPORTED_MAX: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Removal {
@@ -64,6 +69,33 @@ pub async fn remove(disk: Arc<Disk>, handle: Handle, removal: Removal) -> Result
         state.is_active = true;
     });
     Ok(())
+}
+
+/// Copies a replica to quarantine for good if it has a frame after `sealed`, even a bad one that nobody has given up on.
+pub async fn preserve_if_longer(
+    disk: Arc<Disk>,
+    handle: Handle,
+    sealed: ChunkDigest,
+) -> Result<(), StoreError> {
+    let Some(guard) = disk.lock_closed(handle).await else { return Ok(()) };
+    let (name, length) = guard.name_and_length();
+    if length <= sealed.length || disk.state().locked_replica(handle).0.is_being_removed {
+        return Ok(());
+    }
+    match examine_rest(&disk, handle, sealed, u32::MAX).await {
+        Ok(verified) if verified == sealed => return Ok(()),
+        Err(StoreError::Lost { frame, .. }) if frame.is_given_up => return Ok(()),
+        Ok(_) | Err(_) => {}
+    }
+    runtime::cover("a replica has more than a seal from disks alone");
+    let kept =
+        disk.dir.join(QUARANTINE).join(format!("{LATE}{length}_{}", ReplicaName { is_whole: true, ..name }));
+    let mut copy = Draft::create(&disk, handle, Class::Repair).await?;
+    copy.copy_from(handle, 0..length).await?;
+    link_unreadable_segments(&disk, &guard).await?;
+    copy.rename(&kept).await?;
+    tracing::error!(%handle, kept = %kept.display(), "a replica has records that its seal lacks");
+    sync_quarantine(&disk).await
 }
 
 /// Copies what a replica holds from `position` on. A full disk skips the copy, or it could never be sealed.
@@ -186,10 +218,16 @@ async fn sync_quarantine(disk: &Disk) -> Result<(), StoreError> {
     disk.write(disk::sync_dir(&disk.dir.join(QUARANTINE))).await
 }
 
-/// Brings the quarantine back within its limits.
+/// Brings the quarantine back within its limits, and lists the late replicas in it.
 pub async fn sweep(disk: &Disk) -> io::Result<()> {
     let dir = disk.dir.join(QUARANTINE);
     let entries = disk::list(&dir).await?;
+    let describe = |entry: &Entry| {
+        let name = ReplicaName::parse(entry.name.strip_prefix(LATE)?.split_once('_')?.1)?;
+        Some(LateReplica { handle: name.handle, path: dir.join(&entry.name).display().to_string() })
+    };
+    disk.state().late_replicas =
+        entries.iter().filter_map(describe).take(LATE_REPLICAS_REPORTED_MAX).collect();
     let max_bytes = disk.config.quarantine_bytes.min(disk.state().space.total_bytes / 20);
     let oldest_kept = since_epoch().saturating_sub(disk.config.quarantine_max_age);
     for entry in expired(&entries, max_bytes, oldest_kept) {

@@ -349,6 +349,12 @@ impl Store {
         run_to_completion(quarantine::remove(self.disk.clone(), handle, Removal::Preserve)).await
     }
 
+    /// Keeps a copy of the replica if it has frames after `sealed`, and [reports](Self::report) that until an operator takes
+    /// it out of quarantine. Safe to repeat.
+    pub async fn preserve_if_longer(&self, handle: Handle, sealed: ChunkDigest) -> Result<(), StoreError> {
+        self.run(quarantine::preserve_if_longer(self.disk.clone(), handle, sealed)).await
+    }
+
     /// In order of handle.
     pub fn replicas(&self) -> Vec<ReplicaInfo> {
         let state = self.disk.state();
@@ -433,6 +439,7 @@ impl Store {
             append_latency: load.latency,
             damaged: state.replicas.damaged().take(MAX_REPORTED_DAMAGED).collect(),
             stalled: self.is_stalled(),
+            late_replicas: state.late_replicas.clone(),
         }
     }
 }

@@ -66,7 +66,7 @@ async fn ping(disk: &Disk) -> io::Result<()> {
 /// Checks the disk's health and free space, and clears away old segments, cached bytes, abandoned copies and quarantine.
 pub async fn monitor_health(disk: Arc<Disk>) {
     let config = &disk.config;
-    let (mut last_check, mut last_sweep) = (runtime::now(), runtime::now());
+    let (mut last_check, mut last_sweep) = (runtime::now(), None::<runtime::Instant>);
     loop {
         runtime::sleep(config.check_interval).await;
         let (_evicted, abandoned) = disk.change(|state| {
@@ -76,9 +76,11 @@ pub async fn monitor_health(disk: Arc<Disk>) {
         for path in abandoned {
             remove_leftover(&path).await;
         }
-        let is_sweep_due = last_sweep.elapsed() >= SWEEP_INTERVAL.min(config.quarantine_max_age);
+        // A sweep also lists the late replicas, whose alarm should end soon after an operator has taken them away.
+        let is_sweep_due = !disk.state().late_replicas.is_empty()
+            || last_sweep.is_none_or(|at| at.elapsed() >= SWEEP_INTERVAL.min(config.quarantine_max_age));
         if mem::take(&mut disk.state().quarantine_grew) || is_sweep_due {
-            last_sweep = runtime::now();
+            last_sweep = Some(runtime::now());
             if let Err(error) = quarantine::sweep(&disk).await {
                 tracing::warn!(dir = %disk.dir.display(), %error, "can't tidy the quarantine");
             }

@@ -241,6 +241,7 @@ impl LivenessPhase<'_> {
     /// has nothing left to repair.
     async fn is_healthy(&self) -> Result<(), String> {
         let status = self.client.call(&Status).await.map_err(|error| error.to_string())?;
+        self.take_late_replicas_away(&status.alarms).await;
         let permanent_faults = self.cluster.permanent_faults.borrow();
         if permanent_faults.is_empty() {
             return if status.healthy { Ok(()) } else { Err(status.alarms.join("; ")) };
@@ -254,6 +255,20 @@ impl LivenessPhase<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Does as the alarm says when two wiped disks left a seal to the third, and one has come back with more. That none of
+    /// it was acknowledged is for the checkers to show.
+    async fn take_late_replicas_away(&self, alarms: &[String]) {
+        for (alarm, server) in
+            alarms.iter().flat_map(|it| self.cluster.servers.iter().map(move |node| (it, node)))
+        {
+            let path = alarm.split(' ').find(|word| word.contains("/quarantine/late_"));
+            if let Some(path) = path.filter(|_| alarm.contains(&*server.addr)).map(std::path::PathBuf::from) {
+                runtime::cover("an operator takes a late replica away");
+                let _ = server.machine.spawn(async move { runtime::disk::remove(&path).await }).await;
+            }
+        }
     }
 
     async fn read_every_way(&self, file: &QueueFile, contents: &Contents) -> Result<(), Error> {

@@ -104,6 +104,9 @@ async fn adopt_locked(server: &Server, request: &Adopt, guard: &ChunkGuard<'_>) 
         return Ok(false);
     }
     server.persist_log_position(request.log_position, store).await?;
+    if request.preserves_longer {
+        store.preserve_if_longer(request.handle, request.digest).await?;
+    }
     Ok(store.adopt(request.handle, request.version, request.digest).await?)
 }
 
@@ -159,6 +162,10 @@ async fn discard(server: Arc<Server>, request: Discard) -> Result<(), Refusal> {
             DiscardMode::Delete => store.delete(handle).await,
             DiscardMode::Quarantine => store.quarantine(handle).await,
             DiscardMode::Preserve => store.preserve(handle).await,
+            DiscardMode::PreserveIfLonger(sealed) => {
+                store.preserve_if_longer(handle, sealed).await?;
+                store.delete(handle).await
+            }
         }
     };
     let discarding = stream::iter(request.replicas).map(discard_one).buffer_unordered(CONCURRENT_DISCARDS);

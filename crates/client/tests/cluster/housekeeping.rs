@@ -129,7 +129,14 @@ fn a_late_discard_spares_a_replica_that_was_asked_for_since() {
             client.call_server(addr, &Check { disk, handle }, SECOND).await.is_ok()
         };
 
-        let adopt = Adopt { log_position: log_position(2), disk, handle, version: chunk.version, digest };
+        let adopt = Adopt {
+            log_position: log_position(2),
+            disk,
+            handle,
+            version: chunk.version,
+            digest,
+            preserves_longer: false,
+        };
         assert!(client.call_server(addr, &adopt, SECOND).await.unwrap());
         assert!(survives(1, process).await && survives(2, process).await);
         assert!(survives(3, Incarnation(!process.0)).await);

@@ -265,6 +265,10 @@ impl Catalog {
             return Err(Refusal::Invalid(format!("lease {id} can't end at offset {}", decision.end)));
         }
         let commit = decision.commit.max(grant.commit);
+        if decision.keeps_range {
+            let witnesses = grant.disks.iter().filter(|disk| !self.is_destroyed(**disk)).count();
+            self.note_disk_seal(id, witnesses);
+        }
         let sealed = self.raise_version(id.file);
         for (index, chunk) in (from.0..).map(ChunkIndex).zip(&decision.chunks) {
             let version = if chunk.finished { id.version } else { sealed };

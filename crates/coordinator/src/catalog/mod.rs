@@ -8,6 +8,7 @@ mod assignments;
 mod chunk_table;
 mod chunks;
 mod command;
+mod disk_seals;
 mod epochs;
 mod failover_stats;
 mod grants;

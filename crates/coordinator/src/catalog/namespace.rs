@@ -9,6 +9,7 @@ use protocol::messages::namespace::{Entry, FileInfo, FilesPage, List, ListFiles,
 use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, LogIndex, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
+use super::disk_seals::DiskSeal;
 use super::housekeeping::PURGING;
 use super::path_limits::PathSize;
 use super::quotas::units_for;
@@ -82,6 +83,8 @@ pub struct File {
     pub lost_through: Version,
     /// How often it has lost records in a way that its chunks and leases no longer show.
     pub loss_count: u32,
+    /// Its latest seals that no live replica vouched for, oldest first.
+    pub disk_seals: Vec<DiskSeal>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -48,9 +48,10 @@ impl AdoptRequest {
     pub fn new(catalog: &Catalog, handle: Handle, version: Version, disk: DiskNumber) -> Option<Self> {
         let digest = catalog.row_of(handle).filter(|row| row.version == version)?.digest();
         let (holder, log_position) = (catalog.holder(disk)?, catalog.log_position());
+        let preserves_longer = catalog.disk_seal(handle.lease).is_some();
         Some(Self {
             addr: holder.addr,
-            adopt: Adopt { log_position, disk: holder.disk, handle, version, digest },
+            adopt: Adopt { log_position, disk: holder.disk, handle, version, digest, preserves_longer },
             receipt: AdoptReceipt {
                 disk,
                 incarnation: catalog.incarnation_of(disk)?,

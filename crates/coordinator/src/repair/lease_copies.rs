@@ -73,7 +73,8 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
     let is_cut_short = has_bad_frame_after(leader, &source_holder, last).await?;
     leader.repair.wait_for_budget(leader, &transfer, bytes).await.then_some(())?;
     for Chunk { handle, version, digest, holders, .. } in chunks {
-        let adopt = Adopt { log_position, disk: holder.disk, handle, version, digest };
+        let adopt =
+            Adopt { log_position, disk: holder.disk, handle, version, digest, preserves_longer: false };
         let request =
             MakeCopy { adopt, sources: holders, route: Vec::new(), spread_over: Duration::ZERO, is_urgent };
         let copied = chunkserver_calls::await_copy(leader, &holder.addr, target, &request).await;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use protocol::messages::heartbeat::{DiskHealth, FailedDisk};
+use protocol::messages::heartbeat::{DiskHealth, FailedDisk, LateReplica};
 use protocol::messages::housekeeping::{Mode, ReplicationStats, UnreadableFrame};
 use protocol::messages::members::{Condition, Member};
 use protocol::{Addr, ChunkIndex, Holder, LeaseId};
@@ -112,6 +112,31 @@ impl Alarms {
         let window = STORM_WINDOW.as_secs();
         self.warnings.extend(space);
         self.warnings.push(format!("leases keep failing: {count} failovers in the last {window} s"));
+    }
+
+    /// Two disks that agreed are hardly both old images, and the third has often had a last batch that they never got.
+    /// So its late replica is only a notice, as is one whose place in its file has been trimmed.
+    pub fn add_late_replicas(&mut self, catalog: &Catalog, registry: &ServerRegistry) {
+        let (mut likely, mut unlikely) = (Vec::new(), Vec::new());
+        for (disk, _) in catalog.disks().filter(|(disk, _)| registry.is_up(*disk)) {
+            for LateReplica { handle, path } in
+                registry.disk_report(disk).iter().flat_map(|it| &it.late_replicas)
+            {
+                let Some(Holder { addr, .. }) = catalog.holder(disk) else { continue };
+                let (file, start) = (handle.lease.file, catalog.chunk_size().start_of(handle.index));
+                let is_likely = catalog.live_file(file).is_ok_and(|it| it.start <= start)
+                    && catalog.disk_seal(handle.lease).is_none_or(|seal| seal.witnesses != 2);
+                let name =
+                    catalog.file(file).map_or_else(|| format!("file {file}"), |_| catalog.path_of(file));
+                if is_likely { &mut likely } else { &mut unlikely }.push(format!(
+                    "a disk of {addr} has come back with records of {name} that the seal of chunk {handle} lacks, so no \
+                     reader gets them; they may have been acknowledged, if the seal was made from old images; on that \
+                     server run `tallyfs inspect {path} --frames --json`, append what is missing, and move that file away"
+                ));
+            }
+        }
+        self.outages.extend(first_few(likely, "replicas that have more than their seals"));
+        self.notices.extend(first_few(unlikely, "replicas that have more than their seals"));
     }
 
     /// A file that is short of indices is a notice at first, and a warning once seven eighths are gone.

@@ -111,6 +111,7 @@ impl Leader {
             grant.stage == Stage::Skipped
                 || fenced.is_some_and(|at| now - at >= self.config.heartbeat_timeout)
         });
+        alarms.add_late_replicas(catalog, registry);
         alarms.add_quotas(catalog);
         alarms.add_chunks(replication);
         alarms.add_servers(catalog, registry, now, runtime::wall_time());

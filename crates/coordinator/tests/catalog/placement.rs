@@ -58,6 +58,7 @@ impl Harness {
             append_latency: Duration::ZERO,
             damaged: Vec::new(),
             stalled: self.stalled.contains(&server),
+            late_replicas: Vec::new(),
             device: 0,
         };
         let (incarnation, disks) = (Incarnation(server), vec![report]);

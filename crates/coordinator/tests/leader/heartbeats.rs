@@ -12,6 +12,7 @@ use crate::cluster::scripted;
 fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -> Heartbeat {
     let disk = DiskReport {
         stalled: false,
+        late_replicas: Vec::new(),
         device: 0,
         disk: replica.disk,
         health: DiskHealth::Healthy,

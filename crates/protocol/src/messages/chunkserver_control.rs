@@ -69,6 +69,9 @@ pub struct Adopt {
     pub handle: Handle,
     pub version: Version,
     pub digest: ChunkDigest,
+    /// The seal rested on disks alone, so a replica that has more is first preserved, as by
+    /// [`DiscardMode::PreserveIfLonger`].
+    pub preserves_longer: bool,
 }
 
 /// An [`Adopt`] that fetches the bytes if the disk lacks them (S21). It is refused with `NoReplica` only if every source
@@ -194,6 +197,9 @@ pub enum DiscardMode {
     Quarantine,
     /// Set it aside until an operator deletes it. It may hold acknowledged records of a lost history (S19).
     Preserve,
+    /// Delete it, unless it has frames after these. The seal rested on disks alone, which may all have been short, so
+    /// those may have been acknowledged. It is then kept, and reported, until an operator takes it away (S11).
+    PreserveIfLonger(ChunkDigest),
 }
 
 /// Says what the table expects a disk to hold, and asks for a list of the buckets in which it holds otherwise.

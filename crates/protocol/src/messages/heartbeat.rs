@@ -92,6 +92,16 @@ pub struct DiskReport {
     pub damaged: Vec<Handle>,
     /// It has calls pending, and has finished none for a moment. It may be about to count as hung.
     pub stalled: bool,
+    /// The first few of them, for as long as they are in quarantine.
+    pub late_replicas: Vec<LateReplica>,
+}
+
+/// A replica that turned up with more than its lease's seal, after that had been made from disks alone (S11).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateReplica {
+    pub handle: Handle,
+    /// Where its server keeps it.
+    pub path: String,
 }
 
 impl DiskReport {

@@ -103,6 +103,8 @@ pub struct State<W> {
     /// Something was written or removed since the last health check.
     pub is_active: bool,
     pub quarantine_grew: bool,
+    /// As of the last sweep of the quarantine.
+    pub late_replicas: Vec<protocol::messages::heartbeat::LateReplica>,
     /// A replica has closed, a segment has, or a file is to be created, and whoever waits for that has yet to be woken.
     pub has_news: bool,
 }
@@ -140,6 +142,7 @@ impl<W> State<W> {
             wants_scrub: false,
             is_active: false,
             quarantine_grew: false,
+            late_replicas: Vec::new(),
             has_news: false,
         }
     }

@@ -146,6 +146,7 @@ impl FakeChunkserver {
             append_latency: Duration::ZERO,
             damaged: Vec::new(),
             stalled: false,
+            late_replicas: Vec::new(),
             device: 0,
         };
         let (incarnation, log_position) = (self.incarnation, *self.log_position.lock());

@@ -73,7 +73,14 @@ fn disks_that_each_have_more_than_a_page_of_excess_replicas_do_not_wait_for_each
                     .unwrap();
                 let log_position = LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0) };
                 let (handle, version, digest) = (chunk.handle, chunk.version, chunk.digest);
-                let adopt = Adopt { log_position, disk: fourth.disks[0].disk, handle, version, digest };
+                let adopt = Adopt {
+                    log_position,
+                    disk: fourth.disks[0].disk,
+                    handle,
+                    version,
+                    digest,
+                    preserves_longer: false,
+                };
                 let order = MakeCopy {
                     adopt,
                     sources: chunk.holders,

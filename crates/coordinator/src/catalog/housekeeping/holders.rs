@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use protocol::messages::chunkserver_control::{Discard, DiscardMode};
-use protocol::{Handle, Incarnation, LogIndex, Refusal, Version};
+use protocol::{ChunkDigest, Handle, Incarnation, LogIndex, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::stale_command;
@@ -146,12 +146,20 @@ impl Catalog {
         let mut discards = Vec::new();
         for &handle in handles {
             let is_present = |holder: &DiskNumber| self.disk(*holder).state == DiskState::Present;
+            let may_have_more = self.disk_seal(handle.lease).is_some();
             let mode = match self.classify_replica(disk, handle) {
                 ReplicaState::Excess(row) if row.holders.iter().filter(is_present).count() == 3 => {
                     self.last_discards.insert(disk, self.head.applied);
-                    DiscardMode::Delete
+                    if may_have_more {
+                        DiscardMode::PreserveIfLonger(row.digest())
+                    } else {
+                        DiscardMode::Delete
+                    }
                 }
                 ReplicaState::Deleted => DiscardMode::Delete,
+                ReplicaState::Unknown if may_have_more => {
+                    DiscardMode::PreserveIfLonger(ChunkDigest::default())
+                }
                 ReplicaState::Unknown if self.may_have_lost(handle) => DiscardMode::Preserve,
                 ReplicaState::Unknown => DiscardMode::Quarantine,
                 ReplicaState::Undecided | ReplicaState::Counted(_) | ReplicaState::Excess(_) => continue,

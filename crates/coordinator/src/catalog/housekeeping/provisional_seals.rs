@@ -82,6 +82,9 @@ impl Catalog {
                 self.set_row(lease.file, later.index, None);
             }
         }
+        if digest.length < before.digest().length {
+            self.note_disk_seal(lease, reseal.verified.iter().flatten().count());
+        }
         let version = self.raise_version(lease.file);
         let seal = &mut self.provisional[&lease];
         seal.version = version;

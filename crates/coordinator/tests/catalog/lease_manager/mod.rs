@@ -169,6 +169,7 @@ fn heartbeat(server: u64) -> Heartbeat {
         append_latency: Duration::ZERO,
         damaged: Vec::new(),
         stalled: false,
+        late_replicas: Vec::new(),
         device: server,
     };
     Heartbeat {
