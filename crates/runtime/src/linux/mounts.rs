@@ -8,7 +8,8 @@ use std::{env, fs};
 pub fn missing_above(path: &Path) -> Option<PathBuf> {
     // mount(8) takes the same variable.
     let fstab = env::var_os("LIBMOUNT_FSTAB").unwrap_or_else(|| "/etc/fstab".into());
-    let (listed, mounted) = (mount_points(fstab)?, mount_points("/proc/self/mounts")?);
+    let listed = listed_points(&read_table(fstab)?);
+    let mounted = mounted_points(&read_table("/proc/self/mountinfo")?);
     let path = resolve(&std::path::absolute(path).ok()?)?;
     // A mount further down hides whatever is missing above it.
     let mut above = path.ancestors().take_while(|dir| !mounted.iter().any(|it| it == dir));
@@ -21,21 +22,63 @@ pub fn missing_above(path: &Path) -> Option<PathBuf> {
     above.find(is_listed).map(Path::to_owned)
 }
 
-fn mount_points(table: impl AsRef<Path>) -> Option<Vec<PathBuf>> {
-    let table = fs::read(table).ok()?;
-    let mount_point = |line: &str| {
-        let field = Some(line.trim_start())
-            .filter(|it| !it.starts_with('#'))?
-            .split_whitespace()
-            .nth(1)
-            .filter(|it| it.starts_with('/'))?;
-        Some(field.replace("\\040", " ").into())
+/// Each line's fields, but for comments.
+fn read_table(path: impl AsRef<Path>) -> Option<Vec<Vec<String>>> {
+    let table = fs::read(path).ok()?;
+    let table = String::from_utf8_lossy(&table);
+    let lines = table.lines().filter(|line| !line.trim_start().starts_with('#'));
+    Some(lines.map(|line| line.split_whitespace().map(|it| it.replace("\\040", " ")).collect()).collect())
+}
+
+/// The mount points of fstab. A directory that is bound onto itself is no disk's.
+fn listed_points(fstab: &[Vec<String>]) -> Vec<PathBuf> {
+    let point = |line: &Vec<String>| match &line[..] {
+        [source, point, ..] if point.starts_with('/') && Path::new(source) != Path::new(point) => {
+            Some(point.into())
+        }
+        _ => None,
     };
-    Some(String::from_utf8_lossy(&table).lines().filter_map(mount_point).collect())
+    fstab.iter().filter_map(point).collect()
+}
+
+/// The mount points of proc_pid_mountinfo(5), but for those that only show what was there already. A systemd unit's
+/// `ReadWritePaths` makes such a mount, by binding a directory onto itself.
+fn mounted_points(mountinfo: &[Vec<String>]) -> Vec<PathBuf> {
+    let point = |line: &Vec<String>| {
+        let [id, parent, device, root, point, ..] = &line[..] else { return None };
+        let is_bound_onto_itself = |above: &Vec<String>| {
+            let [above_id, _, above_device, above_root, above_point, ..] = &above[..] else { return false };
+            let is_same_file_system = above_id == parent && above_id != id && above_device == device;
+            let within = Path::new(point).strip_prefix(above_point);
+            is_same_file_system
+                && within.is_ok_and(|within| Path::new(above_root).join(within) == Path::new(root))
+        };
+        (!mountinfo.iter().any(is_bound_onto_itself)).then(|| point.into())
+    };
+    mountinfo.iter().filter_map(point).collect()
 }
 
 /// Follows the symbolic links in as much of `path` as exists.
 fn resolve(path: &Path) -> Option<PathBuf> {
     path.ancestors()
         .find_map(|above| Some(fs::canonicalize(above).ok()?.join(path.strip_prefix(above).ok()?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_directory_that_is_bound_onto_itself_is_no_mount() {
+        let mountinfo = [
+            "1 1 8:1 /@ /",
+            "2 1 8:1 /@/srv/bound /srv/bound",
+            "3 1 8:1 /@/elsewhere /srv/moved",
+            "4 1 8:2 / /srv/disk",
+            "5 4 8:2 / /srv/disk",
+            "6 2 8:3 / /srv/bound/disk",
+        ];
+        let points = mounted_points(&mountinfo.map(|line| line.split(' ').map(str::to_owned).collect()));
+        assert_eq!(points, ["/", "/srv/moved", "/srv/disk", "/srv/bound/disk"].map(PathBuf::from));
+    }
 }
