@@ -12,7 +12,7 @@ use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::budget::{Budget, Transfer};
-use super::disk_status::DiskStatusTable;
+use super::disk_status::{DiskStatusTable, Liveness};
 use super::plan::{self, Move};
 use super::priority::{ChunkHealth, Priority};
 use super::scan::Queues;
@@ -37,7 +37,7 @@ pub struct CopyScheduler {
     copies_by_disk: FxHashMap<DiskNumber, u32>,
     retries: FxHashMap<Handle, Retry>,
     /// For chunks with no good holder, the other disks on which audits have found a part of the chunk.
-    partial_sources: FxHashMap<Handle, Vec<DiskNumber>>,
+    partial_sources: BTreeMap<Handle, Vec<DiskNumber>>,
     /// Why chunks couldn't be copied, with counts: since the last scan, and in the period before it.
     stuck: [BTreeMap<String, u64>; 2],
 }
@@ -69,6 +69,8 @@ enum NextAction {
     Reclassify(Priority),
     Stuck(String),
     Dequeue,
+    /// The chunk is gone or needs no copy, or none of its sources is up. An audit finds those again when they return.
+    Forget,
 }
 
 /// The inputs of one scheduling cycle.
@@ -81,10 +83,11 @@ struct CycleContext<'a> {
 }
 
 impl CopyScheduler {
-    pub fn replace_queues(&mut self, queues: Queues) {
+    pub fn replace_queues(&mut self, mut queues: Queues) {
+        // A scan knows only of holders, so it leaves out a chunk whose holders are all away.
+        queues[Priority::LastCopy as usize].extend(self.partial_sources.keys());
         if queues.iter().all(|queue| queue.is_empty()) {
             self.retries.clear();
-            self.partial_sources.clear();
             self.stuck = Default::default();
         }
         self.queues = queues;
@@ -100,6 +103,7 @@ impl CopyScheduler {
         if !disks.contains(&disk) {
             disks.push(disk);
             self.retries.remove(&handle);
+            self.queues[Priority::LastCopy as usize].push_back(handle);
         }
     }
 
@@ -144,6 +148,7 @@ impl CopyScheduler {
                     NextAction::Reclassify(priority) => self.queues[priority as usize].push_back(handle),
                     NextAction::Stuck(reason) => *self.stuck[0].entry(reason).or_default() += 1,
                     NextAction::Dequeue => {}
+                    NextAction::Forget => _ = self.partial_sources.remove(&handle),
                 }
             }
             if !self.queues[priority as usize].is_empty() {
@@ -155,13 +160,19 @@ impl CopyScheduler {
 
     fn next_action(&self, cycle: &mut CycleContext, handle: Handle, queued_as: Priority) -> NextAction {
         let CycleContext { leader, catalog, status_table, now, .. } = *cycle;
-        let Some(row) = catalog.row_of(handle).filter(|_| !self.is_copying(handle)) else {
+        if self.is_copying(handle) {
             return NextAction::Dequeue;
-        };
+        }
+        let Some(row) = catalog.row_of(handle) else { return NextAction::Forget };
         let health = ChunkHealth { status_table, handle, holders: row.holders };
-        let priority = match health.priority() {
+        let is_up = |disk: &DiskNumber| status_table.status(*disk).liveness.is_up();
+        let partial_sources = self.partial_sources.get(&handle).into_iter().flatten().copied();
+        let partial_sources: Vec<_> = partial_sources.filter(|disk| !row.holders.contains(*disk)).collect();
+        let has_only_parts =
+            health.holder_liveness()[0] >= Liveness::Lost && partial_sources.iter().any(is_up);
+        let priority = match health.priority().or(has_only_parts.then_some(Priority::LastCopy)) {
             Some(priority) if priority != queued_as => return NextAction::Reclassify(priority),
-            None if queued_as != Priority::Rebalance => return NextAction::Dequeue,
+            None if queued_as != Priority::Rebalance => return NextAction::Forget,
             _ => queued_as,
         };
         let retry = self.retries.get(&handle);
@@ -195,9 +206,10 @@ impl CopyScheduler {
         }
 
         let mut sources = plan::sources(&health);
-        sources.extend(
-            self.partial_sources.get(&handle).into_iter().flatten().filter(|it| !row.holders.contains(**it)),
-        );
+        sources.extend(partial_sources);
+        if health.priority().is_none() {
+            sources.sort_by_key(|disk| !is_up(disk));
+        }
         let (from, into) =
             (status_table.status(sources[0]).location, status_table.status(to.target).location);
         let transfer = Transfer { from, to: Some(into), urgent: priority == Priority::LastCopy };

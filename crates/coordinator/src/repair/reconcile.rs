@@ -178,6 +178,7 @@ async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, item: &Item, r
     let has_good_holder = health.holder_liveness()[0] < Liveness::Lost;
     if !has_good_holder {
         leader.repair.scheduler.lock().add_partial_source(handle, disk);
+        leader.repair.scheduler_changed.notify_one();
     }
     if has_good_holder && (item.length < row.digest().length || !health.is_improved_by(disk, replaces)) {
         return Resolution::Discard;
