@@ -63,7 +63,7 @@ pub async fn discard_replicas(leader: &Arc<Leader>, disk: DiskNumber, unwanted: 
 /// Whether a replica can be discarded. For an excess one the catalog requires three holders. This also requires that
 /// they are up, aren't known to be damaged, and have been audited since they last started, and so aren't old disk
 /// images.
-fn can_discard(
+pub fn can_discard(
     leader: &Leader,
     catalog: &Catalog,
     status_table: &DiskStatusTable,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use protocol::Handle;
 use protocol::inventory::Item;
+use protocol::messages::heartbeat::DiskHealth;
 
 use super::budget::Transfer;
 use super::chunkserver_calls::AdoptRequest;
@@ -181,7 +182,7 @@ async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, item: &Item, r
         leader.repair.scheduler_changed.notify_one();
     }
     if has_good_holder && (item.length < row.digest().length || !health.is_improved_by(disk, replaces)) {
-        return Resolution::Discard;
+        return discard_after_rereading_a_holder(leader, disk, handle, row).await;
     }
     if health.holder_liveness()[1].is_up() {
         // The read takes the place of a copy, so it is charged as one.
@@ -207,7 +208,39 @@ async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, item: &Item, r
             replaces.inspect(|replaced| leader.repair.audits.lock().request_audit(*replaced));
             Resolution::Done
         }
-        Some(false) => Resolution::Discard,
+        Some(false) => discard_after_rereading_a_holder(leader, disk, handle, row).await,
         _ => Resolution::RetryLater,
+    }
+}
+
+/// The holders may all have rotted since they were last read, and the excess replica may then have the only good copy of a
+/// frame. So one of them has to verify the whole chunk first. If it can't, it is listed as damaged, and the replica stays.
+async fn discard_after_rereading_a_holder(
+    leader: &Arc<Leader>,
+    disk: DiskNumber,
+    handle: Handle,
+    row: &Row,
+) -> Resolution {
+    let (catalog, status_table) = leader.repair.cached_disk_status(leader);
+    // The newest holder was given a copy, whereas the lease's own may never have read theirs (S11).
+    let holder = row.holders.iter().last();
+    let Some(holder) = holder.filter(|_| gc::can_discard(leader, &catalog, &status_table, disk, handle))
+    else {
+        return Resolution::RetryLater;
+    };
+    drop(catalog);
+    // A full disk is waiting for the room, whatever the limits on repair.
+    let is_full = leader.registry.read().disk_report(disk).is_some_and(|it| it.health == DiskHealth::Full);
+    let transfer = Transfer { from: status_table.status(holder).location, to: None, urgent: is_full };
+    if !leader.repair.wait_for_budget(leader, &transfer, row.digest().length.into()).await {
+        return Resolution::RetryLater;
+    }
+    match leader.read(|catalog| AdoptRequest::new(catalog, handle, row.version, holder)) {
+        Some(request) if request.send(leader).await == Some(true) => Resolution::Discard,
+        _ => {
+            runtime::cover("an excess replica is kept, since a holder didn't verify");
+            leader.repair.audits.lock().request_audit(holder);
+            Resolution::RetryLater
+        }
     }
 }
