@@ -37,6 +37,7 @@ mod span;
 mod state;
 mod store;
 mod upkeep;
+mod verbatim;
 mod verifier;
 mod write;
 
@@ -54,3 +55,4 @@ pub use log::{Extent, Table, extents_in_index, extents_in_segment};
 pub use receive::Incoming;
 pub use state::{Appended, ReplicaInfo};
 pub use store::Store;
+pub use verbatim::Verbatim;

@@ -19,8 +19,8 @@ use crate::quarantine::{self, Removal};
 use crate::read::{Source, read_unless_hidden, read_until};
 use crate::state::{Append, Class, Liveness};
 use crate::{
-    Appended, Config, Incoming, OpenError, ReplicaInfo, StoreError, damage_list, drain, lost_frames, scan,
-    seal, upkeep, write,
+    Appended, Config, Incoming, OpenError, ReplicaInfo, StoreError, Verbatim, damage_list, drain,
+    lost_frames, scan, seal, upkeep, write,
 };
 
 /// The most damaged replicas in one report. The rest wait for a later report, by when these have been repaired.
@@ -296,6 +296,11 @@ impl Store {
         digest: ChunkDigest,
     ) -> Result<Incoming, StoreError> {
         self.run(Incoming::begin(self.disk.clone(), handle, version, digest)).await
+    }
+
+    /// Starts a copy of another disk's replica of an unsealed lease, which may have bad frames (S12).
+    pub async fn receive_verbatim(&self, handle: Handle) -> Result<Verbatim, StoreError> {
+        self.run(Verbatim::begin(self.disk.clone(), handle)).await
     }
 
     /// Reads a whole replica, and lists it as [damaged](Self::damaged) if any of it fails to verify. The first

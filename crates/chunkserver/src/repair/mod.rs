@@ -9,6 +9,7 @@ mod copy;
 mod copy_jobs;
 mod frame_fetcher;
 mod scrub;
+mod verbatim;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -71,6 +72,7 @@ pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
         .call(server, discard)
         .call(server, audit)
         .call(server, copy::make_copy)
+        .call(server, verbatim::copy_verbatim)
         .transfer(server, |server, request, _| copy::fetch(server, request))
         .call(server, scrub::scrub)
         .transfer_as(server, async |server, request, _, call: Call| {

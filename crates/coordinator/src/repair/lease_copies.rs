@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use protocol::messages::chunkserver_control::{Adopt, ExamineRest, MakeCopy, Rest};
-use protocol::{Chunk, ChunkDigest, Holder, LeaseId, Refusal};
+use protocol::messages::chunkserver_control::{Adopt, CopyVerbatim, ExamineRest, MakeCopy, Rest};
+use protocol::{Chunk, ChunkDigest, Handle, Holder, LeaseId, Refusal};
 use rpc::CallError;
 
 use super::budget::Transfer;
@@ -17,6 +17,9 @@ use crate::catalog::{DiskNumber, Housekeeping, LEASE_COPIES_MAX, LeaseCopy, Stag
 use crate::service::Leader;
 
 const CONCURRENT_LEASES: usize = 16;
+const VERBATIM_COPY_ATTEMPTS: usize = 3;
+/// A source may take seconds over each bad sector.
+const VERBATIM_COPY_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn copy_loop(leader: Arc<Leader>) {
     loop {
@@ -43,7 +46,7 @@ fn needs_copy(replicas: [Liveness; 3], copies: &[Liveness]) -> Option<bool> {
     (is_waiting && count(Liveness::Unknown) == 0 && (is_last || is_short)).then_some(is_last)
 }
 
-/// Makes one more copy of what a lease's replicas have verified, if it needs one.
+/// Makes one more copy of what a lease's replicas have verified, and of what follows a bad frame there, if it needs one.
 async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
     let chunks = leader.leases.manager().verified_chunks(lease).to_vec();
     let (catalog, status_table) = leader.repair.cached_disk_status(leader);
@@ -70,7 +73,11 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
     let (from, to) = (status_table.status(source).location, status_table.status(target).location);
     let transfer = Transfer { from, to: Some(to), urgent: is_urgent };
     let bytes = chunks.iter().map(|chunk| u64::from(chunk.digest.length)).sum();
-    let is_cut_short = has_bad_frame_after(leader, &source_holder, last).await?;
+    let (next, after) = match last.digest.padded {
+        true => (lease.handle(last.handle.index + 1), ChunkDigest::default()),
+        false => (last.handle, last.digest),
+    };
+    let has_bad_frame = has_bad_frame_after(leader, &source_holder, next, after).await?;
     leader.repair.wait_for_budget(leader, &transfer, bytes).await.then_some(())?;
     for Chunk { handle, version, digest, holders, .. } in chunks {
         let adopt =
@@ -79,20 +86,53 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
             MakeCopy { adopt, sources: holders, route: Vec::new(), spread_over: Duration::ZERO, is_urgent };
         let copied = chunkserver_calls::await_copy(leader, &holder.addr, target, &request).await;
         leader.repair.audits.lock().request_audit(target);
-        copied.ok()?;
+        // An earlier verbatim copy of the last chunk is refused for being longer.
+        (copied.is_ok() || has_bad_frame && handle == next).then_some(())?;
+    }
+    let mut is_cut_short = has_bad_frame;
+    for _ in 0..VERBATIM_COPY_ATTEMPTS {
+        is_cut_short = is_cut_short
+            && copy_rest_verbatim(leader, &transfer, &source_holder, target, next).await.is_none();
     }
     runtime::cover("an unsealed lease is copied");
     let copy = LeaseCopy { disk: target, end, is_cut_short };
     propose(leader, Housekeeping::AddLeaseCopy { lease, copy }).await.ok().map(drop)
 }
 
-/// Whether a holder of the last verified chunk goes on with a frame that is rotten or can't be read, or else ends there.
-/// `None` if it says neither.
-async fn has_bad_frame_after(leader: &Leader, holder: &Holder, last: &Chunk) -> Option<bool> {
-    let (handle, after) = match last.digest.padded {
-        true => (last.handle.lease.handle(last.handle.index + 1), ChunkDigest::default()),
-        false => (last.handle, last.digest),
-    };
+/// Copies the source's replicas from `handle` on as they are. `None` unless the target then has all that the source has.
+async fn copy_rest_verbatim(
+    leader: &Leader,
+    transfer: &Transfer,
+    source: &Holder,
+    target: DiskNumber,
+    mut handle: Handle,
+) -> Option<()> {
+    let mut is_all = true;
+    loop {
+        let (holder, log_position) = leader.read(|it| Some((it.holder(target)?, it.log_position())))?;
+        let request = CopyVerbatim { log_position, disk: holder.disk, handle, source: source.clone() };
+        let length =
+            chunkserver_calls::call(leader, &holder.addr, target, &request, VERBATIM_COPY_TIMEOUT).await;
+        let copied = ChunkDigest { length: length.ok()?, ..ChunkDigest::default() };
+        // A part of the source's log that can't be read may hide more.
+        is_all &= has_bad_frame_after(leader, source, handle, copied).await == Some(false);
+        if copied.length == 0 {
+            return is_all.then_some(());
+        }
+        runtime::cover("a damaged replica of an unsealed lease is copied as it is");
+        leader.repair.wait_for_budget(leader, transfer, copied.length.into()).await;
+        handle.index = handle.index + 1;
+    }
+}
+
+/// Whether a holder goes on from `after` with a frame that is rotten or can't be read, or else ends there. `None` if it says
+/// neither.
+async fn has_bad_frame_after(
+    leader: &Leader,
+    holder: &Holder,
+    handle: Handle,
+    after: ChunkDigest,
+) -> Option<bool> {
     let frame_key = leader.read(|catalog| catalog.frame_key())?;
     let request = ExamineRest { disk: holder.disk, handle, after, at_most: u32::MAX, frame_key };
     let reply = leader.repair.connections.call(&holder.addr, &request, leader.config.repair.request_timeout);

@@ -23,6 +23,7 @@ requests! {
     608: ExamineRest => Rest, |_| Coordinator;
     609: SetAside => (), |_| Coordinator;
     620: FillHole => (), |_| Coordinator;
+    630: CopyVerbatim => u32, |_| Coordinator;
 }
 
 /// Has the server send a heartbeat now, and succeeds once it holds `lease`.
@@ -115,6 +116,18 @@ pub enum CopyState {
     SourcesLate {
         lacking: Vec<DiskId>,
     },
+}
+
+/// Copies one replica of an unsealed lease's chunk as it is, bad frames and all, with zeros for sectors that can't be read
+/// (S12). The answer is its length, which is 0 if the source has none.
+///
+/// A replica that the disk has already is kept if it is as long, or has been sealed. So a late request harms no holder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyVerbatim {
+    pub log_position: LogPosition,
+    pub disk: DiskId,
+    pub handle: Handle,
+    pub source: Holder,
 }
 
 /// Asks for the verified prefix of a sealed chunk's replica, in order to seal it again (S13).

@@ -12,9 +12,9 @@ pub const LEASE_COPIES_MAX: usize = 6;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseCopy {
     pub disk: DiskNumber,
-    /// The disk has the lease's unrecorded chunks up to here.
+    /// The disk has good frames of the lease's unrecorded chunks up to here.
     pub end: Offset,
-    /// Its source had a frame after that, which was rotten or couldn't be read.
+    /// Its source had a bad frame after that, and what followed couldn't all be copied.
     pub is_cut_short: bool,
 }
 

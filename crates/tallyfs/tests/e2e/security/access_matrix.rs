@@ -51,7 +51,7 @@ fn needs(method: u16) -> Needs {
         }
         702 | 703 | 705 | 803 | 809 | 900 | 901 => Needs::Operator,
         400..=403 | 500..=505 => Needs::Chunkserver,
-        600..=609 | 620 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
+        600..=609 | 620 | 630 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
         _ => panic!("method {method} isn't in the access matrix"),
     }
 }

@@ -1,0 +1,51 @@
+//! Taking in another disk's replica of an unsealed lease as it is, so that its frames after a bad one are kept too (S12).
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use protocol::Handle;
+
+use crate::StoreError;
+use crate::disk::{Disk, run_to_completion};
+use crate::receive::Draft;
+use crate::state::Class;
+
+/// An unverified copy on its way in. Nobody sees it until it is [finished](Self::finish), and dropping it discards it.
+pub struct Verbatim {
+    disk: Arc<Disk>,
+    draft: Draft,
+    handle: Handle,
+    length: u32,
+}
+
+impl Verbatim {
+    pub(crate) async fn begin(disk: Arc<Disk>, handle: Handle) -> Result<Self, StoreError> {
+        disk.state().check_writable()?;
+        let draft = Draft::create(&disk, handle, Class::Repair).await?;
+        Ok(Self { disk, draft, handle, length: 0 })
+    }
+
+    pub async fn write(mut self, piece: Bytes) -> Result<Self, StoreError> {
+        self.length = self.length.checked_add(piece.len() as u32).ok_or(StoreError::BadCopy(self.handle))?;
+        self.draft.write(piece).await.map(|()| self)
+    }
+
+    pub fn length(&self) -> u32 {
+        self.length
+    }
+
+    /// Makes the copy this disk's replica, unless it has one that is as long or has been sealed.
+    pub async fn finish(self) -> Result<(), StoreError> {
+        let Self { disk, draft, handle, length } = self;
+        run_to_completion(async move {
+            let (guard, version) = (disk.lock(handle).await, handle.lease.version);
+            let ours = disk.state().replicas.get(handle).map(|it| (it.version, it.length));
+            if ours.unwrap_or((version, 0)) >= (version, length) {
+                return Ok(());
+            }
+            disk.close(handle).await;
+            draft.install(&guard, version, length).await
+        })
+        .await
+    }
+}
