@@ -195,6 +195,9 @@ fn apply_reply(
     server.coordinators.learn_members(&reply.members);
     server.authorizer.set_rules(reply.file_tokens.take(), asked);
     *server.heartbeat.trusted.lock() = Some(reply.log_position.epoch);
+    if let Some(last_grant) = reply.last_grant {
+        server.note_grant(last_grant);
+    }
     server.note_log_position_if_far_behind(reply.log_position);
     let asked = replication::Instant(asked.since_boot);
     server.leases.renew(server, &Renewal { reply: &reply, asked, renews_all, chunk_size });

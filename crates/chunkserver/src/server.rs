@@ -27,6 +27,9 @@ use crate::{Config, StartOptions};
 /// How long one call to the coordinator keeps trying. Whoever still cares after that calls again.
 pub(crate) const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A log position that was noted only in memory is saved within this time.
+const SAVE_DELAY_MAX: Duration = Duration::from_secs(30);
+
 /// How often, at most, the newest log position is saved. Saving it for every new lease would cost the appends a sync
 /// each time.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -160,6 +163,13 @@ impl Server {
         }
     }
 
+    /// For the newest grant to any server, as the leader that has just checked our position gives it. That grant may be
+    /// from an earlier leader epoch.
+    pub fn note_grant(&self, log_position: LogPosition) {
+        let mut newest = self.newest_log_position.lock();
+        *newest = newest.max(Some(log_position));
+    }
+
     /// Follows the leader's log from a distance, so that even an idle server can say about how far a lost history went
     /// (S19).
     pub fn note_log_position_if_far_behind(&self, log_position: LogPosition) {
@@ -201,7 +211,7 @@ impl Server {
 
     pub async fn save_log_positions(self: Arc<Self>) {
         loop {
-            self.log_position_unsaved.notified().await;
+            let _ = runtime::timeout(SAVE_DELAY_MAX, self.log_position_unsaved.notified()).await;
             self.save_identities().await;
             runtime::sleep(SAVE_INTERVAL).await;
         }

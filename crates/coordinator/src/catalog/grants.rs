@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{
-    ChunkDigest, ChunkIndex, ConcurrentLease, FileId, Incarnation, Lease, LeaseId, Refusal, ReplicaSlot,
-    TokenId, Version,
+    ChunkDigest, ChunkIndex, ConcurrentLease, FileId, Incarnation, Lease, LeaseId, LogPosition, Refusal,
+    ReplicaSlot, TokenId, Version,
 };
 
 use super::leases::index_after;
@@ -107,7 +107,12 @@ impl Catalog {
         };
         self.indices.insert_lease(&grant);
         self.leases.insert(id, Arc::new(grant));
+        self.head.last_grant = self.head.epoch.map(|epoch| LogPosition { index: self.head.applied, epoch });
         Ok(id)
+    }
+
+    pub fn last_grant(&self) -> Option<LogPosition> {
+        self.head.last_grant
     }
 
     pub(super) fn advance_frontier(&mut self, file: FileId, to: ChunkIndex) {

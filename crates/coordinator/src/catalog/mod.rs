@@ -156,6 +156,7 @@ struct Head {
     failovers_by_second: BTreeMap<u64, u64>,
     file_tokens: tokens::FileTokens,
     lost_history: lost_history::LostHistory,
+    last_grant: Option<protocol::LogPosition>,
     /// The last process at each address to have been refused for having a copy of a running disk, and that disk.
     refused_clones: BTreeMap<protocol::Addr, (Incarnation, DiskId)>,
 }

@@ -91,6 +91,7 @@ impl Cluster {
             file_tokens: None,
             frame_key: FrameKey::derive(&protocol::Secret::draw(|| 0)),
             members: Vec::new(),
+            last_grant: None,
         };
         let renewal = Renewal { reply: &reply, asked: self.now, renews_all: true, chunk_size: chunk_size() };
         self.shards[server].handle_renewal(&renewal, self.now);

@@ -145,6 +145,7 @@ impl Leader {
             file_tokens: None,
             frame_key: FrameKey::derive(&protocol::Secret::draw(|| 0)),
             members: Vec::new(),
+            last_grant: None,
         }
     }
 
