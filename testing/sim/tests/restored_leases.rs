@@ -34,7 +34,7 @@ fn restore_after_a_drain(story: impl AsyncFn(&Cluster, &Client, &[Rc<Node>], &[R
                 let drained = cluster.replicas(&lease);
                 let machines = |nodes: &[Rc<Node>]| Vec::from_iter(nodes.iter().map(|it| it.machine.clone()));
                 cluster.world.network().partition(&machines(&drained), &machines(&cluster.coordinators));
-                client.call(&BeginBackup { nonce: Nonce(1) }).await.unwrap();
+                client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
                 let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
                 cluster.world.network().heal();
                 for server in &drained {

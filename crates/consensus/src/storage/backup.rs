@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
-use protocol::{Addr, ClusterId, LogIndex};
+use protocol::{Addr, ClusterId, LogIndex, LogPosition};
 use runtime::disk::{self, File, Mode};
 use serde::de::DeserializeOwned;
 
@@ -31,7 +31,7 @@ pub struct Backup<M> {
 pub struct BackupHeader {
     pub cluster: ClusterId,
     /// How far the cluster's history had come, by a count that a restore never takes back.
-    pub index: LogIndex,
+    pub position: LogPosition,
 }
 
 impl BackupHeader {
@@ -42,8 +42,8 @@ impl BackupHeader {
             Err(StorageError::Io(error)) => return Err(error.into()),
             _ => return Err(StorageError::Damaged("it isn't a backup, or its start is damaged".to_owned())),
         }
-        let (_, _, cluster, index): ([u8; 8], u16, _, _) = read_block(file, address).await?;
-        Ok(Self { cluster, index })
+        let (_, _, cluster, position): ([u8; 8], u16, _, _) = read_block(file, address).await?;
+        Ok(Self { cluster, position })
     }
 
     pub(crate) async fn read_file(path: &Path) -> Result<Self, StorageError> {
@@ -53,8 +53,8 @@ impl BackupHeader {
 
 impl<M: StateMachine> Backup<M> {
     /// The file's contents: a header, the machine's parts, and an empty piece to show that there are no more.
-    pub fn blocks(&self, index: LogIndex) -> impl Iterator<Item = Bytes> + Send {
-        let header = block::encode(BlockAddress::default(), &(MAGIC, FORMAT_VERSION, self.cluster, index));
+    pub fn blocks(&self, position: LogPosition) -> impl Iterator<Item = Bytes> + Send {
+        let header = block::encode(BlockAddress::default(), &(MAGIC, FORMAT_VERSION, self.cluster, position));
         let mut address = BlockAddress::default().after(header.len());
         let pieces = pieces(self.machine.parts(None), PIECE_BYTES).chain([Vec::new()]);
         std::iter::once(header).chain(pieces.flat_map(move |piece| {

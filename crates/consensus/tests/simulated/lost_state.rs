@@ -50,7 +50,8 @@ fn a_part_that_is_longer_than_any_message_is_stored_sent_and_backed_up() {
         assert!(wiped.state() == leader.state());
 
         let backup = Backup { cluster: ClusterId(1), machine: leader.state().unwrap() };
-        assert!(backup.blocks(Default::default()).all(|block| block.len() < MAX_MESSAGE_BYTES));
+        let position = protocol::LogPosition { index: Default::default(), epoch: protocol::LeaderEpoch(0) };
+        assert!(backup.blocks(position).all(|block| block.len() < MAX_MESSAGE_BYTES));
     });
 }
 

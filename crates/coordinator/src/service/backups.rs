@@ -27,6 +27,16 @@ pub(super) struct BackupStream {
 impl Leader {
     pub async fn begin_backup(self: Arc<Self>, begin: BeginBackup) -> Result<CatalogInfo, Refusal> {
         self.confirm().await?;
+        if let Some((cluster, earlier)) = begin.replaces
+            && cluster == self.cluster()
+            && !self.read(|catalog| catalog.is_in_history(earlier))
+        {
+            return Err(Refusal::Invalid(format!(
+                "the backup that is there is newer than the coordinators' data, which lacks its log entry {}, so they may \
+                 have lost history; restore it, or move it away",
+                earlier.index
+            )));
+        }
         // The commit marks are all that can tell a restored catalog that a lease's disks no longer hold what was
         // acknowledged before the backup. A lease that can't be sealed mustn't prevent backups, so the wait is bounded.
         let leases = self.read(|catalog| catalog.leases().map(|grant| grant.lease.id).collect());
@@ -37,7 +47,7 @@ impl Leader {
         *self.backup.lock().await =
             Some(BackupStream { nonce: begin.nonce, blocks, sent_count: 0, last: None });
         self.spawn(async move {
-            for block in backup.blocks(backup.machine.info().index).map(Some).chain([None]) {
+            for block in backup.blocks(backup.machine.log_position()).map(Some).chain([None]) {
                 if runtime::timeout(READER_TIMEOUT, sender.send(block)).await != Ok(Ok(())) {
                     return;
                 }

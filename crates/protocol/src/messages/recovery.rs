@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, LogIndex, Nonce};
+use crate::{Addr, ClusterId, LogIndex, LogPosition, Nonce};
 
 requests! {
     702: BeginBackup => CatalogInfo, |_| Operator, waits BeginBackup::REPORT_TIMEOUT, once nonce;
@@ -21,6 +21,9 @@ pub const LOST_VERSIONS_MIN: u32 = 1 << 20;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BeginBackup {
     pub nonce: Nonce,
+    /// Where the backup that this one is to replace was taken. The request is refused if that was in this
+    /// cluster, and the leader's history lacks it.
+    pub replaces: Option<(ClusterId, LogPosition)>,
 }
 
 impl BeginBackup {

@@ -21,12 +21,13 @@ pub struct Backup {
 
 impl Backup {
     pub async fn run(self, global: &Global) -> Result<()> {
-        earlier_backup(&self.file).await?;
+        let earlier = earlier_backup(&self.file).await?;
         let dir = self.file.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
         let unwritable = || format!("can't write {}", self.file.display());
         let mut draft = NamedTempFile::with_prefix_in(".tallyfs-backup-", dir).with_context(unwritable)?;
         let (client, nonce) = (global.cluster.connect().await?, Nonce(runtime::random()));
-        let info = client.call(&BeginBackup { nonce }).await?;
+        let replaces = earlier.map(|it| (it.cluster, it.position));
+        let info = client.call(&BeginBackup { nonce, replaces }).await?;
         for block in 0.. {
             let Some(bytes) = client.call(&ReadBackup { nonce, block }).await? else { break };
             draft.write_all(&bytes).with_context(unwritable)?;
@@ -72,12 +73,12 @@ fn check_supersedes(new: BackupHeader, earlier: BackupHeader, path: &Path) -> Re
             new.cluster
         );
     }
-    if new.index < earlier.index {
+    if new.position.index < earlier.position.index {
         bail!(
             "{name} is newer than the coordinators' data (entry {}, not {}), so they may have lost history; restore \
              it, or move it away",
-            earlier.index,
-            new.index
+            earlier.position.index,
+            new.position.index
         );
     }
     Ok(())
