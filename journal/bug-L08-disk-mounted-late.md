@@ -24,7 +24,8 @@ A chunkserver or a coordinator needs `/proc`, and says so if it is missing. Each
 
 ## What is left
 
-A server can't tell an empty mount point from a new disk. What it stores there before the mount stays beneath the mount point, and counts as a lost disk after the restart. `deploy/chunkserver.toml` says how to prevent that.
+A chunkserver makes no disk on an empty mount point that `/etc/fstab` lists ([L29](bug-L29-a-seal-from-one-old-image.md)). It can't tell any other from a new disk, since both are an empty directory.
+What it stores there before the mount stays beneath the mount point, and counts as one lost disk after the restart, which repair makes good. `deploy/chunkserver.toml` says how to prevent that.
 
 ## Review
 

@@ -10,8 +10,8 @@ The command checked only that the file was empty or began with a backup's magic 
 
 ## Fix
 
-The target must be missing, an empty regular file, or a backup of the same cluster in the same format. Its log index must be no higher than the new backup's, since coordinators on old images would otherwise replace a newer backup.
-The check is made again just before the rename.
+The target must be missing, an empty regular file, or a backup of the same cluster in the same format. The leader must have that backup's log position in its history, since coordinators on old images would otherwise replace a newer backup.
+Just before the rename, the file's kind, cluster and log index are checked again.
 
 ## Test
 
@@ -21,11 +21,11 @@ python -m pytest testing/interop -k "backup_timer or not_a_regular_file or repla
 
 ## Cost
 
-A backup's header has the log index. A backup through a symbolic link is refused, and so is one over a backup in an older format.
+A backup's header has its log position, and `BeginBackup` carries that of the backup to be replaced. A backup through a symbolic link is refused, and so is one over a backup in an older format.
 
 ## What is left
 
-Coordinators on old images can replace the newer backup once their own log index has passed it.
+After `accept-loss`, a backup of the history that was given up can be replaced.
 
 ## Review
 

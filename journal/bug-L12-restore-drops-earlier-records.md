@@ -26,7 +26,7 @@ A backup makes a call for each open lease, and waits about a heartbeat if any is
 
 ## What is left
 
-See [L28](bug-L28-restore-and-moved-replicas.md).
+Nothing. Since [L28](bug-L28-restore-and-moved-replicas.md), the seal finds replicas that have moved.
 
 ## Review
 

@@ -13,9 +13,12 @@ An audit removes a holder whose replica is short, and a copy took frames only fr
 When an audit finds a replica of a chunk that has no good holder, that disk becomes a source for the chunk's copies. The replica was already kept until the chunk had three good holders, and its disk is audited again for as long as it is kept.
 So a new leader finds these sources again, and nothing is added to the catalog.
 
+Such a source is enough to start a copy, once the holders' grace periods are over, even if none of their servers is up.
+
 ## Test
 
     cargo test -p tallyfs-sim --test hidden_losses short
+    cargo test -p tallyfs-sim --test hidden_losses incomplete_replicas
     cargo test -p tallyfs-sim --test rotten_logs a_finished_chunk
 
 ## Cost
@@ -24,7 +27,7 @@ There is no change to a format or a message, and none to a chunk that has a good
 
 ## What is left
 
-A copy starts only if at least one holder's server is up, even if that holder is damaged. A chunk whose holders are all away isn't put together from replicas that are each incomplete.
+Nothing is known to be.
 
 ## Review
 

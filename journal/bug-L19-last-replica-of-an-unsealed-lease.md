@@ -13,25 +13,28 @@ Repair copied only chunks that are in the table, and a lease's last chunks get t
 The leader copies what a skipped lease's replicas have verified to other servers: at once if it is on one disk, and to three disks after the grace period. The catalog lists the copies with the lease.
 A copy answers the seal in place of a disk that is destroyed, and never in place of a silent one, so it decides nothing that its source wouldn't have. Audits remove the copies that the seal doesn't use.
 
+From a survivor's first bad frame on, its replicas are copied as they are (`CopyVerbatim`), with zeros for the sectors that can't be read. Such a copy gives a seal the answers that its source would,
+so if it is all that is left, an operator can give up on the bad frame and keep those after it.
+
 ## Test
 
-    cargo test -p tallyfs-sim --test hidden_losses unsealed_lease
+    cargo test -p tallyfs-sim --test hidden_losses unsealed_lease    # those named `…copied_past…` are for bad frames
     testing/promises/check/run.py target/debug/tallyfs --duration 0 --probes silence,old_survivor
 
 ## Cost
 
 An outage of two of a lease's servers for longer than the lease lasts now costs a copy of its unrecorded chunks, within repair's budgets. If a copy stands in for a destroyed disk, the seal also waits for that copy's server.
-A lease in the catalog has one more field, and there is one more kind of log entry. Speed wasn't measured.
+A lease in the catalog has one more field, and there is one more kind of log entry, and one more request. Speed wasn't measured.
 
 ## What is left
 
 - Readers still get an error at the lease's end until its absent servers return or are forgotten, since nothing else can show where it ends. They read from a copy only once it stands in for a disk.
-- A survivor is copied only as far as its first rotten or unreadable frame. The frames after that stay on one disk until the lease's other servers return or are forgotten.
+- A copy stays marked as cut short if a part of its source's log can't be read, if 64 KiB in a row can't, or if three tries fail. It keeps what was copied, but allows no seal.
 
 ## Review
 
 An independent review read how a failover switches between a lease's disks and its copies, and found no way for a copy to decide what its source wouldn't have.
 A survivor that stopped at rot wasn't copied at all. Its good prefix now is, and the catalog marks that copy as cut short. Such a copy answers only once all three disks are destroyed, and never allows a seal, so
-readers get its records and then an error. `the_last_replica_of_an_unsealed_lease_is_copied_as_far_as_a_rotten_frame` failed before that change.
+readers get its records and then an error. The test of that is now `…is_copied_past_a_rotten_frame`.
 
 A second independent review read the change for copies that are cut short (473ded3), and found no way for one to shorten a seal. It ran nothing.

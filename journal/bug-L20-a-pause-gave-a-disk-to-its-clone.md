@@ -23,9 +23,13 @@ A disk that moves to another address within 3 s of its server's last heartbeat w
 
 ## What is left
 
-A clone that first starts while its original has been silent for over 3 s is taken for a disk that has moved. No fix is possible, since an old image that is restored on another machine is the same bytes, and has to be taken.
-It is treated as any old image is. When the original returns, it is refused with its data intact, and the alarm names both servers.
+A clone that first starts while its original has been silent for over 3 s is taken for a disk that has moved. An old image that is restored on another machine, after the original has died, is the same bytes and the same messages.
+Promise 17 of [the frozen list](../testing/promises/PROMISES.md) demands that such an image joins by itself, so the clone can't be refused. The original can't join under a new id when it returns, either, since promise 73 demands that a copy of a running disk is refused.
 `a_clone_that_first_starts_in_a_long_outage…` shows it, and is marked as expected to fail.
+
+The clone counts as one old image, and nothing more is lost. The original is refused before it takes any order, so its data stays intact, and the alarm names both servers for as long as it runs.
+If the other two replicas are lost as well, readers get an error at the records that only the original has, and get those records once the clone is stopped and the original restarted. `an_original_that_is_refused_for_its_clone…` shows that.
+If no commit mark had been reported for them, the lease has been sealed without them, and the original's return raises [the alarm of L29](bug-L29-a-seal-from-one-old-image.md).
 
 ## Review
 

@@ -1,4 +1,4 @@
-# L29: Two empty disks and one old image are sealed short (open)
+# L29: Two empty disks and one old image are sealed short (partly open)
 
 ## How it showed
 
@@ -7,30 +7,41 @@ and the 24 records that had been acknowledged since the last heartbeat stayed mi
 
 ## Cause
 
-The seal sees exactly what it would see after two disks were replaced and the third lost its power. Promises 1 and 30 demand that it then goes ahead with no operator. So no rule for the seal can tell the two apart.
+The seal sees exactly what it would see after two disks were replaced and the third lost its power. Promises 2 and 17 of [the frozen list](../testing/promises/PROMISES.md) demand that it then goes ahead with no operator. So no rule for the seal can tell the two apart.
 
 ## Fix
 
 The likeliest way to such an empty directory is closed: a chunkserver makes no new disk below a mount point that `/etc/fstab` lists and that has nothing mounted on it.
 That directory counts as one that hasn't opened, so its disk is absent and not destroyed.
 
+A directory that is bound onto itself, as a systemd unit's `ReadWritePaths` does, doesn't count as mounted.
+
+The return of a disk with more than the seal can be told. The catalog remembers each file's last 128 seals that had no live replica. A replica of such a lease that has frames beyond the seal is copied to `quarantine/late_…` before it is cut or deleted.
+No timer and no limit on the quarantine's size removes that file. Its server reports it in every heartbeat, and `status` has an alarm that names the file and the `tallyfs inspect` command that prints its records, until an operator moves it away.
+If exactly two disks answered the seal, it is a notice instead: both would have to be old images, whereas a third disk that is mounted late has often had a last batch that was never acknowledged.
+
 ## Test
 
-    cargo test -p tallyfs --test e2e not_mounted
-    cargo test -p tallyfs-sim --test hidden_losses two_disks_that_return    # expected to fail
+    cargo test --workspace --test e2e not_mounted
+    python -m pytest testing/interop -k bound_onto_itself
+    cargo test --workspace --test hidden_losses a_disk_that_returns_with_more
+    cargo test --workspace --test hidden_losses two_disks_that_return    # expected to fail
 
 ## Cost
 
 Opening a disk reads two small tables. A directory below a listed mount point that is meant to stay unmounted is refused until its line is removed.
 
+A file in the catalog, `Adopt`, `Discard` and a disk's report each have one more field or case. The alarm is also raised when the frames were never acknowledged, since nothing tells the two apart.
+That takes a stop of all three servers, two empty directories, and the return of one of the real disks.
+
 ## What is left
 
-A disk that is mounted in another way, on a mount point that the server can write to, still looks replaced. So does a disk that is mounted at `/srv/tallyfs` or above it, under the shipped systemd unit:
-`ReadWritePaths` binds that directory onto itself, and the check takes any mount for the disk. The shipped layout, with each disk mounted below `/srv/tallyfs`, isn't affected.
-The offsets aren't given out again, and the disks that return keep the records in quarantine for a week.
-Putting them back would mean changing a final seal behind the cursors that have passed it, and that wasn't tried.
+Until a real disk returns, the records are missing with no alarm. A disk that isn't in `/etc/fstab`, on a mount point that the server can write to, still looks replaced.
+
+The records aren't put back in their file, because that would lose records in the innocent history. There the frames were never acknowledged, and their writers have sent them again under a later lease.
+A reader that had passed the seal would meet such a resent record, look back, find the first copy that had just been put behind it, and drop the only copy that it would ever get. Promise 4 of the frozen list forbids that.
 
 ## Review
 
 An independent review ran a chunkserver against an fstab with a root line, two swap lines, a `noauto` line and a `nofail` line. It made a disk in a directory outside those mount points, and refused only the directories below the two that weren't mounted.
-With such a mount point bound onto itself, it made a new disk there. That the systemd unit has this effect is inferred, since the unit wasn't run.
+With such a mount point bound onto itself, it made a new disk there, which has since been fixed. That the systemd unit has this effect is inferred, since the unit wasn't run.

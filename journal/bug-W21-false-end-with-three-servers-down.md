@@ -1,21 +1,31 @@
-# W21: Coordinators on old images give a false end of file if the lost lease's servers are down too (open)
+# W21: Coordinators on old images give a false end of file if the lost lease's servers are down too (partly open)
 
 ## How it showed
 
-Every coordinator restarts on an image from before a file's only record, while that record's three servers are down. After about 6 s, a reader is told that the file is empty. The alarm is raised only when one of the three returns.
+Every coordinator restarted on an image from before a file's only record, while that record's three servers were down. After about 6 s, a reader was told that the file was empty. The alarm was raised only when one of the three returned.
 
 ## Cause
 
-Nothing that is running knows of the lease ([W14](bug-W14-false-end-after-old-images.md)). Every running node is in the state that it would be in after an ordinary power cut from which three servers haven't returned.
+A server remembered only the decisions that it had acted on, so only a lease's own servers could show that the coordinators had lost it ([W14](bug-W14-false-end-after-old-images.md)).
 
 ## Fix
 
-There is none that also lets readers go on after such a power cut, as promise 6 requires. It takes every coordinator on an old image at once, which is beyond the limit of promise 8.
+Each heartbeat's reply gives the log position of the newest grant to any server. Every server remembers it, saves it within 30 s, and shows it as it does a decision of its own (S19).
+So any one server that was in touch after the grant raises the alarm, and the leader hears from those that are up before it answers a reader.
 
 ## Test
 
 ```sh
 cargo test --workspace --test known_faults though_its_servers_are_down
+cargo test --workspace --test known_faults though_only_its_servers_knew    # expected to fail
 ```
 
-It is marked as expected to fail.
+## Cost
+
+A heartbeat's reply and the catalog each have one more field. While leases are being granted, a disk that takes part in none makes two syncs every 30 s.
+
+## What is left
+
+The answer is still false if no server that is running knows of the grant. That takes a grant within a heartbeat before the coordinators stopped, or within 30 s if all the other servers lost their power too.
+Every running node is then in the state that it would be in after an ordinary power cut from which three servers haven't returned, and promise 12 of [the frozen list](../testing/promises/PROMISES.md) demands that readers go on after that with no operator.
+Having each grant synced by more servers before its first append would only raise the number of servers that have to be down. Old images on a majority of the coordinators are beyond the limit of promise 17.

@@ -990,3 +990,13 @@ It is still refused to readers and to other paths' tokens, and for the whole clu
 `test_ctrl_c_ends_any_wait` expected a program that was interrupted in a scan to exit with 1, from the engine's exception. That was [W20](bug-W20-ctrl-c-in-a-scan.md). It now expects every case to end by `SIGINT`, and has one more case.
 
 For [H10](bug-H10-full-disk-stays-full.md), `what_a_seal_cuts_off_does_not_take_the_room…` waits until the full disk has room for the tail, and not until the reserve is gone, since compacting now makes that room.
+
+## A backup that was to know what nobody could tell it
+
+`a_backup_knows_of_a_record_whose_three_servers_are_out_of_touch` was marked for [L28](bug-L28-restore-and-moved-replicas.md). It demanded that the catalog count a record while the only three servers that knew of it were cut off, which no fix could meet.
+That stood in for the harm, which is that a restore then misses the record. `sim/tests/restored_leases.rs` takes a backup in the same partition, drains the three servers, goes back to the backup, and demands every record. It failed before the fix, with an empty file and no error.
+
+## Late replicas in the simulator
+
+Since [L29](bug-L29-a-seal-from-one-old-image.md), a wiped disk that comes back with more than a seal from disks alone raises an alarm until an operator moves a file away. The simulator's operator now does that while it waits for a healthy status.
+Its checkers still demand every acknowledged record afterwards. The marked test of L29 now expects that alarm beside the missing records, where it expected none.
