@@ -10,6 +10,7 @@ use futures::future::join_all;
 use protocol::inventory::Item;
 use protocol::messages::chunkserver_control::Examine;
 use protocol::{Addr, ChunkDigest, Handle};
+use runtime::Instant;
 
 use super::chunkserver_calls;
 use crate::catalog::{Catalog, DiskNumber, DiskState};
@@ -18,11 +19,14 @@ use crate::service::Leader;
 
 /// With no more servers unsearched than this, one of every chunk's three holders has been.
 const UNSEARCHED_SERVERS_MAX: usize = 2;
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Strays {
     searched: BTreeSet<DiskNumber>,
     found: BTreeMap<Handle, BTreeSet<DiskNumber>>,
+    /// Whether the search was over, and until when that answer stands. Every lease asks often, and each server is looked at.
+    is_over: Option<(bool, Instant)>,
 }
 
 impl Strays {
@@ -41,6 +45,13 @@ impl Strays {
     pub fn disks_with(&self, catalog: &Catalog, handle: Handle) -> Vec<DiskNumber> {
         let disks = self.found.get(&handle).into_iter().flatten().copied();
         disks.filter(|disk| catalog.disk(*disk).state != DiskState::Destroyed).collect()
+    }
+
+    fn is_over(&mut self, catalog: &Catalog, registry: &ServerRegistry, now: Instant) -> bool {
+        let recent = self.is_over.filter(|(_, until)| now < *until);
+        let answer = recent
+            .unwrap_or_else(|| (self.awaited_servers(catalog, registry).is_empty(), now + CHECK_INTERVAL));
+        self.is_over.insert(answer).0
     }
 
     /// The servers that the search is waiting for: each that is up, and those that are down if they could have a whole
@@ -70,8 +81,8 @@ pub async fn examine(
     // A server that joined in the lost history is unknown until it registers again.
     (leader.began.elapsed() >= leader.config.heartbeat_timeout).then_some(())?;
     let mut disks = leader.read(|catalog| {
-        let (registry, strays) = (leader.registry.read(), leader.repair.strays.lock());
-        strays.awaited_servers(catalog, &registry).is_empty().then(|| strays.disks_with(catalog, handle))
+        let (registry, mut strays) = (leader.registry.read(), leader.repair.strays.lock());
+        strays.is_over(catalog, &registry, runtime::now()).then(|| strays.disks_with(catalog, handle))
     })?;
     disks.retain(|disk| !asked.contains(disk));
     let verified = join_all(disks.iter().map(|disk| examine_replica(leader, *disk, handle, at_most))).await;
