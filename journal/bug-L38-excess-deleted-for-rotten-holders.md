@@ -11,7 +11,7 @@ A holder counted as good unless it was known to be damaged, and a scrub may be t
 ## Fix
 
 Before an excess replica that an audit has found is deleted, the chunk's newest holder verifies the whole chunk. If it can't, it is listed as damaged, and the excess replica takes its place.
-One holder is enough to show that the deletion destroys no last copy of a frame. A holder that a copy has just replaced is deleted with no further read, since that copy verified every frame.
+One holder is enough to show that the deletion destroys no last copy of a frame. A holder that has just been replaced is deleted with no further read, since its successor has verified every frame.
 
 A lease's own replicas still become holders unread (S11), and that loses nothing. No replica is deleted on their word alone: a chunk has an excess replica only once some holder has been given a verified copy or has verified its own,
 and that newer holder is the one that is asked.

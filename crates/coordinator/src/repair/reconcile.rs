@@ -205,7 +205,11 @@ async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, item: &Item, r
         {
             runtime::cover("an excess replica was reused");
             leader.repair.totals.lock().adopted += 1;
-            replaces.inspect(|replaced| leader.repair.audits.lock().request_audit(*replaced));
+            if let Some(replaced) = replaces {
+                // The chunk has just been verified, so no holder need read it again, as it would for an audit.
+                let owned = leader.clone();
+                leader.spawn(async move { _ = gc::discard_replicas(&owned, replaced, &[handle]).await });
+            }
             Resolution::Done
         }
         Some(false) => discard_after_rereading_a_holder(leader, disk, handle, row).await,
