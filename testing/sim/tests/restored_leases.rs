@@ -7,7 +7,7 @@ use client::{Client, ReadOptions};
 use protocol::Nonce;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{Forget, Mode, SetMode};
-use protocol::messages::recovery::{AcceptLoss, BeginBackup};
+use protocol::messages::recovery::{AcceptLoss, BeginBackup, GetLoss};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Stop};
 
@@ -63,7 +63,8 @@ fn restore_after_a_drain(story: impl AsyncFn(&Cluster, &Client, &[Rc<Node>], &[R
 }
 
 async fn accept_loss(client: &Client) {
-    client.change(&AcceptLoss { without_silent: true }).await.unwrap();
+    let alarm = client.call(&GetLoss).await.unwrap().expect("history has been lost").alarm;
+    client.change(&AcceptLoss { alarm, without_silent: true }).await.unwrap();
 }
 
 async fn alarms(client: &Client) -> Vec<String> {
