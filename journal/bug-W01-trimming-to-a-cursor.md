@@ -38,7 +38,7 @@ Speed was not measured.
 
 ## What is left
 
-A consumer gets `MayRepeat`, and needs one run with repeats allowed, if a writer resends after longer than the window ([W16](bug-W16-a-resend-after-the-window.md)), or if a trim by offset, age or size takes what it needs.
+A consumer gets `MayRepeat`, and needs one run with repeats allowed, if a writer that its cursor no longer lists resends after longer than the window ([W16](bug-W16-a-resend-after-the-window.md)), or if a trim by offset, age or size takes what it needs.
 A hostile writer can cause that error by claiming an old first send.
 
 ## Review

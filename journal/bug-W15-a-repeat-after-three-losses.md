@@ -34,4 +34,4 @@ one if the cursor has left a lease behind, and an incremental scan makes one or 
 
 ## What is left
 
-The consumer stops with `MayRepeat`, and needs one run with repeats allowed. A reader isn't told that acknowledged records were lost in the same stretch, which is [L29](bug-L29-a-seal-from-one-old-image.md).
+Unless its cursor lists the writer ([W16](bug-W16-a-resend-after-the-window.md)), the consumer stops with `MayRepeat`, and needs one run with repeats allowed. A reader isn't told that acknowledged records were lost in the same stretch, which is [L29](bug-L29-a-seal-from-one-old-image.md).

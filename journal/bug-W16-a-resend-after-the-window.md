@@ -1,4 +1,4 @@
-# W16: A consumer that trims to its cursor fails if a writer resends after the window (open)
+# W16: A consumer that trims to its cursor fails if a writer resends after the window (partly open)
 
 ## How it showed
 
@@ -9,11 +9,30 @@ After a cut of 100 s the consumer skipped the resent copy. After 200 s it failed
 
 A trim keeps two minutes of the file for look-backs. Writers give up after one minute by default, but may be set to retry for longer.
 
+## Fix
+
+A cursor lists the last 32 writers that its readers delivered records of, each with its latest run of sequence numbers (`read/dedup/recent_writers.rs`). A look-back still comes first. If it finds a hole, a resend within the run is a duplicate,
+and one above the run is new. Until the list has dropped a writer, so is any record of a writer that isn't on it. That holds however late the resend is, and whatever made the hole.
+
+A writer that isn't listed is added by a resent record only while the list is complete. Otherwise a repeat that was allowed could pass for that writer's newest record.
+
 ## Test
 
-`cargo test --workspace --test cluster resends_after_the_window` is marked as expected to fail.
+```sh
+cargo test --workspace --test cluster resends_after_the_window
+cargo test --workspace --test scripted recent_writers
+```
+
+## Cost
+
+A cursor is about 25 characters longer for each writer, up to about 800, and a gateway sends one with each piece of a reply that asks for cursors. Its text has a new field, and a cursor without that field is read as before.
+A reader searches the list for each record. Speed was not measured.
 
 ## What is left
 
-No fix exists in bounded space. To judge a resend that may come at any time, someone must keep the first copy, or each writer's last sequence number, for ever, since nobody knows when a silent writer has finished.
-The alternative is to make writers give up within the window. Set `--resend-window` above the longest time that the file's writers retry.
+The consumer still fails with `MayRepeat` if 32 other writers have appended since the late one did. `Config::cursor_writers` raises that to at most 1,024, in Rust only. The cursor of an incremental scan lists no writers, since it is made without reading.
+`cargo test --workspace --test cluster more_writers_came` is marked as expected to fail.
+
+No bounded cursor or trim covers every case. Any of the writers that have gone quiet may yet resend its last record, and whether that was stored is one independent fact for each of them. Nobody knows when a silent writer has finished,
+so whatever is bounded must forget some of those facts. The reader can then neither drop the record nor deliver it, and it fails. Keeping the file for as long as any writer may retry would let one dead writer stop every trim.
+Set `--resend-window` above the longest time that the file's writers retry.

@@ -1000,3 +1000,7 @@ That stood in for the harm, which is that a restore then misses the record. `sim
 
 Since [L29](bug-L29-a-seal-from-one-old-image.md), a wiped disk that comes back with more than a seal from disks alone raises an alarm until an operator moves a file away. The simulator's operator now does that while it waits for a healthy status.
 Its checkers still demand every acknowledged record afterwards. The marked test of L29 now expects that alarm beside the missing records, where it expected none.
+## Fake clusters whose cursors list no writers
+
+Since [W16](bug-W16-a-resend-after-the-window.md), a cursor judges the resends of its last 32 writers by itself. The tests in `client/tests/scripted` have only a few writers, so those that demand `MayRepeat` would have got the right records with no error,
+and would no longer have tested a look-back. Their two fake clusters now set `cursor_writers` to 0, which is how cursors behaved before, and no expectation changed. The tests in `recent_writers.rs` and `client/tests/cluster`, and the simulator, run with a list.

@@ -63,6 +63,9 @@ pub struct Config {
     /// How many writers a reader's duplicate filter remembers. It grows to 16 times as many if a look-back finds
     /// them. Forgetting a writer costs a look-back, never a duplicate.
     pub remembered_writers: usize,
+    /// How many of the latest writers a cursor has the sequence numbers of, up to 1,024. Each takes about 25 characters.
+    /// A resend of theirs is judged even if its first copy has been trimmed or lost.
+    pub cursor_writers: usize,
     /// The budget that each reader's table of writers is charged to, beyond its first MiB. A reader that the budget
     /// refuses fails with [`Error::Unavailable`](crate::Error::Unavailable). By default there is none.
     pub reader_memory: Option<Arc<dyn ReaderMemory>>,
@@ -99,6 +102,7 @@ impl Default for Config {
             locate_chunks: 1024,
             finalize_timeout: Duration::from_secs(3),
             remembered_writers: 1 << 17,
+            cursor_writers: 32,
             reader_memory: None,
             look_back_bytes_max: 256 << 20,
             resend_window: Duration::from_secs(120),

@@ -1,15 +1,16 @@
 //! The cursor: a reader's position, which can be saved and resumed from.
 //!
-//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-ORIGIN…][-PROVISIONAL…]-CHECKSUM`. The first two numbers are
-//! decimal, and the rest are hexadecimal.
+//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`. The
+//! first two numbers are decimal, and the rest are hexadecimal.
 
-use std::fmt;
 use std::str::FromStr;
+use std::{fmt, iter};
 
 use protocol::{ClusterId, FileId, Offset, Version};
 use serde::{Deserialize, Serialize};
 
 use super::dedup::provisional::ProvisionalDeliveries;
+use super::dedup::recent_writers::RecentWriters;
 use super::position::{LeasePosition, Place, Position};
 use crate::Error;
 
@@ -32,6 +33,8 @@ pub struct Cursor {
     /// The rest of the reader's [`Position`] (W4).
     pub(super) version: Option<Version>,
     pub(super) leases: Vec<LeasePosition>,
+    #[serde(default)]
+    pub(super) recent_writers: RecentWriters,
 }
 
 /// Where the first of a cursor's readers began. The two offsets differ only on a wide file.
@@ -73,6 +76,7 @@ impl Cursor {
             provisional_deliveries: ProvisionalDeliveries::default(),
             version,
             leases,
+            recent_writers: RecentWriters::default(),
         }
     }
 
@@ -100,7 +104,8 @@ impl Cursor {
     /// Catches a cursor that was cut short or edited, whose offset could no longer be trusted.
     fn checksum(&self) -> String {
         let fields = [self.file.0, self.offset.0, self.is_boundary.into(), self.leases.len() as u64];
-        checksum(fields.into_iter().chain(self.place_numbers()).chain(self.dedup_numbers()), b"")
+        let numbers = fields.into_iter().chain(self.place_numbers()).chain(self.dedup_numbers());
+        checksum(numbers.chain(self.recent_writers.to_numbers()), b"")
     }
 }
 
@@ -116,6 +121,9 @@ impl fmt::Display for Cursor {
             write!(f, "{}{number:x}", if nth == 0 { "-w" } else { "." })?;
         }
         self.dedup_numbers().try_for_each(|number| write!(f, "-{number:x}"))?;
+        for (nth, number) in self.recent_writers.to_numbers().enumerate() {
+            write!(f, "{}{number:x}", if nth == 0 { "-" } else { "." })?;
+        }
         write!(f, "-{}", self.checksum())
     }
 }
@@ -150,6 +158,8 @@ struct Fields<'a> {
     /// The field that begins with `l`, which only the first format has.
     debt: Option<u64>,
     dedup: Vec<u64>,
+    /// The field after those, which alone among them has dots.
+    recent_writers: Vec<u64>,
     checksum: &'a str,
 }
 
@@ -165,7 +175,9 @@ impl<'a> Fields<'a> {
         };
         let place = tagged('w')?;
         let debt = tagged('l')?.pop();
-        Some(Self { file, offset, place, debt, dedup: parse_numbers(fields)?, checksum })
+        let dedup = parse_numbers(iter::from_fn(|| fields.next_if(|field| !field.contains('.'))))?;
+        let recent_writers = parse_numbers(fields.next().into_iter().flat_map(|field| field.split('.')))?;
+        fields.next().is_none().then_some(Self { file, offset, place, debt, dedup, recent_writers, checksum })
     }
 
     fn cursor(&self) -> Option<Cursor> {
@@ -180,6 +192,7 @@ impl<'a> Fields<'a> {
             cursor.origin = Some(Origin { scanned_from, delivered_from });
             cursor.provisional_deliveries = ProvisionalDeliveries::from_numbers(provisional)?;
         }
+        cursor.recent_writers = RecentWriters::from_numbers(&self.recent_writers)?;
         let candidates = [true, false].map(|is_boundary| Cursor { is_boundary, ..cursor.clone() });
         let cursor = candidates.into_iter().find(|cursor| cursor.checksum() == self.checksum)?;
         cursor.position().is_valid().then_some(cursor)

@@ -33,7 +33,7 @@ impl SourceFile {
         {
             let to = end.clone().intersection(Position::before(until));
             let scan = FileScanner::new(self, Order::Bounded, Position::new(Place::boundary(from)), Some(to));
-            let mut dedup = DedupReader::new(self, scan, None, Default::default());
+            let mut dedup = DedupReader::new(self, scan, None, Default::default(), Default::default());
             // Each has its offset, and its writer and sequence too if it was resent.
             let mut last = VecDeque::new();
             loop {

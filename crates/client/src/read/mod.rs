@@ -46,6 +46,7 @@ use runtime::Task;
 pub use self::cursor::Cursor;
 use self::cursor::Origin;
 use self::dedup::provisional::ProvisionalDeliveries;
+use self::dedup::recent_writers::RecentWriters;
 use self::dedup::{DedupReader, RecordBatch};
 pub(crate) use self::fetch::ReplicaSelector;
 use self::file_scan::{FileScanner, Order};
@@ -72,6 +73,8 @@ pub struct Reader {
     batches: BoxStream<'static, Result<Option<RecordBatch>, Error>>,
     /// The rest of the current batch.
     ready: vec::IntoIter<Record>,
+    /// The offsets of the current batch's records that were resent.
+    ready_resent: Vec<Offset>,
     ready_finality: Finality,
     /// The offset of the current batch's last record that has been returned.
     last_returned: Option<Offset>,
@@ -81,8 +84,9 @@ pub struct Reader {
     end: Position,
     /// Where the head was when the reader was opened.
     start: Place,
-    /// The cursor's origin and provisional deliveries, which cover only the records that have been returned.
+    /// The cursor's origin, recent writers and provisional deliveries, which cover only the records that have been returned.
     origin: Option<Origin>,
+    recent_writers: RecentWriters,
     provisional_deliveries: ProvisionalDeliveries,
     /// The last offset that this reader has returned from an open lease, at the head and in each unfinished lease.
     last_committed: BTreeMap<Option<Version>, Offset>,
@@ -192,7 +196,13 @@ impl Reader {
         let start = cursor.position();
         let mut scan = FileScanner::new(source, order, start.clone(), to);
         scan.may_skip_below = may_skip_below;
-        let mut dedup = DedupReader::new(source, scan, cursor.origin, cursor.provisional_deliveries.clone());
+        let mut dedup = DedupReader::new(
+            source,
+            scan,
+            cursor.origin,
+            cursor.provisional_deliveries.clone(),
+            cursor.recent_writers.clone(),
+        );
         dedup.keeps_all_frames = options.frames;
         dedup.are_repeats_implied = source.allows_repeats && !options.allow_repeats;
         dedup.look_backs.delivered_mode = delivered_mode;
@@ -201,6 +211,7 @@ impl Reader {
             last_offsets: dedup.look_backs.last_offsets.clone(),
             batches: stream::unfold(dedup, |mut dedup| async { Some((dedup.next().await, dedup)) }).boxed(),
             ready: Vec::new().into_iter(),
+            ready_resent: Vec::new(),
             ready_finality: Finality::Final,
             last_returned: None,
             last_committed: BTreeMap::new(),
@@ -208,6 +219,11 @@ impl Reader {
             start: start.head,
             end: start,
             origin: cursor.origin,
+            recent_writers: if cursor.origin.is_some() {
+                cursor.recent_writers
+            } else {
+                RecentWriters::complete()
+            },
             provisional_deliveries: cursor.provisional_deliveries,
             source: source.clone(),
             pruning: None,
@@ -233,12 +249,13 @@ impl Reader {
             self.last_returned = None;
             self.prune_provisional_deliveries(self.source.client.config().finalize_timeout);
             self.last_offsets.lock().clone_from(self.provisional_deliveries.last_offsets());
-            let Some(RecordBatch { records, lease, end, finality, .. }) =
+            let Some(RecordBatch { records, resent, lease, end, finality }) =
                 self.batches.next().await.expect("it never ends")?
             else {
                 return Ok(None);
             };
             self.ready = records.into_iter();
+            self.ready_resent = resent;
             self.ready_finality = finality;
             self.ready_lease = lease;
             self.end = end;
@@ -258,6 +275,12 @@ impl Reader {
             let is_provisional = self.ready_finality == Finality::Provisional;
             self.provisional_deliveries.handle_delivery(&record, is_provisional, self.source.chunk_size);
             self.last_returned = Some(record.offset);
+            let is_resent = self.ready_resent.binary_search(&record.offset).is_ok();
+            self.recent_writers.handle_delivery(
+                &record,
+                is_resent,
+                self.source.client.config().cursor_writers,
+            );
         }
         Some(record)
     }
@@ -269,7 +292,12 @@ impl Reader {
         if let Some((lease_start, last)) = self.committed_delivery() {
             provisional_deliveries.handle_committed(lease_start, last);
         }
-        Cursor { origin: self.origin, provisional_deliveries, ..self.source.cursor_at(self.position()) }
+        Cursor {
+            origin: self.origin,
+            recent_writers: self.recent_writers.saved(),
+            provisional_deliveries,
+            ..self.source.cursor_at(self.position())
+        }
     }
 
     /// If the current batch is from an open lease, that lease's start and the last offset that has been returned.

@@ -91,8 +91,8 @@ fn a_consumer_of_a_wide_file_that_trims_to_its_cursor_neither_repeats_nor_fails(
     consume_through_failovers(3);
 }
 
-/// A writer hears nothing for this long after one of its records is stored, while another writer and the consumer go on.
-fn consume_while_a_writer_is_cut_off(seconds: u32) {
+/// A writer hears nothing for this long after one of its records is stored, while other writers and the consumer go on.
+fn consume_while_a_writer_is_cut_off(seconds: u32, short_lived_writers: usize) {
     on_cluster(async move |cluster| {
         let (busy, far) = (cluster.appender(FOREVER).await, cluster.world.machine("far"));
         let others = Vec::from_iter(cluster.servers.iter().chain(&cluster.coordinators).cloned());
@@ -109,6 +109,9 @@ fn consume_while_a_writer_is_cut_off(seconds: u32) {
         for _ in 0..seconds / 10 {
             runtime::sleep(10 * SECOND).await;
             append(&busy, 20).await;
+            for _ in 0..short_lived_writers / (seconds / 10) as usize {
+                append(&cluster.appender(FOREVER).await, 1).await;
+            }
             consumer.poll(&cluster, usize::MAX).await;
         }
         cluster.world.network().heal();
@@ -120,11 +123,17 @@ fn consume_while_a_writer_is_cut_off(seconds: u32) {
 
 #[test]
 fn a_consumer_that_trims_outlasts_a_writer_that_resends_within_the_window() {
-    consume_while_a_writer_is_cut_off(100);
+    consume_while_a_writer_is_cut_off(100, 0);
+    consume_while_a_writer_is_cut_off(100, 40);
+}
+
+#[test]
+fn a_consumer_that_trims_outlasts_a_writer_that_resends_after_the_window() {
+    consume_while_a_writer_is_cut_off(200, 0);
 }
 
 #[test]
 #[should_panic(expected = "MayRepeat")] // Known bug W16
-fn a_consumer_that_trims_outlasts_a_writer_that_resends_after_the_window() {
-    consume_while_a_writer_is_cut_off(200);
+fn a_consumer_that_trims_outlasts_a_late_resend_though_more_writers_came_than_its_cursor_lists() {
+    consume_while_a_writer_is_cut_off(200, 40);
 }

@@ -81,7 +81,8 @@ impl FakeCluster {
         };
         serve("coordinator");
         let servers = ["s0", "s1", "s2"].map(serve).into();
-        let config = Config { read_bytes: 300, locate_chunks: 3, ..Config::default() };
+        // Its cursors list no writers, as if the file had too many, so that they rely on look-backs.
+        let config = Config { read_bytes: 300, locate_chunks: 3, cursor_writers: 0, ..Config::default() };
         Self { client: Client::new([Addr::from("coordinator:1")], config), servers, script }
     }
 

@@ -279,7 +279,10 @@ pub fn on_wide_cluster_with(seeds: Range<u64>, test: impl AsyncFn(WideCluster) +
             world.machine("server").spawn(async move {
                 rpc::serve(runtime::net::listen(SERVER).await.unwrap(), Identity::default(), router).await;
             });
-            let client = Client::new([SERVER.into()], Config { locate_chunks: 3, ..Config::default() });
+            let client = Client::new(
+                [SERVER.into()],
+                Config { locate_chunks: 3, cursor_writers: 0, ..Config::default() },
+            );
             let running = test(WideCluster { client, file });
             runtime::timeout(Duration::from_secs(3600), running).await.expect("the test is stuck");
         });

@@ -75,7 +75,8 @@ fn a_cursor_that_was_saved_under_a_provisional_seal_notices_that_a_second_seal_d
 fn a_running_reader_repeats_nothing_in_silence_after_a_lease_loses_its_end() {
     for remembered_writers in [100, 1] {
         on_wide_cluster(async move |cluster| {
-            let cluster = cluster.with_config(Config { remembered_writers, ..Config::default() });
+            let cluster =
+                cluster.with_config(Config { remembered_writers, cursor_writers: 0, ..Config::default() });
             let lease = add_open_lease(&cluster, WideFile::grant_exclusive);
             let mut follower = cluster.follower(Start::Beginning).await;
             assert_eq!(given(&mut follower).await, "y0 z0 w0 x0 x1");

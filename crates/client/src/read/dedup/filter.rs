@@ -12,6 +12,7 @@ use protocol::frame::{Header, Kind};
 use protocol::{ChunkSize, Offset, Sequence, WriterId};
 
 use super::provisional::ProvisionalDeliveries;
+use super::recent_writers::RecentWriters;
 use super::sequence_set::SequenceSet;
 use crate::Record;
 use crate::read::offset_set::OffsetSet;
@@ -55,6 +56,8 @@ pub struct DuplicateFilter {
     has_hole: bool,
     /// What they delivered from provisional chunks, which a look-back may not find.
     provisional_deliveries: ProvisionalDeliveries,
+    /// What the earlier readers delivered of some writers, which counts where a look-back finds a hole.
+    recent_writers: RecentWriters,
     /// Every frame that the reader has passed is accounted for in `writers`, unless it is at one of these offsets.
     uncovered: OffsetSet,
     /// The offsets that records may have been delivered from, and that a look-back has found trimmed or lost.
@@ -214,6 +217,7 @@ impl DuplicateFilter {
             start: Offset(0),
             has_hole: false,
             provisional_deliveries,
+            recent_writers: RecentWriters::default(),
             uncovered: passed,
             gone: OffsetSet::default(),
             writers_limit,
@@ -228,6 +232,10 @@ impl DuplicateFilter {
     /// Says where the first of the readers began.
     pub(super) fn with_start(self, start: Offset) -> Self {
         Self { start, ..self }
+    }
+
+    pub(super) fn with_recent_writers(self, recent_writers: RecentWriters) -> Self {
+        Self { recent_writers, ..self }
     }
 
     /// Notes that the reader has passed frames that are gone.
@@ -261,6 +269,7 @@ impl DuplicateFilter {
         let history = self.writers.entry(header.writer).or_default();
         let uncovered_to = self.uncovered.end_below(offset);
         let covered_from = history.extend_coverage(uncovered_to);
+        let was_delivered = || self.recent_writers.was_delivered(header.writer, header.sequence);
         let classification = match header.kind {
             Kind::Resent { .. } if history.seen.contains(header.sequence) => Classification::Duplicate,
             Kind::Resent { .. } if self.provisional_deliveries.contains(header.writer, header.sequence) => {
@@ -269,8 +278,12 @@ impl DuplicateFilter {
             Kind::Resent { look_back_to } if look_back_to < covered_from && self.credit_bytes >= 0 => {
                 return Classification::LookBack(look_back_to..uncovered_to);
             }
+            Kind::Resent { .. } if was_delivered() == Some(true) => Classification::Duplicate,
+            // What this reader has delivered itself is in its table, unless it has evicted writers.
             Kind::Resent { look_back_to }
-                if !self.allows_repeats && self.gone.end_below(offset) > look_back_to =>
+                if !self.allows_repeats
+                    && self.gone.end_below(offset) > look_back_to
+                    && (was_delivered().is_none() || self.has_evicted) =>
             {
                 return Classification::Unknown;
             }

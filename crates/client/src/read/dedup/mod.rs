@@ -1,13 +1,15 @@
 //! Deduplication: turning frames into records, without padding or duplicates (S16).
 //!
 //! [`filter`] classifies each frame. When it can't without seeing earlier frames, [`look_back`] scans those for it.
-//! [`provisional`] covers the delivered records that a look-back might not find.
+//! [`provisional`] covers the delivered records that a look-back might not find, and [`recent_writers`] what it
+//! can't read any more.
 
 pub mod filter;
 mod first_lease;
 mod look_back;
 pub(crate) mod memory;
 pub(super) mod provisional;
+pub(super) mod recent_writers;
 mod sequence_set;
 
 use std::collections::VecDeque;
@@ -19,6 +21,7 @@ use self::filter::{Classification, DuplicateFilter};
 use self::look_back::{LookBacks, Resend};
 use self::memory::TableCharge;
 use self::provisional::ProvisionalDeliveries;
+use self::recent_writers::RecentWriters;
 use super::cursor::Origin;
 use super::decode::Frame;
 use super::file_scan::{FileScanner, FrameBatch};
@@ -66,12 +69,13 @@ pub struct DedupReader {
 }
 
 impl DedupReader {
-    /// The last two arguments are what a cursor says of the readers that this one is resumed from.
+    /// The last three arguments are what a cursor says of the readers that this one is resumed from.
     pub fn new(
         source: &SourceFile,
         scan: FileScanner,
         origin: Option<Origin>,
         provisional_deliveries: ProvisionalDeliveries,
+        recent_writers: RecentWriters,
     ) -> Self {
         let start = scan.position();
         let scanned_from = origin.map_or(start.head.offset, |origin| origin.scanned_from);
@@ -80,6 +84,7 @@ impl DedupReader {
         let limit = source.client.config().remembered_writers;
         let filter = DuplicateFilter::resume(start.passed(), delivered_from, provisional_deliveries, limit)
             .with_start(scanned_from)
+            .with_recent_writers(recent_writers)
             .with_writers_limit_max(WRITERS_GROWTH_FACTOR_MAX * limit)
             .with_repeats_allowed(source.allows_repeats);
         Self {
