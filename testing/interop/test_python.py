@@ -146,6 +146,9 @@ def test_duckdb_polars_and_pyarrow_query_a_scan(failed_over):
     records = [{field: getattr(record, field) for field in fields} for record in fs.read(path)]
     assert pyarrow.table(batches).to_pylist() == records
     assert sum(pyarrow.table(fs.scan(split)).num_rows for split in fs.splits(path, 1)) == 30_000
+    lenient = [fs.scan(path, allow_repeats=True), *(fs.scan(split, allow_repeats=True) for split in fs.splits(path, 1))]
+    assert sum(pyarrow.table(each).num_rows for each in lenient) == 60_000
+    assert sum(1 for split in fs.splits(path, 1) for _ in fs.read(split, allow_repeats=True)) == 30_000
 
 
 def test_a_scan_is_of_the_file_as_it_was_and_fails_rather_than_ending_early(fs, path):
