@@ -20,6 +20,9 @@ stops the reader with the new error `OutOfOrder`. The error says to allow repeat
 A primary takes a writer's records only in order, from its oldest outstanding one (S8). So a lease that holds record 3 also holds record 2 if that is resent later, and an honest record is late only for a reader that missed a part of that lease.
 The check is therefore made only if the reader began after the record's first send, or has passed a void. A lease that merely loses its end, as by a second seal or a restore, can't reorder anything for a reader that saw its start.
 
+A reader from the end or the last records allows repeats without being asked, so its look-back may give up. By the same argument a late record had a copy before that reader's start, and the reader isn't owed it.
+So it skips the record if the later one was committed, and fails if that was provisional, since a second seal could then leave the resend as the only copy. Once it has passed a void it is as strict as any reader.
+
 The reader can't put the records back in order. When it meets record 3 after a void, the resend may not have been stored yet, and if record 2 was acknowledged it never will be. Holding record 3 back would stop the file for ever in that case.
 
 ## Test
@@ -28,13 +31,9 @@ The reader can't put the records back in order. When it meets record 3 after a v
 cargo test --workspace --test scripted order::
 ```
 
-The checker now excuses disorder only in a reader from the end or the last records, which allows repeats without being asked.
+The checker no longer excuses disorder in any reader.
 
 ## Cost
 
 A read that used to succeed out of order now fails, until it is made with repeats allowed or starts elsewhere. After `repair give-up` that lasts until the chunk is trimmed. With no operator involved, it takes a trim that falls
-between two records that one writer had in flight at a failover. A hostile writer can cause the error for readers that didn't see the file's first record. Each remembered writer takes 16 more bytes. Speed was not measured.
-
-## What is left
-
-A reader from the end or the last records waits only 3 s for the seal of a chunk before its start. It then delivers a resent record that it couldn't check, as the guide says, even after a later one of that writer.
+between two records that one writer had in flight at a failover. A hostile writer can cause the error for readers that didn't see the file's first record, and for `tail` only just after a failover. Each remembered writer takes 16 more bytes. Speed was not measured.

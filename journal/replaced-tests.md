@@ -946,12 +946,12 @@ An independent review read both changes, without running them, and found `flood`
   as they write it, since its log would no longer fit.
 - **`a_trim_of_chunks_whose_seal_is_being_finalized_raises_no_alarm`** has disks that read 1,500 bytes a second. The drain's one read of two groups now takes them over 8 s, so they counted as hung, and the alarm was true.
   The story now allows a disk 16 s before it counts as hung. Its read rate, its moments and its assertion are the same.
+
 ## Tests that expected a writer's records out of order
 
 Since [W24](bug-W24-order-after-giving-up.md), a reader stops with `OutOfOrder` before a resent record that follows a later one of its writer. Seven tests in `client/tests/scripted` had asserted the silent disorder.
 Each now demands that error at that record, and then the same records as before from a read that allows repeats, so none lets a record be dropped. Two of them moved to `order.rs`, wholly or in part.
-Three tests of the checker's excuses for disorder now expect `Reordered` from a reader that starts at an offset, and keep the excuse only for one from the end.
-Two tests of the checker's excuses for disorder now expect `Reordered` from a reader that starts at an offset, and keep the excuse only for one from the end.
+Three tests of the checker's excuses for disorder now expect `Reordered` from every reader.
 
 ## A lease's end that was lost from a finalized chunk
 

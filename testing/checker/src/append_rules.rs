@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use protocol::Offset;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::history::frame_end;
 use crate::segments::{self, Segment};
@@ -45,8 +45,6 @@ pub struct Checker {
     committed_by: Vec<Time>,
     /// Where each record first is, if [`check_contents`](Self::check_contents) was told.
     pub(crate) first_copies: FxHashMap<AppendId, Offset>,
-    /// The offsets of all the copies that it was told of. Without them, no copy counts as cut.
-    stored: Option<FxHashSet<Offset>>,
     /// Only the copies that were never acknowledged, which are few. `acks` accounts for the rest.
     pub(crate) unacked_copies: Mutex<RecordsByOffset>,
 }
@@ -72,7 +70,6 @@ impl Checker {
             acks,
             committed_by: Vec::new(),
             first_copies: FxHashMap::default(),
-            stored: None,
             unacked_copies: Mutex::default(),
         };
         if checker.history.has_times() {
@@ -173,11 +170,10 @@ impl Checker {
         copies: impl Iterator<Item = Delivery>,
         report: &mut impl Report,
     ) -> usize {
-        let (mut stored, mut duplicate_count) = (FxHashSet::default(), 0);
+        let mut duplicate_count = 0;
         // For each writer, the first sequence in the file, and the highest so far.
         let mut sequences = FxHashMap::default();
         for copy in copies {
-            stored.insert(copy.offset);
             let Some(id) = self.history.check_delivery(&copy, report) else { continue };
             if *self.first_copies.entry(id).or_insert(copy.offset) != copy.offset {
                 duplicate_count += 1;
@@ -197,7 +193,6 @@ impl Checker {
                 );
             }
         }
-        self.stored = Some(stored);
         duplicate_count
     }
 
@@ -271,11 +266,5 @@ impl Checker {
     pub(crate) fn may_have_voided_copy(&self, id: AppendId, offset: Offset) -> bool {
         let first_sent = self.exemptions.look_backs.get(&id).copied().unwrap_or_default();
         self.exemptions.voids.iter().any(|void| first_sent < void.end && void.start < offset)
-    }
-
-    /// Whether a second seal has cut off the copy that a reader found at this offset (S13).
-    #[inline]
-    pub(crate) fn was_cut(&self, offset: Offset) -> bool {
-        self.stored.as_ref().is_some_and(|stored| !stored.contains(&offset))
     }
 }

@@ -29,16 +29,9 @@ pub struct ReadCheck<'a> {
     first_delivery_at: Option<Time>,
     last_delivery_at: Option<Time>,
     /// By writer.
-    delivered: FxHashMap<u32, Delivered>,
+    delivered: FxHashMap<u32, SequenceSet>,
     /// Passed because their records had come from earlier copies.
     unread_copies: Vec<Ack>,
-}
-
-/// The records of one writer that a reader has been given.
-struct Delivered {
-    sequences: SequenceSet,
-    /// The record that came first, and its offset.
-    first: (u32, Offset),
 }
 
 /// How far a reader has got in one segment.
@@ -275,33 +268,19 @@ impl<'a> ReadCheck<'a> {
             || self.first_delivery_at.is_some_and(|at| checker.history().sent_at(id) > at + checker.skew_s)
     }
 
-    /// A record comes once, from its first copy, and after its writer's earlier ones. There is no excuse for a repeat.
-    /// Only a reader from the end, which allows repeats, has one for disorder: what became of that very record's earlier copy.
+    /// A record comes once, from its first copy, and after its writer's earlier ones. Nothing excuses a repeat or disorder.
     fn check_once_in_order(&mut self, id: AppendId, offset: Offset, report: &mut impl Report) {
-        let (checker, read) = (self.checker, self.read);
+        let checker = self.checker;
         let trimmed_below = checker.exemptions.trimmed_below;
         let earlier_copy =
             checker.first_copies.get(&id).filter(|first| (trimmed_below..offset).contains(first));
         let is_passed_over = earlier_copy.is_some_and(|first| self.may_pass_over(*first));
-        let delivered = self
-            .delivered
-            .entry(id.writer)
-            .or_insert_with(|| Delivered { sequences: SequenceSet::default(), first: (id.sequence, offset) });
-        let later_record = delivered.sequences.max().filter(|newest| *newest >= id.sequence);
-        let is_new = delivered.sequences.insert(id.sequence);
-        let is_excused = || {
-            // The reader began after this record's first copy, and a look-back couldn't count on that. A second seal that
-            // cut the copy also cut the one that the reader began with.
-            let (first_sequence, first_offset) = delivered.first;
-            let began_after_it = id.sequence < first_sequence
-                && (checker.was_cut(first_offset) || is_passed_over || checker.may_have_trimmed_copy(id));
-            !matches!(read.from, ReadStart::Offset(_))
-                && (began_after_it || checker.may_have_voided_copy(id, offset))
-        };
-        let unexcused = later_record.filter(|_| !(is_new && is_excused()));
+        let delivered = self.delivered.entry(id.writer).or_default();
+        let later_record = delivered.max().filter(|newest| *newest >= id.sequence);
+        let is_new = delivered.insert(id.sequence);
 
         let record = checker.history().describe(id);
-        if let Some(newest) = unexcused {
+        if let Some(newest) = later_record {
             let anomaly = if is_new { Anomaly::Reordered } else { Anomaly::Repeated };
             let what = format_args!("{record} came at offset {offset}, after its record {newest}");
             self.report(report, anomaly, what);
@@ -321,7 +300,7 @@ impl<'a> ReadCheck<'a> {
 
     #[inline]
     fn was_delivered(&self, id: AppendId) -> bool {
-        self.delivered.get(&id.writer).is_some_and(|delivered| delivered.sequences.contains(id.sequence))
+        self.delivered.get(&id.writer).is_some_and(|delivered| delivered.contains(id.sequence))
     }
 
     /// Reports an anomaly, saying which read it is in.

@@ -265,10 +265,10 @@ fn sealed_twice(copies: &[(u32, u64)]) -> Checker {
 const FROM_THE_END: Read = Read { from: ReadStart::End { opened: 9.0 }, began: 9.0, ..Read::FINAL };
 
 #[test]
-fn disorder_is_excused_only_if_a_reader_from_the_end_began_among_copies_that_were_cut() {
+fn disorder_is_not_excused_though_the_reader_began_among_copies_that_were_cut() {
     let copies = [(1, 1000), (0, 2000)];
     let cut = sealed_twice(&[(0, 2000), (1, 3000)]);
-    assert_eq!(read(&cut, FROM_THE_END, &copies), []);
+    assert_eq!(read(&cut, FROM_THE_END, &copies), [Reordered]);
     assert_eq!(read(&cut, from(1000), &copies), [Reordered]);
     assert_eq!(read(&cut, from(0), &copies), [Reordered]);
     let kept = sealed_twice(&[(0, 0), (1, 1000), (0, 2000)]);
@@ -309,7 +309,7 @@ fn a_reader_from_the_end_may_pass_over_a_first_copy_only_while_its_own_chunk_is_
 }
 
 #[test]
-fn a_trim_excuses_no_repeat_and_disorder_only_of_a_record_that_it_may_have_taken() {
+fn a_trim_excuses_no_repeat_and_no_disorder_in_a_reader() {
     let mut checker = checker(&[]);
     checker.exemptions.trimmed_below = Offset(1000);
     assert_eq!(read(&checker, FROM_THE_END, &[(0, 0), (0, 2000)]), [Repeated]);
@@ -317,7 +317,7 @@ fn a_trim_excuses_no_repeat_and_disorder_only_of_a_record_that_it_may_have_taken
     assert_eq!(read(&checker, from(0), &[(0, 1000), (0, 2000)]), [Repeated]);
 
     let late = [(1, 4000), (0, 5000)];
-    assert_eq!(read(&checker, FROM_THE_END, &late), []);
+    assert_eq!(read(&checker, FROM_THE_END, &late), [Reordered]);
     assert_eq!(read(&checker, from(0), &late), [Reordered]);
     assert_eq!(read(&checker, from(0), &[(0, 1000), (2, 6000), (1, 7000)]), [Reordered]);
     checker.exemptions.look_backs.insert(id(0), Offset(1000));

@@ -204,7 +204,9 @@ impl Reader {
             cursor.recent_writers.clone(),
         );
         dedup.keeps_all_frames = options.frames;
-        dedup.are_repeats_implied = source.allows_repeats && !options.allow_repeats;
+        if source.allows_repeats && !options.allow_repeats {
+            dedup.imply_repeats();
+        }
         dedup.look_backs.delivered_mode = delivered_mode;
         dedup.expected = last;
         let mut reader = Self {

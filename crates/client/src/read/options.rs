@@ -74,7 +74,7 @@ pub struct ReadOptions {
     /// With this set, the reader waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) and then returns
     /// the record. A look-back also goes no further than [`Config::look_back_bytes_max`](crate::Config::look_back_bytes_max).
     /// [`Start::End`] and [`Start::Last`] imply it, since they continue from no other reader, but never for a record that
-    /// the reader has returned itself, and no longer once it has passed a frame that was given up on.
+    /// the reader has returned itself or that is out of order, and no longer once it has passed a frame that was given up on.
     pub allow_repeats: bool,
 }
 

@@ -43,6 +43,40 @@ fn a_follower_from_the_end_does_not_reorder_in_silence_after_a_void_that_it_has_
     });
 }
 
+/// The reader starts between records 2 and 3, and can't look back to the first copy of record 2.
+#[test]
+fn a_reader_of_the_last_records_does_not_reorder_a_record_from_before_its_start() {
+    for is_provisional in [false, true] {
+        on_fake_cluster(async move |cluster| {
+            cluster.add_chunk(0, (0..3).map(first));
+            cluster.add_chunk(1, [first(3)]);
+            cluster.script().layout.chunks.iter_mut().for_each(|chunk| chunk.provisional = is_provisional);
+            let options = ReadOptions { from: Start::Last(1), follow: true, ..Default::default() };
+            let mut follower = cluster.client.reader("/file", options).await.unwrap();
+            let mut next = async || follower.next().await.map(|record| record.unwrap().sequence.0);
+            assert_eq!(next().await, Ok(3));
+            if !is_provisional {
+                trim_first_chunk(&cluster);
+            }
+            cluster.add_chunk(2, (2..5).map(resent));
+            let out_of_order = Err(Error::OutOfOrder { offset: offset_of(2, 0) });
+            assert_eq!(next().await, if is_provisional { out_of_order } else { Ok(4) });
+        });
+    }
+}
+
+/// Record 2 is counted among the last three by its second copy, which comes after the first copy of record 3.
+#[test]
+fn the_last_records_are_not_reordered_in_silence_though_a_resend_was_counted() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_frames(0, |_| vec![frame(1, first(2)), frame(2, first(9)), frame(1, first(3))]);
+        cluster.script().layout.chunks[0].provisional = true;
+        cluster.add_chunk(1, (2..4).map(resent));
+        let out_of_order = Err(Error::OutOfOrder { offset: offset_of(1, 0) });
+        assert_eq!(drain(&mut cluster.reader(Start::Last(3)).await).await, (vec![9, 3], out_of_order));
+    });
+}
+
 #[test]
 fn a_resend_that_fills_a_void_in_its_writers_order_stops_nobody() {
     on_fake_cluster(async |cluster| {

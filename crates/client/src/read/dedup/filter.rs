@@ -70,6 +70,8 @@ pub struct DuplicateFilter {
     extra_runs: usize,
     has_evicted: bool,
     allows_repeats: bool,
+    /// The reader began near the file's end, and has missed nothing since. It keeps order although it allows repeats.
+    pub(super) are_repeats_implied: bool,
     /// The budget for look-backs once the table is full, if repeats are allowed. A full table can't keep what a look-back finds, so every
     /// resent record could ask for the same one again. Those look-backs spend credit, reading forward earns it, and
     /// while it is negative there are no look-backs.
@@ -225,6 +227,7 @@ impl DuplicateFilter {
             extra_runs: 0,
             has_evicted: false,
             allows_repeats: false,
+            are_repeats_implied: false,
             credit_bytes: LOOK_BACK_CREDIT_BYTES,
         }
     }
@@ -251,6 +254,7 @@ impl DuplicateFilter {
     /// Undoes [`with_repeats_allowed`](Self::with_repeats_allowed).
     pub(super) fn forbid_repeats(&mut self) {
         self.allows_repeats = false;
+        self.are_repeats_implied = false;
         self.credit_bytes = LOOK_BACK_CREDIT_BYTES;
     }
 
@@ -297,6 +301,16 @@ impl DuplicateFilter {
             {
                 return Classification::Late;
             }
+            // The lease that held the later record held this one too, before the reader's start (S8). The reader isn't
+            // owed it, unless a second seal may yet cut that copy.
+            Kind::Resent { .. }
+                if self.are_repeats_implied && history.newest_delivered > Some(header.sequence) =>
+            {
+                if self.provisional_deliveries.newest(header.writer) > Some(header.sequence) {
+                    return Classification::Late;
+                }
+                Classification::Duplicate
+            }
             // Only a record's first send isn't marked as resent, so an unmarked frame is always a first copy.
             _ => {
                 history.newest_delivered = history.newest_delivered.max(Some(header.sequence));
@@ -311,6 +325,13 @@ impl DuplicateFilter {
             self.evict_half();
         }
         classification
+    }
+
+    /// Whether a later record of this one's writer has been delivered, and no copy of this one has been seen.
+    pub(super) fn is_late(&self, header: &Header) -> bool {
+        self.writers.get(&header.writer).is_some_and(|history| {
+            history.newest_delivered > Some(header.sequence) && !history.seen.contains(header.sequence)
+        })
     }
 
     /// Notes a record that was delivered. Evicting a writer relies on a look-back to find its records again, so

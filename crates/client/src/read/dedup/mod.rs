@@ -60,9 +60,6 @@ pub struct DedupReader {
     filter_charge: TableCharge,
     pub look_backs: LookBacks,
     pub keeps_all_frames: bool,
-    /// Repeats are allowed only because the reader continues from no other. That excuses none of its own records, so it
-    /// ends once the filter forgets a writer, or the scan passes a void.
-    pub are_repeats_implied: bool,
     /// The records that `Start::Last` counted and that have yet to be returned. They are delivered even if a
     /// look-back would now find an earlier copy.
     pub expected: LastRecords,
@@ -97,9 +94,14 @@ impl DedupReader {
             filter_charge: TableCharge::new(source.client.config().reader_memory.clone()),
             look_backs,
             keeps_all_frames: false,
-            are_repeats_implied: false,
             expected: LastRecords::default(),
         }
+    }
+
+    /// Says that repeats are allowed only because the reader starts near the end, and continues from no other. That excuses
+    /// no disorder and none of its own records, so it ends once the filter forgets a writer, or the scan passes a void.
+    pub fn imply_repeats(&mut self) {
+        self.filter.are_repeats_implied = true;
     }
 
     /// The next batch of records. `None` is the end. After an error, it can be called again.
@@ -121,15 +123,17 @@ impl DedupReader {
         }
         let (mut records, mut resent) = (Vec::with_capacity(self.unclassified.len()), Vec::new());
         while let Some(Frame { offset, header, .. }) = self.unclassified.front() {
-            if self.are_repeats_implied && (self.filter.has_evicted() || self.scan.has_passed_void()) {
-                self.are_repeats_implied = false;
+            if self.filter.are_repeats_implied && (self.filter.has_evicted() || self.scan.has_passed_void()) {
                 self.filter.forbid_repeats();
                 self.look_backs.forbid_repeats();
             }
+            let id = (header.writer, header.sequence);
             let is_resent = matches!(header.kind, Kind::Resent { .. });
             let kind = match header.kind {
                 Kind::Pad => RecordKind::Pad,
-                _ if self.expected.resent.remove(&(header.writer, header.sequence)) => {
+                _ if self.expected.resent.contains(&id)
+                    && !(self.filter.are_repeats_implied && self.filter.is_late(header)) =>
+                {
                     self.filter.classify(*offset, &Header { kind: Kind::Record, ..*header });
                     RecordKind::Record
                 }
@@ -156,12 +160,15 @@ impl DedupReader {
                     }
                 }
             };
+            let was_counted = self.expected.resent.remove(&id);
+            if was_counted || kind == RecordKind::Record {
+                self.expected.records = self.expected.records.saturating_sub(1);
+            }
             let frame = self.unclassified.pop_front().expect("it was just classified");
             if self.keeps_all_frames || kind == RecordKind::Record {
                 resent.extend(is_resent.then_some(frame.offset));
                 let record = Record::new(frame, kind);
                 if kind == RecordKind::Record {
-                    self.expected.records = self.expected.records.saturating_sub(1);
                     let is_provisional = self.finality == Finality::Provisional;
                     self.filter.handle_delivery(&record, is_provisional, self.source.chunk_size);
                 }
