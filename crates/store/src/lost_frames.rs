@@ -73,7 +73,7 @@ async fn read_more(
 ) -> Result<bool, StoreError> {
     let position = start + window.len() as u32;
     let positions = position..position.saturating_add(disk.config.piece_bytes());
-    let read = read(disk, handle, positions, Class::Tail, Source::Drive).await;
+    let read = read(disk, handle, positions, Class::Seal, Source::Drive).await;
     let mut bytes = read.pieces.concat();
     bytes.resize(bytes.len() + read.unreadable_bytes, 0);
     window.extend(&bytes);

@@ -108,7 +108,7 @@ pub async fn keep_tail(disk: &Arc<Disk>, guard: &ReplicaGuard<'_>, position: u32
     }
     runtime::cover("a seal cut a replica short");
     let copying = async {
-        let mut copy = Draft::create(disk, handle, Class::Tail).await?;
+        let mut copy = Draft::create(disk, handle, Class::Seal).await?;
         copy.copy_from(handle, position..length).await?;
         copy.rename(&expiring_path(disk, format!("{name}.from{position}"))).await?;
         sync_quarantine(disk).await

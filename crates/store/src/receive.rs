@@ -156,6 +156,11 @@ impl Incoming {
         Ok(Self { draft, handle, version, expected, verifier, written_bytes: 0 })
     }
 
+    /// The chunk is down to its last copy, so from now on the writes go ahead of other copies and of the scans of seals.
+    pub fn make_urgent(&mut self) {
+        self.draft.iter_mut().for_each(|draft| draft.class = Class::Rescue);
+    }
+
     /// Adds the chunk's next bytes, cut anywhere. After an error, the copy can only be dropped.
     pub async fn write(&mut self, piece: Bytes) -> Result<(), StoreError> {
         let mut draft = self.draft.take().ok_or(StoreError::BadCopy(self.handle))?;

@@ -106,14 +106,14 @@ pub async fn scan_for_seal(disk: &Arc<Disk>, guard: &ReplicaGuard<'_>, at_most: 
     let mut scan = Scan::new(disk, guard.handle, ChunkDigest::default(), at_most);
     let first_extent = disk.state().locked_replica(guard.handle).0.extents().first().copied();
     if let Some(first_extent) = first_extent {
-        scan.read_to(disk, first_extent.position, Class::Tail, Source::Drive).await;
+        scan.read_to(disk, first_extent.position, Class::Seal, Source::Drive).await;
         let (done, passed) = oneshot::channel();
         disk.log_passes.waiting.lock().insert(guard.handle, (scan, done));
         runtime::spawn(pass_over_log(disk.clone()));
         scan =
             passed.await.unwrap_or_else(|_| Scan::new(disk, guard.handle, ChunkDigest::default(), at_most));
     }
-    scan.finish(disk, Class::Tail, Source::Drive).await
+    scan.finish(disk, Class::Seal, Source::Drive).await
 }
 
 /// Takes each waiting scan through its replica's extents. What the pass can't read is left for the scan to read by itself.
@@ -129,10 +129,10 @@ async fn pass_over_log(disk: Arc<Disk>) {
     for segment in segments {
         let is_wanted =
             |_: &State, it: &Replica| scans.get(&it.name.handle).is_some_and(|it| !it.0.is_over());
-        for (handle, share) in read_shares(&disk, segment, Class::Tail, is_wanted, drop).await.0 {
+        for (handle, share) in read_shares(&disk, segment, Class::Seal, is_wanted, drop).await.0 {
             let (scan, _) = scans.get_mut(&handle).expect("its share was wanted");
             for (position, piece) in share.pieces {
-                scan.read_to(&disk, position, Class::Tail, Source::Drive).await;
+                scan.read_to(&disk, position, Class::Seal, Source::Drive).await;
                 if scan.position == position {
                     scan.feed(&piece);
                 }
@@ -193,7 +193,7 @@ pub async fn examine_rest(
 ) -> Result<ChunkDigest, StoreError> {
     let may_go_on = after.length < at_most && !after.padded;
     let hidden = if may_go_on { reread_log_for(disk, handle, after.length).await.err() } else { None };
-    let scan = scan(disk, handle, after, at_most, Class::Tail, Source::Drive).await;
+    let scan = scan(disk, handle, after, at_most, Class::Seal, Source::Drive).await;
     let (digest, read_error) = (scan.digest(), scan.read_error);
     if digest != after {
         return Ok(digest);

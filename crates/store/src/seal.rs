@@ -20,6 +20,7 @@ pub async fn adopt(
     handle: Handle,
     version: Version,
     sealed: ChunkDigest,
+    class: Class,
 ) -> Result<bool, StoreError> {
     let Some(guard) = disk.lock_closed(handle).await else { return Ok(false) };
     let name = disk.state().locked_replica(handle).0.name;
@@ -28,7 +29,7 @@ pub async fn adopt(
     }
     let hidden = reread_log_for(&disk, handle, 0).await.err();
     let damage_count = disk.state().locked_replica(handle).0.damage_count;
-    if !begins_with(&disk, &guard, sealed).await? {
+    if !begins_with(&disk, &guard, sealed, class).await? {
         runtime::cover("a replica didn't match its seal");
         let mut state = disk.state();
         // Either it claims the very version that it doesn't match, or it can't tell whether it has the chunk. In the
@@ -41,7 +42,7 @@ pub async fn adopt(
     quarantine::keep_tail(&disk, &guard, sealed.length).await?;
     if version == handle.lease.version && !sealed.padded && !name.is_whole {
         // Under its first name, a later start would add whatever the log has beyond the seal.
-        let mut draft = Draft::create(&disk, handle, Class::Tail).await?;
+        let mut draft = Draft::create(&disk, handle, class).await?;
         if let Some(error) = draft.copy_from(handle, 0..sealed.length).await? {
             return Err(error);
         }
@@ -86,6 +87,7 @@ async fn begins_with(
     disk: &Arc<Disk>,
     guard: &ReplicaGuard<'_>,
     sealed: ChunkDigest,
+    class: Class,
 ) -> Result<bool, StoreError> {
     let handle = guard.handle;
     let (length, verified) = {
@@ -99,11 +101,17 @@ async fn begins_with(
     // Each step of a digest can be undone. So if the frames past the seal lead from it to what was verified, the frames
     // before it add up to the seal.
     if let Some(verified) = verified.filter(|verified| verified.length >= sealed.length)
-        && scan(disk, handle, sealed, verified.length, Class::Tail, Source::Cache).await.digest() == verified
+        && scan(disk, handle, sealed, verified.length, class, Source::Cache).await.digest() == verified
     {
         return Ok(true);
     }
-    let scan = scan_for_seal(disk, guard, sealed.length).await;
+    let scan = match class {
+        // It doesn't wait for the pass over the log that the seals share.
+        Class::Rescue => {
+            scan(disk, handle, ChunkDigest::default(), sealed.length, class, Source::Drive).await
+        }
+        _ => scan_for_seal(disk, guard, sealed.length).await,
+    };
     if scan.digest() == sealed { Ok(true) } else { scan.unless_unreadable().map(|_| false) }
 }
 

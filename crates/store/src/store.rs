@@ -178,15 +178,15 @@ impl Store {
         self.salvage_as(Class::Repair, handle, position, length).await
     }
 
-    /// Like [`salvage`](Self::salvage), for a chunk's last copy, which queues behind neither other copies nor the scans
-    /// of seals.
+    /// Like [`salvage`](Self::salvage), for a chunk's last copy, which goes ahead of other copies and of the scans of
+    /// seals.
     pub async fn salvage_urgently(
         &self,
         handle: Handle,
         position: u32,
         length: u32,
     ) -> Result<Bytes, StoreError> {
-        self.salvage_as(Class::Scan, handle, position, length).await
+        self.salvage_as(Class::Rescue, handle, position, length).await
     }
 
     async fn salvage_as(
@@ -275,7 +275,17 @@ impl Store {
         version: Version,
         sealed: ChunkDigest,
     ) -> Result<bool, StoreError> {
-        self.run(seal::adopt(self.disk.clone(), handle, version, sealed)).await
+        self.run(seal::adopt(self.disk.clone(), handle, version, sealed, Class::Seal)).await
+    }
+
+    /// Like [`adopt`](Self::adopt), for a chunk that is down to its last copy. It goes ahead of the scans of other seals.
+    pub async fn adopt_urgently(
+        &self,
+        handle: Handle,
+        version: Version,
+        sealed: ChunkDigest,
+    ) -> Result<bool, StoreError> {
+        self.run(seal::adopt(self.disk.clone(), handle, version, sealed, Class::Rescue)).await
     }
 
     /// All the frames of an unsealed replica, if a seal has lately verified them and it can be [extended](Self::extend).

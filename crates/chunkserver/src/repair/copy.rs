@@ -10,6 +10,7 @@ use protocol::messages::replication::Fetch;
 use protocol::{ChunkDigest, Refusal};
 
 use super::adopt_locked;
+use super::copy_jobs::Urgency;
 use super::frame_fetcher::{FrameFetcher, NoFrame};
 use crate::server::Server;
 
@@ -31,22 +32,22 @@ pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<((), Bytes), R
 }
 
 pub async fn make_copy(server: Arc<Server>, request: MakeCopy) -> Result<CopyState, Refusal> {
-    let copying = {
+    let copying = |urgency| {
         let (server, request) = (server.clone(), request.clone());
         // The permits for copies are shared by the whole server, so a hung disk mustn't keep any.
-        async move { server.disk(request.adopt.disk)?.unless_hung(copy(&server, &request)).await }
+        async move { server.disk(request.adopt.disk)?.unless_hung(copy(&server, &request, &urgency)).await }
     };
     server.repair.copy_jobs.begin_or_join(&request, copying).await
 }
 
-async fn copy(server: &Server, request: &MakeCopy) -> Result<CopyState, Refusal> {
+async fn copy(server: &Server, request: &MakeCopy, urgency: &Urgency) -> Result<CopyState, Refusal> {
     let (began, chunk) = (runtime::now(), &request.adopt);
     let store = server.disk(chunk.disk)?;
     let deadline = began + QUEUE_TIMEOUT + request.spread_over;
     let busy = |_| Refusal::Unavailable("the server is busy with earlier copies".to_owned());
     let guard = server.repair.chunk_locks.lock(chunk.disk, chunk.handle);
     let guard = runtime::timeout_at(deadline, guard).await.map_err(busy)?;
-    match adopt_locked(server, chunk, &guard).await {
+    match adopt_locked(server, chunk, &guard, urgency.initialized()).await {
         Ok(true) => {
             runtime::cover("a copy's target had the chunk already");
             return Ok(CopyState::Done);
@@ -55,22 +56,29 @@ async fn copy(server: &Server, request: &MakeCopy) -> Result<CopyState, Refusal>
         Ok(false) | Err(Refusal::DiskFailed(_)) => {}
         Err(refusal) => return Err(refusal),
     }
-    let permits =
-        if request.is_urgent { &server.repair.urgent_copy_permits } else { &server.repair.copy_permits };
-    let _permit =
-        runtime::timeout_at(deadline, permits.acquire()).await.map_err(busy)?.expect("it is never closed");
-    if fetch_missing_end(server, request).await.is_some()
-        && adopt_locked(server, chunk, &guard).await == Ok(true)
+    let permit = async {
+        tokio::select! {
+            biased;
+            _ = urgency.wait() => server.repair.urgent_copy_permits.acquire().await,
+            permit = server.repair.copy_permits.acquire() => permit,
+        }
+    };
+    let _permit = runtime::timeout_at(deadline, permit).await.map_err(busy)?.expect("it is never closed");
+    if fetch_missing_end(server, request, urgency).await.is_some()
+        && adopt_locked(server, chunk, &guard, urgency.initialized()).await == Ok(true)
     {
         runtime::cover("a copy's target lacked only the chunk's end");
         return Ok(CopyState::Done);
     }
     let mut incoming = store.receive(chunk.handle, chunk.version, chunk.digest).await?;
-    let mut fetcher = FrameFetcher::new(server, request, ChunkDigest::default());
+    let mut fetcher = FrameFetcher::new(server, request, urgency, ChunkDigest::default());
     let mut next = fetcher.next_frames().await;
     while let Ok(Some(frames)) = next {
         let share_done = incoming.written_bytes() as f64 / f64::from(chunk.digest.length);
         runtime::sleep_until(began + request.spread_over.mul_f64(share_done)).await;
+        if urgency.initialized() {
+            incoming.make_urgent();
+        }
         // The source's disk and ours work at the same time.
         let (written, fetched) = futures::join!(incoming.write(frames), fetcher.next_frames());
         written?;
@@ -85,14 +93,14 @@ async fn copy(server: &Server, request: &MakeCopy) -> Result<CopyState, Refusal>
 
 /// Extends the target's own replica, if it lacks only a little of the chunk. After a power cut most replicas of a busy disk
 /// do, and a whole copy of each would cost its source a seek for every extent in the log.
-async fn fetch_missing_end(server: &Server, request: &MakeCopy) -> Option<()> {
+async fn fetch_missing_end(server: &Server, request: &MakeCopy, urgency: &Urgency) -> Option<()> {
     let Adopt { disk, handle, digest, .. } = request.adopt;
     let store = server.disk(disk).ok()?;
     let is_close = |prefix: &ChunkDigest| {
         (1..=server.config.copy_piece_bytes).contains(&digest.length.saturating_sub(prefix.length))
     };
     let verified = store.extendable_prefix(handle).filter(is_close)?;
-    let (mut fetcher, mut end) = (FrameFetcher::new(server, request, verified), Vec::new());
+    let (mut fetcher, mut end) = (FrameFetcher::new(server, request, urgency, verified), Vec::new());
     while let Some(frames) = fetcher.next_frames().await.ok()? {
         end.push(frames);
     }

@@ -22,7 +22,11 @@ type Key = (DiskId, Handle, Version, u32, LogIndex);
 #[derive(Clone, Default)]
 pub struct CopyJobs(Arc<Mutex<BTreeMap<Key, Arc<Job>>>>);
 
+/// Set once any request for a copy has said that the chunk is down to its last copy, which may happen while it is copied.
+pub type Urgency = Arc<SetOnce<()>>;
+
 struct Job {
+    urgency: Urgency,
     asked_at: Mutex<Instant>,
     outcome: SetOnce<Result<CopyState, Refusal>>,
     /// Set once a request has been given the outcome.
@@ -31,14 +35,21 @@ struct Job {
 
 impl CopyJobs {
     /// Runs `copy` unless an earlier request has begun the same one, and waits a while for its outcome.
-    pub async fn begin_or_join(
+    pub async fn begin_or_join<F: Future<Output = Result<CopyState, Refusal>> + Send + 'static>(
         &self,
         request: &MakeCopy,
-        copy: impl Future<Output = Result<CopyState, Refusal>> + Send + 'static,
+        copy: impl FnOnce(Urgency) -> F,
     ) -> Result<CopyState, Refusal> {
         let adopt = &request.adopt;
         let key = (adopt.disk, adopt.handle, adopt.version, adopt.digest.length, adopt.log_position.index);
-        let job = self.0.lock().entry(key).or_insert_with(|| self.begin(key, copy)).clone();
+        let begin = || {
+            let urgency = Urgency::new(SetOnce::new_with(request.is_urgent.then_some(())));
+            self.begin(key, urgency.clone(), copy(urgency))
+        };
+        let job = self.0.lock().entry(key).or_insert_with(begin).clone();
+        if request.is_urgent && job.urgency.set(()).is_ok() {
+            runtime::cover("a copy becomes urgent while it is made");
+        }
         *job.asked_at.lock() = runtime::now();
         let Ok(outcome) = runtime::timeout(MakeCopy::REPLY_DELAY_MAX, job.outcome.wait()).await else {
             return Ok(CopyState::UnderWay);
@@ -51,9 +62,11 @@ impl CopyJobs {
     fn begin(
         &self,
         key: Key,
+        urgency: Urgency,
         copy: impl Future<Output = Result<CopyState, Refusal>> + Send + 'static,
     ) -> Arc<Job> {
         let job = Arc::new(Job {
+            urgency,
             asked_at: runtime::now().into(),
             outcome: SetOnce::new(),
             reported: SetOnce::new(),

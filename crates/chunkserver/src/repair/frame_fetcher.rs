@@ -13,6 +13,7 @@ use protocol::{ChunkDigest, DiskId, Holder, Refusal};
 use rpc::CallError;
 use runtime::Instant;
 
+use super::copy_jobs::Urgency;
 use crate::server::Server;
 
 /// How long a source has for a fetch at first. One that has been late gets longer for the rest of the copy.
@@ -102,7 +103,7 @@ pub struct FrameFetcher<'a> {
     /// In the order to try them.
     sources: Vec<Source<'a>>,
     route: &'a [Leg],
-    is_urgent: bool,
+    urgency: &'a Urgency,
     began: Instant,
     verified: ChunkDigest,
     /// What one source has sent beyond `verified`, and that source's disk.
@@ -112,7 +113,12 @@ pub struct FrameFetcher<'a> {
 
 impl<'a> FrameFetcher<'a> {
     /// Fetches the frames that follow `verified`.
-    pub fn new(server: &'a Server, request: &'a MakeCopy, verified: ChunkDigest) -> Self {
+    pub fn new(
+        server: &'a Server,
+        request: &'a MakeCopy,
+        urgency: &'a Urgency,
+        verified: ChunkDigest,
+    ) -> Self {
         let piece_bytes = server.config.copy_piece_bytes;
         let source = |holder| Source {
             holder,
@@ -126,7 +132,7 @@ impl<'a> FrameFetcher<'a> {
             chunk: &request.adopt,
             sources: request.sources.iter().map(source).collect(),
             route: &request.route,
-            is_urgent: request.is_urgent,
+            urgency,
             began: runtime::now(),
             verified,
             unverified: BytesMut::new(),
@@ -207,8 +213,14 @@ impl<'a> FrameFetcher<'a> {
         let length = (self.chunk.digest.length - position).min(source.piece_bytes);
         // The source gives up first, so that its answer tells a busy disk from a silent server.
         let (disk, handle, timeout) = (source.holder.disk, self.chunk.handle, source.timeout);
-        let fetch =
-            Fetch { disk, handle, position, length, timeout: timeout * 5 / 6, is_urgent: self.is_urgent };
+        let fetch = Fetch {
+            disk,
+            handle,
+            position,
+            length,
+            timeout: timeout * 5 / 6,
+            is_urgent: self.urgency.initialized(),
+        };
         let (connection, began) = (self.server.repair.sources.get(&source.holder.addr), runtime::now());
         let piece = match connection.transfer(&fetch, &[], timeout).await {
             Ok(((), piece)) if (1..=length as usize).contains(&piece.len()) => piece,

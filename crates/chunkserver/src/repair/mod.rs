@@ -86,13 +86,18 @@ pub(crate) fn add_routes(router: &mut Router, server: &Arc<Server>) {
 async fn adopt(server: Arc<Server>, request: Adopt) -> Result<bool, Refusal> {
     let adopting = async {
         let guard = server.repair.chunk_locks.lock(request.disk, request.handle).await;
-        adopt_locked(&server, &request, &guard).await
+        adopt_locked(&server, &request, &guard, false).await
     };
     server.disk(request.disk)?.unless_hung(adopting).await
 }
 
 /// Has a replica take a seal's version if it matches the seal's digest, and returns whether it did (S11).
-async fn adopt_locked(server: &Server, request: &Adopt, guard: &ChunkGuard<'_>) -> Result<bool, Refusal> {
+async fn adopt_locked(
+    server: &Server,
+    request: &Adopt,
+    guard: &ChunkGuard<'_>,
+    is_urgent: bool,
+) -> Result<bool, Refusal> {
     let store = server.disk(request.disk)?;
     guard.note_adopt(request.log_position.index);
     server.quiesce_chunk(request.handle).await;
@@ -109,7 +114,12 @@ async fn adopt_locked(server: &Server, request: &Adopt, guard: &ChunkGuard<'_>) 
     if request.preserves_longer {
         store.preserve_if_longer(request.handle, request.digest).await?;
     }
-    Ok(store.adopt(request.handle, request.version, request.digest).await?)
+    let Adopt { handle, version, digest, .. } = *request;
+    if is_urgent {
+        Ok(store.adopt_urgently(handle, version, digest).await?)
+    } else {
+        Ok(store.adopt(handle, version, digest).await?)
+    }
 }
 
 async fn examine(server: Arc<Server>, request: Examine) -> Result<ChunkDigest, Refusal> {

@@ -153,7 +153,8 @@ pub async fn copy(
     outcome.map_err(CopyError::NotCommitted)
 }
 
-/// Repeats the request for as long as the target is at work on it, and the chunk is still wanted.
+/// Repeats the request for as long as the target is at work on it, and the chunk is still wanted. The copy becomes urgent
+/// if all but one of the chunk's holders go down meanwhile.
 pub async fn await_copy(
     leader: &Leader,
     addr: &Addr,
@@ -161,8 +162,9 @@ pub async fn await_copy(
     request: &MakeCopy,
 ) -> Result<(), CopyError> {
     let Adopt { handle, version, .. } = request.adopt;
+    let mut request = request.clone();
     loop {
-        match call(leader, addr, target, request, MakeCopy::REPLY_DELAY_MAX).await {
+        match call(leader, addr, target, &request, MakeCopy::REPLY_DELAY_MAX).await {
             Ok(CopyState::Done) => return Ok(()),
             Ok(CopyState::UnderWay) => runtime::cover("a copy outlasts its request"),
             Ok(CopyState::SourcesLate { lacking }) => return Err(CopyError::SourcesLate { lacking }),
@@ -176,6 +178,10 @@ pub async fn await_copy(
         if !leader.read(is_wanted) {
             leader.repair.audits.lock().request_audit(target);
             return Err(CopyError::Gone);
+        }
+        if let Some(holders) = leader.read(|catalog| catalog.row_of(handle).map(|row| row.holders)) {
+            let registry = leader.registry.read();
+            request.is_urgent |= holders.iter().filter(|disk| registry.is_up(*disk)).count() < 2;
         }
     }
 }

@@ -220,21 +220,31 @@ impl ChunkRecovery {
         leader.registry.read().disk_report(disk).is_some_and(|it| it.damaged.contains(&self.handle))
     }
 
-    /// Once there is a replica to copy from, the others get only as long again as that one took, plus `timeout`.
+    /// Once there is a replica to copy from, the others get only as long again as that one took, plus `timeout`. A last
+    /// copy stops waiting for its holder's reply as soon as that is seen to be slow.
     async fn gather_adopt_replies(&mut self, leader: &Leader, timeout: Duration) -> Vec<AdoptReply> {
         let began = runtime::now();
         let mut deadline = (!self.confirmed.is_empty()).then_some(began + timeout);
         let mut replies = Vec::new();
         let latest = began + leader.config.repair.request_timeout;
-        while let Ok(Some(reply)) =
-            runtime::timeout_at(deadline.unwrap_or(latest), self.adoptions.next()).await
-        {
+        loop {
+            let next_look = latest.min(runtime::now() + leader.config.repair.retry_interval / 2);
+            let reply = match runtime::timeout_at(deadline.unwrap_or(next_look), self.adoptions.next()).await
+            {
+                Ok(Some(reply)) => reply,
+                Err(_) if deadline.is_none() && next_look < latest && !self.is_last_copy(leader) => continue,
+                Ok(None) | Err(_) => return replies,
+            };
             if reply.1 == Ok(true) {
                 deadline.get_or_insert(runtime::now() + began.elapsed() + timeout);
             }
             replies.push(reply);
         }
-        replies
+    }
+
+    fn is_last_copy(&mut self, leader: &Leader) -> bool {
+        let demand = self.row(leader).map(|row| self.demand(leader, &row));
+        demand.is_ok_and(|demand| demand.is_urgent && !demand.sources.is_empty())
     }
 
     /// A replica that missed the seal but matches it becomes a holder, and a holder that doesn't match is removed.
@@ -370,8 +380,11 @@ impl ChunkRecovery {
             let place = |is_preferred: &dyn Fn(DiskNumber) -> bool| {
                 registry.place_copy(catalog, &self.confirmed, is_preferred)
             };
-            // A copy to a disk that is still verifying its own replica would only wait for that.
-            let is_idle = |disk| !self.adoptions.is_waiting_for(disk);
+            // A copy to a disk that is still verifying its own replica would only wait for that. A last copy's holder
+            // may be doing so though the request has timed out, and a copy to it would add no replica.
+            let is_late_holder =
+                |disk| is_urgent && row.holders.contains(disk) && !self.answered.contains(&disk);
+            let is_idle = |disk| !self.adoptions.is_waiting_for(disk) && !is_late_holder(disk);
             let target = place(&|disk| Some(disk) != self.failed_target && is_idle(disk))
                 .or_else(|| place(&|disk| Some(disk) != self.failed_target))
                 .or_else(|| place(&|_| true));

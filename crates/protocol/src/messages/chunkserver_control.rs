@@ -90,7 +90,8 @@ pub struct MakeCopy {
     pub route: Vec<Leg>,
     /// The copy takes at least this long, so that it keeps to repair's budgets and isn't a burst on the network.
     pub spread_over: Duration,
-    /// The chunk has at most one good replica, so the copy doesn't wait for others that the server is making.
+    /// The chunk has at most one good replica, so the copy doesn't wait for others that the server is making. A repeated
+    /// request can set this for a copy that is under way.
     pub is_urgent: bool,
 }
 

@@ -46,9 +46,13 @@ const IDLE_WINDOW_FACTOR_MAX: usize = 32;
 /// What a read or a write is for, if it isn't an append.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
-    /// A reader at a file's tail, or a seal, which those readers wait for.
+    /// The copying of a chunk's last copy, from this disk or to it.
+    Rescue,
+    /// A reader at a file's tail.
     Tail,
-    /// Any other reader, or the rescue of a last copy.
+    /// A seal, which such readers wait for.
+    Seal,
+    /// Any other reader.
     Scan,
     Repair,
     Drain,
@@ -56,9 +60,21 @@ pub enum Class {
 }
 
 impl Class {
-    /// While both are waiting, each class gets twice the bytes of the next.
-    fn cost(self, bytes: usize) -> u64 {
-        (bytes as u64) << self as u32
+    pub const ALL: [Self; 7] =
+        [Self::Rescue, Self::Tail, Self::Seal, Self::Scan, Self::Repair, Self::Drain, Self::Scrub];
+
+    /// Classes that are waiting together get bytes in inverse proportion to this.
+    ///
+    /// Seals give way to a last copy. They don't stop, since another last copy may have to be sealed before it is copied.
+    fn cost_per_byte(self, is_rescue_waiting: bool) -> u64 {
+        match self {
+            Self::Seal if is_rescue_waiting => 16,
+            Self::Rescue | Self::Tail | Self::Seal => 1,
+            Self::Scan => 2,
+            Self::Repair => 4,
+            Self::Drain => 8,
+            Self::Scrub => 16,
+        }
     }
 }
 
@@ -135,9 +151,9 @@ pub struct Queue<W> {
     last_turn: Instant,
     last_repair: Option<Instant>,
     /// For each class, its waiters with the bytes that each wants.
-    waiting: [VecDeque<(W, usize)>; 5],
+    waiting: [VecDeque<(W, usize)>; Class::ALL.len()],
     /// The cost of what each class has had. The class that has had least goes next.
-    served: [u64; 5],
+    served: [u64; Class::ALL.len()],
     virtual_time: u64,
 }
 
@@ -159,7 +175,7 @@ impl<W> Queue<W> {
             last_turn: Instant::BOOT,
             last_repair: None,
             waiting: Default::default(),
-            served: [0; 5],
+            served: Default::default(),
             virtual_time: 0,
         }
     }
@@ -280,8 +296,8 @@ impl<W> Queue<W> {
 
     /// The next waiter that has its turn, and how much it may transfer.
     pub fn poll_turn(&mut self, now: Instant) -> Option<(W, Grant)> {
-        let classes = [Class::Tail, Class::Scan, Class::Repair, Class::Drain, Class::Scrub];
-        let waiting_classes = classes.into_iter().filter(|class| !self.waiting[*class as usize].is_empty());
+        let waiting_classes =
+            Class::ALL.into_iter().filter(|class| !self.waiting[*class as usize].is_empty());
         let class = waiting_classes.min_by_key(|class| self.served[*class as usize])?;
         let factor_max = if self.is_taking_appends(now) { WINDOW_FACTOR_MAX } else { IDLE_WINDOW_FACTOR_MAX };
         let window_bytes = self.window_rate.bytes_in(self.window_time(now));
@@ -293,12 +309,13 @@ impl<W> Queue<W> {
             return None;
         }
         let (waiter, _) = self.waiting[class as usize].pop_front()?;
-        if class == Class::Repair {
+        if matches!(class, Class::Rescue | Class::Repair) {
             self.last_repair = Some(now);
         }
         self.window_bytes_in_flight += bytes;
         self.virtual_time = self.served[class as usize];
-        self.served[class as usize] += class.cost(bytes);
+        let is_rescue_waiting = !self.waiting[Class::Rescue as usize].is_empty();
+        self.served[class as usize] += bytes as u64 * class.cost_per_byte(is_rescue_waiting);
         let in_flight_bytes = self.window_bytes_in_flight;
         Some((
             waiter,

@@ -105,8 +105,8 @@ fn the_drain_takes_the_segment_that_does_most_for_the_limit_that_the_log_is_over
 }
 
 /// Gives `count` turns, one at a time, and returns the bytes of each class. Each class always has a request waiting.
-fn serve(queue: &mut Queue<Class>, count: usize) -> [usize; 5] {
-    let mut served = [0; 5];
+fn serve(queue: &mut Queue<Class>, count: usize) -> [usize; Class::ALL.len()] {
+    let mut served = [0; Class::ALL.len()];
     for _ in 0..count {
         let (class, grant) = queue.poll_turn(START).expect("the window is empty");
         served[class as usize] += grant.bytes;
@@ -126,16 +126,31 @@ fn each_class_gets_twice_the_bytes_of_the_next_and_nothing_for_having_been_idle(
     }
     let turns = serve(&mut queue, 310).map(|bytes| bytes / FLOOR_BYTES);
     assert!(
-        turns.iter().zip([160, 80, 40, 20, 10]).all(|(turns, share)| turns.abs_diff(share) <= 2),
+        turns.iter().zip([0, 160, 0, 80, 40, 20, 10]).all(|(turns, share)| turns.abs_diff(share) <= 2),
         "{turns:?}"
     );
+}
+
+#[test]
+fn seals_have_a_tails_share_but_give_way_to_a_last_copy() {
+    let mut queue = Queue::new(FLOOR_BYTES);
+    let mut turns_with = |class, count| {
+        queue.push(class, FLOOR_BYTES, class);
+        let [rescue, tail, seal, ..] = serve(&mut queue, count).map(|bytes| bytes / FLOOR_BYTES);
+        [rescue, tail, seal]
+    };
+    assert_eq!(turns_with(Class::Tail, 1), [0, 1, 0]);
+    for (class, count, shares) in [(Class::Seal, 100, [0, 50, 50]), (Class::Rescue, 330, [160, 160, 10])] {
+        let turns = turns_with(class, count);
+        assert!(turns.iter().zip(shares).all(|(turns, share)| turns.abs_diff(share) <= 2), "{turns:?}");
+    }
 }
 
 #[test]
 fn a_copy_that_asks_for_one_turn_at_a_time_gets_twice_as_many_as_the_drain() {
     const TURN_TIME: Duration = Duration::from_millis(200);
     let (mut queue, mut now) = (Queue::new(FLOOR_BYTES), START);
-    let (mut drain_asks_at, mut turns) = (Some(now), [0; 5]);
+    let (mut drain_asks_at, mut turns) = (Some(now), [0; Class::ALL.len()]);
     queue.push(Class::Repair, usize::MAX, Class::Repair);
     let mut next = queue.poll_turn(now);
     for _ in 0..90 {

@@ -170,12 +170,22 @@ impl State {
     fn schedule_call(&mut self, call: Call) -> Duration {
         let mut starts_at = self.timeline.now();
         if let (Call::Read { bytes }, Some(rate)) = (call, self.read_bytes_per_second) {
-            let transfer_time = Duration::from_secs_f64(bytes as f64 / rate as f64);
-            self.reads_end_at = self.reads_end_at.max(starts_at) + transfer_time;
-            starts_at = self.reads_end_at;
+            starts_at = self.queue_transfer(bytes, rate);
         }
         let latency = if call == Call::Sync { &self.latency.sync } else { &self.latency.call };
-        starts_at + self.timeline.random.time(latency.clone())
+        let latency = self.timeline.random.time(latency.clone());
+        if call == Call::Sync && self.write_bytes_per_second.is_some() {
+            self.transfers_end_at = self.transfers_end_at.max(starts_at) + latency;
+            return self.transfers_end_at;
+        }
+        starts_at + latency
+    }
+
+    /// Returns when the drive will have transferred these bytes, and all before them.
+    fn queue_transfer(&mut self, bytes: usize, bytes_per_second: u64) -> Duration {
+        let transfer_time = Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
+        self.transfers_end_at = self.transfers_end_at.max(self.timeline.now()) + transfer_time;
+        self.transfers_end_at
     }
 }
 
@@ -271,6 +281,9 @@ impl File for OpenFile {
             if bytes.len() > room {
                 bytes.truncate(room);
                 outcome = Err(ErrorKind::StorageFull.into());
+            }
+            if let Some(rate) = state.write_bytes_per_second {
+                state.queue_transfer(bytes.len(), rate);
             }
             state.timeline.add_to_trace(FxBuildHasher.hash_one(&bytes));
             inode.lock().change(Change::Write { position: position as usize, bytes });

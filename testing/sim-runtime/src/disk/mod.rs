@@ -41,8 +41,9 @@ struct State {
     hang: Option<Hang>,
     hung_calls: Vec<HungCall>,
     read_bytes_per_second: Option<u64>,
-    /// The true time at which the reads that have begun will all have been transferred.
-    reads_end_at: Duration,
+    write_bytes_per_second: Option<u64>,
+    /// The true time at which the reads and writes that have begun will all have been transferred.
+    transfers_end_at: Duration,
     reads: u64,
     bytes_read: u64,
     bad_sector_errors: u64,
@@ -98,7 +99,8 @@ impl Volume {
             hang: None,
             hung_calls: Vec::new(),
             read_bytes_per_second: None,
-            reads_end_at: Duration::ZERO,
+            write_bytes_per_second: None,
+            transfers_end_at: Duration::ZERO,
             reads: 0,
             bytes_read: 0,
             bad_sector_errors: 0,
@@ -203,6 +205,11 @@ impl Volume {
     /// All reads share this rate, first come first served, and the page cache doesn't help them. `None` is no limit.
     pub fn set_read_rate(&self, bytes_per_second: Option<u64>) {
         self.0.lock().read_bytes_per_second = bytes_per_second;
+    }
+
+    /// Has writes at this rate, and syncs, take the drive's time too, in one queue with the reads. Only syncs wait for that.
+    pub fn set_write_rate(&self, bytes_per_second: Option<u64>) {
+        self.0.lock().write_bytes_per_second = bytes_per_second;
     }
 
     /// How many reads have succeeded.
