@@ -2,6 +2,8 @@
 //!
 //! A segment is read in order, and each replica's share of it is then verified and written as one run. The drain never
 //! waits for a replica's lock, since appends may be waiting for the drain.
+//!
+//! Runs of short extents don't wait for their segment. They are drained from memory, since each would cost a seek to read.
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,6 +19,7 @@ use runtime::disk::{self, Mode};
 use crate::disk::{Disk, State};
 use crate::error::is_out_of_space;
 use crate::layout::ReplicaName;
+use crate::log::Extent;
 use crate::read::{Share, read_shares};
 use crate::receive::Draft;
 use crate::state::{Access, Class, DrainOrder, Replica, Stage};
@@ -27,9 +30,12 @@ use crate::{StoreError, scan, write};
 const CONCURRENT_REPLICAS: usize = 8;
 /// How many health checks pass, at the least, before a segment that couldn't be emptied is tried again.
 pub const RETRY_CHECKS: u32 = 10;
+/// A round of short runs may take this fraction of the time since the last one, which bounds what they cost appends.
+const ROUND_DIVISOR: u32 = 3;
 
 /// Drains segments whenever the log calls for it, for as long as the store is open.
 pub async fn run(disk: Arc<Disk>) {
+    let mut last_round = runtime::now();
     loop {
         let poll = |state: &mut State| {
             let now = runtime::now();
@@ -54,7 +60,40 @@ pub async fn run(disk: Arc<Disk>) {
         } else if runtime::timeout(disk.config.idle_timeout, disk.until_log_work(poll)).await.is_ok() {
             continue;
         }
+        // Appends that are held for a forced drain would have to wait for this too.
+        let is_forced = order.is_some_and(|order| order.is_forced);
+        drain_short_runs(&disk, (!is_forced).then(|| last_round.elapsed() / ROUND_DIVISOR)).await;
+        last_round = runtime::now();
         rename_drained_replicas(&disk).await;
+    }
+}
+
+/// Drains the short runs that are due, one at a time, for as long as is allowed. Unlike segments, they are drained even while
+/// appends are queueing, since that is when they would stay in the log for longest.
+async fn drain_short_runs(disk: &Arc<Disk>, time_allowed: Option<Duration>) {
+    let began = runtime::now();
+    let due = {
+        let mut state = disk.state();
+        // This frees no segment, so it must leave the room that draining one takes.
+        let has_room = state.check_writable().is_ok() && state.space.free_bytes > 2 * state.log.segment_bytes;
+        state.replicas.poll_short_runs(has_room && time_allowed.is_some(), began)
+    };
+    for handle in due.into_iter().take_while(|_| Some(began.elapsed()) <= time_allowed) {
+        let share = disk
+            .state()
+            .replicas
+            .get(handle)
+            .map(|it| Share { generation: it.generation, pieces: it.short_run() });
+        let Some(share) = share else { continue };
+        let (Some((start, _)), Some((last, piece))) = (share.pieces.front(), share.pieces.back()) else {
+            continue;
+        };
+        let (start, end) = (*start, last + piece.len() as u32);
+        runtime::cover("short extents are drained from memory");
+        let is_in_share = move |extent: &Extent| start <= extent.position && extent.end() <= end;
+        // What this leaves in the log is drained with its segment.
+        let _ = drain_share(disk, Class::Drain, handle, share, is_in_share).await;
+        disk.change(|state| state.replicas.drop_run_before(handle, end));
     }
 }
 
@@ -92,7 +131,9 @@ async fn drain_segment(disk: &Arc<Disk>, number: u32, class: Class) -> Result<()
     let chooses =
         |state: &State, it: &Replica| !state.locked.contains(&it.name.handle) && !it.has_gap_before(number);
     let (shares, mut outcome) = read_shares(disk, number, class, chooses, |it| note_progress(disk, it)).await;
-    let writes = stream::iter(shares).map(|(handle, share)| drain_share(disk, number, class, handle, share));
+    let is_in_share = move |extent: &Extent| extent.segment == number;
+    let writes =
+        stream::iter(shares).map(|(handle, share)| drain_share(disk, class, handle, share, is_in_share));
     let mut writes = writes.buffer_unordered(CONCURRENT_REPLICAS);
     while let Some(written) = writes.next().await {
         outcome = outcome.and(written);
@@ -115,10 +156,10 @@ async fn drain_segment(disk: &Arc<Disk>, number: u32, class: Class) -> Result<()
 
 async fn drain_share(
     disk: &Arc<Disk>,
-    segment: u32,
     class: Class,
     handle: Handle,
     share: Share,
+    is_in_share: impl Fn(&Extent) -> bool + Copy + Send + 'static,
 ) -> Result<(), StoreError> {
     let verifying = async move { (verify(handle, &share), share) };
     let (verified, Share { generation, mut pieces }) = runtime::on_disk_thread(verifying).await;
@@ -143,7 +184,7 @@ async fn drain_share(
                 if written.is_ok() && is_last {
                     let mut state = disk.state();
                     let (replica, log) = state.locked_replica(handle);
-                    replica.release_extents_in(segment, log);
+                    replica.release_extents(is_in_share, log);
                 }
                 Some(written)
             }

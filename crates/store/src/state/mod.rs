@@ -6,6 +6,7 @@ mod meter;
 mod queue;
 mod replicas;
 mod segments;
+mod short_run;
 #[cfg(test)]
 mod tests;
 mod watchdog;
@@ -24,6 +25,7 @@ use self::meter::LoadMeter;
 pub use self::queue::{Class, Grant, Queue};
 pub use self::replicas::{Damage, Replica, Replicas, Verified};
 pub use self::segments::{DrainOrder, GroupWrite, Log, Segment, Stage};
+use self::short_run::RunLimits;
 use self::watchdog::Watchdog;
 pub use self::watchdog::{Access, Liveness, TICK_INTERVAL};
 use crate::identity::Identity;
@@ -85,6 +87,7 @@ pub struct State<W> {
 
     /// A replica that grows past this has the file for its lease's next chunk created, so that no append waits for that.
     busy_replica_bytes: u32,
+    run_limits: RunLimits,
     /// Replicas whose empty files are to be created, and those whose files are durable and have yet to be used.
     pub files_to_create: BTreeSet<Handle>,
     pub unused_files: BTreeSet<Handle>,
@@ -132,6 +135,7 @@ impl<W> State<W> {
             started_group_count: 0,
             appended: Vec::new(),
             busy_replica_bytes: 4 * config.transfer_bytes as u32,
+            run_limits: RunLimits::new(config),
             files_to_create: BTreeSet::new(),
             unused_files: BTreeSet::new(),
             locked: BTreeSet::new(),
@@ -344,12 +348,12 @@ impl<W> State<W> {
     fn confirm(&mut self, extents: &[(Handle, Extent)], now: Instant) {
         let (mut bytes, mut oldest) = (0, now);
         for &(handle, extent) in extents {
-            let mut digest: Option<ChunkDigest> = None;
+            let (mut digest, mut frames) = (None::<ChunkDigest>, Vec::new());
             while let Some(append) = self.appends.pop_durable(handle, extent.end()) {
                 if !append.is_extension {
                     self.appended.push(Appended { handle, end: append.digest.length, result: Ok(()) });
                 }
-                self.replicas.cache(handle, append.position, append.frames, now);
+                frames.extend(append.frames);
                 oldest = oldest.min(append.queued);
                 digest = Some(append.digest);
             }
@@ -364,6 +368,7 @@ impl<W> State<W> {
                 scanned_bytes: None,
                 expires: now + VERIFIED_LIFETIME,
             });
+            self.replicas.cache(handle, extent, frames, self.run_limits, now);
             bytes += u64::from(extent.length);
             self.has_news |= self.appends.finish_closing(handle);
         }

@@ -1,5 +1,6 @@
 //! The table of the disk's replicas: where each one's bytes are, and what is known to be wrong with it.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use protocol::{ChunkDigest, ChunkIndex, Handle, LeaseId, Version};
 use runtime::Instant;
 
 use super::segments::Log;
+use super::short_run::{DUE_EXTENTS, RunLimits, ShortRun};
 use crate::layout::ReplicaName;
 use crate::log::Extent;
 use crate::span::{Place, Span};
@@ -62,6 +64,7 @@ pub struct Replica {
     extents: Vec<Extent>,
     /// Its last bytes, each piece with its position.
     recent: VecDeque<(u32, Bytes)>,
+    short_run: Option<Box<ShortRun>>,
 }
 
 impl Replica {
@@ -70,7 +73,23 @@ impl Replica {
     }
 
     pub fn has_recent_bytes(&self) -> bool {
-        !self.recent.is_empty()
+        !self.bytes_in_memory().is_empty()
+    }
+
+    /// The longer of the two stretches at its end that are in memory.
+    fn bytes_in_memory(&self) -> &VecDeque<(u32, Bytes)> {
+        let is_longer = |run: &&ShortRun| self.recent.front().is_none_or(|(start, _)| run.start() < *start);
+        self.short_run.as_deref().filter(is_longer).map_or(&self.recent, |run| &run.pieces)
+    }
+
+    fn count_extents_from(&self, position: u32) -> usize {
+        self.extents.len() - self.extents.partition_point(|earlier| earlier.position < position)
+    }
+
+    /// The bytes of its short run, each piece with its position. A seal may have cut some off since they were appended.
+    pub fn short_run(&self) -> VecDeque<(u32, Bytes)> {
+        let pieces = self.short_run.iter().flat_map(|run| &run.pieces).filter(|(at, _)| *at < self.length);
+        pieces.map(|(at, piece)| (*at, piece.slice(..piece.len().min((self.length - at) as usize)))).collect()
     }
 
     pub fn may_be_short(&self) -> bool {
@@ -134,9 +153,9 @@ impl Replica {
         self.insert(self.extents.len(), extent, log);
     }
 
-    /// Lets go of its extents in one segment, whose bytes are now durable in its file.
-    pub fn release_extents_in(&mut self, segment: u32, log: &mut Log) {
-        self.extents.extract_if(.., |extent| extent.segment == segment).for_each(|it| log.release(it));
+    /// Lets go of the extents whose bytes are now durable in its file.
+    pub fn release_extents(&mut self, is_drained: impl Fn(&Extent) -> bool, log: &mut Log) {
+        self.extents.extract_if(.., |extent| is_drained(extent)).for_each(|it| log.release(it));
         self.extents.shrink_to(2 * self.extents.len());
     }
 
@@ -170,13 +189,13 @@ impl Replica {
     /// Where the bytes at these positions are. With `from_memory`, recent ones come from there.
     pub fn spans(&self, positions: Range<u32>, from_memory: bool, log: &Log) -> VecDeque<Span> {
         let (handle, end) = (self.name.handle, positions.end.min(self.length));
-        let recent_start =
-            self.recent.front().filter(|_| from_memory).map_or(end, |(start, _)| end.min(*start));
+        let recent = self.bytes_in_memory();
+        let recent_start = recent.front().filter(|_| from_memory).map_or(end, |(start, _)| end.min(*start));
         let mut spans = VecDeque::new();
         let mut position = positions.start;
         while position < end {
             let (span_end, place) = if position >= recent_start {
-                let (start, piece) = &self.recent[self.recent.partition_point(|(it, _)| *it <= position) - 1];
+                let (start, piece) = &recent[recent.partition_point(|(it, _)| *it <= position) - 1];
                 let span_end = end.min(start + piece.len() as u32);
                 (
                     span_end,
@@ -216,6 +235,8 @@ pub struct Replicas {
     /// The pieces in all replicas' `recent`, oldest first, each with its size.
     cached: VecDeque<(Handle, usize, Instant)>,
     cached_bytes: usize,
+    /// The memory of all their short runs.
+    run_bytes: usize,
     entered_count: u64,
 }
 
@@ -258,12 +279,14 @@ impl Replicas {
             damage_count,
             extents: Vec::new(),
             recent: VecDeque::new(),
+            short_run: None,
         };
         self.table.insert(name.handle, replica);
     }
 
     pub fn remove(&mut self, handle: Handle, log: &mut Log) {
         self.has_unsaved_damage |= self.damaged.remove(&handle).is_some();
+        self.drop_run_before(handle, u32::MAX);
         if let Some(replica) = self.table.remove(&handle) {
             for extent in replica.extents {
                 log.release(extent);
@@ -273,21 +296,74 @@ impl Replicas {
         }
     }
 
-    /// Keeps frames that have just been confirmed in memory.
-    pub fn cache(&mut self, handle: Handle, mut position: u32, frames: Vec<Bytes>, now: Instant) {
+    /// Keeps the frames of a replica's newest extent in memory. They join its short run, or else end it.
+    pub fn cache(
+        &mut self,
+        handle: Handle,
+        extent: Extent,
+        frames: Vec<Bytes>,
+        limits: RunLimits,
+        now: Instant,
+    ) {
+        let replica = self.table.get(&handle).expect("an open replica is listed");
+        let start = replica.short_run.as_ref().map_or(extent.position, |run| run.start());
+        let is_short =
+            (extent.end() - start) as usize <= replica.count_extents_from(start) * limits.extent_bytes;
+        let joins_run =
+            is_short && self.run_bytes + frames.iter().map(memory_of).sum::<usize>() <= limits.total_bytes;
+        if !joins_run {
+            self.drop_run_before(handle, u32::MAX);
+        }
         let replica = self.table.get_mut(&handle).expect("an open replica is listed");
+        let mut position = extent.position;
         for piece in frames.into_iter().filter(|piece| !piece.is_empty()) {
-            let length = piece.len();
+            let (length, memory_bytes) = (piece.len(), memory_of(&piece));
+            if joins_run {
+                let run = replica
+                    .short_run
+                    .get_or_insert_with(|| Box::new(ShortRun { pieces: VecDeque::new(), grown: now }));
+                run.pieces.push_back((position, piece.clone()));
+                run.grown = now;
+                self.run_bytes += memory_bytes;
+            }
             replica.recent.push_back((position, piece));
             position += length as u32;
-            self.cached.push_back((handle, length + CACHE_OVERHEAD_BYTES, now));
-            self.cached_bytes += length + CACHE_OVERHEAD_BYTES;
+            self.cached.push_back((handle, memory_bytes, now));
+            self.cached_bytes += memory_bytes;
         }
     }
 
-    /// Drops the oldest of those frames, and returns them so that they can be freed at leisure.
+    /// Drops the pieces of a replica's short run that begin before `position`.
+    pub fn drop_run_before(&mut self, handle: Handle, position: u32) {
+        let Some(replica) = self.table.get_mut(&handle) else { return };
+        let Some(run) = &mut replica.short_run else { return };
+        while let Some((_, piece)) = run.pieces.pop_front_if(|(start, _)| *start < position) {
+            self.run_bytes -= memory_of(&piece);
+        }
+        replica.short_run.take_if(|run| run.pieces.is_empty());
+    }
+
+    /// The replicas whose short runs are due to be drained, with the most extents first. Any other run is dropped once it
+    /// has stopped growing.
+    pub fn poll_short_runs(&mut self, may_drain: bool, now: Instant) -> Vec<Handle> {
+        let (mut due, mut expired) = (Vec::new(), Vec::new());
+        for (handle, replica) in &self.table {
+            let Some(run) = &replica.short_run else { continue };
+            let extent_count = replica.count_extents_from(run.start());
+            if may_drain && extent_count >= DUE_EXTENTS {
+                due.push((Reverse(extent_count), *handle));
+            } else if now - run.grown > CACHE_LIFETIME {
+                expired.push(*handle);
+            }
+        }
+        expired.into_iter().for_each(|handle| self.drop_run_before(handle, u32::MAX));
+        due.sort_unstable();
+        due.into_iter().map(|(_, handle)| handle).collect()
+    }
+
+    /// Drops the oldest recent frames, and returns them so that they can be freed at leisure.
     pub fn trim_cache(&mut self, bytes_max: usize, now: Instant) -> Vec<Bytes> {
-        let mut dropped = Vec::new();
+        let (mut dropped, bytes_max) = (Vec::new(), bytes_max.saturating_sub(self.run_bytes));
         while let Some((handle, bytes, _)) = self
             .cached
             .pop_front_if(|(.., since)| self.cached_bytes > bytes_max || now - *since > CACHE_LIFETIME)
@@ -338,4 +414,8 @@ impl Replicas {
         *damage = Damage::Unverifiable;
         Some(*handle)
     }
+}
+
+fn memory_of(piece: &Bytes) -> usize {
+    piece.len() + CACHE_OVERHEAD_BYTES
 }

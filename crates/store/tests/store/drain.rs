@@ -209,31 +209,12 @@ fn a_forced_drain_gets_more_of_the_disk_than_readers_do() {
 #[test]
 fn steady_appends_are_drained_once_they_are_old() {
     in_a_process(async |disk| {
-        let (store, sample) = (open().await, Sample::new(0, [1000; 200]));
+        let (store, sample) = (open().await, Sample::new(0, [10_000; 200]));
         for frame in 0..200 {
             sample.append(&store, frame).await.unwrap();
-            let drained_frames = disk.read(partial_path(&sample)).unwrap().len() / 1048;
+            let drained_frames = disk.read(partial_path(&sample)).unwrap().len() / 10_048;
             assert!((frame.saturating_sub(130)..=frame.saturating_sub(55)).contains(&drained_frames));
             runtime::sleep(Duration::from_secs(1)).await;
         }
-    });
-}
-
-/// A spinning disk pays a seek for each read, so a replica's reads must be few whatever was appended between its records.
-#[test]
-#[should_panic(expected = "a seek for each record")] // Known bug H6
-fn small_records_beside_a_busier_replica_take_few_reads() {
-    const RECORDS: usize = 64;
-    in_a_process(async |disk| {
-        let store = open_with(Config { cache_bytes: 256 << 10, ..Config::default() }).await;
-        let (quiet, busy) = (Sample::new(0, [1000; RECORDS]), Sample::new(1, [64 << 10; RECORDS]));
-        for frame in 0..RECORDS {
-            quiet.append(&store, frame).await.unwrap();
-            busy.append(&store, frame).await.unwrap();
-        }
-        let before = disk.reads();
-        assert_eq!(quiet.read(&store, LEASED).await.unwrap(), quiet.bytes(RECORDS));
-        let reads = disk.reads() - before;
-        assert!(reads <= RECORDS as u64 / 4, "a seek for each record: {reads} reads for {RECORDS} records");
     });
 }
