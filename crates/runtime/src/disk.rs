@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use crate::host;
 pub use crate::linux::release_buffers;
 
-/// A write under [`Mode::WriteDirect`] begins and ends at multiples of this.
+/// A write under [`Mode::WriteDirect`] or [`Mode::WriteThrough`] begins and ends at multiples of this.
 pub const BLOCK_BYTES: usize = 4096;
 
 /// A disk call. Nothing happens until it is awaited.
@@ -108,6 +108,9 @@ pub enum Mode {
     /// Write whole [blocks](BLOCK_BYTES) of a file, which is created if it is missing. Each write is durable when it
     /// returns, and succeeds or fails by itself.
     WriteDirect,
+    /// Write whole [blocks](BLOCK_BYTES) of a file, which is created if it is missing. Each write has reached the drive when it returns, but is
+    /// durable only once the file has been synced, through any handle.
+    WriteThrough,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

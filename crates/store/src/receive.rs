@@ -1,13 +1,14 @@
 //! Writing a whole replica under a temporary name, and putting it in place: a copy from other disks (S21), or of our own.
 //! A replica that only lacks its last frames is given just those.
 
+use std::mem;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use protocol::{ChunkDigest, Handle, Version};
-use runtime::disk::{self, File, Mode};
+use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 
 use crate::disk::{Disk, ReplicaGuard, remove_leftover, run_to_completion};
 use crate::layout::{CHUNKS, INCOMING, ReplicaName};
@@ -22,38 +23,64 @@ pub(crate) struct Draft {
     class: Class,
     /// `None` once it has its real name.
     path: Option<PathBuf>,
+    /// The file, open for writing whole blocks to the drive.
     file: Arc<dyn File>,
     written_bytes: u64,
+    /// What it has been given since the last whole block.
+    rest: Bytes,
 }
 
 impl Draft {
     pub async fn create(disk: &Arc<Disk>, handle: Handle, class: Class) -> Result<Self, StoreError> {
         let path = disk.dir.join(CHUNKS).join(format!("{INCOMING}{handle}-{:016x}", runtime::random()));
-        let file = disk::open(&path, Mode::Create).await.map_err(|error| disk.write_failed(&error))?;
-        Ok(Self { disk: disk.clone(), class, path: Some(path), file, written_bytes: 0 })
+        let file = disk::open(&path, Mode::WriteThrough).await.map_err(|error| disk.write_failed(&error))?;
+        Ok(Self { disk: disk.clone(), class, path: Some(path), file, written_bytes: 0, rest: Bytes::new() })
     }
 
-    /// Each turn's bytes are synced within that turn, so that none pile up for an append to wait behind.
-    pub async fn write(&mut self, mut bytes: Bytes) -> Result<(), StoreError> {
-        while !bytes.is_empty() {
-            // Any room on a full disk is what its reserve has left for the drain.
-            if self.disk.state().is_full() {
-                return Err(StoreError::Full);
-            }
-            let wanted_bytes = bytes.len();
+    /// Each turn's bytes reach the drive within that turn, so that none pile up for an append to wait behind. A sync would
+    /// take about as long again, so only now and then is there one, which empties the drive's own cache.
+    pub async fn write(&mut self, bytes: Bytes) -> Result<(), StoreError> {
+        let mut blocks = if self.rest.is_empty() { bytes } else { [&self.rest[..], &bytes].concat().into() };
+        self.rest = blocks.split_off(blocks.len() / BLOCK_BYTES * BLOCK_BYTES);
+        while !blocks.is_empty() {
+            self.check_room()?;
+            let (wanted_bytes, sync_interval_bytes) =
+                (blocks.len(), u64::from(self.disk.config.piece_bytes()));
             let begin = |granted_bytes: usize| {
                 let (file, position) = (self.file.clone(), self.written_bytes);
-                let piece = bytes.split_to(granted_bytes.min(wanted_bytes));
+                let piece = blocks.split_to(granted_bytes.next_multiple_of(BLOCK_BYTES).min(wanted_bytes));
                 self.written_bytes += piece.len() as u64;
+                let syncs = position / sync_interval_bytes < self.written_bytes / sync_interval_bytes;
                 async move {
                     file.write_at(position, vec![piece]).await?;
-                    file.sync().await
+                    if syncs { file.sync().await } else { Ok(()) }
                 }
             };
             let written = self.disk.transfer(self.class, Access::Write, wanted_bytes, begin).await;
             written.map_err(|error| self.disk.write_failed(&error))?;
         }
         Ok(())
+    }
+
+    /// Any room on a full disk is what its reserve has left for the drain.
+    fn check_room(&self) -> Result<(), StoreError> {
+        if self.disk.state().is_full() { Err(StoreError::Full) } else { Ok(()) }
+    }
+
+    /// Writes the bytes that fill no block, and makes the whole file durable.
+    async fn write_rest_and_sync(&mut self, path: PathBuf) -> Result<(), StoreError> {
+        let (position, rest) = (self.written_bytes, mem::take(&mut self.rest));
+        if !rest.is_empty() {
+            self.check_room()?;
+        }
+        let wanted_bytes = rest.len();
+        let begin = |_| async move {
+            let file = disk::open(&path, Mode::Update).await?;
+            file.write_at(position, vec![rest]).await?;
+            file.sync().await
+        };
+        let written = self.disk.transfer(self.class, Access::Write, wanted_bytes, begin).await;
+        written.map_err(|error| self.disk.write_failed(&error))
     }
 
     /// Adds a part of one of the disk's own replicas, with zeros for what can't be read. Returns why not, if there was any.
@@ -84,10 +111,11 @@ impl Draft {
         Ok(read_error)
     }
 
-    /// The new name isn't durable yet.
+    /// The file is durable before it has its new name, which isn't durable yet.
     pub async fn rename(&mut self, to: &Path) -> Result<(), StoreError> {
-        let path = self.path.as_deref().expect("it is renamed once");
-        disk::rename(path, to).await.map_err(|error| self.disk.write_failed(&error))?;
+        let path = self.path.clone().expect("it is renamed once");
+        self.write_rest_and_sync(path.clone()).await?;
+        disk::rename(&path, to).await.map_err(|error| self.disk.write_failed(&error))?;
         self.path = None;
         Ok(())
     }
@@ -99,7 +127,8 @@ impl Draft {
         version: Version,
         length: u32,
     ) -> Result<(), StoreError> {
-        assert_eq!(self.written_bytes, u64::from(length), "a replica is installed only when it is all there");
+        let given_bytes = self.written_bytes + self.rest.len() as u64;
+        assert_eq!(given_bytes, u64::from(length), "a replica is installed only when it is all there");
         let (disk, handle) = (self.disk.clone(), guard.handle);
         let name = ReplicaName { handle, version, is_whole: true };
         let old_name = disk.state().replicas.get(handle).map(|old| old.name);

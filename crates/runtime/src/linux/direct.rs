@@ -27,14 +27,17 @@ static BUFFERS: Mutex<Vec<MmapMut>> = Mutex::new(Vec::new());
 
 /// Opens a file with the flags that `mode` needs, and says whether it got `O_DIRECT`.
 pub fn open(options: &mut fs::OpenOptions, path: &Path, mode: Mode) -> io::Result<(fs::File, bool)> {
-    let flags = if mode == Mode::WriteDirect { libc::O_DSYNC } else { 0 };
-    if mode == Mode::ReadDirect || mode == Mode::WriteDirect && *HAS_HUGE_PAGES {
+    let writes_blocks = matches!(mode, Mode::WriteDirect | Mode::WriteThrough);
+    if mode == Mode::ReadDirect || writes_blocks && *HAS_HUGE_PAGES {
+        let flags = if mode == Mode::WriteDirect { libc::O_DSYNC } else { 0 };
         match options.custom_flags(flags | libc::O_DIRECT).open(path) {
             // Not every file system has it.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
             opened => return Ok((opened?, true)),
         }
     }
+    // Only a sync takes a write through the page cache to the drive.
+    let flags = if writes_blocks { libc::O_DSYNC } else { 0 };
     Ok((options.custom_flags(flags).open(path)?, false))
 }
 

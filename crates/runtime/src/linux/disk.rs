@@ -57,7 +57,7 @@ impl Disk for Linux {
             let mut options = fs::File::options();
             options.read(true).mode(FILE_MODE);
             options.write(!matches!(mode, Mode::Read | Mode::ReadDirect));
-            options.create(matches!(mode, Mode::Create | Mode::WriteDirect));
+            options.create(matches!(mode, Mode::Create | Mode::WriteDirect | Mode::WriteThrough));
             let (file, is_direct) = direct::open(&mut options, path, mode)?;
             let file = Descriptor { file, mode, is_direct, one_write_at_a_time: Mutex::default() };
             Ok(Arc::new(OpenFile(Arc::new(file))) as Arc<dyn File>)
@@ -179,7 +179,7 @@ impl File for OpenFile {
     }
 
     fn write_at(&self, mut position: u64, pieces: Vec<Bytes>) -> Io<()> {
-        if self.0.mode == Mode::WriteDirect {
+        if matches!(self.0.mode, Mode::WriteDirect | Mode::WriteThrough) {
             let descriptor = self.0.clone();
             return self.call(move |file| {
                 let _alone = (!descriptor.is_direct).then(|| descriptor.one_write_at_a_time.lock());

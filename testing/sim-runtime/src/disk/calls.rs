@@ -21,8 +21,12 @@ const EIO: i32 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Call {
-    Read { bytes: usize },
+    Read {
+        bytes: usize,
+    },
     Sync,
+    /// The wait until the drive has taken a write, which makes nothing durable.
+    WriteThrough,
     Other,
 }
 
@@ -65,7 +69,7 @@ impl DiskAccess {
         timeline.call_at(ends_at, move || {
             let state = &mut *volume.0.lock();
             match state.hang {
-                Some(hang) if hang == Hang::AllCalls || call == Call::Sync => {
+                Some(hang) if hang == Hang::AllCalls || matches!(call, Call::Sync | Call::WriteThrough) => {
                     state.hung_calls.push(Box::new(finish))
                 }
                 _ => finish(state),
@@ -80,7 +84,7 @@ impl DiskAccess {
             if state.is_out_of_descriptors {
                 return Err(io::Error::from_raw_os_error(EMFILE));
             }
-            if matches!(mode, Mode::Create | Mode::WriteDirect)
+            if matches!(mode, Mode::Create | Mode::WriteDirect | Mode::WriteThrough)
                 && !state.directories.cached.contains_key(&path)
             {
                 state.directories.change(None, Some((path.clone(), Node::File(Inode::default()))))?;
@@ -171,6 +175,8 @@ impl State {
         let mut starts_at = self.timeline.now();
         if let (Call::Read { bytes }, Some(rate)) = (call, self.read_bytes_per_second) {
             starts_at = self.queue_transfer(bytes, rate);
+        } else if call == Call::WriteThrough && self.write_bytes_per_second.is_some() {
+            starts_at = starts_at.max(self.transfers_end_at);
         }
         let latency = if call == Call::Sync { &self.latency.sync } else { &self.latency.call };
         let latency = self.timeline.random.time(latency.clone());
@@ -211,7 +217,7 @@ impl OpenFile {
         let (inode, mode) = (self.inode.clone(), self.mode);
         self.access.call(move |state| match mode {
             Mode::Read | Mode::ReadDirect => Err(ErrorKind::PermissionDenied.into()),
-            Mode::Update | Mode::Create | Mode::WriteDirect => effect(state, inode),
+            Mode::Update | Mode::Create | Mode::WriteDirect | Mode::WriteThrough => effect(state, inode),
         })
     }
 
@@ -258,7 +264,7 @@ impl File for OpenFile {
     }
 
     fn write_at(&self, position: u64, pieces: Vec<Bytes>) -> Io<()> {
-        let is_direct = self.mode == Mode::WriteDirect;
+        let (mode, is_direct) = (self.mode, matches!(self.mode, Mode::WriteDirect | Mode::WriteThrough));
         let writing = self.change(move |state, inode| {
             let mut bytes = pieces.concat();
             let is_aligned = [position as usize, bytes.len()].iter().all(|it| it.is_multiple_of(BLOCK_BYTES));
@@ -292,7 +298,11 @@ impl File for OpenFile {
         let (access, inode) = (self.access.clone(), self.inode.clone());
         Box::pin(async move {
             let number = writing.await?;
-            if is_direct { Self::sync_changes(access, inode, Covered::Only(number)).await } else { Ok(()) }
+            match mode {
+                Mode::WriteDirect => Self::sync_changes(access, inode, Covered::Only(number)).await,
+                Mode::WriteThrough => access.perform(Call::WriteThrough, |_| Ok(())).await,
+                _ => Ok(()),
+            }
         })
     }
 

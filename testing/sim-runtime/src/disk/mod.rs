@@ -207,7 +207,8 @@ impl Volume {
         self.0.lock().read_bytes_per_second = bytes_per_second;
     }
 
-    /// Has writes at this rate, and syncs, take the drive's time too, in one queue with the reads. Only syncs wait for that.
+    /// Has writes at this rate, and syncs, take the drive's time too, in one queue with the reads.
+    /// A write that the page cache takes doesn't wait for that queue.
     pub fn set_write_rate(&self, bytes_per_second: Option<u64>) {
         self.0.lock().write_bytes_per_second = bytes_per_second;
     }
