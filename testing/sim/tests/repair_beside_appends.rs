@@ -140,7 +140,6 @@ fn measure() -> Measured {
 #[test]
 fn repair_neither_swamps_appends_nor_is_starved_by_them() {
     let measured = measure();
-    println!("{measured:?}");
     assert!(measured.p99_during_repair < 4 * measured.p99_before, "repair swamps appends: {measured:?}");
     assert!(measured.repair_time < measured.repair_time_min * 5 / 2, "repair is slow: {measured:?}");
 }

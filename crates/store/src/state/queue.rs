@@ -27,7 +27,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const SLOW_SYNC_TIME: Duration = Duration::from_millis(200);
 
 /// How long a request in the window should take, with the commit group that it waits for.
-const WINDOW_TIME: Duration = Duration::from_millis(16);
+const WINDOW_TIME: Duration = Duration::from_millis(19);
 /// The same while there are no appends to delay. A spinning disk needs long reads.
 const IDLE_WINDOW_TIME: Duration = Duration::from_millis(100);
 /// For how long after the last commit group appends count as arriving, or as queueing, and likewise for repair.
@@ -37,10 +37,17 @@ const SCRUB_PAUSE_FACTOR: u32 = 30;
 const DRAIN_PAUSE_FACTOR: u32 = 2;
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 
+/// A request moves a limit half-way towards what that request alone suggests, or beside appends an eighth of the way. There
+/// its time depends on whether it met a commit group, and each swing of the window's limit is an append that waits longer.
+const HALVINGS: u32 = 1;
+const WINDOW_HALVINGS_BESIDE_APPENDS: u32 = 3;
+
 /// The limits on a commit group and on the window, as multiples of their floor. The window's is low, since reads that
 /// the page cache answers make a drive seem faster than it is.
 const GROUP_FACTOR_MAX: usize = 128;
-const WINDOW_FACTOR_MAX: usize = 8;
+const WINDOW_FACTOR_MAX: usize = 5;
+/// Nobody waits for a routine copy, so beside appends it gets a turn only while the window has less than this in flight.
+const REPAIR_WINDOW_FACTOR_MAX: usize = 2;
 const IDLE_WINDOW_FACTOR_MAX: usize = 32;
 
 /// What a read or a write is for, if it isn't an append.
@@ -102,8 +109,9 @@ impl Rate {
     }
 
     /// One request, however early or late, moves the limit by a factor of two at most.
-    fn record(&mut self, bytes: usize, time: Duration, target: Duration) {
-        self.0 = (self.0 * bytes as f64 / time.clamp(target / 4, target * 4).as_secs_f64()).sqrt();
+    fn record(&mut self, bytes: usize, time: Duration, target: Duration, halvings: u32) {
+        let sample = bytes as f64 / time.clamp(target / 4, target * 4).as_secs_f64();
+        self.0 = (0..halvings).fold(sample, |towards, _| (self.0 * towards).sqrt());
     }
 }
 
@@ -235,7 +243,7 @@ impl<W> Queue<W> {
         let time = now - mem::replace(&mut self.group_began, now);
         let is_short = grant.bytes <= self.floor_bytes || self.sync_time.is_stale(grant.at);
         if grant.is_limited {
-            self.group_rate.record(grant.bytes, time, self.group_time());
+            self.group_rate.record(grant.bytes, time, self.group_time(), HALVINGS);
         } else if is_short && grant.in_flight_bytes == grant.bytes {
             let sample = time.saturating_sub(self.group_rate.time_of(grant.bytes)).max(time / 2);
             self.sync_time.record(sample, now);
@@ -299,7 +307,11 @@ impl<W> Queue<W> {
         let waiting_classes =
             Class::ALL.into_iter().filter(|class| !self.waiting[*class as usize].is_empty());
         let class = waiting_classes.min_by_key(|class| self.served[*class as usize])?;
-        let factor_max = if self.is_taking_appends(now) { WINDOW_FACTOR_MAX } else { IDLE_WINDOW_FACTOR_MAX };
+        let factor_max = match class {
+            _ if !self.is_taking_appends(now) => IDLE_WINDOW_FACTOR_MAX,
+            Class::Repair => REPAIR_WINDOW_FACTOR_MAX,
+            _ => WINDOW_FACTOR_MAX,
+        };
         let window_bytes = self.window_rate.bytes_in(self.window_time(now));
         let window_bytes = window_bytes.clamp(self.floor_bytes, factor_max * self.floor_bytes);
 
@@ -327,7 +339,9 @@ impl<W> Queue<W> {
         self.window_bytes_in_flight -= grant.bytes;
         self.last_turn = now;
         if was_used && grant.is_limited {
-            self.window_rate.record(grant.in_flight_bytes, now - grant.at, self.window_time(now));
+            let halvings =
+                if self.is_taking_appends(now) { WINDOW_HALVINGS_BESIDE_APPENDS } else { HALVINGS };
+            self.window_rate.record(grant.in_flight_bytes, now - grant.at, self.window_time(now), halvings);
         }
     }
 }
