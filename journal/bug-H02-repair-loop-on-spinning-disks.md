@@ -24,12 +24,24 @@ Each timeout gave the disks more work, and nothing cancelled the work that had t
 - **Seals' copies take turns** at each source disk, four large ones or 16 small ones at a time (`source_turns.rs`).
 - **A last copy goes first.** No other seal's copy begins at a disk while a last copy is there. It doesn't wait for its holder to verify it, and its reads queue apart from other repair.
 
+That still left a last copy behind the verifications of seals. In the simulator, with 300 open chunks and two servers dead 3 s apart, the last was rescued after 396 s, where reading the last copies takes 52 s. There were five causes.
+
+- **The disk's queue** gave verifications twice the bytes of a last copy's reads, and four times those of its writes. Both now have a class of their own, `Rescue`, and seals get a sixteenth of their share while one waits (`store/src/state/queue.rs`).
+  Seals aren't stopped, since readers wait for them, and a lease that has one replica left must be verified before it can be copied.
+- **A target that had the chunk already verified it behind every other seal.** That happens whenever a copy is asked for again, as after a stale receipt. It now verifies in the class `Rescue`.
+- **The leader could choose the last copy's own holder as the target**, once its request to adopt had timed out. That copy only waited for the verification. Another disk is now preferred.
+- **The leader waited 20 s for the holder's verification** before it began a last copy. It now waits 1 s.
+- **A copy that was under way when its chunk came down to one replica stayed routine.** The leader's next request about it, within 5 s, now makes it urgent.
+
 ## Test
 
     cargo test --workspace --test crowded_seals --test slow_sources
     tallyfs-lab run testing/lab/scenarios/disk/repair-spinning-many-files.toml
 
-The scenario was run three times as the fix took shape, with debug builds on a busy machine. Repair took 148, 112 and 93 s, and no run broke a rule.
+`the_last_copies_are_rescued_ahead_of_the_verification_of_seals` and `a_copy_that_is_under_way_goes_ahead…` allow one and a half times what the busiest disk needs to read its last copies and write as many, whatever else it has to verify.
+A table in `store/src/state/tests.rs` checks the shares.
+
+The scenario was run three times as the first fix took shape, with debug builds on a busy machine. Repair took 148, 112 and 93 s, and no run broke a rule.
 The second run failed, with a stall of 1,539 ms against a limit of 1,000, while a compiler and the simulator had the same cores. The others' longest stalls were 772 and 240 ms.
 
 In a variant, one server died for good at 60 s and a second at 180 s. With 700 s of load it passed, and repair took 545 s, which includes the second server's grace period of 300 s.
@@ -40,13 +52,14 @@ Shorter runs, of 300 and 520 s with an earlier build, ended with 110 and 26 brea
 Repair on fast disks is no slower. Under `bench` at 60 MB/s on 300 files, with the data in memory, the 150 seals of one killed server of six (300 MB) were finalized in 0.92, 0.97 and 1.01 s before, and in 1.10, 0.83 and 0.86 s after.
 
 `MakeCopy` and `Fetch` changed. A copy whose remaining sources are all silent takes 9 s for each of them to fail, where it took 3 s.
-The reads of last copies share a class of the disk's queue with batch readers, so those are slower during a rescue. That was not measured.
+During a rescue, batch readers of the same disk get half as many bytes as the last copies do, and a reader who waits for a seal there may wait up to 17 times as long. That was not measured.
 
 ## What is left
 
-- A disk's verifications for seals go ahead of its reads for last copies, two bytes to one, since readers wait for those. In the simulator, with every last copy on one overloaded disk, the last was rescued only when that disk had finished verifying.
-- When the leader gives up on a stalled target, the copy goes on for up to a minute.
-- An `Adopt` or an `ExamineRest` that has begun runs to its end, whether or not the leader is still waiting.
+- The queue never leaves the drive idle. So a lone last copy, which asks for one turn at a time, still alternates with verifications.
+- A server that has restarted must verify a lease before it can be copied, and does so in its turn among the seals, since it doesn't know that it has the only replica.
+- When the leader gives up on a stalled target, the copy goes on for up to a minute. Stopping it sooner would take a new request.
+- An `Adopt` or an `ExamineRest` that has begun runs to its end, whether or not the leader is still waiting. Each reads one chunk at most, and a later request reuses an adoption's scan.
 
 ## Review
 
@@ -61,7 +74,7 @@ The review only read the following, and found no fault. A copy that runs on afte
 A late reply to an `Adopt` carries the receipt of its request, which a later discard makes stale.
 
 The test of last copies bounds their rescue by one and a half times what one disk would need to verify every chunk and give every last copy. That bound shows that repair doesn't loop, but not that last copies go first.
-With urgency switched off, the test met that bound, and failed only on its demand that some other copy gave way. No test demands that a last copy go ahead of verifications.
+With urgency switched off, the test met that bound, and failed only on its demand that some other copy gave way. The two later tests demand that it go ahead of verifications.
 
 The tests of a dropped copy, of a copy that outlasts every timeout, and of a reader of slow disks each failed with their part of the fix switched off.
 `the_alarm_names_a_dead_disk…` passed without the check for dead holders in `ChunkRecovery::copy`, so it doesn't cover that check.

@@ -1,4 +1,4 @@
-# H6: Small records in the log of a spinning disk are slow to read and to repair (open)
+# H6: Small records in the log of a spinning disk are slow to read and to repair
 
 ## How it showed
 
@@ -7,32 +7,50 @@ A file of 1 KiB records that shares a disk with a busier file lies in the log as
 
 ## Cause
 
+Each commit group has one short extent of such a file, and the log was drained only after a minute, or never while appends were queueing. Timeouts made it worse.
 A copy gave a read of 1 MiB a fixed 3 s, and a reader gave it 10 s. Each then asked again, while the disk went on with the read that had been given up on.
 
 ## Fix
+
+**Short extents are drained from memory** (`store/src/state/short_run.rs`, `drain.rs`). While a replica's last extents average 8 KiB or less, they stay in memory, and reads are answered from there. Once there are 32, the drain
+writes them to the replica's file as one run, syncs it, and lets the extents go, by the same code that drains a segment. It does so even while appends are queueing, for at most a quarter of the time. No format changed.
+
+Two other cures were weighed, and not built. One read across the gaps would fetch the busier file's bytes too, which in the overloaded scenario are 500 kB for each extent and take longer than a seek.
+Draining a segment when it is read would still pay a seek for each extent once, with the reader waiting.
 
 Copies keep their progress ([H2](bug-H02-repair-loop-on-spinning-disks.md)). A reader waits for a read for as long as the server answers pings on the same connection, up to 30 times its timeout.
 A server that is silent is left as soon as before, and other replicas are still asked meanwhile.
 
 ## Test
 
+    cargo test --workspace --test store short_runs
     cargo test --workspace --test slow_sources
 
+`small_records_beside_a_busier_replica…` took 61 reads for 64 records before the fix. The other tests read the records once they have left memory, cut a run with a seal, and cut the power or fail a sync at 300 random moments.
+Both of the lab's scenarios pass as written.
+
+| Scenario | Limit | Before | After |
+|---|---|---|---|
+| `repair-of-small-records-spinning`, repair in s | 60 | 70, 60.8 | 10.0, 12.1 |
+| `scans-of-small-records-spinning`, MB/s | At least 0.05 | 0 | 0.53, 0.53, which is all that the files held |
+
 ## Cost
+
+Small records are written twice within seconds, even if their file is soon removed, and take their space twice until their segment is freed. Their runs take up to half of the cache, so other readers at a tail find less there.
 
 A read that is slow sends a ping every 5 s. A reader whose replicas all answer pings but no reads fails after five minutes, where it failed after 10 s.
 
 ## What is left
 
-The seeks are still there, so such chunks are read and repaired slowly until the log is drained. Removing them means writing a replica's short extents to its file from the cache, which was not attempted.
+Short extents still cost a seek each, until their segment is drained, in these cases:
 
-**Both of the lab's scenarios still fail.** `repair-of-small-records-spinning` repairs every chunk, but in 70 s against a limit of 60. In `scans-of-small-records-spinning` the readers get no bytes in their 30 s.
+- The last 31 or fewer before a replica takes no append for 10 s.
+- Those that come while the runs have no memory left, or while the disk is nearly full. A spinning disk drains about ten runs a second, so by arithmetic memory runs out at a few megabytes a second of small records over hundreds of files.
+- After a restart, those that the log still lists. A start prefers the log's copy, and the seals that follow read it in one shared pass.
 
 ## Review
 
-An independent review added a test of what is left, which is marked as expected to fail. Reading 64 records of 1 kB that lie between a busier replica's records takes 61 reads of the disk, where the test allows 16.
-
-    cargo test --workspace --test store small_records_beside
+An independent review added a test of the seeks, which was marked as expected to fail until the seeks were removed.
 
 The review also asked whether the longer wait lets a hung disk hold up a reader. It does not: with two of a chunk's three disks hung and their servers answering pings, a reader has all of its records within 2 s
-(`a_reader_does_not_wait_for_hung_disks…`). The lab's scenarios were not run again.
+(`a_reader_does_not_wait_for_hung_disks…`).

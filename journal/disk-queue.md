@@ -1,7 +1,7 @@
 # One queue for each disk
 
 **Chosen.** Appends are ordered by fair queueing between files, and written in commit groups that take the drive 10 to 40 ms, by how slow its syncs are. A second group starts 10 ms before the first should end.
-Everything else shares one window, which is sized so that a request takes 16 ms. Tails and seals, scans, repair, the drain and scrubs each get twice the share of the next. The code is `store/src/state/queue.rs`.
+Everything else shares one window, which is sized so that a request takes 19 ms. Last copies, tails and seals share it equally, except that seals give way to last copies. After them, scans, repair, the drain and scrubs each get twice the share of the next. The code is `store/src/state/queue.rs`.
 
 It replaces the window of syncs, the estimate of a disk's capacity, the pacing of copies on the server, the lock that let one scan at the drive, and the coordinator's throttle on repair by append latency.
 
@@ -43,7 +43,7 @@ On the fast disk, one group in flight gave 937, 758 and 642 MB/s flat out, and t
 | A turn reads one run, or 256 KiB of scattered extents; target 20 ms | 78, 50, 50 | 392, 412, 373 |
 | The same with 14 ms | 64, 51, 53 | 372, 386, 372 |
 
-Each extent of a turn waited behind a commit group, so the window counted bytes that weren't on the drive. We chose 16 ms.
+Each extent of a turn waited behind a commit group, so the window counted bytes that weren't on the drive. We chose 16 ms. [H38](bug-H38-repair-and-scans-beside-appends.md) later steadied the window, and made it 19 ms.
 
 **Shares aren't enough for work that can wait.** A copy asks for its next turn only when the last has ended, so a scrub or the drain got every other turn whatever its share. And on a spinning disk even the window's floor cost appends two seeks for each group.
 So a routine scrub pauses for thirty times as long as it ran while there are appends or repair, and the drain for twice as long during repair.

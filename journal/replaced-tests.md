@@ -1004,3 +1004,11 @@ Its checkers still demand every acknowledged record afterwards. The marked test 
 
 Since [W16](bug-W16-a-resend-after-the-window.md), a cursor judges the resends of its last 32 writers by itself. The tests in `client/tests/scripted` have only a few writers, so those that demand `MayRepeat` would have got the right records with no error,
 and would no longer have tested a look-back. Their two fake clusters now set `cursor_writers` to 0, which is how cursors behaved before, and no expectation changed. The tests in `recent_writers.rs` and `client/tests/cluster`, and the simulator, run with a list.
+
+
+## Tests that needed small records to stay in the log
+
+Since [H6](bug-H06-small-records-on-spinning-disks.md), short extents leave the log within seconds. Three tests of the store had used small records to fill it. No limit, seed or assertion changed.
+
+- `steady_appends_are_drained_once_they_are_old` has records of 10,000 bytes, where it had 1,000. It still demands that none is drained before 55 s, and each by 130 s.
+- `deleting_half_of_the_replicas_frees_their_space…` and `the_reserve_is_given_up_for_a_drain…` have no cache, so that the log is as full as each first asserts that it is.
