@@ -981,6 +981,7 @@ It is still refused to readers and to other paths' tokens, and for the whole clu
 - `the_fields_that_are_not_yet_used…` no longer covers bytes 24 to 31 of a header, which now hold the tag ([W22](bug-W22-a-frame-hidden-in-a-record.md)).
 - The store's `a_rotten_frame_is_not_the_end_of_its_replica…` now asks `find_next_frame` where a frame with a lost header ends, and expects the same place as before.
 - The trap `a_batch_that_arrives_after_a_second_seal…` tells the checkers which frame it gives up on, since that now leaves a void where it left an empty chunk.
+- The four open replicas in the store's `damage.rs` were chunks of one lease, which no primary writes side by side. Since [L31](bug-L31-giving-up-on-a-hidden-end.md) a later chunk shows that an earlier one was padded, so they now belong to four files. No expectation changed.
 - The probe `forged_record` reads the honest frame's tag from the disk, still requires that whole frame to be there, and puts the same tag in its forgery. Its expectations are unchanged.
 - The simulator's last reads may stop with `MayRepeat` or `OutOfOrder`, as the client's guide says, but only beyond a frame that the operator gave up on. Such a file is then also read with repeats allowed, and that read must give every record on the disks.
 - The checker excuses a record that is stored out of its writer's order, or given so to a reader from the end, only if there is a void between where it was first sent and that copy. Runs without a void are judged as before.

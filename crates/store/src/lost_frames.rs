@@ -16,6 +16,8 @@ use crate::receive::Draft;
 use crate::state::Class;
 
 const MARK_MAGIC: &[u8; 8] = b"TLFSGONE";
+/// Where damage ends that has taken all the rest of a chunk, however long that was.
+pub const CHUNK_END: u32 = u32::MAX;
 
 /// What overwrites the header of a frame that is given up on. It is no frame, so no reader or copy takes it.
 pub fn mark(position: u32, until: Option<u32>) -> Vec<u8> {
@@ -115,10 +117,11 @@ pub async fn fill_hole(
     if !lost.is_given_up {
         return Ok(());
     }
-    let (patch, length) = match (until.map(|until| until.min(at_most)), lost.until) {
+    let (patch, length) = match (until, lost.until) {
+        (Some(CHUNK_END), Some(CHUNK_END) | None) => (last_frames(handle, position..at_most), position),
         (None, None) => (last_frames(handle, position..length.min(at_most)), position),
         (Some(until), own) if (position + HEADER_BYTES as u32..=own.unwrap_or(until)).contains(&until) => {
-            (frame::voids(handle, position..until), length)
+            (frame::voids(handle, position..until.min(at_most)), length)
         }
         _ => return Err(StoreError::BadCopy(handle)),
     };

@@ -159,12 +159,18 @@ pub async fn give_up(disk: Arc<Disk>, handle: Handle, after: ChunkDigest) -> Res
     };
     disk.check_drive_reads().await?;
     let (name, length) = guard.name_and_length();
-    let position = after.length.min(length);
-    // A replica that ends here was waiting only for the log, and its copy won't.
-    let mut mark = Vec::new();
-    if position < length {
-        mark = lost_frames::mark(position, lost_frames::describe(&disk, handle, position).await?.until);
-    }
+    let is_later = |other: Handle| other.lease == handle.lease && other.index > handle.index;
+    let has_later_chunk = disk.state().replicas.all().any(|it| is_later(it.name.handle) && it.length > 0);
+    let mark_until = |until| (after.length, lost_frames::mark(after.length, until));
+    let (position, mark) = if after.length < length {
+        mark_until(lost_frames::describe(&disk, handle, after.length).await?.until)
+    } else if has_later_chunk {
+        // The log has hidden this chunk's end, and the lease went on past it.
+        mark_until(Some(lost_frames::CHUNK_END))
+    } else {
+        // It was waiting only for the log, and its copy won't.
+        (length, Vec::new())
+    };
     let kept = lasting_path(&disk, name);
     if is_rotten && !name.is_whole {
         let mut original = Draft::create(&disk, handle, Class::Repair).await?;

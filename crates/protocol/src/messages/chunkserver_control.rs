@@ -164,7 +164,8 @@ pub enum Rest {
 /// A frame that a replica once synced, and no longer has. It may have been acknowledged (S10).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostFrame {
-    /// Where the damage ends and another frame may begin. `None` if it goes on to the replica's end.
+    /// Where the damage ends and another frame may begin. `None` if it goes on to the replica's end, and
+    /// `u32::MAX` if it has taken that end too.
     pub until: Option<u32>,
     /// An operator has given up on it. Otherwise it is rotten.
     pub is_given_up: bool,
@@ -188,7 +189,7 @@ pub struct FillHole {
     pub handle: Handle,
     pub after: ChunkDigest,
     pub until: Option<u32>,
-    /// Where an earlier seal has ended the chunk.
+    /// Where an earlier seal has ended the chunk, or else the chunk size.
     pub at_most: u32,
 }
 

@@ -32,7 +32,8 @@ struct Logged {
 impl Logged {
     async fn write(machine: &Machine, is_indexed: bool) -> Self {
         let frame_count = |replica| GROUPS.iter().filter(|group| group.contains(&replica)).count();
-        let samples = move || [0, 1, 2, 3].map(|it| Sample::new(it as u32, vec![1300; frame_count(it)]));
+        let samples =
+            move || [0, 1, 2, 3].map(|it| Sample::in_file(it as u64 + 1, 0, vec![1300; frame_count(it)]));
         on(machine, async move |_| {
             let (store, samples, mut next) = (open().await, samples(), [0; 4]);
             for group in GROUPS {

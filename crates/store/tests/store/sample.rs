@@ -63,7 +63,11 @@ pub struct Sample {
 
 impl Sample {
     pub fn new(index: u32, record_bytes: impl IntoIterator<Item = usize>) -> Self {
-        let handle = LeaseId { file: FileId(7), version: LEASED }.handle(ChunkIndex(index));
+        Self::in_file(7, index, record_bytes)
+    }
+
+    pub fn in_file(file: u64, index: u32, record_bytes: impl IntoIterator<Item = usize>) -> Self {
+        let handle = LeaseId { file: FileId(file), version: LEASED }.handle(ChunkIndex(index));
         let payload =
             |(sequence, bytes)| (0..bytes).map(|at: usize| (1 + (at + sequence) % 255) as u8).collect();
         Self::of(handle, record_bytes.into_iter().enumerate().map(payload))

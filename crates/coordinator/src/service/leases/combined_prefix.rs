@@ -53,6 +53,7 @@ pub async fn combined_prefix(
             return None;
         }
         let holder = leader.read(|catalog| catalog.holder(disks[marked]))?;
+        let at_most = at_most.min(leader.read(|catalog| catalog.chunk_size().bytes()));
         let request = FillHole { disk: holder.disk, handle, after, until, at_most };
         leader.leases.fences.call(&holder.addr, &request, GIVE_UP_WAIT_MAX).await.ok()?;
         prefix = after;
