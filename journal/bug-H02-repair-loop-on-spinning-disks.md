@@ -38,8 +38,8 @@ That still left a last copy behind the verifications of seals. In the simulator,
     cargo test --workspace --test crowded_seals --test slow_sources
     tallyfs-lab run testing/lab/scenarios/disk/repair-spinning-many-files.toml
 
-`the_last_copies_are_rescued_ahead_of_the_verification_of_seals` and `a_copy_that_is_under_way_goes_ahead…` allow one and a half times what the busiest disk needs to read its last copies and write as many, whatever else it has to verify.
-A table in `store/src/state/tests.rs` checks the shares.
+`the_last_copies_are_rescued_ahead_of_the_verification_of_seals` allows one and a half times what the busiest disk needs to read its last copies and write as many, whatever else it has to verify.
+`a_copy_that_is_under_way_becomes_urgent…` kills a second holder during a copy. A table in `store/src/state/tests.rs` checks the shares.
 
 The scenario was run three times as the first fix took shape, with debug builds on a busy machine. Repair took 148, 112 and 93 s, and no run broke a rule.
 The second run failed, with a stall of 1,539 ms against a limit of 1,000, while a compiler and the simulator had the same cores. The others' longest stalls were 772 and 240 ms.
@@ -74,7 +74,7 @@ The review only read the following, and found no fault. A copy that runs on afte
 A late reply to an `Adopt` carries the receipt of its request, which a later discard makes stale.
 
 The test of last copies bounds their rescue by one and a half times what one disk would need to verify every chunk and give every last copy. That bound shows that repair doesn't loop, but not that last copies go first.
-With urgency switched off, the test met that bound, and failed only on its demand that some other copy gave way. The two later tests demand that it go ahead of verifications.
+With urgency switched off, the test met that bound, and failed only on its demand that some other copy gave way. A later test demands that it go ahead of verifications.
 
 The tests of a dropped copy, of a copy that outlasts every timeout, and of a reader of slow disks each failed with their part of the fix switched off.
 `the_alarm_names_a_dead_disk…` passed without the check for dead holders in `ChunkRecovery::copy`, so it doesn't cover that check.

@@ -37,6 +37,7 @@ Both of the lab's scenarios pass as written.
 ## Cost
 
 Small records are written twice within seconds, even if their file is soon removed, and take their space twice until their segment is freed. Their runs take up to half of the cache, so other readers at a tail find less there.
+Their syncs may raise appends' p99 on a fast disk. [H38](bug-H38-repair-and-scans-beside-appends.md#cost) has three noisy pairs of runs.
 
 A read that is slow sends a ping every 5 s. A reader whose replicas all answer pings but no reads fails after five minutes, where it failed after 10 s.
 

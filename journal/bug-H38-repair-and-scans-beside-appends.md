@@ -36,6 +36,18 @@ what the disks' spare bandwidth allows. With the window's limit switched off, th
 
 A copy leaves nothing in the page cache. Beside appends, a fast disk's scans and drains have at most 1.25 MiB in flight, where they had 2 MiB, and that was not measured.
 
+Repair on a fast disk was measured with this fix and those of H2 and [H6](bug-H06-small-records-on-spinning-disks.md) together. Eight servers shared one real disk with compilers, took 10 MB/s of 1 KiB records, and lost a rack with 660 MB on it, with no budgets.
+The runs alternated, and only the earlier program was a release build.
+
+| | At `c36d60f` | After |
+|---|---|---|
+| Repair, s | 0.80, 0.86, 0.66 | 0.45, 0.90, 6.22 |
+| p99 before the fault, ms | 10, 8, 9 | 13, 21, 116 |
+| p99 during and after the repair, ms | 36, 18, 46 | 21, 25, 316 |
+
+The third run was slow before its fault too, and that wasn't traced. The p99 before the fault was higher in all three, which may be the syncs that H6 adds for small records.
+
 ## What is left
 
 Scans missed their limit by 2% in one run of three. The cause of the difference between runs hasn't been traced.
+`scans_get_half_of_the_spare_bandwidth…` shows the miss in simulated time, and is marked as expected to fail. Four seeds gave scans 49.1 to 52.5% of the spare bandwidth, with a p99 of 40 ms.

@@ -1,12 +1,13 @@
-//! Repair doesn't swamp appends, and appends don't starve repair.
+//! Repair and scans don't swamp appends, and appends don't starve them.
 //!
-//! This is the lab's scenario `disk/repair-beside-appends` in simulated time, which no load on the machine can change. Each
-//! drive serves its reads, writes and syncs one at a time. Sizes and rates are an eighth of the scenario's, and there
-//! is half as much to repair.
+//! These are the lab's scenarios `disk/repair-beside-appends` and `disk/scans-beside-appends` in simulated time, which no
+//! load on the machine can change. Each drive serves its reads, writes and syncs one at a time. Sizes and rates are an
+//! eighth of the scenarios', and there is half as much cold data.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
+use client::ReadOptions;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -17,16 +18,52 @@ use tallyfs_sim::{Cluster, Settings, Stop};
 
 const SECOND: Duration = Duration::from_secs(1);
 const SCALE: usize = 8;
-const DISK_BYTES_PER_SECOND: u64 = ((60 << 20) / SCALE) as u64;
 const SYNC_TIME: Duration = Duration::from_millis(5);
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
 const COLD_FILES: usize = 24;
 const COLD_RECORDS_PER_FILE: usize = 400;
 const COLD_RECORD_BYTES: usize = (64 << 10) / SCALE;
 const LIVE_FILES: usize = 24;
-/// Together the live files take 10 MB/s.
 const LIVE_RECORD_BYTES: usize = 46_000 / SCALE;
-const APPEND_INTERVAL: Duration = Duration::from_micros(4600);
+
+#[derive(Clone, Copy)]
+struct Scenario {
+    servers: usize,
+    disk_bytes_per_second: usize,
+    append_bytes_per_second: usize,
+}
+
+const REPAIR: Scenario = Scenario {
+    servers: 8,
+    disk_bytes_per_second: (60 << 20) / SCALE,
+    append_bytes_per_second: 10_000_000 / SCALE,
+};
+const SCANS: Scenario = Scenario {
+    servers: 6,
+    disk_bytes_per_second: (120 << 20) / SCALE,
+    append_bytes_per_second: 30_000_000 / SCALE,
+};
+
+impl Scenario {
+    /// What three copies of the appends leave of six disks' bandwidth.
+    fn spare_bytes_per_second(&self) -> f64 {
+        (6 * self.disk_bytes_per_second - 3 * self.append_bytes_per_second) as f64
+    }
+}
+
+/// When each append was sent, and how long it took.
+#[derive(Default)]
+struct Latencies(RefCell<Vec<(Instant, Duration)>>);
+
+impl Latencies {
+    fn p99_between(&self, from: Instant, to: Instant) -> Duration {
+        let all = self.0.borrow();
+        let mut within: Vec<_> =
+            all.iter().filter(|(sent, _)| (from..to).contains(sent)).map(|it| it.1).collect();
+        within.sort_unstable();
+        within[within.len() * 99 / 100]
+    }
+}
 
 #[derive(Debug)]
 struct Measured {
@@ -37,16 +74,17 @@ struct Measured {
     repair_time_min: Duration,
 }
 
-fn settings() -> Settings {
+fn settings(servers: usize) -> Settings {
     let chunk_bytes = (8 << 20) / SCALE as u32;
     let mut settings = Settings {
-        disks_by_server: vec![1; 8],
-        racks: 4,
+        disks_by_server: vec![1; servers],
+        racks: servers / 2,
         files: COLD_FILES + LIVE_FILES,
         ..Settings::plain(chunk_bytes)
     };
     settings.cluster.repair_delay = REPAIR_DELAY;
     settings.coordinator.repair.scrub_bytes_per_second = 1;
+    settings.client.read_bytes /= SCALE as u32;
     settings.chunkserver.copy_piece_bytes /= SCALE as u32;
     let store = &mut settings.chunkserver.store;
     store.transfer_bytes /= SCALE;
@@ -55,8 +93,9 @@ fn settings() -> Settings {
     settings
 }
 
-/// Appends at a steady rate for ever, and notes when each record was sent and how long it took.
-async fn append_steadily(cluster: &Cluster, latencies: &RefCell<Vec<(Instant, Duration)>>) {
+/// Appends at a steady rate for ever.
+async fn append_steadily(cluster: &Cluster, bytes_per_second: usize, latencies: &Latencies) {
+    let interval = SECOND * LIVE_RECORD_BYTES as u32 / bytes_per_second as u32;
     let (client, files) = (cluster.client(), cluster.files().split_off(COLD_FILES));
     let appenders = join_all(files.iter().map(async |file| client.appender(&file.path).await.unwrap())).await;
     let (mut unanswered, mut next_at) = (FuturesUnordered::new(), now());
@@ -64,23 +103,16 @@ async fn append_steadily(cluster: &Cluster, latencies: &RefCell<Vec<(Instant, Du
         let sent = next_at;
         unanswered.push(async move {
             cluster.append(appender, vec![b'a'; LIVE_RECORD_BYTES].into()).await.unwrap().await.unwrap();
-            latencies.borrow_mut().push((sent, sent.elapsed()));
+            latencies.0.borrow_mut().push((sent, sent.elapsed()));
         });
-        next_at = next_at + APPEND_INTERVAL;
+        next_at = next_at + interval;
         let _ = runtime::timeout_at(next_at, async { while unanswered.next().await.is_some() {} }).await;
         runtime::sleep_until(next_at).await;
     }
 }
 
 /// Kills a rack, and waits for its chunks to be repaired.
-async fn lose_a_rack(cluster: &Cluster, latencies: &RefCell<Vec<(Instant, Duration)>>) -> Measured {
-    let p99_between = |from: Instant, to: Instant| {
-        let all = latencies.borrow();
-        let mut within: Vec<_> =
-            all.iter().filter(|(sent, _)| (from..to).contains(sent)).map(|it| it.1).collect();
-        within.sort_unstable();
-        within[within.len() * 99 / 100]
-    };
+async fn lose_a_rack(cluster: &Cluster, latencies: &Latencies) -> Measured {
     let client = cluster.client();
     let info = async || client.call(&GetRepairInfo).await.unwrap();
     sleep(SECOND).await;
@@ -96,19 +128,50 @@ async fn lose_a_rack(cluster: &Cluster, latencies: &RefCell<Vec<(Instant, Durati
     let (ended, copied_bytes) = (now(), info().await.totals.copied_bytes - before.totals.copied_bytes);
     // Every append that was sent during the repair is answered by then.
     sleep(5 * SECOND).await;
-    let append_bytes_per_second = 3.0 * LIVE_RECORD_BYTES as f64 / APPEND_INTERVAL.as_secs_f64();
-    let spare_bytes_per_second = 6.0 * DISK_BYTES_PER_SECOND as f64 - append_bytes_per_second;
     Measured {
-        p99_before: p99_between(settled, settled + 3 * SECOND),
-        p99_during_repair: p99_between(began, ended),
+        p99_before: latencies.p99_between(settled, settled + 3 * SECOND),
+        p99_during_repair: latencies.p99_between(began, ended),
         repair_time: ended - began,
-        repair_time_min: Duration::from_secs_f64(2.0 * copied_bytes as f64 / spare_bytes_per_second),
+        repair_time_min: Duration::from_secs_f64(2.0 * copied_bytes as f64 / REPAIR.spare_bytes_per_second()),
     }
 }
 
-fn measure() -> Measured {
-    sim_runtime::run(0, move |world| async move {
-        let cluster = Cluster::start(&world, settings()).await;
+/// Has a reader scan each cold file again and again, and returns appends' p99 and the scans' share of the spare bandwidth.
+async fn scan_cold_files(cluster: &Cluster, latencies: &Latencies) -> (Duration, f64) {
+    let (read_bytes, files) = (Cell::new(0), cluster.files());
+    let scanning = join_all(files[..COLD_FILES].iter().map(async |file| {
+        let client = cluster.client();
+        loop {
+            let mut reader = client.reader(&file.path, ReadOptions::default()).await.unwrap();
+            while let Some(record) = reader.next().await.unwrap() {
+                read_bytes.set(read_bytes.get() + record.data.len());
+            }
+        }
+    }));
+    let measuring = async {
+        sleep(2 * SECOND).await;
+        let (began, before) = (now(), read_bytes.get());
+        sleep(6 * SECOND).await;
+        let (ended, bytes) = (now(), read_bytes.get() - before);
+        sleep(SECOND).await;
+        let share = bytes as f64 / (ended - began).as_secs_f64() / SCANS.spare_bytes_per_second();
+        (latencies.p99_between(began, ended), share)
+    };
+    tokio::select! {
+        biased;
+        measured = measuring => measured,
+        _ = scanning => unreachable!("the scans never end"),
+    }
+}
+
+/// Runs `work` on slow disks that hold cold files and take steady appends.
+fn beside_appends<T: Send + 'static>(
+    seed: u64,
+    scenario: Scenario,
+    work: impl AsyncFnOnce(&Cluster, &Latencies) -> T + Send + 'static,
+) -> T {
+    sim_runtime::run(seed, move |world| async move {
+        let cluster = Cluster::start(&world, settings(scenario.servers)).await;
         let operator = cluster.operator.clone();
         let measuring = async move {
             let client = cluster.client();
@@ -123,14 +186,14 @@ fn measure() -> Measured {
             sleep(90 * SECOND).await;
             for disk in cluster.servers.iter().flat_map(|server| server.volumes()) {
                 disk.set_latency(DiskLatency { sync: SYNC_TIME..=SYNC_TIME, ..DiskLatency::default() });
-                disk.set_read_rate(Some(DISK_BYTES_PER_SECOND));
-                disk.set_write_rate(Some(DISK_BYTES_PER_SECOND));
+                disk.set_read_rate(Some(scenario.disk_bytes_per_second as u64));
+                disk.set_write_rate(Some(scenario.disk_bytes_per_second as u64));
             }
-            let latencies = RefCell::default();
+            let latencies = Latencies::default();
             tokio::select! {
                 biased;
-                measured = lose_a_rack(&cluster, &latencies) => measured,
-                () = append_steadily(&cluster, &latencies) => unreachable!("the appends never end"),
+                measured = work(&cluster, &latencies) => measured,
+                () = append_steadily(&cluster, scenario.append_bytes_per_second, &latencies) => unreachable!("the appends never end"),
             }
         };
         operator.run(measuring).await
@@ -139,7 +202,18 @@ fn measure() -> Measured {
 
 #[test]
 fn repair_neither_swamps_appends_nor_is_starved_by_them() {
-    let measured = measure();
+    let measured = beside_appends(0, REPAIR, lose_a_rack);
     assert!(measured.p99_during_repair < 4 * measured.p99_before, "repair swamps appends: {measured:?}");
     assert!(measured.repair_time < measured.repair_time_min * 5 / 2, "repair is slow: {measured:?}");
+}
+
+/// About every other seed misses the limit, by a few percent.
+#[test]
+#[should_panic(expected = "scans get less than half")] // Known bug H38
+fn scans_get_half_of_the_spare_bandwidth_and_appends_stay_within_50_ms() {
+    for seed in 0..16 {
+        let (p99, share) = beside_appends(seed, SCANS, scan_cold_files);
+        assert!(p99 <= Duration::from_millis(50), "scans swamp appends, whose p99 is {p99:?}");
+        assert!(share >= 0.5, "scans get less than half of the spare bandwidth: {share:.3}");
+    }
 }
