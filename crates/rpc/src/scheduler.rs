@@ -1,10 +1,10 @@
 //! Sharing a node's threads between principals.
 //!
 //! A task that works for a client takes a turn from a [`FairQueue`] each time that it is polled, and is charged for as
-//! long as the poll took. So a request holds nothing while it sleeps, and needs no declared cost. There is one turn for
-//! each thread, and spare ones for light users. Other tasks take none, and so wait behind about one poll of a client's, however many are ready to run.
+//! long as the poll took. So a request holds nothing while it sleeps, and needs no declared cost. There are a few turns for
+//! each thread, and spare ones for light users. Other tasks take none, and so wait behind only a few polls of clients', however many are ready to run.
 //!
-//! Connections that have yet to authenticate have a queue of their own, with half as many turns, on every kind of node.
+//! Connections that have yet to authenticate have a queue of their own, with one turn for every two threads, on every kind of node.
 
 use std::future::poll_fn;
 use std::mem;
@@ -20,9 +20,12 @@ use crate::{FairQueue, Turn};
 
 /// A flood's turns can all be held up for milliseconds, by a thread that is preempted or busy with a long task.
 const SPARE_TURNS_PER_THREAD: usize = 8;
+/// With only one, threads stand idle while turns pass between tasks, and a crowd of clients falls behind.
+const CLIENT_TURNS_PER_THREAD: usize = 16;
 /// After this much of clients' work, turns are kept back until a thread has run its other tasks and polled the network.
 /// A running task would otherwise always find a turn free, and tasks would run in the order of their arrival.
-const TIME_SLICE: Duration = Duration::from_micros(200);
+const CLIENT_TIME_SLICE: Duration = Duration::from_millis(1);
+const UNAUTHENTICATED_TIME_SLICE: Duration = Duration::from_micros(200);
 
 tokio::task_local! {
     static PRINCIPAL: Principal;
@@ -51,6 +54,7 @@ pub struct Scheduler {
 
 struct Threads {
     queue: Arc<FairQueue>,
+    slice_max: Duration,
     slice: Mutex<TimeSlice>,
 }
 
@@ -63,12 +67,14 @@ struct TimeSlice {
 impl Scheduler {
     /// A scheduler in which only unauthenticated connections wait for turns.
     pub fn for_unauthenticated() -> Self {
-        Self { unauthenticated: Threads::new((runtime::worker_count() / 2).max(1)), clients: None }
+        let thread_count = (runtime::worker_count() / 2).max(1);
+        Self { unauthenticated: Threads::new(thread_count, 1, UNAUTHENTICATED_TIME_SLICE), clients: None }
     }
 
     /// A scheduler in which clients do too.
     pub(crate) fn for_clients_too() -> Self {
-        Self { clients: Some(Threads::new(runtime::worker_count())), ..Self::for_unauthenticated() }
+        let clients = Threads::new(runtime::worker_count(), CLIENT_TURNS_PER_THREAD, CLIENT_TIME_SLICE);
+        Self { clients: Some(clients), ..Self::for_unauthenticated() }
     }
 
     fn queue_for(&self, share: Share) -> Option<(&Arc<Threads>, Principal)> {
@@ -100,9 +106,13 @@ impl Scheduler {
 }
 
 impl Threads {
-    fn new(thread_count: usize) -> Arc<Self> {
+    fn new(thread_count: usize, turns_per_thread: usize, slice_max: Duration) -> Arc<Self> {
         Arc::new(Self {
-            queue: FairQueue::with_spare_turns(thread_count, SPARE_TURNS_PER_THREAD * thread_count),
+            queue: FairQueue::with_spare_turns(
+                turns_per_thread * thread_count,
+                SPARE_TURNS_PER_THREAD * thread_count,
+            ),
+            slice_max,
             slice: Mutex::default(),
         })
     }
@@ -111,7 +121,7 @@ impl Threads {
         turn.charge(cost);
         let mut slice = self.slice.lock();
         slice.used += cost;
-        if slice.used < TIME_SLICE {
+        if slice.used < self.slice_max {
             return;
         }
         slice.kept_back.push(turn);

@@ -63,7 +63,7 @@ impl Leader {
         self.propose_once(nonce, Command::Once { nonce, seen, command }.by(token)).await
     }
 
-    fn answer_to(&self, nonce: Nonce) -> Option<Result<Answer, Refusal>> {
+    pub(super) fn answer_to(&self, nonce: Nonce) -> Option<Result<Answer, Refusal>> {
         self.read(|catalog| catalog.answer_to(nonce).cloned())
     }
 }

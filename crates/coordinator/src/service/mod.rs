@@ -36,8 +36,8 @@ use std::time::SystemTime;
 use consensus::{Consensus, Leadership};
 use parking_lot::{Mutex, RwLock};
 use protocol::messages::members::FindLeader;
-use protocol::{Addr, ClusterId, LeaderEpoch, LeaseId, Refusal, Secret};
-use rpc::{FairQueue, Identity};
+use protocol::{Addr, ClusterId, FilePath, LeaderEpoch, LeaseId, Refusal, Secret, TokenId};
+use rpc::{FairQueue, Identity, WeakMap};
 use runtime::Instant;
 use tokio::sync::{SetOnce, broadcast, watch};
 
@@ -81,6 +81,8 @@ pub(crate) struct Leader {
 
     proposal_queue: Arc<FairQueue>,
     query_queue: Arc<FairQueue>,
+    /// Locked for writing while a file's creation is proposed. Each token has its own, so that none waits in another's share.
+    creations: WeakMap<(Option<TokenId>, FilePath), tokio::sync::RwLock<()>>,
     file_watchers: FileWatchers,
     balancer: balancer::BalancerHandle,
     pub leases: LeaseDriver,
@@ -133,6 +135,7 @@ impl Leader {
             backup: Default::default(),
             proposal_queue: proposals::new_queue(),
             query_queue: FairQueue::new(1),
+            creations: Default::default(),
             file_watchers: FileWatchers::default(),
             balancer: Default::default(),
             leases: LeaseDriver::new(manager, identity),

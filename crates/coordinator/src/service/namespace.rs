@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
 use protocol::messages::namespace::{
-    Entry, FilesPage, List, ListFiles, MakeDirectory, Open, Opened, Page, Remove, Rename, Stat,
+    Creation, Entry, FilesPage, List, ListFiles, MakeDirectory, Open, Opened, Page, Remove, Rename, Stat,
 };
-use protocol::{FilePath, Refusal, TokenId};
+use protocol::{FileId, FilePath, Refusal, TokenId};
 
 use super::Leader;
 use super::changes::nonce_reused;
@@ -19,10 +19,7 @@ impl Leader {
         token: Option<TokenId>,
     ) -> Result<Opened, Refusal> {
         let file = match create {
-            Some(it) => match self.propose_once(it.nonce, Command::Create(it, path).by(token)).await? {
-                Answer::File(file) => file,
-                _ => return Err(nonce_reused()),
-            },
+            Some(creation) => self.create(creation, path, token).await?,
             None => {
                 self.confirm_for_reader().await?;
                 self.read(|catalog| catalog.resolve_file(&path))?
@@ -34,6 +31,33 @@ impl Leader {
                 catalog.file(file).map(|file| (file.lost_through, file.loss_count)).unwrap_or_default();
             Ok(Opened { cluster, file, chunk_size: catalog.chunk_size(), lost_through, loss_count })
         })
+    }
+
+    /// When a file rotates, all of its writers find the new one missing at once. One of them proposes it, and the rest
+    /// wait for that, or each file's creation would queue behind thousands of commands that change nothing. A creation that
+    /// finds its file needs no log entry, since a late copy of it is refused for what its caller had seen (S22).
+    async fn create(
+        self: &Arc<Self>,
+        creation: Creation,
+        path: FilePath,
+        token: Option<TokenId>,
+    ) -> Result<FileId, Refusal> {
+        let under_way = self.creations.get((token, path.clone()));
+        let proposing = under_way.try_write().ok();
+        if proposing.is_none() {
+            drop(under_way.read().await);
+        }
+        let existing = || self.read(|catalog| catalog.resolve_file(&path)).ok();
+        if self.answer_to(creation.nonce).is_none() && existing().is_some() {
+            self.confirm_for_reader().await?;
+            if let Some(file) = existing() {
+                return Ok(file);
+            }
+        }
+        match self.propose_once(creation.nonce, Command::Create(creation, path).by(token)).await? {
+            Answer::File(file) => Ok(file),
+            _ => Err(nonce_reused()),
+        }
     }
 
     pub async fn stat(self: Arc<Self>, Stat { path }: Stat) -> Result<Entry, Refusal> {

@@ -131,3 +131,18 @@ fn a_repeated_request_adds_nothing_to_the_log() {
         assert!(cluster.leader().await.1.log_position().index < before + 10);
     });
 }
+
+#[test]
+fn a_crowd_that_creates_one_file_at_once_adds_one_entry_to_the_log() {
+    with_small_log(|cluster| async move {
+        let before = cluster.leader().await.1.log_position().index;
+        let opening = cluster.with_client(async |client| {
+            join_all((0..200).map(async |_| client.open("/rotated", true).await.unwrap().file)).await
+        });
+        let files = opening.await;
+        assert!(files.iter().all(|file| *file == files[0]));
+        // The leader may have logged something of its own meanwhile.
+        let added = cluster.leader().await.1.log_position().index.0 - before.0;
+        assert!(added < 10, "{added} entries");
+    });
+}
