@@ -55,6 +55,20 @@ Each of these lasts for 5 s at most, since a proxy or a firewall may be what acc
 
 **The tests.** `cargo test --workspace --test appends a_crowd` has 100 clients connect to a primary that takes 30 ms over each connection. Both tests failed without the fix.
 
+**At full size.** These are all the runs of `retry_storm.py` with the fix, in release builds. Each acknowledged every record. The busy machine had a load of 60 to 115 on 32 cores, and the runs had priority. The idle one
+ran three clusters at a time, and its build had [H29's fix](bug-H29-a-burst-of-opens.md) too.
+
+| Trigger | Runs on a busy machine | Runs on an idle one | `c36d60f` on the idle one |
+|---|---|---|---|
+| `servers` | 4, of which one was of a draft, and one carried 1.3 MB/s in its first 5 s | 3 | All 3 failed, with 55,759 to 65,831 records never acknowledged |
+| `shared-cores` | 1 | 1 | It didn't carry the load before the outage, and left 38,674 |
+| `pause` | 1 | 1 | Passed |
+| `coordinators-and-server` | 1 | 1 | Passed |
+| `coordinators` | 1 | 0 | Not run |
+
+After the servers returned, the backlog took 10 to 25 s. In the draft's run the cores of the leader, the servers and the clients were all full meanwhile. Much of the clients' time goes to checking P-384 signatures, which
+is the default of the library that makes our certificates.
+
 **The cost.** A client behind something that accepts connections and passes nothing on has its lease moved after up to 12 s, where it took under 1 s. No format changed.
 
 ## What is left

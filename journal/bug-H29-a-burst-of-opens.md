@@ -1,0 +1,46 @@
+# H29: Recovery from a burst of opens had become several times slower
+
+## How it showed
+
+An open cluster had six servers, and three coordinators with two threads each. 3,000 clients each picked one of 300 files for every record of 1 KiB, at 10 MB/s in all, and all the files rotated at 15 s.
+The longest stall after that was 0.9 s at `c92d183`, in one run. With H1 fixed, it was 14 to 15 s in three runs, and 19 to 22 s after the start. Nothing was lost.
+
+## Cause
+
+Both causes came with [the leader's fair queues](sharing-the-leader.md), in `14c24a5`. We found them by switching parts off, and not by bisecting. These are the longest stalls in seconds, mostly of single runs on a busy machine.
+
+| Clients' turns for each thread, and the time slice | After the start | After the rotation |
+|---|---|---|
+| 1 and 200 µs, as it was | 19 to 22 | 14 to 15 |
+| No turns, which also takes clients' commands out of the log's queue (two runs) | 0.3, 2.4 | 1.0, 1.3 |
+| 8 and 200 µs | 19 | 17 |
+| 8 and 1 ms | 2.9 | 8.2 |
+| 1 and 200 µs, keeping back only the turn that ends a slice | 19 | 12 |
+| The same with 4 and 200 µs; 4 and 600 µs; 16 and 1 ms; 10,000 and 200 µs | 12; 3.9; 1.1; 2.7 | 12; 9.3; 6.7; 11 |
+
+- **The threads' turns.** With one turn for each thread, and all of them kept back every 200 µs, a leader that was seconds behind used less than one of its two cores.
+- **The log's queue.** Every writer that found the new file missing proposed its creation. The queue lets only a few milliseconds of clients' commands through at a time, so each file's first creation waited behind
+  the repeats of others', and gathered more repeats meanwhile. We inferred this from the table, and didn't count the commands.
+
+## Fix
+
+Clients get 16 turns for each thread, within 1 ms (`rpc/src/scheduler.rs`). Unauthenticated connections get what they got before.
+
+Only one creation of a path is proposed at a time for each token, and one that finds its file is answered as a read (`coordinator/src/service/namespace.rs`). It needs no log entry, since a late copy of it is
+refused if the name has been removed since its caller looked ([L3](bug-L03-late-changes.md)).
+
+| Longest stall in s, in alternating runs on ten cores of an idle machine | `c36d60f` | With the fix |
+|---|---|---|
+| After the start | 1.4, 1.3, 3.5 | 0.9, 1.4, 2.0 |
+| After the rotation | 1.3, 9.9, 11.1 | 1.5, 2.8, 2.3 |
+
+The load generator was a limit in all six of those runs, and `c92d183` wasn't run on that machine.
+
+## Test
+
+`cargo test --workspace --test leader a_crowd_that_creates` counts the log's entries. No test judges the number of turns, which changes only speed.
+
+## Cost
+
+A light user waits longer beside a flood. When the queue was built, this setting gave a new file's first append a median of 21 ms under a flood of `Stat`, and 40 ms under `List`, against 12 and 29 ms with one turn.
+The floods of `tallyfs-lab tenants` haven't been run again at full size. No format changed.
