@@ -1,4 +1,4 @@
-# H29: Recovery from a burst of opens had become several times slower
+# H29: Recovery from a burst of opens had become several times slower (partly open)
 
 ## How it showed
 
@@ -44,3 +44,31 @@ The load generator was a limit in all six of those runs, and `c92d183` wasn't ru
 
 A light user waits longer beside a flood. When the queue was built, this setting gave a new file's first append a median of 21 ms under a flood of `Stat`, and 40 ms under `List`, against 12 and 29 ms with one turn.
 The floods of `tallyfs-lab tenants` haven't been run again at full size. No format changed.
+
+## What is left
+
+**On the busy machine the fix was not enough.** In two runs there, with a load of about 80 and a test of floods running too, the longest stalls were 3.0 and 29 s after the start, and 12 and 18 s after the rotation.
+Nothing was lost. With no turns at all, that machine had given 1.0 and 1.3 s, so some of the queues' cost is still unexplained, and the repeated creations were not the whole cause of the stall at a rotation.
+Those two runs also had [L3's fix](bug-L03-late-changes.md), which adds a round trip to each creation, and the first table's runs didn't.
+
+No test in CI shows this, since it is a matter of speed. To see it, give `tallyfs-lab run` this scenario:
+
+```toml
+name = "opens"
+seed = 1
+duration_s = 24
+settle_s = 25
+cluster = { servers = 6, racks = 3, coordinators = 3, chunk_mib = 4 }
+files = [{ name = "queue", count = 300, rotate_every_s = 15, keep_generations = 3 }]
+expect = [{ metric = "max_stall_ms", window = [0, 12], score = true }, { metric = "max_stall_ms", window = [15, 24], score = true }]
+
+[[producers]]
+name = "crowd"
+count = 3000
+files = "queue"
+pick = "per_record"
+mode = "open"
+mb_s = 10
+in_flight = 64
+sizes = [{ w = 1, dist = "fixed", kib = 1 }]
+```
