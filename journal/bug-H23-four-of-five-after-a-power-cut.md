@@ -34,3 +34,5 @@ The cluster waits until the fifth member starts, or an operator runs `member for
 
 An independent review checked the argument, and it holds. A mark of a clean stop wouldn't help, since an image carries its mark with it. Nor would asking the chunkservers, since no server acts on a change such as `mkdir`.
 The messages named the command but not its address, and only for a destroyed disk. They now give the whole command, which `e2e/members.rs` checks, and the alert points to `member list`.
+
+A second independent review read the argument about witnesses, and found no way round it. It ran nothing.

@@ -52,3 +52,6 @@ An independent review found two bugs, and fixed both. Each test fails with its f
 The stall of three members, when one restarts while another is down, is within the limit that promise 13 already stated. The first fix's tests were marked as failing on a90b95d.
 
 A second independent review read the choice of voters (1417114) for three to six members that are absent, forgotten or replaced, and found no step that makes a quorum too small or never ends. It ran nothing.
+
+A third independent review found that a forgotten member counted as a third disk as soon as it answered again, before it held what the other two had acknowledged in its name. The leader would then have confirmed a change or a read on two disks.
+It now waits until three disks hold those entries (`a_forgotten_member_that_returns…`, which fails without that). By reading, the new waiting stops no majority for good: members that are silent count as a fourth voter after 30 s, and a demotion leaves three of four.

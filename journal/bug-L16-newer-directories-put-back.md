@@ -16,7 +16,7 @@ Stopping was chosen over moving the data aside, since the operator then has only
 The check compares entries' ids, so two histories must not share any. Members that have all restarted therefore skip a random number of terms, below 2²⁴.
 A leader whose log is purged can't show where its history began, so each member keeps the first and last committed entry of each recent term, and sends those with a snapshot.
 Those ids are taken from the log, so that none is skipped when the commit index leaps. A member that receives a snapshot keeps them too, so a leader that was rebuilt from one still knows how its history began.
-They cover 32 terms. If they don't reach back to the receiver's last entry, and every member has restarted since that entry, the receiver keeps a copy of its directory before it takes the snapshot ([L27](bug-L27-last-second-of-a-newer-directory.md)).
+They cover the last 16 to 32 terms, and both sides of up to 16 earlier skips. If they don't reach back to the receiver's last entry, and every member has restarted since that entry, the receiver keeps a copy of its directory before it takes the snapshot ([L27](bug-L27-last-second-of-a-newer-directory.md)).
 
 ## Test
 
@@ -41,3 +41,5 @@ An independent review showed two of the gaps that the first fix admitted: two hi
 It also tried to make the check stop a healthy member, by reading and with 1,000 new seeds of the consensus simulation, which fails if a member stops for anything but a disk's error. None did.
 
 A second independent review read the skipped terms and the history of commits (1417114), and found no way for them to stop a member of the true history. Terms can now overtake those of a later restore, but members disregard the logs of other generations. It ran nothing.
+
+A third independent review found that a member which had stopped for a newer directory took the stale snapshot if it was started again after 32 more elections. The ids on both sides of a skip now outlast the others, so it stops again (`…however_many_elections…`).

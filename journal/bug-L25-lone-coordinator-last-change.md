@@ -35,3 +35,6 @@ The test fails with mirroring disabled. An independent review found a twin: a lo
 It does now, and `a_lone_voter_keeps_its_last_command…` fails without that.
 
 A second independent review read the mirroring of a lone voter's log (1417114), and found no fault. It ran nothing.
+
+A third read the padding, and found no fault: a sector that holds one group's mirror and the next one's original takes one copy of each. Snapshots fall due by the size of the entries and not of the padding,
+so a lone coordinator that has a large catalog and commits one change at a time can have about a gigabyte of log. That was worked out, and not measured.

@@ -964,16 +964,23 @@ The test of the same name in `client/tests/scripted/lost_ends.rs` reads an open 
 
 `a_commit_takes_one_sync_and_a_confirmation_none` timed `Leadership::propose`, which now also saves the commit index ([L27](bug-L27-last-second-of-a-newer-directory.md)). The test holds `propose_with_cost`, which every decision about a lease uses,
 to the same limit of one sync, and `propose` to two. It had passed only because none of its commits came just after the periodic sync that looks for a hung disk, so that sync is now off in it.
+An independent review accepts that. The second sync is the recorded cost of the fix. The test no longer sees the periodic sync, which could always make a commit wait for two.
 
 ## Where a member's log is rotted
 
 `a_damaged_member_sets_its_data_aside_and_rejoins` needs rot in a group that isn't mirrored. The mirrored groups at the start of the log are now padded ([L25](bug-L25-lone-coordinator-last-change.md)), and reach past three quarters of it,
-so the test rots the byte 1,000 before the end. Its assertions are the same.
+so the test rots the byte 1,000 before the end. Its assertions are the same. An independent review found it as strict, since it still demands that the data be set aside.
+
+## A stale group that no longer knows how its history began
+
+`a_newer_directory_is_kept_aside_if_the_stale_group_no_longer_knows…` had the stale group hold 40 elections. A group now remembers the start of its history through those ([L16](bug-L16-newer-directories-put-back.md)), so a new test demands more of that case: that the member stop.
+The old test keeps its assertions, with 40 restarts of the whole group in place of the elections. The simulator's last phase now removes a coordinator's copy when the new alarm names one, as it does a late replica.
 
 ## Who may ask for a path's revision
 
 The access matrix expected `GetRevision` for a path to be refused to a token that may only append there. A creation now begins with that request ([L3](bug-L03-late-changes.md)), so the matrix expects it to need the right to append.
 It is still refused to readers and to other paths' tokens, and for the whole cluster it still needs an administrator.
+An independent review accepts that. The reply has the path's id, which `Stat` gives to the same token, and the log's position and the uptime, which tell only how busy and how old the cluster is.
 
 ## Giving up on a frame never ends a lease, and headers have a tag
 

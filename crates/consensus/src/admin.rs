@@ -45,7 +45,8 @@ pub async fn list<M: StateMachine>(
             None => Condition::Unreachable,
         };
         let last_index = status.and_then(|status| status.last).map(|last| LogIndex(last.index));
-        members::Member { addr: addr.clone(), role, condition, last_index }
+        let kept_copy = status.and_then(|status| status.kept_copy.clone());
+        members::Member { addr: addr.clone(), role, condition, last_index, kept_copy }
     };
     let mut listed: Vec<_> = membership.members.iter().map(describe).collect();
     listed.sort_by(|a, b| a.addr.cmp(&b.addr));

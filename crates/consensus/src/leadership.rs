@@ -136,7 +136,12 @@ impl<M: StateMachine> Term<M> {
     /// confirms no command and no read. An operator who has accepted a loss has asked for the survivors to go on.
     pub fn check_disks(&self) -> Result<(), Refusal> {
         let (live, gone) = (self.state.live.read(), self.peers.gone.lock());
-        let has_enough = live.meta.membership.as_ref().is_none_or(|it| it.membership.has_enough_disks(&gone));
+        let holders = self.peers.disks_with_proxied_entries(self.ballot);
+        let has_enough =
+            live.meta.membership.as_ref().is_none_or(|LoggedMembership { membership, .. }| {
+                membership.has_enough_disks(&gone)
+                    && holders.is_none_or(|disks| disks >= membership.disks_per_change_min())
+            });
         if has_enough || !self.peers.loss_accepted.lock().is_empty() {
             return Ok(());
         }

@@ -44,13 +44,14 @@ pub struct Member<M: StateMachine> {
     pub leadership: watch::Sender<Option<Leadership<M>>>,
     pub failure: SetOnce<StartError>,
     is_disk_hung: AtomicBool,
+    pub kept_copy: Mutex<Option<String>>,
     /// Dropped when the member stops, to unlock the directory though connections still refer to the member.
     pub disk: Mutex<Option<Arc<OpenDirectory<M>>>>,
 }
 
 /// The locked data directory, and everything that can write to it.
 pub struct OpenDirectory<M> {
-    directory: Arc<Directory>,
+    pub directory: Arc<Directory>,
     /// Locked while a blank member joins a cluster.
     identity: tokio::sync::Mutex<Option<MemberIdentity>>,
     pub snapshots: Arc<Snapshots<M>>,
@@ -99,6 +100,7 @@ impl<M: StateMachine> Member<M> {
             leadership: watch::Sender::default(),
             failure: SetOnce::new(),
             is_disk_hung: AtomicBool::new(false),
+            kept_copy: Mutex::default(),
             disk: Mutex::new(Some(Arc::new(disk))),
             options,
         });
@@ -119,6 +121,7 @@ impl<M: StateMachine> Member<M> {
             reason = self.peers.log.failed() => drop(self.failure.set(self.stopped_by(reason))),
             Err(failure) = self.run_raft(restarted, raft_config) => drop(self.failure.set(failure)),
             never = self.watch_for_hangs() => match never {},
+            never = self.watch_copies() => match never {},
             Err(error) = self.scrub_periodically() => drop(self.failure.set(self.stopped_by(error))),
         }
         self.leadership.send_replace(None);
@@ -356,6 +359,7 @@ impl<M: StateMachine> Member<M> {
             last: log.last(),
             membership: log.membership(),
             is_disk_hung: self.is_disk_hung.load(Ordering::Relaxed),
+            kept_copy: self.kept_copy.lock().clone(),
             matched: self.peers.matched.lock().clone(),
         }
     }

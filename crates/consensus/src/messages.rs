@@ -123,6 +123,8 @@ pub struct MemberStatus {
     pub last: Option<EntryId>,
     pub membership: Option<LoggedMembership>,
     pub is_disk_hung: bool,
+    /// See [`Member::kept_copy`](protocol::messages::members::Member::kept_copy).
+    pub kept_copy: Option<String>,
     /// The last index that each other member has told this process it holds, when this process was leading.
     pub matched: BTreeMap<RaftId, u64>,
 }

@@ -2,22 +2,36 @@
 //! since all of them may then be on old images.
 //!
 //! A member that knows a committed entry to be at stake stops. One that can't know keeps a copy of its directory, and
-//! follows. It may itself be the one old image, whose last entries were never committed, and that needs no operator.
+//! follows. It may itself be the one old image, whose last entries were never committed, so it doesn't wait for
+//! an operator. The cluster's status has an alarm for as long as the copy is there.
+
+use std::convert::Infallible;
+use std::time::Duration;
 
 use protocol::Refusal;
 
 use crate::member::Member;
-use crate::messages::{AppendEntries, InstallSnapshotEnd};
+use crate::messages::{AppendEntries, AppendEntriesReply, InstallSnapshotEnd};
 use crate::raft_types::{EntryId, Vote};
-use crate::restart_recovery::SKIPPED_TERMS;
+use crate::restart_recovery::has_leapt;
 use crate::{StartError, StateMachine};
 
+const COPIES_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 impl<M: StateMachine> Member<M> {
-    /// Returns once Raft may be given these entries.
-    pub async fn check_entries(&self, append: &AppendEntries) -> Result<(), Refusal> {
+    /// Returns `None` once Raft may be given these entries, or else the reply to them.
+    pub async fn check_entries(&self, append: &AppendEntries) -> Result<Option<AppendEntriesReply>, Refusal> {
         let theirs = || append.entries.iter().map(|entry| entry.id).chain(append.previous);
         self.stop_if_lacked_by(append.vote, theirs().chain(append.committed))?;
-        self.keep_copy_if(append.vote, |_| theirs().any(|id| self.peers.log.conflicts_with(id))).await
+        let Some(last) = self.change_at_stake(append.vote, theirs()) else { return Ok(None) };
+        if let Some(missing) = append.previous.filter(|id| self.replaces(*id, last)) {
+            // Raft would truncate at once. This has the leader go back to where the logs part, which says more.
+            return Ok(Some(AppendEntriesReply::Conflict { missing, hint: None }));
+        }
+        if theirs().any(|id| self.replaces(id, last)) {
+            self.keep_copy(last).await?;
+        }
+        Ok(None)
     }
 
     /// Returns once Raft may be given this snapshot.
@@ -25,12 +39,29 @@ impl<M: StateMachine> Member<M> {
         let (log, history) = (&self.peers.log, &end.commit_history);
         let theirs = || history.iter().copied().chain(end.meta.last);
         self.stop_if_lacked_by(end.vote, theirs())?;
-        let may_replace = |last| may_lack(history, last) || theirs().any(|id| log.conflicts_with(id));
-        self.keep_copy_if(end.vote, may_replace).await?;
+        if let Some(last) = self.change_at_stake(end.vote, theirs())
+            && (may_lack(history, last) || theirs().any(|id| self.replaces(id, last)))
+        {
+            self.keep_copy(last).await?;
+        }
         if log.would_follow(end.vote) {
             log.adopt_commit_history(history).await;
         }
         Ok(())
+    }
+
+    /// Keeps the status up to date with the copies in the directory, until an operator has taken them all away.
+    pub async fn watch_copies(&self) -> Infallible {
+        let Ok(disk) = self.disk() else { return std::future::pending().await };
+        loop {
+            if self.kept_copy.lock().is_none() {
+                disk.directory.copy_seen.notified().await;
+            }
+            if let Ok(found) = disk.directory.find_copy().await {
+                *self.kept_copy.lock() = found.map(|path| path.display().to_string());
+            }
+            runtime::sleep(COPIES_CHECK_INTERVAL).await;
+        }
     }
 
     fn stop_if_lacked_by(&self, leader: Vote, theirs: impl Iterator<Item = EntryId>) -> Result<(), Refusal> {
@@ -40,23 +71,27 @@ impl<M: StateMachine> Member<M> {
         self.failure.get().map_or(Ok(()), |failure| Err(Refusal::Unavailable(failure.to_string())))
     }
 
-    /// Copies the directory aside if all the members have restarted since its last entry, and `may_replace` that entry.
-    async fn keep_copy_if(
-        &self,
-        leader: Vote,
-        may_replace: impl FnOnce(EntryId) -> bool,
-    ) -> Result<(), Refusal> {
-        let log = &self.peers.log;
-        let is_before_leap =
-            |last: &EntryId| leader.ballot.term.saturating_sub(last.ballot.term) >= SKIPPED_TERMS.start;
-        let last =
-            log.last().filter(is_before_leap).filter(|last| log.would_follow(leader) && may_replace(*last));
-        if last.is_none() {
-            return Ok(());
-        }
+    /// This member's last change, if a leader whose log holds `theirs` may be of a history that never had it. That takes a
+    /// restart of all the members since. If an ordinary election came first, its winner had all that was committed.
+    fn change_at_stake(&self, leader: Vote, mut theirs: impl Iterator<Item = EntryId>) -> Option<EntryId> {
+        let last = self.peers.log.last_change()?;
+        let is_successor = |id: EntryId| id.ballot > last.ballot && !has_leapt(last.ballot, id.ballot);
+        (has_leapt(last.ballot, leader.ballot)
+            && self.peers.log.would_follow(leader)
+            && !theirs.any(is_successor))
+        .then_some(last)
+    }
+
+    /// Whether `theirs` shows that its log lacks `ours`.
+    fn replaces(&self, theirs: EntryId, ours: EntryId) -> bool {
+        theirs.index <= ours.index && self.peers.log.conflicts_with(theirs)
+    }
+
+    /// Copies the directory aside, unless this process has made a copy that holds `last`.
+    async fn keep_copy(&self, last: EntryId) -> Result<(), Refusal> {
         let disk = self.disk()?;
         let mut kept_through = disk.kept_through.lock().await;
-        if *kept_through >= last {
+        if *kept_through >= Some(last) {
             return Ok(());
         }
         let snapshots = disk.snapshots.clone();
@@ -65,7 +100,7 @@ impl<M: StateMachine> Member<M> {
             drop(self.failure.set(self.stopped_by(format!("can't keep a copy of its directory: {error}"))));
             Refusal::DiskFailed(error.to_string())
         })?;
-        *kept_through = last;
+        *kept_through = Some(last);
         runtime::cover("a coordinator keeps a copy of entries that may have been committed");
         tracing::error!(
             kept_in = %kept_in.display(),

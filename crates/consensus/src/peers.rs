@@ -18,7 +18,7 @@ use crate::membership::{MemberIds, quorum};
 use crate::messages::{
     AppendEntries, AppendEntriesReply, MemberReply, RaftMessage, RequestVote, ToMember, VoteReply,
 };
-use crate::raft_types::{EntryId, RaftId, Vote};
+use crate::raft_types::{Ballot, EntryId, RaftId, Vote};
 use crate::reply_expiry::{QuorumReplies, QuorumReply};
 use crate::storage::Log;
 
@@ -68,6 +68,8 @@ pub struct Peers {
     log_percents: Mutex<BTreeMap<RaftId, (u64, Instant)>>,
     /// How far each other member's log is known to match this one's.
     pub matched: Mutex<BTreeMap<RaftId, u64>>,
+    /// The last index that proxies have acknowledged for a gone member, and the ballot under which they did.
+    proxied: Mutex<Option<EntryId>>,
     /// See [`Consensus::is_history_checked`](crate::Consensus::is_history_checked).
     pub is_history_checked: AtomicBool,
     /// Members whose disks are gone: another Raft id answers at the address, or an operator has said so (S17, S18).
@@ -96,6 +98,7 @@ impl Peers {
             snapshot_transfers: Arc::default(),
             log_percents: Mutex::default(),
             matched: Mutex::default(),
+            proxied: Mutex::default(),
             is_history_checked: AtomicBool::new(false),
             gone: Mutex::default(),
             loss_accepted: Mutex::default(),
@@ -211,7 +214,17 @@ impl Peers {
                 return Ok(AppendEntriesReply::HigherVote(vote));
             }
         }
-        Ok(AppendEntriesReply::Matched(append.entries.last().map(|entry| entry.id).or(append.previous)))
+        let last = append.entries.last().map(|entry| entry.id).or(append.previous);
+        let mut proxied = self.proxied.lock();
+        *proxied = proxied.max(last.map(|id| EntryId { ballot: append.vote.ballot, ..id }));
+        Ok(AppendEntriesReply::Matched(last))
+    }
+
+    /// How many disks hold all that proxies have acknowledged under `ballot`, if they have acknowledged anything. A gone
+    /// member that returns doesn't hold it at first, though Raft has been told that it does.
+    pub fn disks_with_proxied_entries(&self, ballot: Ballot) -> Option<usize> {
+        let proxied = self.proxied.lock().filter(|proxied| proxied.ballot == ballot)?;
+        Some(1 + self.matched.lock().values().filter(|index| **index >= proxied.index).count())
     }
 
     /// Whether the log is half full, and these entries are among those that should have been purged. A failed call

@@ -22,7 +22,12 @@ pub const WARN_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Members that have all restarted skip a random number of terms in this range, so that two histories of one cluster don't
 /// give the same ids to different entries. It starts above what elections use up, so that a member can notice the leap.
-pub const SKIPPED_TERMS: Range<u64> = 1 << 10..1 << 24;
+const SKIPPED_TERMS: Range<u64> = 1 << 10..1 << 24;
+
+/// Whether all the members may have restarted between two entries of one log, or between an entry and a later vote.
+pub fn has_leapt(earlier: Ballot, later: Ballot) -> bool {
+    later.term.saturating_sub(earlier.term) >= SKIPPED_TERMS.start
+}
 
 /// An upper bound on every vote and acknowledgement from this member that a quorum may have counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

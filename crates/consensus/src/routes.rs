@@ -59,7 +59,9 @@ async fn append_entries<M: StateMachine>(
     raft: Raft<M>,
     append: AppendEntries,
 ) -> Result<AppendEntriesReply, Refusal> {
-    member.check_entries(&append).await?;
+    if let Some(reply) = member.check_entries(&append).await? {
+        return Ok(reply);
+    }
     if !append.entries.is_empty() && member.peers.is_log_full() {
         runtime::cover("a follower's log is full");
         return Err(Refusal::Unavailable(

@@ -242,6 +242,7 @@ impl LivenessPhase<'_> {
     async fn is_healthy(&self) -> Result<(), String> {
         let status = self.client.call(&Status).await.map_err(|error| error.to_string())?;
         self.take_late_replicas_away(&status.alarms).await;
+        self.take_coordinators_copies_away(&status.alarms).await;
         let permanent_faults = self.cluster.permanent_faults.borrow();
         if permanent_faults.is_empty() {
             return if status.healthy { Ok(()) } else { Err(status.alarms.join("; ")) };
@@ -267,6 +268,19 @@ impl LivenessPhase<'_> {
             if let Some(path) = path.filter(|_| alarm.contains(&*server.addr)).map(std::path::PathBuf::from) {
                 runtime::cover("an operator takes a late replica away");
                 let _ = server.machine.spawn(async move { runtime::disk::remove(&path).await }).await;
+            }
+        }
+    }
+
+    /// Does as the alarm says when a coordinator that was on an old image, or was forgotten, couldn't know whether its last
+    /// entries were committed. That none was is for the checkers to show.
+    async fn take_coordinators_copies_away(&self, alarms: &[String]) {
+        for node in &self.cluster.coordinators {
+            let words = alarms.iter().filter(|it| it.contains(&*node.addr)).flat_map(|it| it.split(' '));
+            for copy in words.filter(|word| word.contains("/replaced-")) {
+                runtime::cover("an operator takes a coordinator's copy away");
+                let identity = std::path::Path::new(copy).join("member");
+                let _ = node.machine.spawn(async move { runtime::disk::remove(&identity).await }).await;
             }
         }
     }

@@ -31,6 +31,7 @@ fn member(id: u64, last: u64, voter_sets: &[&[u64]]) -> MemberStatus {
         active: false,
         is_recovered: false,
         is_disk_hung: false,
+        kept_copy: None,
         matched: Default::default(),
         leads: false,
         vote: None,

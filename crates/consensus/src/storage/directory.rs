@@ -5,9 +5,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use bytes::Bytes;
+use futures::TryFutureExt;
 use protocol::{Addr, ClusterId};
 use runtime::disk::{self, File, HeldDir, Mode};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 use super::StorageError;
 use super::block::{self, BlockAddress};
@@ -23,6 +26,7 @@ pub(super) const IDENTITY: &str = "member";
 pub(super) const MANIFEST: &str = "snapshot";
 pub(super) const SEGMENT: &str = "log-";
 pub(super) const LAYER: &str = "layer-";
+const REPLACED: &str = "replaced";
 
 /// A process that was just killed may hold on to the lock for a moment.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,6 +53,8 @@ pub struct Directory {
     path: PathBuf,
     held: Arc<dyn HeldDir>,
     lock: Arc<dyn File>,
+    /// Notified when a copy is made, or shows in a listing, as it does when the log is opened.
+    pub copy_seen: Notify,
 }
 
 impl Directory {
@@ -70,7 +76,7 @@ impl Directory {
         };
         let dir = path.to_owned();
         match locking.await {
-            Ok((held, lock)) => Ok(Arc::new(Self { path: dir, held, lock })),
+            Ok((held, lock)) => Ok(Arc::new(Self { path: dir, held, lock, copy_seen: Notify::new() })),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StartError::Locked { dir }),
             Err(error) => Err(StartError::Disk { dir, reason: error.to_string() }),
         }
@@ -153,26 +159,38 @@ impl Directory {
         Ok(aside)
     }
 
-    /// Copies the data, with these layers, into a new subdirectory. Only segments are ever changed in place, so the other
-    /// files are linked. The identity file goes last, so that half a copy can't pass for a member.
-    pub(super) async fn copy_aside(&self, layers: &[u64]) -> io::Result<PathBuf> {
-        let aside = self.create_subdirectory("replaced").await?;
+    /// Makes a subdirectory with links to these layers, and with these blocks as its first segment. The identity file goes
+    /// last, so that half a copy can't pass for a member.
+    pub(super) async fn copy_aside(&self, layers: &[u64], log: Vec<Bytes>) -> io::Result<PathBuf> {
+        let aside = self.create_subdirectory(REPLACED).await?;
         let copy_of = |path: &Path| aside.join(path.file_name().expect("it is a file's path"));
+        let segment = copy_of(&self.numbered(SEGMENT, 1));
+        let file = disk::open(&segment, Mode::Create).await?;
+        if let Err(error) = file.write_at(0, log).and_then(|()| file.sync()).await {
+            // Each start would otherwise leave more of a disk that is nearly full to half a copy.
+            drop(disk::remove(&segment).await);
+            return Err(error);
+        }
         let mut linked: Vec<_> = layers.iter().map(|number| self.numbered(LAYER, *number)).collect();
         linked.extend((!linked.is_empty()).then(|| self.path.join(MANIFEST)));
         for path in linked {
             disk::hard_link(&path, &copy_of(&path)).await?;
         }
-        for number in self.numbers(SEGMENT).await? {
-            let path = self.numbered(SEGMENT, number);
-            // One that has been purged meanwhile is covered by the layers.
-            if let Some(bytes) = disk::read(&path).await? {
-                disk::replace(&copy_of(&path), bytes).await?;
-            }
-        }
         disk::sync_dir(&aside).await?;
         disk::hard_link(&self.path.join(IDENTITY), &aside.join(IDENTITY)).await?;
+        self.copy_seen.notify_one();
         disk::sync_dir(&aside).await.map(|()| aside)
+    }
+
+    /// The oldest whole copy that [`copy_aside`](Self::copy_aside) has made, and that nobody has taken away.
+    pub async fn find_copy(&self) -> io::Result<Option<PathBuf>> {
+        for entry in disk::list(&self.path).await? {
+            let path = self.path.join(&entry.name);
+            if is_copy(&entry) && disk::list(&path).await?.iter().any(|file| file.name == IDENTITY) {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
     }
 
     async fn create_subdirectory(&self, kind: &str) -> io::Result<PathBuf> {
@@ -201,8 +219,16 @@ impl Directory {
 
     /// The numbers of the files of one kind, in order.
     pub(super) async fn numbers(&self, kind: &str) -> io::Result<Vec<u64>> {
-        Ok(disk::list(&self.path).await?.iter().filter_map(|entry| number(&entry.name, kind)).collect())
+        let entries = disk::list(&self.path).await?;
+        if entries.iter().any(is_copy) {
+            self.copy_seen.notify_one();
+        }
+        Ok(entries.iter().filter_map(|entry| number(&entry.name, kind)).collect())
     }
+}
+
+fn is_copy(entry: &disk::Entry) -> bool {
+    entry.is_dir && entry.name.starts_with(REPLACED)
 }
 
 fn number(name: &str, kind: &str) -> Option<u64> {

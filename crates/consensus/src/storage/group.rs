@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::block::{self, BlockAddress, HEADER_BYTES};
 use crate::raft_types::{Entry, EntryId, Vote};
+use crate::restart_recovery::has_leapt;
 
 /// A disk may lose this much at once, so a group's two copies are never in the same such sector.
 const SECTOR_BYTES: u64 = 4096;
@@ -68,8 +69,9 @@ pub fn first_sound_block(address: BlockAddress, bytes: &[u8]) -> Option<usize> {
     (0..bytes.len()).find(|at| block::body(address.after(*at), &bytes[*at..]).is_some())
 }
 
-/// The first and the last entry of each recent ballot that are committed, in order, with no ballot left out. They outlive the entries,
-/// and so can show that a snapshot belongs to another history than a member's log (S17).
+/// The first and the last committed entry of each recent ballot, in order, and before those the two sides of each leap in
+/// the term, which is where histories part. They outlive the entries, and so can show that a snapshot belongs to another
+/// history than a member's log (S17).
 #[derive(Clone, Default)]
 pub struct CommitHistory(pub Vec<EntryId>);
 
@@ -87,7 +89,14 @@ impl CommitHistory {
             _ => self.0.push(id),
         }
         if self.0.len() > Self::IDS_MAX {
-            self.0.remove(0);
+            let mut older = 0..Self::IDS_MAX / 2;
+            let dropped = older.find(|at| !self.is_beside_leap(*at)).unwrap_or(0);
+            self.0.remove(dropped);
         }
+    }
+
+    fn is_beside_leap(&self, at: usize) -> bool {
+        let neighbours = &self.0[at.saturating_sub(1)..=at + 1];
+        neighbours.windows(2).any(|pair| has_leapt(pair[0].ballot, pair[1].ballot))
     }
 }

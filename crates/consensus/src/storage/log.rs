@@ -67,6 +67,7 @@ impl Contents {
                 if matches!(entry.content, Content::Membership(_)) {
                     self.membership_indices.insert(entry.id.index);
                 }
+                self.committed = self.committed.max(self.blank_before(&entry));
                 self.bytes += entry.bytes();
                 let replaced = self.entries.insert(entry.id.index, entry);
                 self.subtract(replaced);
@@ -84,6 +85,13 @@ impl Contents {
                 self.purged = Some(id);
             }
         }
+    }
+
+    /// The blank entry that began `entry`'s term, if `entry` is the next. That one is committed, whatever this member has
+    /// been told, since a leader proposes nothing until it is.
+    fn blank_before(&self, entry: &Entry) -> Option<EntryId> {
+        let previous = self.entries.get(&entry.id.index.checked_sub(1)?)?;
+        (previous.content == Content::Blank && previous.id.ballot == entry.id.ballot).then_some(previous.id)
     }
 
     fn membership(&self) -> Option<(EntryId, &Membership)> {
@@ -244,6 +252,13 @@ impl Log {
         self.last_entry().max(self.snapshot_end())
     }
 
+    /// The newest entry that this member holds, not counting blank ones at the end of its log.
+    pub fn last_change(&self) -> Option<EntryId> {
+        let contents = self.contents.lock();
+        let logged = contents.entries.values().rfind(|entry| entry.content != Content::Blank);
+        logged.map(|entry| entry.id).max(contents.snapshot.last)
+    }
+
     /// The membership in force, which in Raft is the newest, committed or not.
     pub fn membership(&self) -> Option<LoggedMembership> {
         let contents = self.contents.lock();
@@ -340,6 +355,14 @@ impl Log {
 
     pub(super) fn extents(&self) -> Extents {
         self.extents.lock().clone()
+    }
+
+    /// The changes that make an empty log hold the same entries as this one.
+    pub(super) fn restate_entries(&self) -> Vec<Change> {
+        let contents = self.contents.lock();
+        let entries = contents.entries.values().cloned().map(Change::Append);
+        let restated = [contents.vote.map(Change::Vote), contents.purged.map(Change::Purge)];
+        restated.into_iter().flatten().chain(entries).collect()
     }
 
     /// Replaces all the segments with one, written from memory as a single block.

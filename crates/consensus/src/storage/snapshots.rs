@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::block::{self, BlockAddress};
 use super::directory::{LAYER, MANIFEST};
+use super::group::Group;
 use super::layer::{Layer, LayerWriter, MergeReader, pieces};
 use super::{Directory, Log, StorageError};
 use crate::raft_types::{RaftId, SnapshotMeta};
@@ -118,12 +119,13 @@ impl<M: StateMachine> Snapshots<M> {
         self.layers.lock().await.clone()
     }
 
-    /// Copies the whole directory, with the log as it is now, into a subdirectory that `restore` can read.
+    /// Copies the whole directory, with the log as it is now, into a subdirectory that `restore` can read. The log is
+    /// written from memory, since its segments may be purged or rewritten meanwhile.
     pub async fn copy_directory_aside(&self) -> io::Result<PathBuf> {
         let layers = self.layers.lock().await;
-        self.log.sync().await?;
         let numbers: Vec<_> = layers.iter().map(|layer| *layer.number).collect();
-        self.directory.copy_aside(&numbers).await
+        let log = Group { changes: self.log.restate_entries(), is_mirrored: false };
+        self.directory.copy_aside(&numbers, log.encode(BlockAddress::start_of(self.member, 1))).await
     }
 
     /// Writes the same snapshot again, from memory.

@@ -1,6 +1,7 @@
 //! Members whose disks lose state: wiped and damaged ones (S17), and old images (S18).
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use protocol::messages::members::{AddMember, Condition, RemoveMember, Role};
 use protocol::wire::MAX_MESSAGE_BYTES;
@@ -534,29 +535,56 @@ fn two_of_five_go_on_once_an_operator_has_removed_a_member() {
     });
 }
 
+/// One of five is demoted. Two more are lost with a command in flight, and are forgotten. Gives the leader and one of those.
+async fn with_a_command_on_two_disks_of_five(
+    world: &World,
+    delay: Duration,
+    lose: fn(&Node),
+) -> (Cluster, [Node; 2]) {
+    let config = Config { check_quorum_timeout: seconds(20), ..Config::default() };
+    let cluster = Cluster::blank(world, "m", 5, config);
+    cluster.init().await;
+    let [leader, _, third, fourth, away] = cluster.roles().await;
+    away.machine.cut_power();
+    cluster.until("a demotion", async || cluster.member(&away).await.unwrap().role == Role::Learner).await;
+    runtime::sleep(delay).await;
+    [&third, &fourth].into_iter().for_each(lose);
+    let (this, node) = (cluster.clone(), leader.clone());
+    let proposal = world.spawn(async move { this.commit_at(&node).await });
+    runtime::sleep(millis(10)).await;
+    for node in [&third, &fourth] {
+        cluster.forget(node, false).await.unwrap();
+    }
+    assert!(proposal.await.unwrap().is_err(), "it was committed on two disks of five");
+    (cluster, [leader, third])
+}
+
 #[test]
 fn a_command_in_flight_is_not_confirmed_on_the_two_disks_that_are_left_of_five() {
     sim_runtime::run(1, |world| async move {
-        let config = Config { check_quorum_timeout: seconds(20), ..Config::default() };
-        let cluster = Cluster::blank(&world, "m", 5, config);
-        cluster.init().await;
-        let [leader, _, third, fourth, away] = cluster.roles().await;
-        away.machine.cut_power();
-        cluster
-            .until("a demotion", async || cluster.member(&away).await.unwrap().role == Role::Learner)
-            .await;
-        runtime::sleep(seconds(1)).await;
-        [&third, &fourth].into_iter().for_each(wipe);
-        let (this, node) = (cluster.clone(), leader.clone());
-        let proposal = world.spawn(async move { this.commit_at(&node).await });
-        runtime::sleep(millis(10)).await;
-        for node in [&third, &fourth] {
-            cluster.forget(node, false).await.unwrap();
-        }
-        assert!(proposal.await.unwrap().is_err(), "it was committed on two disks of five");
+        let (cluster, _) = with_a_command_on_two_disks_of_five(&world, seconds(1), wipe).await;
         cluster.start_all();
         cluster.converge().await;
     });
+}
+
+#[test]
+fn a_forgotten_member_that_returns_counts_as_a_third_disk_only_once_it_has_what_was_acknowledged_for_it() {
+    // It has to return before the leader next looks at the membership.
+    for delay_ms in (1000..2000).step_by(25) {
+        sim_runtime::run(delay_ms, move |world| async move {
+            let (cluster, [leader, forgotten]) =
+                with_a_command_on_two_disks_of_five(&world, millis(delay_ms), |node| node.machine.crash())
+                    .await;
+            let command = *leader.consensus().unwrap().applied().borrow();
+            cluster.start(&forgotten);
+            cluster.leader().await;
+            let held = cluster.member(&forgotten).await.unwrap().last_index;
+            assert!(held >= Some(command), "the leader would confirm what only two disks have");
+            cluster.start_all();
+            cluster.converge().await;
+        });
+    }
 }
 
 /// The demoted member is the third that is out, so it has to return. Nobody types anything.

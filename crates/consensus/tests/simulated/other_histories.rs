@@ -2,7 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
+use futures::future::join_all;
 use protocol::Addr;
+use protocol::messages::members::Condition;
 use rpc::Identity;
 use tallyfs_consensus::{Backup, Config, StartError};
 
@@ -135,8 +137,14 @@ struct Fork {
     stale_commands: usize,
     /// It is a follower's directory that is put back.
     is_follower: bool,
+    /// The images are from before an election, and the follower is sent all that has happened since at once.
+    is_follower_late: bool,
     /// How often the stale group changes its leader.
     stale_elections: usize,
+    /// How often all the stale members restart, besides the two times that they always do.
+    stale_restarts: usize,
+    /// If the returning member stops, it is started again after this many more changes of leader.
+    later_elections: usize,
     /// Each of the other members is then wiped in turn, and rebuilt from a snapshot.
     are_others_rebuilt: bool,
 }
@@ -159,6 +167,16 @@ fn copies_kept_by(node: &Node) -> Vec<PathBuf> {
     node.machine.disk().names(DIR, |name| name.starts_with("replaced-").then(|| Path::new(DIR).join(name)))
 }
 
+async fn change_leader(cluster: &Cluster, times: usize) {
+    for _ in 0..times {
+        let leader = cluster.leader().await;
+        let consensus = leader.consensus().unwrap();
+        leader.machine.run(async move { consensus.step_down().await }).await;
+        cluster.commit(1).await;
+        runtime::sleep(seconds(2)).await;
+    }
+}
+
 fn fate_of_a_newer_directory(seed: u64, fork: Fork) -> Fate {
     let Fork { newer_commands, seconds_later, stale_commands, .. } = fork;
     sim_runtime::run(seed, move |world| async move {
@@ -171,13 +189,31 @@ fn fate_of_a_newer_directory(seed: u64, fork: Fork) -> Fate {
         // Both histories begin with an election, which may give the same member the same term.
         stop_all(&cluster);
         cluster.start_all();
+        let late = &cluster.nodes[0];
+        if fork.is_follower_late {
+            let is_up =
+                async |node| cluster.member(node).await.is_some_and(|it| it.condition == Condition::Up);
+            let have_recovered = async || is_up(&cluster.nodes[1]).await && is_up(&cluster.nodes[2]).await;
+            cluster.until("the others to recover", have_recovered).await;
+            cluster.isolate(late);
+        }
         cluster.commit(1).await;
-        runtime::sleep(seconds(2)).await;
-        let old = if seconds_later == 0 { images() } else { old };
+        runtime::sleep(seconds(if fork.is_follower_late { 5 } else { 2 })).await;
+        let old = if seconds_later == 0 && !fork.is_follower_late { images() } else { old };
         cluster.commit(newer_commands).await;
         let [leader, follower, last] = cluster.roles().await;
         let confirmed = leader.state().unwrap();
-        let returning = if fork.is_follower { follower.clone() } else { leader.clone() };
+        let returning = match fork {
+            Fork { is_follower_late: true, .. } => late.clone(),
+            Fork { is_follower: true, .. } => follower.clone(),
+            _ => leader.clone(),
+        };
+        if fork.is_follower_late {
+            world.network().heal();
+            while late.state().as_ref() != Some(&confirmed) {
+                runtime::sleep(millis(1)).await;
+            }
+        }
         if fork.is_follower {
             // The follower has had time to sync the commands, but not their commit index.
             runtime::sleep(millis(20)).await;
@@ -192,16 +228,12 @@ fn fate_of_a_newer_directory(seed: u64, fork: Fork) -> Fate {
         stale.commit(stale_commands).await;
         runtime::sleep(seconds(2)).await;
         // It is the disks that must remember how the stale history began.
-        stop_all(&stale);
-        stale.start_all();
-        stale.commit(1).await;
-        for _ in 0..fork.stale_elections {
-            let leader = stale.leader().await;
-            let consensus = leader.consensus().unwrap();
-            leader.machine.run(async move { consensus.step_down().await }).await;
+        for _ in 0..=fork.stale_restarts {
+            stop_all(&stale);
+            stale.start_all();
             stale.commit(1).await;
-            runtime::sleep(seconds(2)).await;
         }
+        change_leader(&stale, fork.stale_elections).await;
         for node in [&follower, &last].into_iter().filter(|_| fork.are_others_rebuilt) {
             node.machine.cut_power();
             node.machine.disk().wipe();
@@ -214,6 +246,13 @@ fn fate_of_a_newer_directory(seed: u64, fork: Fork) -> Fate {
         stale.start(&returning);
         runtime::sleep(seconds(20)).await;
         let has_stopped = |node: &Node| matches!(*node.failure.borrow(), Some(StartError::Diverged { .. }));
+        if fork.later_elections > 0 && has_stopped(&returning) {
+            returning.machine.crash();
+            change_leader(&stale, fork.later_elections).await;
+            stale.commit(stale_commands).await;
+            stale.start(&returning);
+            runtime::sleep(seconds(20)).await;
+        }
         if cluster.nodes.iter().any(has_stopped) {
             return Fate::Stopped;
         }
@@ -251,12 +290,30 @@ fn a_follower_keeps_a_copy_of_a_command_that_was_committed_as_the_power_failed()
     }
 }
 
+/// If the newer history drew the higher term, the stale members take it up, and no leap is left to be seen.
+#[test]
+fn a_follower_that_has_saved_no_commit_since_an_election_is_not_overwritten_whichever_history_has_the_higher_term()
+ {
+    let fork = Fork {
+        newer_commands: 1,
+        stale_commands: 1,
+        is_follower: true,
+        is_follower_late: true,
+        ..Fork::default()
+    };
+    let fates = Vec::from_iter((0..60).map(|seed| fate_of_a_newer_directory(seed, fork)));
+    assert!(!fates.contains(&Fate::Overwritten), "{fates:?}");
+}
+
 const LONG_FORK: Fork = Fork {
     newer_commands: 3,
     seconds_later: 2,
     stale_commands: 300,
     is_follower: false,
+    is_follower_late: false,
     stale_elections: 0,
+    stale_restarts: 0,
+    later_elections: 0,
     are_others_rebuilt: false,
 };
 
@@ -271,8 +328,16 @@ fn a_newer_directory_is_not_overwritten_by_a_leader_that_was_itself_rebuilt_from
 }
 
 #[test]
+fn a_newer_directory_stops_its_member_again_however_many_elections_the_stale_group_holds() {
+    for fork in [Fork { stale_elections: 40, ..LONG_FORK }, Fork { later_elections: 40, ..LONG_FORK }] {
+        let fates = Vec::from_iter((0..20).map(|seed| fate_of_a_newer_directory(seed, fork)));
+        assert!(fates.iter().all(|fate| *fate == Fate::Stopped), "{fates:?}");
+    }
+}
+
+#[test]
 fn a_newer_directory_is_kept_aside_if_the_stale_group_no_longer_knows_how_its_history_began() {
-    let fork = Fork { stale_elections: 40, ..LONG_FORK };
+    let fork = Fork { stale_restarts: 40, ..LONG_FORK };
     let fates = Vec::from_iter((0..5).map(|seed| fate_of_a_newer_directory(seed, fork)));
     // If the newer history drew the higher term, the ballots alone tell the two apart.
     assert!(fates.contains(&Fate::KeptAside) && !fates.contains(&Fate::Overwritten), "{fates:?}");
@@ -304,4 +369,27 @@ fn ordinary_truncations_snapshots_and_power_cuts_keep_nothing_aside() {
         assert!(world.coverage().contains_key("a coordinator receives a snapshot"));
         assert!(cluster.nodes.iter().all(|node| copies_kept_by(node).is_empty()));
     });
+}
+
+/// As when the machines' batteries run out one after another.
+#[test]
+fn a_power_cut_that_takes_the_leader_first_keeps_nothing_aside() {
+    for commands in [1, 300] {
+        sim_runtime::run(1, move |world| async move {
+            let config = Config { snapshot_after_bytes: 40_000, ..Config::default() };
+            let cluster = Cluster::blank(&world, "m", 3, config);
+            cluster.init().await;
+            let deposed = cluster.leader().await;
+            cluster.isolate(&deposed);
+            let outcomes = join_all((0..10).map(|_| cluster.commit_at(&deposed))).await;
+            assert!(outcomes.iter().all(Result::is_err));
+            deposed.machine.cut_power();
+            world.network().heal();
+            cluster.commit(commands).await;
+            stop_all(&cluster);
+            cluster.start_all();
+            cluster.converge().await;
+            assert_eq!(copies_kept_by(&deposed), Vec::<PathBuf>::new());
+        });
+    }
 }

@@ -40,7 +40,14 @@ impl Alarms {
     }
 
     pub fn add_coordinators(&mut self, members: &[Member]) {
-        for Member { addr, condition, .. } in members {
+        for Member { addr, condition, kept_copy, .. } in members {
+            self.warnings.extend(kept_copy.iter().map(|path| {
+                format!(
+                    "coordinator {addr} had changes that its leader lacked after all the coordinators had restarted, and \
+                     keeps them in {path} on its disk; if the others were started on old images, those changes may have \
+                     been confirmed, and `tallyfs restore` can read that copy; if not, remove it"
+                )
+            }));
             let trouble = match condition {
                 Condition::Up => continue,
                 Condition::Waiting => "has restarted, and is waiting to hear from the others",

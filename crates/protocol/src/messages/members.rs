@@ -44,6 +44,8 @@ pub struct Member {
     pub condition: Condition,
     /// The end of its log, if it answered and has one.
     pub last_index: Option<LogIndex>,
+    /// Where it keeps a copy of its directory from before a leader replaced entries that may have been committed (S17).
+    pub kept_copy: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
