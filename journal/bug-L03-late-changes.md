@@ -72,4 +72,4 @@ The tests of the first are:
 A second independent review read the revisions of the membership (b90be97), and found no fault. It ran nothing.
 
 A third read the five changes that are bound to a look, and ran their tests and the retry storms. It found no state in which a forget of a dead disk or member is refused again and again, and the vacated names are bounded.
-A create fails with `Replaced` only if its own path, or one above it, is vacated during each of 16 tries, or if 65,536 other names are. It didn't run such a load.
+A create fails with `Replaced` only if its own path, or one above it, is vacated during each of 16 tries, or if 65,536 other names are. In the simulator, none of 73,000 `mkdir`s failed while up to 64 clients made and removed that one path.

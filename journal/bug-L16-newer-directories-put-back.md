@@ -42,4 +42,4 @@ It also tried to make the check stop a healthy member, by reading and with 1,000
 
 A second independent review read the skipped terms and the history of commits (1417114), and found no way for them to stop a member of the true history. Terms can now overtake those of a later restore, but members disregard the logs of other generations. It ran nothing.
 
-A third independent review found that a member which had stopped for a newer directory took the stale snapshot if it was started again after 32 more elections. The ids on both sides of a skip now outlast the others, so it stops again (`…however_many_elections…`).
+A third independent review found, by reading, that a member which had stopped for a newer directory could take the stale snapshot with no copy if it was started again after 32 more elections. The ids on both sides of a skip now outlast the others, so it stops again (`…however_many_elections…`).
