@@ -25,7 +25,7 @@ A cursor that is past the new end misses nothing of later leases, since after a 
 cargo test --workspace --test scripted lost_ends
 ```
 
-The first test had removed a *finalized* chunk from a fake layout, which no cluster does. It was [replaced](replaced-tests.md) by one that reads an open lease.
+The first test had removed a *finalized* chunk from a fake layout, which no seal does. It was [replaced](replaced-tests.md) by one that reads an open lease.
 
 ## Cost
 
@@ -35,3 +35,7 @@ one if the cursor has left a lease behind, and an incremental scan makes one or 
 ## What is left
 
 Unless its cursor lists the writer ([W16](bug-W16-a-resend-after-the-window.md)), the consumer stops with `MayRepeat`, and needs one run with repeats allowed. A reader isn't told that acknowledged records were lost in the same stretch, which is [L29](bug-L29-a-seal-from-one-old-image.md).
+
+## Review
+
+An independent review ran the tests with and without a list of writers in the cursor, and read the fix. It found one twin, [W32](bug-W32-a-repeat-after-accept-loss.md).

@@ -36,3 +36,8 @@ The consumer still fails with `MayRepeat` if 32 other writers have appended sinc
 No bounded cursor or trim covers every case. Any of the writers that have gone quiet may yet resend its last record, and whether that was stored is one independent fact for each of them. Nobody knows when a silent writer has finished,
 so whatever is bounded must forget some of those facts. The reader can then neither drop the record nor deliver it, and it fails. Keeping the file for as long as any writer may retry would let one dead writer stop every trim.
 Set `--resend-window` above the longest time that the file's writers retry.
+
+## Review
+
+An independent review ran the scripted tests with the shipped list of 32 writers, and the probe `cursors`, which forges each number of a cursor with a good checksum. It found no fault.
+By reading, a run holds only records that were delivered, so a listed writer can't hide the only copy of one, and 32 writers add about 1 KB to a cursor, where the gateway takes a request of 64 KiB. It didn't try to fix what is left.

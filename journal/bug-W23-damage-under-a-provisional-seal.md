@@ -39,3 +39,5 @@ A frame that is damaged on three holders counts as gone, even in the moment befo
 
 An independent review ran the `scripted` tests, which pass, and read the fix and both places that act on `Damaged`. It did not replay the seed, and it found no new fault.
 The fix only turns one error into another that is retried with a fresh layout, so it can neither skip nor repeat a record. An open lease always lists three replicas, and is unaffected. It came before the fix for finalized chunks.
+
+A second review read the fix for finalized chunks. The new error needs a lost holder and the same frame damaged on all the others, so no single fault causes it.

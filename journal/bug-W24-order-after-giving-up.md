@@ -18,7 +18,7 @@ The duplicate filter keeps the highest sequence number that has been delivered o
 stops the reader with the new error `OutOfOrder`. The error says to allow repeats, and that read gives the record. `cat --allow-repeats` no longer needs a starting place, and splits and Python's `scan` take `allow_repeats` too.
 
 A primary takes a writer's records only in order, from its oldest outstanding one (S8). So a lease that holds record 3 also holds record 2 if that is resent later, and an honest record is late only for a reader that missed a part of that lease.
-The check is therefore made only if the reader began after the record's first send, or has passed a void. A lease that merely loses its end, as by a second seal or a restore, can't reorder anything for a reader that saw its start.
+The check is therefore made only if that lease has a hole ([X11](bug-X11-backward-numbers.md)). A lease that merely loses its end, as by a second seal or a restore, can't reorder anything for a reader that saw its start.
 
 A reader from the end or the last records allows repeats without being asked, so its look-back may give up. By the same argument a late record had a copy before that reader's start, and the reader isn't owed it.
 So it skips the record if the later one was committed, and fails if that was provisional, since a second seal could then leave the resend as the only copy. Once it has passed a void it is as strict as any reader.
@@ -36,4 +36,12 @@ The checker no longer excuses disorder in any reader.
 ## Cost
 
 A read that used to succeed out of order now fails, until it is made with repeats allowed or starts elsewhere. After `repair give-up` that lasts until the chunk is trimmed. With no operator involved, it takes a trim that falls
-between two records that one writer had in flight at a failover. A hostile writer can cause the error for readers that didn't see the file's first record, and for `tail` only just after a failover. Each remembered writer takes 16 more bytes. Speed was not measured.
+between two records that one writer had in flight at a failover. A hostile writer can [cause the error](bug-X11-backward-numbers.md) too. Each remembered writer takes 16 more bytes. Speed was not measured.
+
+## Review
+
+An independent review ran the probes `duplicates`, `cursors`, `forged_record`, `rot_everywhere`, `mid_lease_rot` and `last_copy_rots`, and each promise held. It narrowed what a hostile writer can do ([X11](bug-X11-backward-numbers.md)),
+and added a test of seals that cut a lease before the reader's start. It found no honest history in which the error replaces a right answer.
+
+Promises 19 and 35 of the frozen list do conflict once the reader has given a later record: one forbids the second copy, and the other demands it. The reader keeps 19, and gives the copy when asked to. Where it has given no later record, it keeps both.
+A reader from the end that skips a late record breaks neither 25 nor 28, since the record was committed before that reader began, and it would skip it as a duplicate if nothing had been trimmed.

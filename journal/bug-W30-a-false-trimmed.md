@@ -23,3 +23,7 @@ cargo test --workspace --test catalog outlasted_many_others
 ## Cost
 
 Each remembered gap has two more numbers, which changes the coordinators' format.
+
+## Review
+
+An independent review read the fix, and found no fault. It made no attack of its own.

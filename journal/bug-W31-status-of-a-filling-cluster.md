@@ -23,3 +23,7 @@ The test fills six servers one after another. It causes too few failovers for th
 ## Cost
 
 `status` looks at each disk's last report once more. The count lags the disks by a heartbeat.
+
+## Review
+
+An independent review read the fix, and found no fault. It made no attack of its own.

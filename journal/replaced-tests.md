@@ -952,11 +952,13 @@ An independent review read both changes, without running them, and found `flood`
 Since [W24](bug-W24-order-after-giving-up.md), a reader stops with `OutOfOrder` before a resent record that follows a later one of its writer. Seven tests in `client/tests/scripted` had asserted the silent disorder.
 Each now demands that error at that record, and then the same records as before from a read that allows repeats, so none lets a record be dropped. Two of them moved to `order.rs`, wholly or in part.
 Three tests of the checker's excuses for disorder now expect `Reordered` from every reader.
+An independent review read each change. The checker's tests are stricter, and the client's demand the same records as before, and the error too.
 
 ## A lease's end that was lost from a finalized chunk
 
 The test of [W15](bug-W15-a-repeat-after-three-losses.md) was meant to read an open lease, but its fake cluster had only finalized chunks, one of which it removed. No seal shortens a finalized chunk, and a cursor keeps nothing of one.
 The test of the same name in `client/tests/scripted/lost_ends.rs` reads an open lease, exclusive and concurrent, which is then sealed short. It demands `MayRepeat` at the resend, where the old one took any error.
+An independent review found the new test sound, but the old one realistic after all, since a restore with `accept-loss` does remove finalized chunks. That was [W32](bug-W32-a-repeat-after-accept-loss.md), whose test restores the case.
 
 
 
@@ -1012,6 +1014,7 @@ Its checkers still demand every acknowledged record afterwards. The marked test 
 
 Since [W16](bug-W16-a-resend-after-the-window.md), a cursor judges the resends of its last 32 writers by itself. The tests in `client/tests/scripted` have only a few writers, so those that demand `MayRepeat` would have got the right records with no error,
 and would no longer have tested a look-back. Their two fake clusters now set `cursor_writers` to 0, which is how cursors behaved before, and no expectation changed. The tests in `recent_writers.rs` and `client/tests/cluster`, and the simulator, run with a list.
+An independent review ran every scripted test with the shipped 32. Seven got the right records where they demand an error or a repeat, and the test of forged cursors couldn't parse the list, which the probe `cursors` does forge. The rest passed.
 
 
 ## Tests that needed small records to stay in the log

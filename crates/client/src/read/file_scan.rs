@@ -41,6 +41,8 @@ pub struct FrameBatch {
     /// The concurrent lease that they are from, or `None` for the head.
     pub lease: Option<Version>,
     pub finality: Finality,
+    /// Their lease, concurrent or not, has no frame below this.
+    pub lease_floor: Offset,
 }
 
 type Scanned = Result<Option<Vec<Frame>>, Error>;
@@ -62,6 +64,9 @@ pub struct FileScanner {
     /// The reader wants whatever is left below this offset, so until it has had a frame, a trim there is no error.
     pub may_skip_below: Offset,
     has_passed_void: bool,
+    holes_end: Offset,
+    /// The start of the last concurrent lease that was entered. No later lease has a frame below it.
+    entered_at: Offset,
     /// The scan of exclusive leases. There is none while a concurrent lease is being read.
     head: Option<FrameScanner>,
     /// The scans of concurrent leases that aren't running, starting with the one that ran last.
@@ -85,6 +90,8 @@ impl FileScanner {
             first_version: None,
             may_skip_below: Offset(0),
             has_passed_void: false,
+            holes_end: Offset(0),
+            entered_at: Offset(0),
             head: None,
             idle: VecDeque::new(),
             running: FuturesUnordered::new(),
@@ -104,6 +111,11 @@ impl FileScanner {
     /// Whether it has passed a frame that an operator gave up on, in any lease.
     pub fn has_passed_void(&self) -> bool {
         self.has_passed_void
+    }
+
+    /// The end of the highest void that it has passed, or trimmed stretch that it has skipped.
+    pub fn holes_end(&self) -> Offset {
+        self.holes_end
     }
 
     pub fn follows(&self) -> bool {
@@ -151,8 +163,9 @@ impl FileScanner {
         let frames = skip_trim(scanned, head, self.may_skip_below)?;
         self.first_version = head.locator.first_version;
         self.position.version = head.locator.history.map(|history| history.version);
-        let (at, finality) = (head.at(), head.finality());
-        Ok(frames.map(|frames| self.advance(None, at, frames, finality)))
+        self.holes_end = self.holes_end.max(head.holes_end);
+        let (at, finality, lease_floor) = (head.at(), head.finality(), head.lease_floor);
+        Ok(frames.map(|frames| self.advance(at, FrameBatch { frames, lease: None, finality, lease_floor })))
     }
 
     /// Enters the concurrent lease at which the head has stopped. False if it stopped because the read is over.
@@ -189,6 +202,7 @@ impl FileScanner {
             self.upcoming.clear();
             return Err(not_a_cursor());
         }
+        self.entered_at = start.offset;
         if !lease.is_finished() {
             self.position.enter(lease);
             self.add_scan(&lease);
@@ -213,7 +227,9 @@ impl FileScanner {
         locator.lease_watch = self.watch.clone();
         locator.first_version = self.first_version;
         locator.history = self.position.history();
-        FrameScanner::with_locator(locator, self.source.boundary_at_or_before(from), until)
+        let mut scanner = FrameScanner::with_locator(locator, self.source.boundary_at_or_before(from), until);
+        scanner.lease_floor = self.entered_at;
+        scanner
     }
 
     /// Waits for any concurrent lease to give frames or end. `None` if more leases were found first.
@@ -270,33 +286,36 @@ impl FileScanner {
         self.first_version = self.first_version.or(scan.scanner.locator.first_version);
         self.has_passed_void |= scan.scanner.has_passed_void;
         let (version, finality) = (scan.version, scan.scanner.finality());
-        let Some(scanned) = skip_trim(scanned, &mut scan.scanner, self.may_skip_below).transpose() else {
+        let scanned = skip_trim(scanned, &mut scan.scanner, self.may_skip_below);
+        self.holes_end = self.holes_end.max(scan.scanner.holes_end);
+        let lease_floor = scan.scanner.lease_floor;
+        let Some(scanned) = scanned.transpose() else {
             // A lease that was read only to a commit mark, or to the reader's bound, keeps its position (W4).
             self.position.leases.retain(|lease| lease.version != version || !lease.is_finished());
-            return Ok(FrameBatch { frames: Vec::new(), lease: None, finality: Finality::Final });
+            return Ok(FrameBatch {
+                frames: Vec::new(),
+                lease: None,
+                finality: Finality::Final,
+                lease_floor,
+            });
         };
         let at = scan.scanner.at();
         self.idle.push_front(scan);
-        Ok(self.advance(Some(version), at, scanned?, finality))
+        Ok(self.advance(at, FrameBatch { frames: scanned?, lease: Some(version), finality, lease_floor }))
     }
 
-    fn advance(
-        &mut self,
-        lease: Option<Version>,
-        at: Offset,
-        mut frames: Vec<Frame>,
-        finality: Finality,
-    ) -> FrameBatch {
+    fn advance(&mut self, at: Offset, mut batch: FrameBatch) -> FrameBatch {
+        let frames = &mut batch.frames;
         if !frames.is_empty() {
             self.may_skip_below = Offset(0);
         }
-        let place = self.position.place_mut(lease);
+        let place = self.position.place_mut(batch.lease);
         // Frames before the reader's start are scanned only to find where the next one starts.
         frames.drain(..frames.partition_point(|frame| frame.offset < place.offset));
         if at >= place.offset {
             *place = Place::boundary(at);
         }
-        FrameBatch { frames, lease, finality }
+        batch
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
-use protocol::{Holder, Offset};
+use protocol::{Holder, Offset, Version};
 use runtime::Task;
 
 use super::decode::{Frame, FrameDecoder};
@@ -36,6 +36,12 @@ pub struct FrameScanner {
     finality: Finality,
     /// It has passed a frame that an operator gave up on.
     pub has_passed_void: bool,
+    /// The end of the last void that it has passed, or of the last stretch that it has skipped.
+    pub holes_end: Offset,
+    /// The lease of the frames that were returned last has none below this.
+    pub lease_floor: Offset,
+    /// The lease that it last decoded bytes of, and where those frames end.
+    last_decoded: Option<(Version, Offset)>,
 }
 
 enum Fetch {
@@ -62,6 +68,9 @@ impl FrameScanner {
             refetches_frame: false,
             finality: Finality::Final,
             has_passed_void: false,
+            holes_end: Offset(0),
+            lease_floor: Offset(0),
+            last_decoded: None,
         }
     }
 
@@ -74,9 +83,10 @@ impl FrameScanner {
         self.finality
     }
 
-    /// Moves on to a later frame boundary.
+    /// Moves on to a later frame boundary, over frames that are gone.
     pub fn skip_to(&mut self, offset: Offset) {
         self.at = self.at.max(offset);
+        self.holes_end = self.at;
         self.drop_plan();
     }
 
@@ -187,8 +197,15 @@ impl FrameScanner {
         let is_whole = bytes.len() == (piece.to - piece.from) as usize;
         let verified = decoder.decode(bytes, frames).is_ok();
         self.at = decoder.offset();
+        let previous = self.last_decoded.replace((handle.lease.version, self.at));
+        match (piece.finality, previous) {
+            (Finality::Committed { lease_start }, _) => self.lease_floor = lease_start,
+            (_, Some((lease, end))) if lease != handle.lease.version => self.lease_floor = end,
+            _ => {}
+        }
         for void in mem::take(&mut decoder.voids) {
             self.has_passed_void = true;
+            self.holes_end = void.end;
             // A finalized chunk gets no new void, so no split has had what a void there stands for.
             if self.locator.mode != ReadMode::OtherSplits
                 || self.locator.source.open_when_split.contains(void.start)

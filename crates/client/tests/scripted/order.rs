@@ -2,6 +2,7 @@
 
 use protocol::frame::Kind;
 
+use super::fake_wide_file::{Stage, WideFile, given, name, on_wide_cluster};
 use super::repeats::{frame, give_up_on, poll, read_past_late_record, trim_first_chunk};
 use super::*;
 
@@ -122,5 +123,102 @@ fn a_writer_that_numbers_its_records_backwards_stops_no_reader_of_a_whole_file()
         cluster.add_chunk(0, [first(5)]);
         cluster.add_chunk(1, [(2, Kind::Resent { look_back_to: Offset(0) })]);
         assert_eq!(cluster.read(Start::Beginning).await, [5, 2]);
+    });
+}
+
+/// Writer 6 sends its record 5, has the lease handed over, and claims to be sending its record 2 again.
+fn add_backward_numbers(cluster: &FakeCluster, chunk: u32) {
+    cluster.add_frames(chunk, |_| vec![frame(6, first(5))]);
+    cluster.add_frames(chunk + 1, |_| vec![frame(6, resent(2)), frame(1, first(9))]);
+}
+
+#[test]
+fn a_writer_that_numbers_its_records_backwards_stops_no_reader_of_a_file_that_has_lost_nothing() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_frames(3, |_| vec![frame(1, first(0)), frame(6, first(4))]);
+        let (_, from_start) = poll(&cluster, Start::Beginning).await;
+        add_backward_numbers(&cluster, 7);
+        assert_eq!(cluster.read(from_start).await, [5, 2, 9]);
+        assert_eq!(cluster.read(Start::Offset(offset_of(3, 1))).await, [4, 5, 2, 9]);
+        assert_eq!(cluster.read(Start::Offset(offset_of(7, 0))).await, [5, 2, 9]);
+        for split in cluster.client.splits("/file", 1).await.unwrap() {
+            read_split(&cluster, &split).await.1.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_writer_that_numbers_its_records_backwards_stops_nobody_by_a_trim_or_a_void_in_an_earlier_lease() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_chunk(0, [first(0)]);
+        cluster.add_chunk(1, (1..4).map(first));
+        cluster.add_chunk(2, (4..7).map(first));
+        give_up_on(&cluster, 2, 1);
+        trim_first_chunk(&cluster);
+        let options = ReadOptions { follow: true, ..Default::default() };
+        let mut follower = cluster.client.reader("/file", options).await.unwrap();
+        add_backward_numbers(&cluster, 3);
+        assert_eq!(cluster.read(Start::Beginning).await, [1, 2, 3, 4, 6, 5, 2, 9]);
+        for expected in [1, 2, 3, 4, 6, 5, 2, 9] {
+            assert_eq!(follower.next().await.unwrap().unwrap().sequence.0, expected);
+        }
+    });
+}
+
+#[test]
+fn a_writer_that_numbers_its_records_backwards_stops_no_follower_from_the_end_by_a_later_failover() {
+    on_wide_cluster(async |cluster| {
+        let [lease] = cluster.grant();
+        cluster.file().append(lease, "y0");
+        let mut follower = cluster.follower(Start::End).await;
+        cluster.file().seal(lease);
+        let [second] = cluster.grant();
+        cluster.file().store(second, "x5", None);
+        cluster.file().end(second, Stage::Provisional);
+        let [third] = cluster.grant();
+        cluster.file().resend(third, "x2", Offset(0));
+        cluster.file().append(third, "y1");
+        assert_eq!(given(&mut follower).await, "x5 x2 y1");
+    });
+}
+
+/// The reader starts between x0 and x1. The lease then loses both, to a second seal or on all three of its disks.
+#[test]
+fn a_seal_that_cuts_a_lease_before_a_readers_start_does_not_reorder_in_silence() {
+    for grant in [WideFile::grant_exclusive as fn(&mut _) -> _, WideFile::grant] {
+        for (is_open, kept) in [(true, 0), (true, 3), (false, 0), (false, 1)] {
+            on_wide_cluster(async move |cluster| {
+                let lease = grant(&mut cluster.file());
+                (0..kept).for_each(|nth| _ = cluster.file().append(lease, &format!("y{nth}")));
+                let [first_sent, start] = ["x0", "x1"].map(|it| cluster.file().append(lease, it));
+                if !is_open {
+                    cluster.file().end(lease, Stage::Provisional);
+                    cluster.file().leases[lease].committed = kept;
+                }
+                let mut follower = cluster.follower(Start::Seek(start)).await;
+                assert_eq!(name(&follower.next().await.unwrap().unwrap()), "x1");
+                let offset = {
+                    let mut file = cluster.file();
+                    file.leases[lease].committed = kept;
+                    file.seal_without_tail(lease);
+                    let next = grant(&mut file);
+                    file.resend(next, "x0", first_sent);
+                    file.leases[next].offset_of(0)
+                };
+                assert_eq!(follower.next().await, Err(Error::OutOfOrder { offset }));
+            });
+        }
+    }
+}
+
+/// To a reader, this is an honest writer whose record 2 was outstanding, and had its first copy trimmed.
+#[test]
+#[should_panic(expected = "OutOfOrder")] // Known bug X11
+fn a_writer_that_numbers_its_records_backwards_stops_no_reader_of_a_trimmed_file() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_chunk(0, [first(0)]);
+        trim_first_chunk(&cluster);
+        add_backward_numbers(&cluster, 1);
+        assert_eq!(cluster.read(Start::Beginning).await, [5, 2, 9]);
     });
 }

@@ -4,6 +4,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use runtime::random_below;
@@ -12,6 +13,8 @@ use tallyfs_client::{Config, Error, Offset, ReadOptions, Record, Start};
 use crate::fake_wide_file::{
     Stage, WideCluster, WideFile, given, on_wide_cluster, on_wide_cluster_with, saved,
 };
+
+use crate::offset_of;
 
 const WRITERS: usize = 4;
 const RECORDS: usize = 40;
@@ -263,4 +266,50 @@ fn the_last_records_are_refused_if_and_only_if_the_leases_leave_them_in_doubt() 
             }
         }
     });
+}
+
+/// Follows the file from some frame for a while, by cursors. Returns whether a late record stopped it.
+async fn follow_in_order_or_stop(cluster: &WideCluster) -> bool {
+    let Some(lease) = pick(&cluster.file(), |_| true) else { return false };
+    let lease = cluster.file().leases[lease].clone();
+    let from = [Start::Beginning, Start::Seek(lease.offset_of(draw(lease.committed + 1)))][draw(2)].clone();
+    let (mut reader, mut newest) = (cluster.follower(from).await, BTreeMap::new());
+    loop {
+        match runtime::timeout(Duration::from_millis(300), reader.next()).await {
+            Ok(Ok(Some(Record { writer, sequence, offset, .. }))) => {
+                assert!(newest.insert(writer, sequence) < Some(sequence), "disorder at offset {offset}");
+            }
+            end => return matches!(end, Ok(Err(Error::OutOfOrder { .. }))),
+        }
+        if draw(8) == 0 {
+            reader = cluster.follower(saved(&reader)).await;
+        }
+    }
+}
+
+#[test]
+fn readers_from_anywhere_keep_each_writers_order_through_trims_and_second_seals() {
+    static STOPPED: AtomicUsize = AtomicUsize::new(0);
+    on_wide_cluster_with(0..12, async |cluster| {
+        let config = Config { cursor_writers: [0, 2, 32][draw(3)], ..cluster.client.config().clone() };
+        let (cluster, writers) = (&cluster.with_config(config), RefCell::default());
+        let trim = async {
+            for _ in 0..draw(100) {
+                runtime::sleep(Duration::from_millis(random_below(100))).await;
+                let mut file = cluster.file();
+                let kept = file.leases.iter().find(|lease| file.start < lease.chunks().end);
+                if let Some(lease) = kept.filter(|lease| lease.stage == Stage::Finalized) {
+                    let next = file.start.max(lease.chunks().start) + 1;
+                    let has_more = offset_of(next.0.into(), 0) < lease.offset_of(lease.frames.len());
+                    file.start = if has_more { next } else { lease.chunks().end };
+                }
+            }
+        };
+        let readers = futures::future::join_all((0..30).map(async |_| {
+            runtime::sleep(Duration::from_millis(random_below(1500))).await;
+            STOPPED.fetch_add(follow_in_order_or_stop(cluster).await.into(), Ordering::Relaxed);
+        }));
+        tokio::join!(biased; write(cluster, &writers), trim, readers);
+    });
+    assert!(STOPPED.load(Ordering::Relaxed) > 0, "no reader met a late record");
 }

@@ -52,8 +52,12 @@ pub struct DuplicateFilter {
     delivered_from: Option<Offset>,
     /// Where the first of those readers began.
     start: Offset,
-    /// Some frames after `start` couldn't be read, and never will be.
-    has_hole: bool,
+    /// The end of the highest offsets whose frames the reader or a look-back couldn't read, and never will.
+    holes_end: Offset,
+    /// The highest end of a look-back that found no frame there. A seal may have cut the frames before it.
+    cuts_end: Offset,
+    /// Where the frames that are being classified are from.
+    provenance: Provenance,
     /// What they delivered from provisional chunks, which a look-back may not find.
     provisional_deliveries: ProvisionalDeliveries,
     /// What the earlier readers delivered of some writers, which counts where a look-back finds a hole.
@@ -78,12 +82,21 @@ pub struct DuplicateFilter {
     credit_bytes: i64,
 }
 
+/// What is known of the lease that a frame is in.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Provenance {
+    /// The lease has no frame below this.
+    lease_floor: Offset,
+    /// The frame's chunk wasn't finalized, so a seal may since have cut the frame, and others before it.
+    may_be_cut: bool,
+}
+
 /// What the filter has seen of one writer.
 #[derive(Default)]
 pub(super) struct WriterHistory {
     seen: SequenceSet,
     /// The highest of those numbers that this reader, or one that it was resumed from, may have delivered.
-    newest_delivered: Option<Sequence>,
+    newest_delivered: Option<(Sequence, Provenance)>,
     /// The writer's last frame is no later than this.
     last_offset: Offset,
     /// This writer's frames are accounted for from here, even where those of other writers aren't.
@@ -93,6 +106,11 @@ pub(super) struct WriterHistory {
 impl WriterHistory {
     pub fn heap_bytes(&self) -> usize {
         self.seen.heap_bytes()
+    }
+
+    /// Where a delivered record is from that is later than this one, if there is any.
+    fn delivered_after(&self, sequence: Sequence) -> Option<Provenance> {
+        self.newest_delivered.filter(|(newest, _)| *newest > sequence).map(|(_, provenance)| provenance)
     }
 
     fn extend_coverage(&mut self, from: Offset) -> Offset {
@@ -129,8 +147,12 @@ pub struct LookBack {
     unconfirmed: BTreeSet<Offset>,
     delivered_from: Option<Offset>,
     gone: OffsetSet,
-    /// The scan has passed a void, which for a split is not among what is `gone`.
-    pub(super) has_hole: bool,
+    /// The end of the last hole that the scan has passed. For a split, a void is not among what is `gone`.
+    pub(super) holes_end: Offset,
+    /// The lease of the frames that are being observed has none below this.
+    pub(super) lease_floor: Offset,
+    /// The last offsets of the ranges that are wanted, at which no frame has been seen yet.
+    unreached: BTreeSet<Offset>,
     writers: Writers,
     capacity: usize,
     extra_runs: usize,
@@ -154,7 +176,9 @@ impl LookBack {
 
     /// Leaves out offsets at which the resender can have no frame.
     pub(in crate::read) fn without(self, offsets: &OffsetSet) -> Self {
-        Self { wanted: self.wanted.without(offsets), ..self }
+        let wanted = self.wanted.without(offsets);
+        let unreached = wanted.ranges().iter().map(|range| Offset(range.end.0 - 1)).collect();
+        Self { wanted, unreached, ..self }
     }
 
     /// Adds offsets up to which records were delivered, so that whatever has no frame at one counts as gone.
@@ -165,6 +189,7 @@ impl LookBack {
     /// Notes that frames still fill these offsets.
     pub(super) fn confirm(&mut self, offsets: Range<Offset>) {
         self.unconfirmed.retain(|offset| !offsets.contains(offset));
+        self.unreached.retain(|offset| !offsets.contains(offset));
     }
 
     /// Notes the next frame of the scan.
@@ -182,7 +207,8 @@ impl LookBack {
         }
         let history = self.writers.entry(header.writer).or_default();
         if self.delivered_from.is_some_and(|from| from <= offset) {
-            history.newest_delivered = history.newest_delivered.max(Some(header.sequence));
+            let provenance = Provenance { lease_floor: self.lease_floor, may_be_cut: false };
+            history.newest_delivered = history.newest_delivered.max(Some((header.sequence, provenance)));
         }
         self.extra_runs += history.add(header.sequence, offset);
         if self.extra_runs > EXTRA_RUNS_MAX {
@@ -217,7 +243,9 @@ impl DuplicateFilter {
             writers: Writers::default(),
             delivered_from,
             start: Offset(0),
-            has_hole: false,
+            holes_end: Offset(0),
+            cuts_end: Offset(0),
+            provenance: Provenance::default(),
             provisional_deliveries,
             recent_writers: RecentWriters::default(),
             uncovered: passed,
@@ -241,9 +269,10 @@ impl DuplicateFilter {
         Self { recent_writers, ..self }
     }
 
-    /// Notes that the reader has passed frames that are gone.
-    pub(super) fn handle_hole(&mut self) {
-        self.has_hole = true;
+    /// Says where the next frames are from, and where the holes end that the reader has passed so far.
+    pub(super) fn begin_batch(&mut self, lease_floor: Offset, may_be_cut: bool, holes_end: Offset) {
+        self.provenance = Provenance { lease_floor, may_be_cut };
+        self.holes_end = self.holes_end.max(holes_end);
     }
 
     /// Has a record count as a first copy where it would be unknown or late, or take too long to tell.
@@ -274,6 +303,21 @@ impl DuplicateFilter {
         let uncovered_to = self.uncovered.end_below(offset);
         let covered_from = history.extend_coverage(uncovered_to);
         let was_delivered = || self.recent_writers.was_delivered(header.writer, header.sequence);
+        let later = history.delivered_after(header.sequence);
+        let newest_provisional = || self.provisional_deliveries.newest(header.writer);
+        // The lease that held the later record held this one too, before it (S8). So an honest writer's record is late only
+        // if that part of that lease is gone. Elsewhere, a writer that numbers its records backwards stops nobody.
+        let is_first_copy_gone = |look_back_to: Offset| {
+            let is_before_start = look_back_to < self.start;
+            let is_in_hole = later.is_some_and(|Provenance { lease_floor, may_be_cut }| {
+                let from = lease_floor.max(look_back_to);
+                from < self.holes_end || (may_be_cut && is_before_start && from < self.cuts_end)
+            });
+            // A provisional record that no look-back has found has been cut or trimmed itself.
+            let newest_found = history.newest_delivered.map(|(sequence, _)| sequence);
+            let is_later_gone = newest_provisional() > newest_found.max(Some(header.sequence));
+            is_in_hole || (is_later_gone && (is_before_start || look_back_to < self.holes_end))
+        };
         let classification = match header.kind {
             Kind::Resent { .. } if history.seen.contains(header.sequence) => Classification::Duplicate,
             Kind::Resent { .. } if self.provisional_deliveries.contains(header.writer, header.sequence) => {
@@ -291,29 +335,23 @@ impl DuplicateFilter {
             {
                 return Classification::Unknown;
             }
-            // An honest writer's record is late only if the readers have missed a copy of it (S8). So a writer that
-            // numbers its records backwards stops nobody who has seen the whole file.
-            Kind::Resent { look_back_to }
-                if !self.allows_repeats
-                    && (self.has_hole || Some(look_back_to) < self.delivered_from.max(Some(self.start)))
-                    && history.newest_delivered.max(self.provisional_deliveries.newest(header.writer))
-                        > Some(header.sequence) =>
-            {
+            Kind::Resent { look_back_to } if !self.allows_repeats && is_first_copy_gone(look_back_to) => {
                 return Classification::Late;
             }
-            // The lease that held the later record held this one too, before the reader's start (S8). The reader isn't
-            // owed it, unless a second seal may yet cut that copy.
+            // That copy was before the reader's start. The reader isn't owed it, unless a second seal may yet cut it.
             Kind::Resent { .. }
-                if self.are_repeats_implied && history.newest_delivered > Some(header.sequence) =>
+                if self.are_repeats_implied
+                    && later.is_some_and(|later| later.lease_floor < self.start.max(self.holes_end)) =>
             {
-                if self.provisional_deliveries.newest(header.writer) > Some(header.sequence) {
+                if newest_provisional() > Some(header.sequence) {
                     return Classification::Late;
                 }
                 Classification::Duplicate
             }
             // Only a record's first send isn't marked as resent, so an unmarked frame is always a first copy.
             _ => {
-                history.newest_delivered = history.newest_delivered.max(Some(header.sequence));
+                history.newest_delivered =
+                    history.newest_delivered.max(Some((header.sequence, self.provenance)));
                 Classification::First
             }
         };
@@ -330,7 +368,7 @@ impl DuplicateFilter {
     /// Whether a later record of this one's writer has been delivered, and no copy of this one has been seen.
     pub(super) fn is_late(&self, header: &Header) -> bool {
         self.writers.get(&header.writer).is_some_and(|history| {
-            history.newest_delivered > Some(header.sequence) && !history.seen.contains(header.sequence)
+            history.delivered_after(header.sequence).is_some() && !history.seen.contains(header.sequence)
         })
     }
 
@@ -351,7 +389,9 @@ impl DuplicateFilter {
             unconfirmed: self.provisional_deliveries.last_offsets().clone(),
             delivered_from: self.delivered_from,
             gone: OffsetSet::default(),
-            has_hole: false,
+            holes_end: Offset(0),
+            lease_floor: Offset(0),
+            unreached: BTreeSet::new(),
             writers: Writers::default(),
             capacity,
             extra_runs: 0,
@@ -363,7 +403,9 @@ impl DuplicateFilter {
     /// Merges what a look-back found. Even one that overflowed missed nothing of the writers that it kept.
     pub fn handle_look_back(&mut self, mut found: LookBack) {
         found.writers.entry(found.resender).or_default();
-        self.has_hole |= found.has_hole;
+        let gone_end = found.gone.intersection(&found.wanted).end_below(Offset(u64::MAX));
+        self.holes_end = self.holes_end.max(found.holes_end).max(gone_end);
+        self.cuts_end = self.cuts_end.max(found.unreached.last().map_or(Offset(0), |last| *last + 1));
         // Another writer may have frames in a lease that was left out, or is above the resender's (W6).
         let suits_every_writer = self.uncovered.within(found.from..Offset(u64::MAX)) == found.wanted;
         for (writer, history) in found.writers {

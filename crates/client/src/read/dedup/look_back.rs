@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use protocol::frame::{Header, Kind};
+use protocol::messages::recovery::LOST_VERSIONS_MIN;
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{Offset, Version, WriterId};
 
@@ -32,6 +33,8 @@ pub struct Resend<'a> {
     /// The earlier leases that don't precede its own. Its writer has used none of them (W2), and they may hold
     /// records that the reader has yet to deliver, so the look-back leaves them out (W6).
     pub overlaps: &'a [Version],
+    /// A version of the file that is no older than its lease.
+    pub version: Option<Version>,
 }
 
 /// What limits the look-backs from one concurrent lease, or from any exclusive one.
@@ -167,7 +170,14 @@ impl LookBacks {
             runtime::cover("a look-back leaves out an overlapping lease");
             limits.overlapped.insert(range);
         }
-        Ok(Some(begin(start, self.unused_offsets(range.start, resend))))
+        let mut found = begin(start, self.unused_offsets(range.start, resend));
+        // A job's splits all come from one history, so none has had what an earlier history lost.
+        if resend.version >= Some(Version(LOST_VERSIONS_MIN)) && self.delivered_mode != ReadMode::OtherSplits
+        {
+            let lost = Box::pin(self.source.lost_stretches(start, resend.offset)).await?;
+            lost.into_iter().for_each(|stretch| found.observe_gone(stretch));
+        }
+        Ok(Some(found))
     }
 
     /// Where a resend's writer can have no frame, as far as that has been looked up: in the leases that overlap the
@@ -264,6 +274,7 @@ impl LookBacks {
         loop {
             match scan.next().await {
                 Ok(Some(frames)) => {
+                    found.lease_floor = scan.lease_floor;
                     let wanted = frames.iter().filter(|frame| frame.offset >= range.start);
                     wanted.for_each(|frame| found.observe(frame.offset, &frame.header));
                     if let (Some(first), Some(last)) = (frames.first(), frames.last()) {
@@ -276,7 +287,7 @@ impl LookBacks {
                     charge.cover(found.writers(), frames.len())?;
                 }
                 Ok(None) => {
-                    found.has_hole |= scan.has_passed_void;
+                    found.holes_end = found.holes_end.max(scan.holes_end.min(range.end));
                     scan.locator.gone.ranges().iter().for_each(|range| found.observe_gone(range.clone()));
                     return Ok(());
                 }

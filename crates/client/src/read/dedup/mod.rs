@@ -107,7 +107,7 @@ impl DedupReader {
     /// The next batch of records. `None` is the end. After an error, it can be called again.
     pub async fn next(&mut self) -> Result<Option<RecordBatch>, Error> {
         if self.unclassified.is_empty() {
-            let Some(FrameBatch { frames, lease, finality }) = self.scan.next().await? else {
+            let Some(FrameBatch { frames, lease, finality, lease_floor }) = self.scan.next().await? else {
                 return self.check_expected_were_delivered().await.map(|()| None);
             };
             if frames.is_empty() {
@@ -116,11 +116,9 @@ impl DedupReader {
             self.unclassified = frames.into();
             self.lease = lease;
             self.finality = finality;
+            self.filter.begin_batch(lease_floor, finality != Finality::Final, self.scan.holes_end());
         }
         self.filter_charge.cover(self.filter.writers(), self.unclassified.len())?;
-        if self.scan.has_passed_void() {
-            self.filter.handle_hole();
-        }
         let (mut records, mut resent) = (Vec::with_capacity(self.unclassified.len()), Vec::new());
         while let Some(Frame { offset, header, .. }) = self.unclassified.front() {
             if self.filter.are_repeats_implied && (self.filter.has_evicted() || self.scan.has_passed_void()) {
@@ -151,7 +149,9 @@ impl DedupReader {
                         Classification::Unknown => return Err(Error::MayRepeat { offset: *offset }),
                         Classification::LookBack(range) => {
                             let (lease, overlaps) = (self.lease, self.scan.overlaps_of(self.lease));
-                            let resend = Resend { offset: *offset, writer: header.writer, lease, overlaps };
+                            let version = lease.or(self.scan.position().version);
+                            let resend =
+                                Resend { offset: *offset, writer: header.writer, lease, overlaps, version };
                             self.look_backs
                                 .run(&mut self.filter, &mut self.filter_charge, range, resend)
                                 .await?;
