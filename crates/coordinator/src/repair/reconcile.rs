@@ -4,6 +4,7 @@
 //! It can get a holder removed wrongly, but every removal is followed by another audit, which would find the replica
 //! and add the holder again.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -65,7 +66,9 @@ pub async fn remove_missing_holders(
 pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, items: &[Item]) -> bool {
     let incarnation = || leader.read(|catalog| catalog.incarnation_of(disk));
     let (audited, mut is_clean) = (incarnation(), true);
-    for batch in items.chunks(leader.config.repair.chunks_per_entry.max(GROUP_REPLICAS_MAX) as usize) {
+    for batch in neediest_first(leader, disk, items)
+        .chunks(leader.config.repair.chunks_per_entry.max(GROUP_REPLICAS_MAX) as usize)
+    {
         let (mut unwanted, mut discarded_at) = (Vec::new(), runtime::now());
         for group in batch.chunks(group_size(batch)) {
             // Every open lease's replica is among the orphans, and none of those gives this anything to wait for.
@@ -90,6 +93,19 @@ pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, items: &[I
         is_clean &= discard(leader, disk, &unwanted).await;
     }
     is_clean
+}
+
+/// Each excess replica may have to wait for the budget, and a disk that has been away has little else. So they come last,
+/// and among them a chunk's last good copy comes first.
+fn neediest_first(leader: &Leader, disk: DiskNumber, items: &[Item]) -> Vec<Item> {
+    let ((catalog, status_table), mut items) = (leader.repair.cached_disk_status(leader), items.to_vec());
+    items.sort_by_cached_key(|&Item { handle, .. }| match catalog.classify_replica(disk, handle) {
+        ReplicaState::Excess(Row { holders, .. }) => {
+            Some(Reverse(ChunkHealth { status_table: &status_table, handle, holders }.holder_liveness()))
+        }
+        _ => None,
+    });
+    items
 }
 
 /// Returns whether all were discarded.
@@ -131,9 +147,9 @@ async fn resolve_replica(leader: &Arc<Leader>, disk: DiskNumber, item: &Item) ->
         ReplicaState::Counted(row) if (row.version, row.digest().length) == (item.version, item.length) => {
             Resolution::Done
         }
+        ReplicaState::Excess(row) => try_reuse_excess(leader, disk, item, &row).await,
         _ if leader.repair.scheduler.lock().is_copying(handle) => Resolution::RetryLater,
         ReplicaState::Counted(row) => verify_holder(leader, disk, handle, &row).await,
-        ReplicaState::Excess(row) => try_reuse_excess(leader, disk, item, &row).await,
     }
 }
 
@@ -180,6 +196,10 @@ async fn try_reuse_excess(leader: &Arc<Leader>, disk: DiskNumber, item: &Item, r
     if !has_good_holder {
         leader.repair.scheduler.lock().add_partial_source(handle, disk);
         leader.repair.scheduler_changed.notify_one();
+    }
+    // A copy that is failing for want of this replica has been told of it by now, since the next audit may be far off.
+    if leader.repair.scheduler.lock().is_copying(handle) {
+        return Resolution::RetryLater;
     }
     if has_good_holder && (item.length < row.digest().length || !health.is_improved_by(disk, replaces)) {
         return discard_after_rereading_a_holder(leader, disk, handle, row).await;
