@@ -117,8 +117,11 @@ impl LivenessPhase<'_> {
         // A crash can tear the frames that a replica is given after a seal. Only a second seal asks for those, and so
         // only once the chunk's holders have been lost.
         let may_be_torn = *is_rotten && chunks.is_ok_and(|layout| layout.chunks.iter().any(is_sealed));
+        // A copy of an unsealed lease has its source's bad frames, and may outlive that source (S12).
+        let lease = self.cluster.wire_state.borrow().leases.get(&handle.lease).cloned();
+        let is_copy = *is_rotten && lease.is_some_and(|it| it.replicas.iter().all(|own| own.addr != *addr));
         let budget = self.cluster.loss_budget.borrow();
-        budget.has_lost(addr, *handle) || (may_be_torn && budget.of(*handle) > 0)
+        budget.has_lost(addr, *handle) || ((may_be_torn || is_copy) && budget.of(*handle) > 0)
     }
 
     /// Looks at the disks themselves, so that the operator never hides a seal that could have gone on by itself.
@@ -241,7 +244,6 @@ impl LivenessPhase<'_> {
     /// has nothing left to repair.
     async fn is_healthy(&self) -> Result<(), String> {
         let status = self.client.call(&Status).await.map_err(|error| error.to_string())?;
-        self.take_late_replicas_away(&status.alarms).await;
         self.take_coordinators_copies_away(&status.alarms).await;
         let permanent_faults = self.cluster.permanent_faults.borrow();
         if permanent_faults.is_empty() {
@@ -256,20 +258,6 @@ impl LivenessPhase<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Does as the alarm says when two wiped disks left a seal to the third, and one has come back with more. That none of
-    /// it was acknowledged is for the checkers to show.
-    async fn take_late_replicas_away(&self, alarms: &[String]) {
-        for (alarm, server) in
-            alarms.iter().flat_map(|it| self.cluster.servers.iter().map(move |node| (it, node)))
-        {
-            let path = alarm.split(' ').find(|word| word.contains("/quarantine/late_"));
-            if let Some(path) = path.filter(|_| alarm.contains(&*server.addr)).map(std::path::PathBuf::from) {
-                runtime::cover("an operator takes a late replica away");
-                let _ = server.machine.spawn(async move { runtime::disk::remove(&path).await }).await;
-            }
-        }
     }
 
     /// Does as the alarm says when a coordinator that was on an old image, or was forgotten, couldn't know whether its last

@@ -102,7 +102,8 @@ fn the_seal_waits_with_an_alarm_for_the_servers_that_may_have_them() {
         accept_loss(client).await;
         sleep(600 * SECOND).await;
         read(client).await.unwrap_err();
-        let (alarms, command) = (alarms(client).await, format!("`tallyfs server forget {}`", others[0].addr));
+        let (alarms, command) =
+            (alarms(client).await, format!("`tallyfs server forget {} --disk ", others[0].addr));
         assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
         others.iter().for_each(|server| server.restart());
     });

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::inventory::Item;
 use protocol::messages::chunkserver_control::Examine;
-use protocol::{Addr, ChunkDigest, Handle};
+use protocol::{ChunkDigest, Handle};
 use runtime::Instant;
 
 use super::chunkserver_calls;
@@ -50,20 +50,18 @@ impl Strays {
     fn is_over(&mut self, catalog: &Catalog, registry: &ServerRegistry, now: Instant) -> bool {
         let recent = self.is_over.filter(|(_, until)| now < *until);
         let answer = recent
-            .unwrap_or_else(|| (self.awaited_servers(catalog, registry).is_empty(), now + CHECK_INTERVAL));
+            .unwrap_or_else(|| (self.awaited_disks(catalog, registry).is_empty(), now + CHECK_INTERVAL));
         self.is_over.insert(answer).0
     }
 
-    /// The servers that the search is waiting for: each that is up, and those that are down if they could have a whole
-    /// chunk between them.
-    pub fn awaited_servers(&self, catalog: &Catalog, registry: &ServerRegistry) -> Vec<Addr> {
-        let is_unsearched = |disk: &DiskNumber| !self.searched.contains(disk);
-        let mut servers: Vec<_> = catalog.servers().map(|(_, server)| server).collect();
-        servers.retain(|server| server.disks.iter().any(is_unsearched));
-        if servers.len() <= UNSEARCHED_SERVERS_MAX {
-            servers.retain(|server| server.disks.iter().any(|it| is_unsearched(it) && registry.is_up(*it)));
-        }
-        servers.into_iter().map(|server| server.addr.clone()).collect()
+    /// The disks that the search is waiting for: each that is up, and those that are down if they could have a whole chunk
+    /// between them.
+    pub fn awaited_disks(&self, catalog: &Catalog, registry: &ServerRegistry) -> Vec<DiskNumber> {
+        let disks = catalog.servers().flat_map(|(_, server)| server.disks.iter().copied());
+        let mut disks: Vec<_> = disks.filter(|disk| !self.searched.contains(disk)).collect();
+        let servers: BTreeSet<_> = disks.iter().map(|disk| catalog.disk(*disk).server).collect();
+        disks.retain(|disk| servers.len() > UNSEARCHED_SERVERS_MAX || registry.is_up(*disk));
+        disks
     }
 }
 

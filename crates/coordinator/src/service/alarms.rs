@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use protocol::messages::heartbeat::{DiskHealth, FailedDisk, LateReplica};
 use protocol::messages::housekeeping::{Mode, ReplicationStats, UnreadableFrame};
 use protocol::messages::members::{Condition, Member};
-use protocol::{Addr, ChunkIndex, Holder, LeaseId};
+use protocol::{ChunkIndex, Holder, LeaseId};
 use runtime::Instant;
 
 use crate::catalog::{
@@ -121,8 +121,9 @@ impl Alarms {
         self.warnings.push(format!("leases keep failing: {count} failovers in the last {window} s"));
     }
 
-    /// Two disks that agreed are hardly both old images, and the third has often had a last batch that they never got.
-    /// So its late replica is only a notice, as is one whose place in its file has been trimmed.
+    /// If one of a lease's own disks answered its seal, a disk that is mounted late has most likely had only a last batch that
+    /// was never acknowledged, and the cluster owes a recovery with no operator. So that is a notice, as is a replica whose
+    /// place in its file has been trimmed. It is an alarm if all three disks were destroyed, or history was lost.
     pub fn add_late_replicas(&mut self, catalog: &Catalog, registry: &ServerRegistry) {
         let (mut likely, mut unlikely) = (Vec::new(), Vec::new());
         for (disk, _) in catalog.disks().filter(|(disk, _)| registry.is_up(*disk)) {
@@ -132,7 +133,8 @@ impl Alarms {
                 let Some(Holder { addr, .. }) = catalog.holder(disk) else { continue };
                 let (file, start) = (handle.lease.file, catalog.chunk_size().start_of(handle.index));
                 let is_likely = catalog.live_file(file).is_ok_and(|it| it.start <= start)
-                    && catalog.disk_seal(handle.lease).is_none_or(|seal| seal.witnesses != 2);
+                    && (catalog.is_abandoned(handle.lease)
+                        || catalog.disk_seal(handle.lease).is_some_and(|seal| seal.witnesses == 0));
                 let name =
                     catalog.file(file).map_or_else(|| format!("file {file}"), |_| catalog.path_of(file));
                 if is_likely { &mut likely } else { &mut unlikely }.push(format!(
@@ -205,19 +207,17 @@ impl Alarms {
     }
 
     /// After a loss of history, the leases that were unsealed wait until their chunks have been looked for (S19).
-    pub fn add_search_for_strays(&mut self, catalog: &Catalog, awaited: impl FnOnce() -> Vec<Addr>) {
+    pub fn add_search_for_strays(&mut self, catalog: &Catalog, awaited: impl FnOnce() -> Vec<DiskNumber>) {
         if catalog.unsealed_leases().any(|grant| catalog.is_abandoned(grant.lease.id)) {
-            let describe = |addr| {
+            let describe = |Holder { addr, disk }| {
                 format!(
-                    "the leases that were open when history was lost can't be sealed until server {addr} has listed its \
-                     chunks; if it is down, start it, or run `tallyfs server forget {addr}` if it is gone for good"
+                    "the leases that were open when history was lost can't be sealed until disk {disk} of {addr} has \
+                     listed its chunks, or at most two servers have yet to; if it is down, bring it back, and only if it \
+                     is gone for good, run `tallyfs server forget {addr} --disk {disk}`"
                 )
             };
-            self.outages.extend(describe_first_few(
-                awaited().into_iter(),
-                describe,
-                "servers to be searched",
-            ));
+            let disks = awaited().into_iter().filter_map(|disk| catalog.holder(disk));
+            self.outages.extend(describe_first_few(disks, describe, "disks to be searched"));
         }
     }
 

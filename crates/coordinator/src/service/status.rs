@@ -104,8 +104,7 @@ impl Leader {
         alarms.outages.extend(refusals.map(|refusal| refusal.to_string()));
         alarms.add_unreadable_frames(&self.repair.unreadable_frames.lock().list(catalog));
         alarms.add_seals_on_failed_disks(catalog, registry);
-        alarms
-            .add_search_for_strays(catalog, || self.repair.strays.lock().awaited_servers(catalog, registry));
+        alarms.add_search_for_strays(catalog, || self.repair.strays.lock().awaited_disks(catalog, registry));
         alarms.add_leases(catalog, registry, |grant| {
             let fenced = self.leases.manager().fenced_at(grant.lease.id);
             grant.stage == Stage::Skipped
