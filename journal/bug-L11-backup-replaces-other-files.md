@@ -30,3 +30,5 @@ After `accept-loss`, a backup of the history that was given up can be replaced.
 ## Review
 
 An independent review read the change and ran its tests, and found nothing.
+
+A second independent review read the check of the log position, and found no fault.

@@ -32,3 +32,5 @@ Nothing is known to be.
 ## Review
 
 An independent review ran these tests, and read how an audit adds a source. It found nothing, and tried no new story.
+
+A second independent review found that an audit didn't add a source while a copy of its chunk was under way, though that copy was bound to fail. It now does ([L38](bug-L38-excess-deleted-for-rotten-holders.md#review)).

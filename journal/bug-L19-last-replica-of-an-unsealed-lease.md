@@ -26,9 +26,12 @@ so if it is all that is left, an operator can give up on the bad frame and keep 
 An outage of two of a lease's servers for longer than the lease lasts now costs a copy of its unrecorded chunks, within repair's budgets. If a copy stands in for a destroyed disk, the seal also waits for that copy's server.
 A lease in the catalog has one more field, and there is one more kind of log entry, and one more request. Speed wasn't measured.
 
+A copy remembers a bad frame after its source has been destroyed. If no other disk has that frame, the seal waits for an operator, as it would have with the source, where it used to end before the frame.
+
 ## What is left
 
 - Readers still get an error at the lease's end until its absent servers return or are forgotten, since nothing else can show where it ends. They read from a copy only once it stands in for a disk.
+- A sector that the source can't read while it is being copied stays zeros in the copy, even if the source reads it later.
 - A copy stays marked as cut short if a part of its source's log can't be read, if 64 KiB in a row can't, or if three tries fail. It keeps what was copied, but allows no seal.
 
 ## Review
@@ -38,3 +41,7 @@ A survivor that stopped at rot wasn't copied at all. Its good prefix now is, and
 readers get its records and then an error. The test of that is now `…is_copied_past_a_rotten_frame`.
 
 A second independent review read the change for copies that are cut short (473ded3), and found no way for one to shorten a seal. It ran nothing.
+
+A third independent review broke the verbatim copy twice, because it skipped 512 bytes for each failed read. A bad sector at a replica's end made the copy longer than its source, and the zeros looked like one more rotten frame, so the seal waited for an operator although two whole replicas were there.
+And a read that failed only once left zeros over good frames. The copy now searches back for the first byte that can be read. The tests are `a_copy_past_a_bad_sector_makes_up_no_frame…` and `a_passing_read_error_leaves_no_zeros…`.
+Two of 200 random seeds failed at such copies ([the simulator's part](replaced-tests.md#bad-frames-in-a-copy-of-an-unsealed-lease)). It found no way for a copy to shorten a seal, or to give a reader a frame that doesn't verify.

@@ -29,7 +29,7 @@ Promise 17 of [the frozen list](../testing/promises/PROMISES.md) demands that su
 
 The clone counts as one old image, and nothing more is lost. The original is refused before it takes any order, so its data stays intact, and the alarm names both servers for as long as it runs.
 If the other two replicas are lost as well, readers get an error at the records that only the original has, and get those records once the clone is stopped and the original restarted. `an_original_that_is_refused_for_its_clone…` shows that.
-If no commit mark had been reported for them, the lease has been sealed without them, and the original's return raises [the alarm of L29](bug-L29-a-seal-from-one-old-image.md).
+If no commit mark had been reported for them, the lease has been sealed without them, and the original's records are kept and reported when it returns, as in [L29](bug-L29-a-seal-from-one-old-image.md).
 
 ## Review
 
@@ -38,3 +38,5 @@ The refusal is now an entry in the log, and the catalog keeps it until another p
 The test is `a_clone_that_has_been_refused_stays_refused_by_a_new_leader…`.
 
 A second independent review read the log's record of refused clones (b90be97), and found no fault. It ran nothing.
+
+A third independent review read the argument under "What is left", ran the test of the refused original, and saw no fix.

@@ -27,3 +27,10 @@ Each excess replica costs one read of its chunk, within repair's budgets. So a s
 ## What is left
 
 A holder that has verified the chunk in the last 30 s, or for a seal in the last ten minutes, doesn't read it again. Rot after that read counts as a loss, as it does after any other.
+
+An audit orders a disk's excess replicas once. If a chunk loses its holders while that audit is under way, its excess replica is kept, but becomes a holder only when its turn comes. Rebalancing waits for a returning disk's first audit, which now takes longer.
+
+## Review
+
+An independent review found that the rereads held up a rescue. Under a limit of 0, a returning server had the only good copies of five chunks among 195 excess replicas, and those chunks stayed unavailable for minutes.
+An audit now takes the neediest chunks first, and tells a failing copy of its replica. The test is `an_excess_replica_that_is_the_last_good_copy…`, which also shows that the audit ends once the limit is lifted. A drain doesn't wait for these deletions.

@@ -29,3 +29,7 @@ A heartbeat's reply and the catalog each have one more field. While leases are b
 The answer is still false if no server that is running knows of the grant. That takes a grant within a heartbeat before the coordinators stopped, or within 30 s if all the other servers lost their power too.
 Every running node is then in the state that it would be in after an ordinary power cut from which three servers haven't returned, and promise 12 of [the frozen list](../testing/promises/PROMISES.md) demands that readers go on after that with no operator.
 Having each grant synced by more servers before its first append would only raise the number of servers that have to be down. Old images on a majority of the coordinators are beyond the limit of promise 17.
+
+## Review
+
+An independent review ran both tests, and read how the remembered grant is checked after an election, a restore and `accept-loss`. It comes from the applied catalog, so it is in every later history, and no false alarm was found, by reading or in the random seeds. It saw no fix for what is left.

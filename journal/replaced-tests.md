@@ -1006,10 +1006,20 @@ For [H10](bug-H10-full-disk-stays-full.md), `what_a_seal_cuts_off_does_not_take_
 `a_backup_knows_of_a_record_whose_three_servers_are_out_of_touch` was marked for [L28](bug-L28-restore-and-moved-replicas.md). It demanded that the catalog count a record while the only three servers that knew of it were cut off, which no fix could meet.
 That stood in for the harm, which is that a restore then misses the record. `sim/tests/restored_leases.rs` takes a backup in the same partition, drains the three servers, goes back to the backup, and demands every record. It failed before the fix, with an empty file and no error.
 
+An independent review found the replacement stricter, since it demands the records and not a count of them.
+
 ## Late replicas in the simulator
 
-Since [L29](bug-L29-a-seal-from-one-old-image.md), a wiped disk that comes back with more than a seal from disks alone raises an alarm until an operator moves a file away. The simulator's operator now does that while it waits for a healthy status.
-Its checkers still demand every acknowledged record afterwards. The marked test of L29 now expects that alarm beside the missing records, where it expected none.
+For a time the simulator's operator moved a file out of quarantine whenever the alarm of [L29](bug-L29-a-seal-from-one-old-image.md) named it. An independent review found that this hid a real fault: the cluster needed an operator after disks had merely been mounted late.
+That step is gone, and the random runs and the marked test of L29 demand what they did before. `a_disk_that_returns_with_more_than_a_seal_from_disks_alone…` now expects a notice in each of its cases, where it expected an alarm in four of five. The alarm has a test of its own.
+
+## Bad frames in a copy of an unsealed lease
+
+For [L19](bug-L19-last-replica-of-an-unsealed-lease.md), the test of a survivor with rot became `…is_copied_past_a_rotten_frame`. It still demands the records before the rot and then an error, and now also all the later records once the operator has given up on that frame. An independent review found it stricter.
+
+The simulator's operator gave up on a frame only at a server where the simulator had damaged it. In seed 6410089 an unacknowledged frame had a bad sector on both servers that had it, was copied, and then both were wiped, so the seal rightly waited at the copy, and no operator came.
+The operator now also gives up at a server that isn't one of the lease's three, if the chunk has had some loss. As before, it never does while any disk has the frame, and the checkers demand every acknowledged record. Nobody but its author has checked this change yet.
+
 ## Fake clusters whose cursors list no writers
 
 Since [W16](bug-W16-a-resend-after-the-window.md), a cursor judges the resends of its last 32 writers by itself. The tests in `client/tests/scripted` have only a few writers, so those that demand `MayRepeat` would have got the right records with no error,
