@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use protocol::Offset;
+use protocol::messages::width::Bucket;
 use rustc_hash::FxHashMap;
 
 use crate::history::frame_end;
@@ -143,12 +144,15 @@ impl Checker {
         }
     }
 
-    /// A writer leaves a lease only for one that it precedes (W2).
+    /// A writer leaves a lease only for one that it precedes, and so do all the writers of a bucket, taken as one (W2).
     fn check_moves(&self, report: &mut impl Report) {
-        let mut latest: Vec<Option<(usize, Ack)>> = vec![None; self.history.writers.len()];
+        let writers = &self.history.writers;
+        let mut latest: Vec<Option<(usize, Ack)>> = vec![None; writers.len() + Bucket::COUNT];
         for (index, segment) in self.segments.iter().enumerate() {
             for &ack in &self.acks[segment.acks.clone()] {
-                let Some((left, before)) = latest[ack.id.writer as usize].replace((index, ack)) else {
+                let writer = ack.id.writer as usize;
+                let mover = writers[writer].bucket.map_or(writer, |bucket| writers.len() + bucket.index());
+                let Some((left, before)) = latest[mover].replace((index, ack)) else {
                     continue;
                 };
                 if left != index && !self.segments[left].precedes(segment) {

@@ -5,6 +5,7 @@ use std::fmt::{self, Display};
 use std::ops::Range;
 
 use protocol::frame::HEADER_BYTES;
+use protocol::messages::width::Bucket;
 use protocol::{ChunkSize, ConcurrentLease, FileId, Offset, Version, WriterId};
 
 /// Seconds, from any origin that the whole history shares.
@@ -36,6 +37,8 @@ pub struct History {
 #[derive(Clone)]
 pub struct WriterHistory {
     id: WriterId,
+    /// The bucket that it keeps to (W2).
+    pub bucket: Option<Bucket>,
     pub(crate) appends: Vec<Append>,
     /// By sequence. Empty if the appends have no times, which means that all came before every read.
     times: Vec<AppendTimes>,
@@ -116,7 +119,7 @@ impl Append {
 
 impl WriterHistory {
     pub fn new(id: WriterId) -> Self {
-        Self { id, appends: Vec::new(), times: Vec::new() }
+        Self { id, bucket: None, appends: Vec::new(), times: Vec::new() }
     }
 
     /// Records an append, and returns its sequence. Either all of a writer's appends have times, or none has.

@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Arguments;
 
+use protocol::messages::width::Bucket;
 use protocol::{ChunkIndex, ChunkSize, ConcurrentLease, FileId, Offset, Version, WriterId};
 use tallyfs_checker::Anomaly::{self, *};
 use tallyfs_checker::{
@@ -142,6 +143,21 @@ fn catches_leases_that_share_a_chunk() {
 fn catches_a_writer_that_moves_to_a_lease_that_overlaps_its_own() {
     assert_eq!(moved(5, 3).check_appends(), [Reordered]);
     assert_eq!(moved(4, 1).check_appends(), [Reordered]);
+}
+
+#[test]
+fn catches_a_bucket_that_is_in_two_leases_at_once() {
+    let in_buckets = |keys: [u8; 2]| {
+        let mut history = File::wide().checker.into_history();
+        history
+            .writers
+            .iter_mut()
+            .zip(keys)
+            .for_each(|(writer, key)| writer.bucket = Some(Bucket::of(&[key])));
+        File { checker: Checker::new(history, 0.0), deliveries: Vec::new() }.check_appends()
+    };
+    assert_eq!(in_buckets([0, 1]), []);
+    assert_eq!(in_buckets([0, 0]), [Reordered]);
 }
 
 #[test]

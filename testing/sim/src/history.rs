@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use checker::{AppendId, Delivery, Payload, Read, RecordsByOffset, Time, WriterHistory};
 use protocol::frame::Header;
+use protocol::messages::width::Bucket;
 use protocol::{FileId, Offset, Sequence, WriterId};
 
 #[derive(Default)]
@@ -18,6 +19,8 @@ pub(crate) struct History {
     pub acknowledged_count: u64,
     /// The writer of each file's last record, which tells those who follow the file to stop.
     pub closers: BTreeMap<FileId, WriterId>,
+    /// The writers that keep to a bucket.
+    pub buckets: BTreeMap<WriterId, Bucket>,
     /// The clients' tasks that have yet to finish, by name.
     pub busy: Vec<&'static str>,
 }
@@ -78,6 +81,7 @@ impl History {
     }
 
     pub fn send(&mut self, file: FileId, record: RecordId, data: Bytes, now: Duration) -> AppendId {
+        let bucket = self.buckets.get(&record.writer).copied();
         let FileHistory { appends, writers, .. } = self.file(file);
         let writer = match writers.get(&record.writer) {
             None => appends.add_writer(WriterHistory::new(record.writer)),
@@ -86,6 +90,7 @@ impl History {
                 writer
             }
         };
+        appends.writers[writer as usize].bucket = bucket;
         writers.insert(record.writer, (writer, record.sequence));
         let id = appends.send(writer, data.len() as u32, now.as_secs_f64());
         let reused = self.sent.insert(record, SentRecord { file, id, data });

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::{AppendError, AppendOptions, Appender, Client, Error};
+use client::{AppendError, AppendOptions, Appender, Bucket, Client, Error};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::{FileId, Offset, Sequence, WriterId};
@@ -17,14 +17,19 @@ use crate::promises::never_false;
 pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
     let random = cluster.random();
     while !cluster.is_liveness_phase.get() {
+        // Only a few buckets, so that writers share them.
+        let bucket = random.one_in(3).then(|| Bucket::of(&[random.below(3) as u8]));
         let options = AppendOptions {
             create: false,
             give_up_after: random.time(Duration::from_millis(100)..=Duration::from_secs(60)),
             max_outstanding_bytes: random.spread(256..=1 << 20),
-            bucket: None,
+            bucket,
         };
         match client.appender_with(&cluster.any_file().path, options).await {
-            Ok(appender) => write_bursts(&cluster, &appender, random.spread(1..=100)).await,
+            Ok(appender) => {
+                cluster.history.borrow_mut().buckets.extend(bucket.map(|it| (appender.writer(), it)));
+                write_bursts(&cluster, &appender, random.spread(1..=100)).await;
+            }
             Err(_) => cluster.sleep_between_ms(50, 500).await,
         }
     }
