@@ -321,6 +321,33 @@ def test_a_numbered_batch_is_appended_once_however_many_503s_it_gets(path, megab
         assert [line[-5:] for line in cluster.lines(path) if line != b"first"] == [line[-5:] for line in lines]
 
 
+def test_a_batch_that_a_gateway_could_not_send_is_not_appended_after_its_503(path):
+    """A load balancer takes the retry to another gateway. The last batch waits for whatever the first gateway still holds."""
+    with Operator.of_new_cluster(servers=3) as operator, operator.cluster.another_gateway("--timeout", "1s") as first:
+        second, (server, *_) = operator.cluster.gateway, operator.cluster.addrs_of("chunkserver")
+        operator.stop(server)
+        eventually("its death is noticed", lambda: operator.attempt("status").returncode == 3)
+        assert first.post(path, b"1", headers=numbered(1)).status == 503
+        operator.start(server)
+        for gateway, number in [(second, 1), (second, 2), (first, 3)]:
+            eventually("it is acknowledged", lambda: gateway.post(path, str(number), headers=numbered(number)).status == 200)
+        assert operator.cluster.lines(path) == [b"1", b"2", b"3"]
+
+
+def test_no_part_of_a_batch_that_got_503_follows_the_shippers_next(path):
+    """The first batch is too large to be queued whole, and the shipper gives up on it."""
+    lines = [b"%099999d" % number for number in range(300)]
+    with Cluster.start(servers=3) as cluster, cluster.another_gateway("--timeout", "1s") as gateway:
+        post = lambda body, number: gateway.post(path, body, headers=numbered(number)).status
+        eventually("there is a lease", lambda: post(b"first", 0) == 200)
+        with cluster.paused(cluster.replicas(path)[1]):
+            assert (post(b"\n".join(lines), 1), post(b"next", 2)) == (503, 503)
+        for body, number in [(b"next", 2), (b"last", 3)]:
+            eventually("it is acknowledged", lambda: post(body, number) == 200)
+        stored = [line[-5:] for line in cluster.lines(path)]
+        assert stored == [b"first"] + [line[-5:] for line in lines[: len(stored) - 3]] + [b"next", b"last"]
+
+
 def test_a_repeat_is_still_one_after_two_of_its_servers_are_forgotten_or_its_chunk_is_trimmed(path):
     with Operator.of_new_cluster(servers=6) as operator:
         post = lambda: operator.cluster.gateway.post(path, b"paid", headers=numbered(1))

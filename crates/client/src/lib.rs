@@ -75,6 +75,9 @@ mod trash;
 mod width;
 
 pub use append::{Ack, AppendOptions, Appender};
+// For the gateway.
+#[doc(hidden)]
+pub use append::Deadlines;
 pub use bytes::Bytes;
 pub use change::Change;
 pub use client::Client;

@@ -10,10 +10,12 @@ use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use client::{Ack, Appender, Offset};
+use client::{Ack, Appender, Deadlines, Offset};
 use futures::StreamExt;
+use runtime::Instant;
 use serde::{Deserialize, Serialize};
 
+use crate::Shared;
 use crate::batch::{self, Batch};
 use crate::dedup::{Label, Stored};
 use crate::failure::Failure;
@@ -22,7 +24,6 @@ use crate::request::{Deadline, Parameters, Target};
 use crate::server::ConnectionPermit;
 use crate::session::{Admitted, Session};
 use crate::shipper;
-use crate::{Config, Shared};
 
 /// How many of a request's records may be without an outcome, and what the client spends on each of those.
 const WINDOW_RECORDS: usize = 16_384;
@@ -90,6 +91,7 @@ pub async fn handle(
         let outcome = outcome.unwrap_or_default();
         let earlier = runtime::timeout_at(deadline.at, outcome.lock()).await;
         let mut stored = earlier.map_err(|_| partly_appended(overdue(&appender, deadline)))?;
+        stored.take_if(|earlier| earlier.offsets.is_empty());
         if let Some(first) = &*stored {
             let checking = first.is_intact(&session.client, &opened);
             if !deadline.run("asking whether the file still has this batch", checking).await? {
@@ -97,21 +99,13 @@ pub async fn handle(
                 *stored = None;
             }
         }
-        let is_repeat = stored.is_some();
-        let Stored { offsets, .. } = match &mut *stored {
-            Some(first) => first,
-            none => {
-                // A retry would store again whatever this attempt left in doubt, so it goes on past its 503 for as long as
-                // a retry would be recognised.
-                let Config { timeout, dedup_max_age, .. } = shared.config;
-                let (deadline, give_up_after) = match numbered {
-                    Some(_) => (Deadline::after(dedup_max_age.max(timeout)), dedup_max_age.max(timeout)),
-                    None => (deadline, timeout),
-                };
-                let offsets = append_all(&appender, records, deadline, give_up_after).await?;
-                none.insert(Stored { offsets, loss_count: opened.loss_count })
-            }
-        };
+        let is_repeat = stored.as_ref().is_some_and(|earlier| earlier.offsets.len() == records.len());
+        let Stored { offsets, .. } =
+            stored.get_or_insert(Stored { offsets: Vec::new(), loss_count: opened.loss_count });
+        // A retry would store again whatever this attempt left in doubt, so that is settled even after the 503, for as long
+        // as a retry would be recognised.
+        let grace = if numbered.is_some() { shared.config.dedup_max_age } else { Duration::ZERO };
+        append_rest(&appender, records, offsets, deadline, deadline.at + grace).await?;
         let oversized = offsets.iter().filter(|offset| offset.is_none()).count() as u64;
         let skipped = Skipped { blank: blank_lines, oversized };
         if let Some(Label { producer, sequence }) = numbered.filter(|_| is_repeat) {
@@ -176,43 +170,55 @@ fn check_sizes(records: &[Bytes], limit: usize, policy: Oversized) -> Result<(),
     }
 }
 
-/// Queues no more after a failure or the deadline, and returns once every record that it did queue has its outcome.
-async fn append_all(
+/// Appends the records that have no place in `offsets` yet, and extends that as far as all are acknowledged.
+///
+/// It queues no more after a failure or the deadline, and returns once every record that it did queue has its outcome.
+async fn append_rest(
     appender: &Appender,
     records: Vec<Bytes>,
+    offsets: &mut Offsets,
     deadline: Deadline,
-    give_up_after: Duration,
-) -> Result<Offsets, Failure> {
-    let mut offsets = vec![None; records.len()];
-    let fitting = records.into_iter().enumerate();
-    let mut fitting = fitting.filter(|(_, record)| record.len() <= appender.max_record_bytes());
-    let (mut window, mut failure) = (VecDeque::<(usize, Ack)>::new(), None);
+    settle_until: Instant,
+) -> Result<(), Failure> {
+    let record_count = records.len();
+    offsets.reserve_exact(record_count - offsets.len());
+    let rest = records.into_iter().enumerate().skip(offsets.len());
+    let mut fitting = rest.filter(|(_, record)| record.len() <= appender.max_record_bytes());
+    let (mut window, mut failure, mut has_gap) = (VecDeque::<(usize, Ack)>::new(), None, false);
     loop {
         let may_queue = failure.is_none() && window.len() < WINDOW_RECORDS;
         let next = if may_queue { fitting.next() } else { None };
         let step = if let Some((index, record)) = next {
-            queue(appender, record, deadline, give_up_after).await.map(|ack| window.push_back((index, ack)))
+            queue(appender, record, deadline, settle_until).await.map(|ack| window.push_back((index, ack)))
         } else if let Some((index, ack)) = window.pop_front() {
-            ack.await
-                .map(|offset| offsets[index] = Some(offset))
-                .map_err(|error| error.cause().clone().into())
+            let outcome = ack.await;
+            has_gap |= outcome.is_err();
+            if !has_gap {
+                offsets.resize(index, None);
+                offsets.push(outcome.as_ref().ok().copied());
+            }
+            outcome.map(drop).map_err(|error| error.cause().clone().into())
         } else {
             break;
         };
         failure = failure.or(step.err());
     }
-    failure.map_or(Ok(offsets), |failure| Err(partly_appended(failure)))
+    if let Some(failure) = failure {
+        return Err(partly_appended(failure));
+    }
+    offsets.resize(record_count, None);
+    Ok(())
 }
 
 async fn queue(
     appender: &Appender,
     record: Bytes,
     deadline: Deadline,
-    give_up_after: Duration,
+    settle_until: Instant,
 ) -> Result<Ack, Failure> {
+    let deadlines = || Deadlines { unsent: deadline.at, in_doubt: settle_until };
     if runtime::now() < deadline.at
-        && let Ok(queued) =
-            runtime::timeout_at(deadline.at, appender.append_within(record, give_up_after)).await
+        && let Ok(queued) = runtime::timeout_at(deadline.at, appender.append_until(record, deadlines)).await
     {
         return Ok(queued?);
     }

@@ -1,9 +1,9 @@
 //! Recognising a batch that a shipper sends again.
 //!
 //! A repeat is answered with the first attempt's offsets only if that attempt was acknowledged in full, and had the
-//! same records for the same file, and the coordinators know of no loss of them since. In every other case it is
-//! appended again, as under S9. A producer's numbers never
-//! become a writer's: nothing stops a shipper from reusing them, and readers would drop what it sent (S8).
+//! same records for the same file, and the coordinators know of no loss of them since. If only its first records were
+//! acknowledged, the retry appends the rest. In every other case it is appended again, as under S9. A producer's numbers
+//! never become a writer's: nothing stops a shipper from reusing them, and readers would drop what it sent (S8).
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
@@ -48,18 +48,19 @@ impl Label {
     }
 }
 
-/// What is known of a batch. An attempt holds the lock while it is under way, and fills it if it succeeds.
+/// What is known of a batch. An attempt holds the lock while it is under way.
 pub type Outcome = Arc<tokio::sync::Mutex<Option<Stored>>>;
 
-/// A batch that was acknowledged in full.
+/// What has been acknowledged of a batch.
 pub struct Stored {
+    /// For its first records, or for all.
     pub offsets: Offsets,
     /// The file's [`Opened::loss_count`] from before it was appended.
     pub loss_count: u32,
 }
 
 impl Stored {
-    /// Asks the coordinators whether the file still has all of the batch.
+    /// Asks the coordinators whether the file still has all of these records.
     pub async fn is_intact(&self, client: &Client, opened: &Opened) -> Result<bool, Error> {
         let mut last_in_chunks: Vec<_> = self.offsets.iter().rev().flatten().copied().collect();
         last_in_chunks.dedup_by_key(|offset| opened.chunk_size.index_of(*offset));

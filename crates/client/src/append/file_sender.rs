@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -29,7 +28,7 @@ use super::offers::OfferPicker;
 use super::queue::WriterEntry;
 use super::route::{NO_LEASE, Route, StallChecks, Successors};
 use super::supervisor::supervise;
-use super::writer::Writer;
+use super::writer::{Deadlines, Writer};
 use crate::{AppendError, Bucket, Client, Error};
 
 /// A client's senders, by file and bucket. Each is here for as long as it has a writer.
@@ -102,7 +101,7 @@ impl FileSender {
         self: &Arc<Self>,
         appender: &Appender,
         payload: Bytes,
-        give_up_after: Duration,
+        deadlines: Deadlines,
         ack: AckSender,
     ) -> Result<Sequence, Error> {
         let (checksum, now) = (crc(&payload), runtime::now());
@@ -117,7 +116,7 @@ impl FileSender {
         let lease = state.lease_mut(version);
         lease.expect_records(now);
         let sequence = lease.queue.update(appender.sent_writer, self.client.config(), |entry| {
-            entry.writer.push(payload, checksum, now + give_up_after, ack)
+            entry.writer.push(payload, checksum, deadlines, ack)
         });
         self.send(lease, now);
         Ok(sequence.expect("a writer's entry outlives its appender"))

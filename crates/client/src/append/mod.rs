@@ -33,6 +33,7 @@ use self::acks::AckSender;
 use self::file_sender::FileSender;
 pub(crate) use self::file_sender::FileSenders;
 pub(crate) use self::primary_check::PrimaryCheck;
+pub use self::writer::Deadlines;
 use crate::{AppendError, Bucket, Client, Error};
 
 /// What a record counts for against [`AppendOptions::max_outstanding_bytes`] beyond its payload, so that the number
@@ -131,19 +132,24 @@ impl Appender {
     /// [`Error::EmptyRecord`] or [`Error::RecordTooLarge`] for a bad length, and the reason for closing once the
     /// appender [is closed](Self::is_closed).
     pub async fn append(&self, data: impl Into<Bytes>) -> Result<Ack, Error> {
-        self.append_within(data, self.give_up_after).await
+        self.append_until(data, || Deadlines::at(runtime::now() + self.give_up_after)).await
     }
 
-    /// Like [`append`](Self::append), with a delivery timeout for this record alone. Outcomes come in order, so the
-    /// appender's later records don't time out before this one has its outcome.
-    pub async fn append_within(&self, data: impl Into<Bytes>, give_up_after: Duration) -> Result<Ack, Error> {
+    /// Like [`append`](Self::append), with deadlines for this record alone, which are asked for once it has room. Outcomes
+    /// come in order, so the appender's later records don't time out before this one has its outcome.
+    #[doc(hidden)]
+    pub async fn append_until(
+        &self,
+        data: impl Into<Bytes>,
+        deadlines: impl FnOnce() -> Deadlines,
+    ) -> Result<Ack, Error> {
         let data = data.into();
         Error::check_record(data.len(), self.max_record_bytes())?;
         let room = self.room_bytes.min(data.len() + RECORD_OVERHEAD_BYTES) as u32;
         let permit = self.room.acquire_many(room).await.map_err(|_| acks::stopped().cause().clone())?;
         let (outcome_sender, outcome) = oneshot::channel();
         let ack = AckSender { outcome: outcome_sender, room };
-        let sequence = self.sender.append(self, data, give_up_after, ack)?;
+        let sequence = self.sender.append(self, data, deadlines(), ack)?;
         permit.forget();
         Ok(Ack { sequence, outcome })
     }

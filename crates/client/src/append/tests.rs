@@ -49,7 +49,7 @@ impl Harness {
     fn push(&mut self, count: u64) {
         for _ in 0..count {
             let sequence = self.writer.outstanding().end;
-            self.writer.push(Bytes::from_static(b"data"), 0, at(sequence), sequence);
+            self.writer.push(Bytes::from_static(b"data"), 0, super::Deadlines::at(at(sequence)), sequence);
         }
     }
 

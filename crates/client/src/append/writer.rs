@@ -35,10 +35,26 @@ pub struct Writer<T> {
     wire_bytes: usize,
 }
 
+/// When a writer gives up on a record.
+#[derive(Clone, Copy, Debug)]
+pub struct Deadlines {
+    /// If none of the writer's outstanding records may have been stored.
+    pub unsent: Instant,
+    /// If some may have been. Only this writer can send those again so that readers know them for duplicates (S9).
+    pub in_doubt: Instant,
+}
+
+impl Deadlines {
+    /// The same time for both.
+    pub fn at(deadline: Instant) -> Self {
+        Self { unsent: deadline, in_doubt: deadline }
+    }
+}
+
 struct OutstandingRecord<T> {
     payload: Bytes,
     payload_checksum: u32,
-    deadline: Instant,
+    deadlines: Deadlines,
     /// The commit mark of the lease that it was first sent to, as known then. No copy of it can be before that
     /// (S9, W6). A send that was refused doesn't count.
     look_back_to: Option<Offset>,
@@ -154,12 +170,12 @@ impl<T> Writer<T> {
         self.oldest < self.next_to_send
     }
 
-    pub fn push(&mut self, payload: Bytes, payload_checksum: u32, deadline: Instant, ack: T) -> Sequence {
+    pub fn push(&mut self, payload: Bytes, payload_checksum: u32, deadlines: Deadlines, ack: T) -> Sequence {
         let sequence = Sequence(self.outstanding().end);
         let record = OutstandingRecord {
             payload,
             payload_checksum,
-            deadline,
+            deadlines,
             look_back_to: None,
             may_be_stored: false,
             ack,
@@ -266,7 +282,12 @@ impl<T> Writer<T> {
 
     /// Gives up on the oldest records, as far as their deadlines satisfy `is_due`.
     pub fn give_up(&mut self, is_due: impl Fn(Instant) -> bool, mut complete: impl FnMut(T, Outcome)) {
-        while self.records.front().is_some_and(|record| is_due(record.deadline)) {
+        if !self.records.front().is_some_and(|record| is_due(record.deadlines.unsent)) {
+            return;
+        }
+        let has_doubt = self.awaits_replies() || self.records.iter().any(|record| record.may_be_stored);
+        let deadline = |Deadlines { unsent, in_doubt }| if has_doubt { in_doubt } else { unsent };
+        while self.records.front().is_some_and(|record| is_due(deadline(record.deadlines))) {
             let request = self.inflight.iter().find(|request| request.sequences.contains(&self.oldest));
             let is_inflight = request.is_some_and(|request| request.reply != Some(Reply::Refused));
             let record = self.pop();
