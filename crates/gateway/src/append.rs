@@ -105,21 +105,6 @@ pub async fn handle(
         // A retry would store again whatever this attempt left in doubt, so that is settled even after the 503, for as long
         // as a retry would be recognised.
         let grace = if numbered.is_some() { shared.config.dedup_max_age } else { Duration::ZERO };
-        let mut appender = appender;
-        if let Some(label) = numbered.as_ref().filter(|_| !is_repeat) {
-            use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-            let id = BuildHasherDefault::<DefaultHasher>::default().hash_one((
-                opened.lost_through,
-                opened.loss_count,
-                label,
-                &records,
-            ));
-            let options = client::AppendOptions { create: false, bucket: Some(bucket), ..Default::default() };
-            appender = Arc::new(
-                session.client.appender_as(path.as_str(), options, Some(client::WriterId(id))).await?,
-            );
-            offsets.clear();
-        }
         append_rest(&appender, records, offsets, deadline, deadline.at + grace).await?;
         let oversized = offsets.iter().filter(|offset| offset.is_none()).count() as u64;
         let skipped = Skipped { blank: blank_lines, oversized };

@@ -128,8 +128,7 @@ impl FileSender {
         let newest = state.leases.last_key_value().filter(|(_, lease)| lease.route.takes_new_writers());
         let version = newest.map_or(NO_LEASE, |(version, _)| *version);
         let lease = state.leases.entry(version).or_insert_with(|| self.start(None, Flood::default(), now));
-        let mut writer = Writer::new(appender.sent_writer, self.chunk_size);
-        writer.shared_from = appender.shared_from;
+        let writer = Writer::new(appender.sent_writer, self.chunk_size);
         let entry = WriterEntry::new(writer, PendingAcks::new(appender.room.clone()));
         lease.queue.insert(appender.sent_writer, entry, self.client.config());
         state.lease_of.insert(appender.sent_writer, version);

@@ -85,7 +85,6 @@ pub struct Appender {
     give_up_after: Duration,
     room: Arc<Semaphore>,
     room_bytes: usize,
-    shared_from: Option<protocol::Offset>,
 }
 
 impl Client {
@@ -96,20 +95,8 @@ impl Client {
 
     /// Opens a file for appending, with the given options. Each call makes a new writer, with an id of its own.
     pub async fn appender_with(&self, path: &str, options: AppendOptions) -> Result<Appender, Error> {
-        self.appender_as(path, options, None).await
-    }
-
-    /// With an id, it is a writer that other processes may be too, with the very same records. All are marked as resent.
-    pub async fn appender_as(
-        &self,
-        path: &str,
-        options: AppendOptions,
-        id: Option<WriterId>,
-    ) -> Result<Appender, Error> {
         let opened = self.open(path, options.create).await?;
-        let writer = id.unwrap_or_else(|| WriterId(runtime::random()));
-        // This would be the file's end of ten minutes ago, which in a younger file is the same.
-        let shared_from = id.map(|_| protocol::Offset(0));
+        let writer = WriterId(runtime::random());
         let preparing =
             self.prepare(Purpose::Query, Access::File(Rights::APPEND, opened.file), self.config().timeout);
         let (prepared, stored_writer) =
@@ -124,7 +111,6 @@ impl Client {
             give_up_after: options.give_up_after,
             room,
             room_bytes,
-            shared_from,
         })
     }
 

@@ -33,8 +33,6 @@ pub struct Writer<T> {
     /// A request has failed. Once the rest have their replies, the writer resends from its oldest record.
     has_failed_request: bool,
     wire_bytes: usize,
-    /// Another process may have sent its records, to any offset from this one on.
-    pub shared_from: Option<Offset>,
 }
 
 /// When a writer gives up on a record.
@@ -154,7 +152,6 @@ impl<T> Writer<T> {
             first_request_id: 0,
             has_failed_request: false,
             wire_bytes: 0,
-            shared_from: None,
         }
     }
 
@@ -179,7 +176,7 @@ impl<T> Writer<T> {
             payload,
             payload_checksum,
             deadlines,
-            look_back_to: self.shared_from,
+            look_back_to: None,
             may_be_stored: false,
             ack,
         };
@@ -275,7 +272,7 @@ impl<T> Writer<T> {
         }
         // A record whose every send was refused has no copy. It goes as a first send, which costs readers no look-back.
         for record in self.records.iter_mut().filter(|record| !record.may_be_stored) {
-            record.look_back_to = self.shared_from;
+            record.look_back_to = None;
         }
         self.has_failed_request = false;
         self.wire_bytes = 0;
