@@ -6,8 +6,8 @@ The gateway's guide used to admit three ways to lose or repeat a record. This is
 
 At its timeout the gateway gave up on a batch, some of which was stored or in doubt, and forgot it. The retry was then new records, which no reader could tell from the first.
 
-A numbered batch is now appended to its end, for as long as a retry would be recognised, which is ten minutes. The request still gets 503 at its timeout. The records keep their writer and their sequence numbers, so readers drop any second copies.
-A retry waits for that first attempt until its own timeout, and holds no memory after that.
+The records of a numbered batch that are in doubt at its timeout are now sent again for as long as a retry would be recognised, which is ten minutes. The request still gets its 503. The records keep their writer and their sequence numbers, so readers drop any second copies.
+A retry waits for that first attempt until its own timeout, and then appends whatever wasn't acknowledged.
 
 `test_a_numbered_batch_is_appended_once_however_many_503s_it_gets` has a batch that is in doubt, and one that is also too large to have been queued whole. Both were stored more than once before the fix.
 
@@ -15,7 +15,7 @@ It costs memory and waiting during an outage. Such a batch counts against its to
 After an outage of over two minutes, a record may be resent beyond the default `--resend-window`. A consumer that trims to its cursor may then get an error, where it used to get a duplicate in silence.
 
 A batch without a number has no fix. Its retry is byte for byte the same as a new batch of equal lines, which must be stored if it gets 200 (promise 55 of [the frozen list](../testing/promises/PROMISES.md)), and which would get 503 for ever if it were refused (56).
-A retry that reaches another gateway process is still stored twice ([W33](bug-W33-a-retry-at-another-gateway.md)), and so is one whose first attempt was cut short by a removal that was then undone.
+A retry that reaches another gateway process is still stored twice ([W33](bug-W33-a-retry-at-another-gateway.md)), and so are records that were in doubt at a removal that was then undone.
 
 ## A tail that resumed from an offset repeated records: fixed
 
@@ -38,3 +38,9 @@ Kafka's idempotent producer escapes this only by taking a new id at each start, 
 
 The window is as narrow as the promise allows: the token, the file, the name, the number and every record must be equal, within ten minutes. It is also loud, since the reply has `Tallyfs-Repeat: true`, and the gateway logs a warning and counts it.
 `test_only_the_same_batch_for_the_same_file_counts_as_a_repeat` shows that any other batch is stored, and `test_equal_batches_are_all_appended_without_a_sequence_and_counted_as_repeats_under_one` shows the drop and its count.
+It is listed as [L41](bug-L41-restarted-numbering.md).
+
+## Review
+
+An independent review broke the first fix twice, since it went on with a whole batch after its 503 ([W34](bug-W34-a-batch-held-after-its-503.md), [W35](bug-W35-the-rest-of-a-batch-came-late.md)). It read the fix of resumed tails, and ran its tests.
+Both arguments that no fix exists hold. A repeated batch without a number breaks no promise, and a dropped batch does, so only that is a known issue.

@@ -30,3 +30,7 @@ The last two handlers have no test, and nor has Python's exception.
 ## Cost
 
 None was measured.
+
+## Review
+
+An independent review read the fix for a handler that takes a lock which the panic still holds, and for an appender that closes without a panic. It found neither, and ran no new attack.

@@ -37,3 +37,8 @@ The first failed before the fix. The second sends each bucket's records through 
 - A shipper waits for the failover of its bucket's lease, even if it is new and the file has others.
 
 The effect on speed was not measured.
+
+## Review
+
+An independent review had a third of the writers in the simulator's random runs keep to one of three buckets, and the checker require that each bucket moves only to a lease that its last one precedes. 400 new seeds passed.
+It read what a hostile token can do with `AwaitBucketLease`. Any byte names one of the 16 buckets, and a grant needs a bucket that is in no lease, so there are no more grants than leases have ended, each within the token's quota.

@@ -33,3 +33,7 @@ The counter is for the whole file, so a retry that spans a `repair give-up` is s
 
 The answer is what the coordinators know. Until three dead servers' lease is skipped, or a finished chunk's disks are forgotten, a repeat gets 200, which is as true as the first answer was.
 If all three disks lose the end of an open chunk, which is sealed short and then trimmed away within the ten minutes, the repeat gets 200 as well.
+
+## Review
+
+An independent review read the fix, and ran its tests on real processes again. It found no fault in the check. The check now also covers the first records of a batch whose retry appends the rest ([W34](bug-W34-a-batch-held-after-its-503.md)).

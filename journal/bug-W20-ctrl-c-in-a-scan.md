@@ -1,4 +1,4 @@
-# W20: `except Exception` around a scan swallowed Ctrl-C
+# W20: `except Exception` around a scan swallowed Ctrl-C (partly open)
 
 ## How it showed
 
@@ -35,5 +35,9 @@ The package takes Python's wake-up descriptor if it is free, and keeps a socket 
 - If DuckDB sees the signal before the stream does, the query ends with its own `RuntimeError("Query interrupted")`. A query of `range()`, with no scan in it, does the same.
 - Polars' lazy scans and pyarrow's `Scanner` neither look for signals nor release the stream on the main thread. Their `KeyboardInterrupt` comes as the first handler of their exception begins, as it does after any such call into C. It isn't swallowed, but
   if that handler is a `finally` block, it is cut short.
-- With a trace function already set, the engine's exception stays, since replacing it would switch the debugger off.
+- With a trace function already set, the engine's exception stays, since replacing it would switch the debugger off. That case of the test is marked as expected to fail.
 - In a program with its own handler for `SIGINT` or its own wake-up descriptor, a stalled scan on an engine's thread waits for its timeout.
+
+## Review
+
+An independent review interrupted 24 stalled DuckDB queries. 22 raised `KeyboardInterrupt`, and two DuckDB's own error. It narrowed [the test's allowance](replaced-tests.md#ctrl-c-in-a-scan) for that error, and added the marked case.

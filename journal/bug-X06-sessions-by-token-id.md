@@ -26,3 +26,5 @@ One more hash for each request. That was not measured.
 ## Review
 
 An independent review ran the tests above, and read how sessions, writers, batches and shares are keyed. It found no fault, and ran no new attack.
+
+A second review read how a gateway without credentials now counts connections, by a hash of the whole token. A forger needs the real secret to get the same hash.

@@ -933,6 +933,7 @@ An independent review read both changes, without running them, and found `flood`
 
 `barriers_on_many_wide_files_wait_for_no_more_than_two_rotations` checked that new writers followed the old ones' records after a barrier, and that the barrier's wait was bounded. [Buckets](bug-W17-two-gateways.md) have replaced barriers, and have no such wait.
 `sim/tests/buckets.rs` checks the same order for new writers and for old ones, by offset and for a follower, and under failovers too. The test of a gateway's restarts on real processes is unchanged.
+An independent review finds it as strict. The old limit on time was for a wait that no longer exists.
 
 ## Tests that knew the length of a commit group
 
@@ -998,6 +999,10 @@ An independent review accepts that. The reply has the path's id, which `Stat` gi
 ## Ctrl-C in a scan
 
 `test_ctrl_c_ends_any_wait` expected a program that was interrupted in a scan to exit with 1, from the engine's exception. That was [W20](bug-W20-ctrl-c-in-a-scan.md). It now expects every case to end by `SIGINT`, and has one more case.
+
+`test_ctrl_c_ends_a_stalled_query_once…` failed now and then with DuckDB, and was changed to take DuckDB's `RuntimeError("Query interrupted")` for a `KeyboardInterrupt`, and to run each query once beforehand.
+An independent review finds that the test was wrong, since DuckDB raises that error in a program that doesn't import Tallyfs, but that the change was less strict: all six interruptions could be excused.
+A new case gives DuckDB one thread, so that the stream sees the signal first, and excuses nothing. Another test shows DuckDB's error with no scan. The first query only keeps the signal out of an engine's imports.
 
 For [H10](bug-H10-full-disk-stays-full.md), `what_a_seal_cuts_off_does_not_take_the_room…` waits until the full disk has room for the tail, and not until the reserve is gone, since compacting now makes that room.
 

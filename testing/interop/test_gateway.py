@@ -261,6 +261,13 @@ def test_a_numbered_batch_is_appended_once_through_two_gateways(cluster, path):
     assert cluster.lines(path) == [b"paid"], "it was stored twice"
 
 
+@pytest.mark.known_bug("L41", "taken for a retry")
+def test_a_shipper_that_restarts_its_numbering_loses_no_batch(cluster, path):
+    for _run in range(2):
+        assert cluster.gateway.post(path, b"started", headers=numbered(0)).status == 200
+    assert cluster.lines(path) == [b"started"] * 2, "the second run's batch was taken for a retry"
+
+
 def test_equal_batches_are_all_appended_without_a_sequence_and_counted_as_repeats_under_one(cluster, path):
     with cluster.another_gateway() as gateway:
         for body, headers in [(b"named", {"Tallyfs-Producer": "p"}), (b"numbered", numbered(0))]:

@@ -229,6 +229,9 @@ print("waiting", flush=True)
             assert python.stderr.read().rstrip().endswith(b"KeyboardInterrupt")
 
 
+DUCKDB_INTERRUPTED = "RuntimeError('Query interrupted')"
+
+
 @pytest.mark.parametrize(
     "query",
     [
@@ -237,10 +240,15 @@ print("waiting", flush=True)
         "polars.scan_arrow_c_stream(batches).collect()",
         "pyarrow.dataset.Scanner.from_batches(pyarrow.RecordBatchReader.from_stream(batches)).to_table()",
         "duckdb.sql('SELECT count(*) FROM batches').fetchall()",
+        "duckdb.connect(config=dict(threads=1)).sql('SELECT count(*) FROM batches').fetchall()",
+        pytest.param("sys.settrace(lambda *_: None); pyarrow.table(batches)", marks=pytest.mark.known_bug("W20", "swallowed Ctrl-C")),
     ],
 )
 def test_ctrl_c_ends_a_stalled_query_once_and_its_clean_up_runs(doomed, query):
-    """DuckDB reads on the main thread in some runs and on its own in others, so each program is interrupted six times."""
+    """DuckDB reads on the main thread in some runs and on its own in others, so each program is interrupted six times.
+
+    In the second kind of run it sees the signal before the stream does. With one thread it has no such excuse.
+    """
     script = f"""
 import os, signal, sys, threading, duckdb, polars, pyarrow.dataset, tallyfs
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -254,7 +262,7 @@ for _ in range(6):
         try:
             {query}
         except Exception as error:
-            if repr(error) == "RuntimeError('Query interrupted')":  # DuckDB saw the signal first, as in a query of any table.
+            if {query.startswith("duckdb.sql")} and repr(error) == "{DUCKDB_INTERRUPTED}":
                 raise KeyboardInterrupt
             note(repr(error))
         finally:
@@ -269,7 +277,23 @@ assert (events, sys.gettrace()) == (["cleaned up", "interrupted"] * 6, None), ev
         assert python.stdout.readline() == b"ready\n"
         with doomed.paused(*doomed.addrs_of("chunkserver")):
             os.write(python.stdin.fileno(), b"\n")
-            assert python.wait(TIMEOUT) == 0
+            assert python.wait(TIMEOUT) == 0, "it swallowed Ctrl-C, or skipped its clean-up"
+
+
+def test_duckdb_answers_ctrl_c_with_its_own_error_in_a_query_that_has_no_scan():
+    """The control for what the test above excuses."""
+    script = """
+import os, signal, threading, duckdb
+signal.signal(signal.SIGINT, signal.default_int_handler)
+query = duckdb.connect(config=dict(threads=1)).sql("SELECT sum(hash(range)) FROM range(1000000000000000)")
+threading.Timer(1, os.kill, [os.getpid(), signal.SIGINT]).start()
+try:
+    query.fetchall()
+except Exception as error:
+    print(repr(error), flush=True)
+os._exit(0)
+"""
+    assert subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=TIMEOUT).stdout.strip() == DUCKDB_INTERRUPTED
 
 
 def test_the_documented_examples_run_and_the_types_are_true(doomed, tmp_path):

@@ -1,0 +1,25 @@
+# W35: The rest of a batch that got 503 came after the shipper's next batch
+
+## How it showed
+
+An independent review found it in [the fix for a retry after a 503](admitted-gateway-faults.md). A numbered batch of 30 MB got 503, and its shipper went on to the next batch at the same gateway. That one was stored in the middle of the first.
+
+## Cause
+
+A writer's queue holds 16 MiB. The gateway went on queueing the first batch after its 503, in turn with later requests.
+
+## Fix
+
+Nothing is queued after a request's timeout. A retry appends what is left, as in [W34](bug-W34-a-batch-held-after-its-503.md).
+
+## Test
+
+```sh
+python -m pytest testing/interop -k no_part_of_a_batch
+```
+
+It failed before the fix.
+
+## Cost
+
+A batch that takes several timeouts to append needs a retry for each.
