@@ -10,3 +10,6 @@ At `be4587b` the documents admitted six attacks. Each is judged here against [SE
 | A writer can cost each reader long look-backs and hundreds of MiB | It is outside the threat model for a reader's own process, since the writer could as well append that many bytes. It never costs a right answer. In a gateway it is fixed ([X5](bug-X05-tails-exhaust-a-gateway.md)) |
 | Four tokens fill the cluster's quotas | It is outside the threat model. Shares are by token, only an admin at `/` makes tokens, and that admin sets the quotas |
 | Certificates can't be revoked, and one chunkserver's key can falsify any file | It is outside the threat model, in which nodes trust each other. The remedy is new credentials |
+
+An independent review read these verdicts against the threat model, and ran none of the six. It doubts one: where tokens share a file, using up its chunk indices denies service to the others, which SECURITY.md counts.
+That takes days, raises an alert, and loses nothing.

@@ -43,3 +43,8 @@ have no node key. They work as before, and have to be made again with `tallyfs c
 ## What is left
 
 A client has no secret that a chunkserver could check, so its new connection still waits for its address's turn, behind at most 8,192 strangers' handshakes. That was the second that the appends above took.
+
+## Review
+
+An independent review ran nodes and an operator without the node key beside others that have it, which is now a test, and all worked. It found no way to pass for a node, and strangers that sent their answers a byte at a time delayed an append by about a second.
+A flood that never stops opening connections still keeps nodes waiting ([X10](bug-X10-a-flood-of-challenges.md)).
