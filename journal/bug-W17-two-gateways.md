@@ -40,5 +40,5 @@ The effect on speed was not measured.
 
 ## Review
 
-An independent review had a third of the writers in the simulator's random runs keep to one of three buckets, and the checker require that each bucket moves only to a lease that its last one precedes. 400 new seeds passed.
+An independent review had a third of the writers in the simulator's random runs keep to one of three buckets, and the checker require that each bucket moves only to a lease that its last one precedes. 400 new seeds passed. On real processes, eight shippers that alternated between two gateways kept their order through a widening, a restore and `width --max 1`.
 It read what a hostile token can do with `AwaitBucketLease`. Any byte names one of the 16 buckets, and a grant needs a bucket that is in no lease, so there are no more grants than leases have ended, each within the token's quota.
