@@ -34,6 +34,7 @@ pub struct Audits(BTreeMap<DiskNumber, DiskAudit>);
 
 struct DiskAudit {
     incarnation: Incarnation,
+    up_since: Instant,
     /// An audit of this process has shown that the disk has every replica that the table expects.
     is_verified: bool,
     /// The disk has been audited once since it came up, so it has no excess replica that could still save a copy.
@@ -61,6 +62,11 @@ impl Audits {
         self.0.get(&disk).is_some_and(|it| it.is_running)
     }
 
+    /// For how long this leader has seen a disk to be up.
+    pub fn uptime(&self, disk: DiskNumber, now: Instant) -> Duration {
+        self.0.get(&disk).map_or(Duration::ZERO, |it| now - it.up_since.min(now))
+    }
+
     pub fn has_first_pass_pending(&self) -> bool {
         self.0.values().any(|audit| !audit.is_first_pass_done)
     }
@@ -73,7 +79,7 @@ impl Audits {
     }
 
     /// Tracks the disks that are up. One that leaves, or restarts, loses its audit state.
-    pub fn sync_with_disks(&mut self, catalog: &Catalog, status_table: &DiskStatusTable) {
+    pub fn sync_with_disks(&mut self, catalog: &Catalog, status_table: &DiskStatusTable, now: Instant) {
         let is_up = |disk| status_table.status(disk).liveness.is_up();
         let is_same = |disk, incarnation| is_up(disk) && catalog.incarnation_of(disk) == Some(incarnation);
         self.0.retain(|disk, audit| {
@@ -86,6 +92,7 @@ impl Audits {
             let Some(incarnation) = catalog.incarnation_of(disk) else { continue };
             self.0.entry(disk).or_insert(DiskAudit {
                 incarnation,
+                up_since: now,
                 is_verified: false,
                 is_first_pass_done: false,
                 is_running: false,

@@ -16,7 +16,7 @@ pub struct Config {
     /// The scale of the back-off after a failure. The first retries come sooner than this.
     pub retry_interval: Duration,
     /// How long a new leader waits to hear from a server, which may just be looking for it, before it counts as
-    /// missing.
+    /// missing. A returning rack's other servers are given as long, before chunks are copied there to spread them.
     pub rediscovery_timeout: Duration,
 
     /// Concurrent copies into and out of one disk, together.

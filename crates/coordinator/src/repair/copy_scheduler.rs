@@ -204,6 +204,13 @@ impl CopyScheduler {
         if priority >= Priority::RackSpread && leader.repair.audits.lock().is_running(to.target) {
             return NextAction::Wait;
         }
+        // A rack's servers return one after another, and the next may have this very chunk.
+        if priority == Priority::RackSpread
+            && leader.repair.audits.lock().uptime(to.target, now) < leader.config.repair.rediscovery_timeout
+            && status_table.is_rack_incomplete(to.target)
+        {
+            return NextAction::Dequeue;
+        }
 
         let mut sources = plan::sources(&health);
         sources.extend(partial_sources);
@@ -285,9 +292,11 @@ pub async fn scheduler_loop(leader: Arc<Leader>) {
             repair.scheduler_changed.notified().await;
             continue;
         }
+        // A returning disk may have the very replica that a chunk would be copied for. An audit that ends after the catalog
+        // is cloned doesn't show in the clone.
+        let was_audited = !repair.audits.lock().has_first_pass_pending();
         let (catalog, status_table) = repair.cached_disk_status(&leader);
-        // A returning disk may have the very replica that a chunk would be copied for.
-        let may_rebalance = !repair.audits.lock().has_first_pass_pending();
+        let may_rebalance = was_audited && !repair.audits.lock().has_first_pass_pending();
         let jobs = {
             let (mut work, mut budget) = (repair.scheduler.lock(), repair.budget.lock());
             budget.limits = catalog.limits();

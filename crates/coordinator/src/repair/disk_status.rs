@@ -123,6 +123,14 @@ impl DiskStatusTable {
         self.status(disk).has_damage && self.damaged.contains(&(handle, disk))
     }
 
+    /// Whether a server in this disk's rack is down, and has not been forgotten.
+    pub fn is_rack_incomplete(&self, disk: DiskNumber) -> bool {
+        let is_away =
+            |it: &DiskStatus| (Liveness::Unknown..=Liveness::Lost).contains(&it.liveness) && !it.has_failed;
+        let rack = self.status(disk).location.rack;
+        self.statuses.iter().any(|it| it.location.rack == rack && is_away(it))
+    }
+
     fn find_underfilled(&self, catalog: &Catalog) -> Vec<DiskNumber> {
         let accepting =
             || catalog.disks().map(|(disk, _)| disk).filter(|disk| self.status(*disk).accepts_copies);

@@ -120,8 +120,9 @@ impl Repair {
         let rediscovery_timeout = leader.config.repair.rediscovery_timeout;
         let clocks = LivenessClocks { now, wall: runtime::wall_time(), rediscovery_timeout };
         let status_table = Arc::new(DiskStatusTable::new(&catalog, &leader.registry.read(), &clocks));
+        // Whoever sees a disk up in this table must also see that its audit is pending.
+        self.audits.lock().sync_with_disks(&catalog, &status_table, now);
         *self.status_table.lock() = Some((now, status_table.clone()));
-        self.audits.lock().sync_with_disks(&catalog, &status_table);
         (catalog, status_table)
     }
 
