@@ -946,7 +946,10 @@ An independent review finds it as strict. The old limit on time was for a wait t
 - **In `full_disk.rs`**, the tests that fill a disk with a log that is 95% frames have a disk and records five times as large, which keeps that share and two groups in each segment. Two others drain their large replica
   as they write it, since its log would no longer fit.
 - **`a_trim_of_chunks_whose_seal_is_being_finalized_raises_no_alarm`** has disks that read 1,500 bytes a second. The drain's one read of two groups now takes them over 8 s, so they counted as hung, and the alarm was true.
-  The story now allows a disk 16 s before it counts as hung. Its read rate, its moments and its assertion are the same.
+  The story was given a hang timeout of 16 s for a while. An independent review restored it, and had the store shorten such reads on a slow disk.
+- **`what_a_seal_cuts_off…`** waited for the reserve to be deleted, which compacting has made unnecessary. It now waits until the tail would fit, which is what that wait was for.
+
+That review read the other changes, and found them as strict as before. The offsets name the same groups, the tears are tears again, and the tests of a full disk keep their bounds. One of those still runs at the earlier size.
 
 ## Tests that expected a writer's records out of order
 

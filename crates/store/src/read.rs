@@ -190,11 +190,15 @@ pub async fn read_one_turn(
     source: Source,
 ) -> (Vec<Span>, PartialRead) {
     let mode = if source == Source::Cache { Mode::Read } else { Mode::ReadDirect };
-    let wanted_bytes = span::wanted_bytes(spans, disk.config.transfer_bytes);
-    let begin = |granted_bytes| {
-        let (disk, taken) = (disk.clone(), span::take_for_one_turn(spans, granted_bytes));
+    let first_bytes = spans.front().map_or(0, |first| first.length as usize);
+    let bytes_max = disk.state().watchdog.scattered_read_bytes_max.max(first_bytes);
+    let wanted_bytes = span::wanted_bytes(spans, disk.config.transfer_bytes).min(bytes_max);
+    let begin = |granted_bytes: usize| {
+        let (disk, taken) = (disk.clone(), span::take_for_one_turn(spans, granted_bytes.min(bytes_max)));
         async move {
+            let began = runtime::now();
             let read = read_spans(&disk, &taken, mode).await;
+            disk.state().watchdog.note_read(span::covered_bytes(&taken), began.elapsed(), &disk.config);
             (taken, read)
         }
     };

@@ -115,6 +115,12 @@ pub fn wanted_bytes(spans: &VecDeque<Span>, scattered_bytes: usize) -> usize {
     cost_bytes
 }
 
+/// How many bytes a read of these spans takes from the drive, with the gaps that it crosses.
+pub fn covered_bytes(spans: &[Span]) -> usize {
+    let gaps = spans.windows(2).filter_map(|pair| pair[0].gap_to(&pair[1]));
+    spans.iter().map(|span| span.length as usize).chain(gaps).sum()
+}
+
 /// The bytes of each span, until a read fails or a replica's file ends early. The last piece is then the start of the span at fault.
 pub async fn read_spans(
     spans: &[Span],

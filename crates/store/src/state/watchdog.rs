@@ -55,6 +55,8 @@ pub struct Watchdog {
     /// One for each kind of [`Access`].
     calls: [Calls; 2],
     begun_count: u64,
+    /// What one read may cover if it goes on past its first span. It is nothing until the drive has shown its speed.
+    pub scattered_read_bytes_max: usize,
 }
 
 impl Watchdog {
@@ -66,7 +68,7 @@ impl Watchdog {
             detector: detector(),
             oldest: detector(),
         };
-        Self { calls: [calls(), calls()], begun_count: 0 }
+        Self { calls: [calls(), calls()], begun_count: 0, scattered_read_bytes_max: 0 }
     }
 
     pub fn begin(&mut self, access: Access) -> u64 {
@@ -85,6 +87,16 @@ impl Watchdog {
         self.calls[Access::Read as usize].finished_count += u64::from(has_returned);
         self.calls[Access::Write as usize].finished_count +=
             u64::from(has_returned && access == Access::Write);
+    }
+
+    /// Keeps reads of neighbouring extents short enough that a slow drive doesn't pass for a hung one. A quick read never
+    /// lowers the limit, since its time may have been all seek.
+    pub fn note_read(&mut self, bytes: usize, time: Duration, config: &Config) {
+        let time = time.max(Duration::from_micros(1));
+        let bytes_max = (bytes as f64 * (config.hang_timeout * 3 / 4).div_duration_f64(time)) as usize;
+        if time >= config.stall_timeout || bytes_max > self.scattered_read_bytes_max {
+            self.scattered_read_bytes_max = bytes_max;
+        }
     }
 
     pub fn is_idle(&self) -> bool {
