@@ -26,8 +26,10 @@ There is none beyond that of [L2](bug-L02-rot-in-the-last-group.md) and [L26](bu
 
 ## What is left
 
-If both of the two blocks after the last group are unreadable, they could hold a whole group that was acknowledged, and nothing can show that they don't. Silence isn't loss, so the seal waits for them (S10).
+Two unreadable blocks just after the last group still hold up a seal, which is [H32](bug-H32-two-unreadable-blocks.md).
 
 ## Review
 
 An independent review read the first fix, and ran its tests in the store. It found nothing new.
+
+A second independent review ran `log_crashes.rs`, which makes a random sector or block of the log unreadable, and found nothing new. It gave what is left a marked test.

@@ -32,9 +32,10 @@ The reserve is 256 KiB larger while the log holds data. Frames that are compacte
 
 ## What is left
 
-The reserve is still given up if no segment can be compacted into it, as when a frame in each is rotten, and another program may then take it. So may one that is writing when a crash comes between a compaction's two renames.
-A file system that copies on write needs new blocks even to overwrite the reserve. Those two cases were read and not run.
+The reserve is still given up if no segment can be compacted into it, which is [H33](bug-H33-a-log-that-cannot-be-compacted.md).
 
 ## Review
 
 An independent review read the fix, and ran the tests of a full disk with their earlier records of 2,440 bytes, which now leave much more padding. The space came back, and that case is now a test of its own. That was before compacting was added.
+
+A second independent review ran compacting in `log_crashes.rs`, with power cuts, crashes, failed calls and readers at random times. Some of its starts find a segment beside its copy. It lost nothing, and gave what is left a marked test.

@@ -32,3 +32,5 @@ The first fix had the server register again, which also took back a second forgo
 and had the leader name the disks instead. The case of a server whose disks were all forgotten has a test beside that one. The case of a restart was only read.
 
 A second independent review read how a heartbeat takes a disk back (934102d), and found no fault. It ran nothing.
+
+A third independent review read the change to registration (9b7d9c74), and found no fault. It ran nothing new.

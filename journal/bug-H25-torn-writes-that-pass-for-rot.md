@@ -30,3 +30,8 @@ An extension, which is at most 1 MiB, is written twice, since it is later draine
 ## What is left
 
 Nothing is known.
+
+## Review
+
+An independent review ran extensions beside appends, drains and power cuts in `log_crashes.rs`. An extension of no frames put an empty extent in a table, which a start then couldn't read, so that the other frames of that group were hidden.
+No caller asks for one, and the store now refuses it. That a replica with bytes in memory is never extended, which keeps extensions apart from the drain from memory, was only read.

@@ -37,6 +37,13 @@ The drain copies no parity, but a read of neighbouring extents reads across it. 
 
 ## What is left
 
-Zeros in two places of the last group that are more than 4,096 bytes apart, or zeros in one and rot in another, still pass for a torn write, and the frames go to quarantine. So does a segment that is cut short within its last frames.
-A disk that has lost all of its last write holds exactly what it held a moment before, whatever the format, so this is the limit on old images in promise 1. It counts as one loss.
+Damage in two places of the last group still passes for a torn write, which is [L33](bug-L33-two-damages-in-the-last-group.md).
 `tallyfs inspect` writes nothing, so it shows frames that wait to be rebuilt as missing.
+
+## Review
+
+An independent review wrote `log_crashes.rs`, which cuts the power at random while a store appends, extends, drains and compacts, with failed writes, a full disk, and one sector or block that turns to zeros or can't be read.
+No confirmed frame was denied, and none came back with wrong bytes. By reading, a start tries up to 513 places in a torn frame, and only a 32-bit checksum rejects each. So about one in eight million tears of the
+longest record would be rebuilt wrongly. That record was never acknowledged.
+
+Parity did lengthen reads across neighbouring extents, so that a very slow disk passed for hung in an existing story. Such a read now covers only what the disk's last reads show that it can return in three quarters of the hang timeout. That costs a process one more read, since its first covers one extent.

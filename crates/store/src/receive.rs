@@ -251,7 +251,12 @@ pub(crate) async fn extend(
     let prefix = extendable_prefix(&disk, handle).ok_or(StoreError::BadCopy(handle))?;
     let mut verifier = Verifier::new(handle, prefix.digest);
     let fits = prefix.digest.length as usize + frames.len() == sealed.length as usize;
-    if !fits || verifier.feed(&frames, |_, _, _| ()).is_err() || verifier.digest != sealed {
+    // A table that listed an empty extent would not be read back.
+    if frames.is_empty()
+        || !fits
+        || verifier.feed(&frames, |_, _, _| ()).is_err()
+        || verifier.digest != sealed
+    {
         return Err(StoreError::BadCopy(handle));
     }
     let (position, queued) = (prefix.digest.length, runtime::now());

@@ -101,3 +101,19 @@ fn a_replica_waits_for_a_rebuilt_sector_that_cannot_be_written_yet() {
         .await;
     });
 }
+
+/// These are the very bytes that a power cut leaves if it comes before the group is confirmed, and parity rebuilds only one.
+#[test]
+#[should_panic(expected = "denies a confirmed frame")] // Known bug L33
+fn two_confirmed_sectors_of_the_last_group_that_turn_to_zeros_are_not_taken_for_a_torn_write() {
+    with_a_machine(async |machine| {
+        let segment = confirm_and_cut_power(&machine).await;
+        tear(&machine.disk(), &segment, LAST_GROUP + 5000);
+        on(&machine, async |_| {
+            let (store, [sample, ..]) = (open().await, samples());
+            let rest = store.examine_rest(sample.handle, sample.prefixes[3], u32::MAX).await;
+            assert!(rest != Ok(sample.prefixes[3]), "the replica denies a confirmed frame");
+        })
+        .await;
+    });
+}
