@@ -1041,3 +1041,8 @@ Since [H6](bug-H06-small-records-on-spinning-disks.md), short extents leave the 
 
 - `steady_appends_are_drained_once_they_are_old` has records of 10,000 bytes, where it had 1,000. It still demands that none is drained before 55 s, and each by 130 s.
 - `deleting_half_of_the_replicas_frees_their_space…` and `the_reserve_is_given_up_for_a_drain…` have no cache, so that the log is as full as each first asserts that it is.
+
+## The check's random rot, after parity
+
+The fault `rot` often flips a bit in the last 4,096 bytes that a file has in use, to hit a log's last frames. Since [L26](bug-L26-zeros-in-the-last-group.md), those bytes are parity and a table's copy.
+So each such flip now has a twin 4,096 bytes earlier, where the frames are. It draws the same random numbers, and makes every flip that it made before. An independent checker made this change, and nobody has reviewed it.
