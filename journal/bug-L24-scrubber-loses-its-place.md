@@ -24,7 +24,4 @@ A disk's directory has one more file. Saving it takes two syncs, at most every 5
 
 An independent review read the fix and ran its test again, and found no fault. A save that fails, or a place that can't be read, costs only some scrubbing. It made no attack of its own.
 
-## A margin
-
-The test with a restart once failed after an unrelated change, and then passed for 150 seeds. A pass was paced for seven eighths of the interval and the pause after it could take the last eighth, which left nothing for late ticks
-or for the replica that a restart repeats. By that arithmetic, which is all the evidence there is, the test's worst case was 133 s against its limit of 130 s. The pause is now at most a sixteenth of the interval.
+A restart could still make a pass late, which was [H42](bug-H42-the-scrubber-missed-its-interval.md).

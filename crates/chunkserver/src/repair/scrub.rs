@@ -10,7 +10,8 @@ use runtime::Instant;
 
 use crate::server::Server;
 
-/// The place is saved at most this often, so a restart repeats at most this much of a pass.
+/// The place is saved this often, so a restart repeats at most this much of a pass. It is also saved at the end of a pass, or
+/// a restart would end that pass again, and the leader would pause twice.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -49,7 +50,8 @@ pub async fn scrub(server: Arc<Server>, request: Scrub) -> Result<Scrubbed, Refu
         }
     }
     // Where one request covers the whole disk, any place is as good as another.
-    let is_due = count < replicas.len() && place.saved_at.is_none_or(|at| at.elapsed() >= SAVE_INTERVAL);
+    let is_old = place.saved_at.is_none_or(|at| at.elapsed() >= SAVE_INTERVAL);
+    let is_due = count < replicas.len() && (is_old || scrubbed.finished_pass);
     if let Some(last) = place.last.filter(|_| is_due) {
         place.saved_at = Some(runtime::now());
         store.save_scrub_place(last).await;

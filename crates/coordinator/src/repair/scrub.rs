@@ -49,7 +49,7 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
         let scrub_rates =
             runtime::on_disk_thread(async move { scrub_rates(&catalog, &statuses, &owned_config) }).await;
         let pause_min = (config.retry_interval / 2).max(PAUSE_PER_DISK * scrub_rates.len() as u32);
-        // A pass is paced for seven eighths of the interval. Half of the rest is left for late ticks and a restart.
+        // A pass is paced for seven eighths of the interval. Half of the rest is left for what a restart repeats.
         let pause = ((now - last_damage) / PAUSE_DIVISOR).max(pause_min).min(config.scrub_interval / 16);
         let mut due = Vec::new();
         for (disk, held, rate) in scrub_rates {
@@ -60,15 +60,20 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
                 )
             };
             match *states.lock().entry(disk).or_insert_with(first) {
-                ScrubState::DueAt(since) if now >= since => due.push((since, disk, rate)),
-                ScrubState::PausedSince(since) if now >= since + pause => due.push((since, disk, rate)),
+                // Each request is up to a tick late. The next makes up for that, or it would add up over a pass.
+                ScrubState::DueAt(since) if now >= since => {
+                    due.push((since, disk, rate, (now - since).min(2 * config.tick_interval)));
+                }
+                ScrubState::PausedSince(since) if now >= since + pause => {
+                    due.push((since, disk, rate, Duration::ZERO))
+                }
                 _ => {}
             }
         }
-        due.retain(|(_, disk, _)| !leader.repair.audits.lock().is_running(*disk));
+        due.retain(|(_, disk, ..)| !leader.repair.audits.lock().is_running(*disk));
         // When the budget is short, it goes to those that have waited longest.
         due.sort_by_key(|(since, ..)| *since);
-        for (_, disk, rate) in due {
+        for (_, disk, rate, late) in due {
             let transfer = Transfer { from: status_table.status(disk).location, to: None, urgent: false };
             // Repair waits out whatever is charged in advance, so that is no more than the budget soon pays for.
             let allowed_rate = leader.repair.budget.lock().tightest_rate(&transfer).unwrap_or(rate);
@@ -77,7 +82,7 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
                 states.lock().insert(disk, ScrubState::Running);
                 let (task_leader, states) = (leader.clone(), states.clone());
                 leader.spawn(async move {
-                    let next = scrub(&task_leader, disk, transfer, bytes, rate).await;
+                    let next = scrub(&task_leader, disk, transfer, bytes, rate, late).await;
                     states.lock().insert(disk, next);
                 });
             }
@@ -132,7 +137,14 @@ fn open_chunks(catalog: &Catalog) -> BTreeMap<DiskNumber, Usage> {
 
 /// Has a disk scrub `bytes`, which are already charged to the budget. The server reads whole replicas, so it may read
 /// more.
-async fn scrub(leader: &Leader, disk: DiskNumber, transfer: Transfer, bytes: u64, rate: f64) -> ScrubState {
+async fn scrub(
+    leader: &Leader,
+    disk: DiskNumber,
+    transfer: Transfer,
+    bytes: u64,
+    rate: f64,
+    late: Duration,
+) -> ScrubState {
     let began = runtime::now();
     let Some(holder) = leader.read(|catalog| catalog.holder(disk)) else {
         return ScrubState::PausedSince(began);
@@ -144,8 +156,9 @@ async fn scrub(leader: &Leader, disk: DiskNumber, transfer: Transfer, bytes: u64
     };
     leader.repair.budget.lock().spend(&transfer, scrubbed.bytes.saturating_sub(bytes), runtime::now());
     leader.repair.totals.lock().scrubbed_bytes += scrubbed.bytes;
-    let paced = began
-        + Duration::from_secs_f64(scrubbed.bytes as f64 / rate).min(leader.config.repair.scrub_interval);
+    let share =
+        Duration::from_secs_f64(scrubbed.bytes as f64 / rate).min(leader.config.repair.scrub_interval);
+    let paced = began + share.saturating_sub(late);
     if scrubbed.finished_pass { ScrubState::PausedSince(paced) } else { ScrubState::DueAt(paced) }
 }
 
