@@ -999,6 +999,11 @@ An independent review accepts that. The reply has the path's id, which `Stat` gi
 - The simulator's last reads may stop with `MayRepeat` or `OutOfOrder`, as the client's guide says, but only beyond a frame that the operator gave up on. Such a file is then also read with repeats allowed, and that read must give every record on the disks.
 - The checker excuses a record that is stored out of its writer's order, or given so to a reader from the end, only if there is a void between where it was first sent and that copy. Runs without a void are judged as before.
 
+An independent review found the seal's table, the header's bits, the store's two set-ups, the trap and the probe as strict as before. The last two excuses were wider than they say. A record that was never resent counted as first sent at offset 0,
+so any earlier void excused it, and the last reads could stop at any record after a void. Both now need a record that was resent, with a void between where it was first sent and that copy.
+
+The stories in `unreadable_frames.rs` need records that no heartbeat has reported. Their set-up lowered its firewall with a heartbeat still held behind it, which sometimes arrived. It now resets those connections first. No expectation changed.
+
 ## Ctrl-C in a scan
 
 `test_ctrl_c_ends_any_wait` expected a program that was interrupted in a scan to exit with 1, from the engine's exception. That was [W20](bug-W20-ctrl-c-in-a-scan.md). It now expects every case to end by `SIGINT`, and has one more case.

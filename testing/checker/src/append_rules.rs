@@ -32,6 +32,14 @@ pub struct Exemptions {
     pub voids: Vec<Range<Offset>>,
 }
 
+impl Exemptions {
+    /// Whether an operator has given up on a frame between where this record was first sent and its resent copy at `offset`.
+    pub fn may_have_voided_copy(&self, id: AppendId, offset: Offset) -> bool {
+        let Some(&first_sent) = self.look_backs.get(&id) else { return false };
+        self.voids.iter().any(|void| first_sent < void.end && void.start < offset)
+    }
+}
+
 /// Judges one file. Many threads can check reads against it at once.
 pub struct Checker {
     history: History,
@@ -187,7 +195,7 @@ impl Checker {
             *newest = id.sequence.max(*newest);
             let is_excused = || {
                 id.sequence < *first && self.may_have_trimmed_copy(id)
-                    || self.may_have_voided_copy(id, copy.offset)
+                    || self.exemptions.may_have_voided_copy(id, copy.offset)
             };
             if id.sequence < *newest && !is_excused() {
                 let (file, record) = (self.history.file, self.history.describe(id));
@@ -264,11 +272,5 @@ impl Checker {
     /// Whether a trim may have taken an earlier copy of this record.
     pub(crate) fn may_have_trimmed_copy(&self, id: AppendId) -> bool {
         self.exemptions.look_backs.get(&id).copied().unwrap_or_default() < self.exemptions.trimmed_below
-    }
-
-    /// Whether an operator has given up on a frame between where this record was first sent and its copy at `offset`.
-    pub(crate) fn may_have_voided_copy(&self, id: AppendId, offset: Offset) -> bool {
-        let first_sent = self.exemptions.look_backs.get(&id).copied().unwrap_or_default();
-        self.exemptions.voids.iter().any(|void| first_sent < void.end && void.start < offset)
     }
 }

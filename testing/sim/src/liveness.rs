@@ -275,11 +275,10 @@ impl LivenessPhase<'_> {
 
     async fn read_every_way(&self, file: &QueueFile, contents: &Contents) -> Result<(), Error> {
         let reader = FileReader::new(self.cluster, &self.client, file.clone());
-        let given_up = self.cluster.wire_state.borrow_mut().file(file.id).given_up.first().copied();
         // A reader stops at a resent record whose first copy may have been given up on, and goes on only if told to.
         let unless_past_void = |outcome| match outcome {
             Err(Error::MayRepeat { offset } | Error::OutOfOrder { offset })
-                if given_up.is_some_and(|it| it < offset) =>
+                if read_once::is_resent_past_void(self.cluster, file.id, contents, offset) =>
             {
                 runtime::cover("a reader stops at a record that was resent past a void");
                 Ok(())
@@ -297,7 +296,7 @@ impl LivenessPhase<'_> {
                 }
             }
         }
-        if given_up.is_some() {
+        if !self.cluster.wire_state.borrow_mut().file(file.id).given_up.is_empty() {
             self.read_allowing_repeats(file, contents).await?;
         }
         Ok(())

@@ -181,6 +181,17 @@ pub(crate) fn on_read_to_cursor(cluster: &Cluster, giver: usize, read: usize) {
     );
 }
 
+/// Whether the record at `offset` was resent, and has a void between there and where it was first sent.
+pub(crate) fn is_resent_past_void(
+    cluster: &Cluster,
+    file: FileId,
+    contents: &Contents,
+    offset: Offset,
+) -> bool {
+    let id = contents.get(&offset).and_then(|record| cluster.history.borrow().id_of(file, *record));
+    id.is_some_and(|id| exemptions(cluster, file, contents).may_have_voided_copy(id, offset))
+}
+
 fn exemptions(cluster: &Cluster, file: FileId, contents: &Contents) -> Exemptions {
     let (history, mut wire_state) = (cluster.history.borrow(), cluster.wire_state.borrow_mut());
     let wire_state = wire_state.file(file);
