@@ -18,7 +18,7 @@ A second seal also accepts any chunk of the first one's length, where it used to
 
     cargo test --workspace --test hidden_losses several_voids
 
-Its second seed failed before the fix. No test reaches a second seal with the same count of records and other voids.
+Its second seed failed before the fix.
 
 ## Cost
 
@@ -27,3 +27,8 @@ Its second seed failed before the fix. No test reaches a second seal with the sa
 ## What is left
 
 Nothing.
+
+## Review
+
+An independent review added `a_second_seal_with_other_voids…`, which reaches a second seal with the same length and count of records and then brings the first seal's holder back. All three holders had the same bytes,
+since a second seal raises the version and keeps only the holders that have its exact digest.

@@ -32,3 +32,8 @@ The disks can't tell this case from the one in which those frames were acknowled
 ## What is left
 
 Nothing.
+
+## Review
+
+An independent review ran the stories and random seeds again, and found no fault. One everyday fault does not bring the cost above: a torn write is cut or rebuilt, and a live replica seals the lease without an operator.
+It narrowed what the simulator excuses near a void ([the list of replaced tests](replaced-tests.md)).

@@ -26,3 +26,7 @@ The voids may be as long as a chunk, since nothing says where its pad was.
 ## What is left
 
 Nothing.
+
+## Review
+
+An independent review found a twin that needed no operator and gave no alarm: a file that is cut between frames, or is missing. That was [L32](bug-L32-a-replica-cut-between-frames.md).

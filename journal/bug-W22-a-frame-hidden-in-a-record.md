@@ -37,3 +37,8 @@ A heartbeat's reply and `ExamineRest` carry the 32-byte key. It is derived from 
 ## What is left
 
 In a cluster without credentials anybody can ask for the key, just as anybody there can append under any writer's id.
+
+## Review
+
+An independent review added a story in which every coordinator and the three servers restart before the search, and it passes. It read the rest. A leader commits the key before it serves, each lease arrives in the same reply as the key,
+and neither `token rotate-key` nor a restore changes it. Secondaries and copies keep the primary's bytes, and a resent record gets a new tag. A tag that a reader sees is good only where a true frame already begins.

@@ -29,3 +29,7 @@ None. No code that ships has changed.
 ## What is left
 
 Nothing.
+
+## Review
+
+An independent review read the change and ran its story. The old checker did list every void as a record, and the new one still fails a void that no operator asked for. It did not run the first seed again.

@@ -28,3 +28,7 @@ A split carries two offsets for each open lease before it. An older split is sti
 ## What is left
 
 Nothing.
+
+## Review
+
+An independent review read the fix and ran its test again, and found no fault. It made no attack of its own.

@@ -10,14 +10,13 @@ use protocol::messages::chunkserver_control::LostFrame;
 use protocol::{ChunkDigest, Handle};
 
 use crate::StoreError;
-use crate::disk::{Disk, ReplicaGuard};
+use crate::disk::{Disk, ReplicaGuard, State};
 use crate::read::{Source, read};
 use crate::receive::Draft;
-use crate::state::Class;
+use crate::state::{Class, Replica};
 
 const MARK_MAGIC: &[u8; 8] = b"TLFSGONE";
-/// Where damage ends that has taken all the rest of a chunk, however long that was.
-pub const CHUNK_END: u32 = u32::MAX;
+const CHUNK_END: u32 = LostFrame::CHUNK_END;
 
 /// What overwrites the header of a frame that is given up on. It is no frame, so no reader or copy takes it.
 pub fn mark(position: u32, until: Option<u32>) -> Vec<u8> {
@@ -40,6 +39,21 @@ pub async fn describe(disk: &Arc<Disk>, handle: Handle, position: u32) -> Result
     let header = Header::decode_at(&bytes, handle, position).ok();
     let until = header.map(|header| position + header.frame_bytes() as u32);
     Ok(decode_mark(&bytes, position).unwrap_or(LostFrame { until, is_given_up: false }))
+}
+
+/// This disk's replicas that have frames of the same lease, in later chunks.
+pub fn later_chunks(state: &State, handle: Handle) -> impl Iterator<Item = &Replica> {
+    state
+        .replicas
+        .of_lease(handle.lease)
+        .filter(move |it| it.name.handle.index > handle.index && it.length > 0)
+}
+
+/// Whether this disk once had the whole chunk, up to its pad. It writes a lease's frames in order, so a later chunk shows
+/// that, unless a seal has since cut either or had it copied here.
+pub fn was_whole(disk: &Disk, handle: Handle) -> bool {
+    let (state, is_unsealed) = (disk.state(), |it: &Replica| it.version == handle.lease.version);
+    state.replicas.get(handle).is_none_or(is_unsealed) && later_chunks(&state, handle).any(is_unsealed)
 }
 
 /// The first header after the one at `position` that the primary wrote. The search goes through a payload, in which a writer

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use protocol::messages::chunkserver_control::LostFrame;
 use protocol::messages::heartbeat::LateReplica;
 use protocol::{ChunkDigest, Handle};
 use runtime::disk::{self, Entry, Mode};
@@ -150,8 +151,11 @@ pub async fn keep_torn_groups(disk: &Disk, segment: SegmentId, offset: usize, by
 /// The replica stays in quarantine, in case its sectors read again. The copy that takes its place has zeros for them, and a
 /// mark in place of the frame's header. The frames around it still count towards the seal.
 pub async fn give_up(disk: Arc<Disk>, handle: Handle, after: ChunkDigest) -> Result<(), StoreError> {
-    let guard = disk.lock_closed(handle).await.ok_or(StoreError::NoReplica)?;
     disk.state().check_writable()?;
+    if lost_frames::was_whole(&disk, handle) {
+        replace_if_missing(&disk, handle).await?;
+    }
+    let guard = disk.lock_closed(handle).await.ok_or(StoreError::NoReplica)?;
     let is_rotten = match examine_rest(&disk, handle, after, u32::MAX).await {
         Ok(_) => return Ok(()),
         Err(StoreError::Lost { frame, .. }) if frame.is_given_up => return Ok(()),
@@ -159,14 +163,13 @@ pub async fn give_up(disk: Arc<Disk>, handle: Handle, after: ChunkDigest) -> Res
     };
     disk.check_drive_reads().await?;
     let (name, length) = guard.name_and_length();
-    let is_later = |other: Handle| other.lease == handle.lease && other.index > handle.index;
-    let has_later_chunk = disk.state().replicas.all().any(|it| is_later(it.name.handle) && it.length > 0);
+    let has_later_chunk = lost_frames::later_chunks(&disk.state(), handle).next().is_some();
     let mark_until = |until| (after.length, lost_frames::mark(after.length, until));
     let (position, mark) = if after.length < length {
         mark_until(lost_frames::describe(&disk, handle, after.length).await?.until)
     } else if has_later_chunk {
-        // The log has hidden this chunk's end, and the lease went on past it.
-        mark_until(Some(lost_frames::CHUNK_END))
+        // This chunk's end is hidden or gone, and the lease went on past it.
+        mark_until(Some(LostFrame::CHUNK_END))
     } else {
         // It was waiting only for the log, and its copy won't.
         (length, Vec::new())
@@ -188,6 +191,15 @@ pub async fn give_up(disk: Arc<Disk>, handle: Handle, after: ChunkDigest) -> Res
     runtime::cover("an unreadable replica is given up on");
     tracing::warn!(%handle, kept = %kept.display(), "an operator has given up on an unreadable replica");
     copy.install(&guard, name.version, length).await
+}
+
+/// Puts an empty replica in place of one whose file is gone, so that it can take a mark.
+async fn replace_if_missing(disk: &Arc<Disk>, handle: Handle) -> Result<(), StoreError> {
+    let guard = disk.lock(handle).await;
+    if disk.state().replicas.get(handle).is_some() {
+        return Ok(());
+    }
+    Draft::create(disk, handle, Class::Repair).await?.install(&guard, handle.lease.version, 0).await
 }
 
 /// Links into quarantine each segment that may have bytes of the replica which can't be read.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use protocol::frame::BadFrame;
+use protocol::messages::chunkserver_control::LostFrame;
 use protocol::{ChunkDigest, Handle};
 use tokio::sync::oneshot;
 
@@ -184,7 +185,7 @@ pub async fn examine_for_seal(
 }
 
 /// How far a replica's good frames go on from `after`, which other replicas may have supplied. It fails if the next frame
-/// is rotten, can't be read, or may be in a part of the log that can't, however long that has been so (S10).
+/// is rotten or missing, can't be read, or may be in a part of the log that can't, however long that has been so (S10).
 pub async fn examine_rest(
     disk: &Arc<Disk>,
     handle: Handle,
@@ -206,6 +207,10 @@ pub async fn examine_rest(
         runtime::cover("a seal meets a rotten frame");
         let frame = lost_frames::describe(disk, handle, position).await?;
         return Err(StoreError::Lost { handle, position, frame });
+    }
+    if may_go_on && lost_frames::was_whole(disk, handle) {
+        runtime::cover("a seal meets a replica that has lost its end");
+        return Err(StoreError::Lost { handle, position, frame: LostFrame::MISSING_END });
     }
     Ok(after)
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use protocol::messages::chunkserver_control::{Adopt, CopyVerbatim, ExamineRest, MakeCopy, Rest};
+use protocol::messages::chunkserver_control::{Adopt, CopyVerbatim, ExamineRest, LostFrame, MakeCopy, Rest};
 use protocol::{Chunk, ChunkDigest, Handle, Holder, LeaseId, Refusal};
 use rpc::CallError;
 
@@ -77,7 +77,7 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
         true => (lease.handle(last.handle.index + 1), ChunkDigest::default()),
         false => (last.handle, last.digest),
     };
-    let has_bad_frame = has_bad_frame_after(leader, &source_holder, next, after).await?;
+    let has_bad_frame = what_follows(leader, &source_holder, next, after).await? != Follows::Nothing;
     leader.repair.wait_for_budget(leader, &transfer, bytes).await.then_some(())?;
     for Chunk { handle, version, digest, holders, .. } in chunks {
         let adopt =
@@ -115,8 +115,9 @@ async fn copy_rest_verbatim(
             chunkserver_calls::call(leader, &holder.addr, target, &request, VERBATIM_COPY_TIMEOUT).await;
         let copied = ChunkDigest { length: length.ok()?, ..ChunkDigest::default() };
         // A part of the source's log that can't be read may hide more.
-        is_all &= has_bad_frame_after(leader, source, handle, copied).await == Some(false);
-        if copied.length == 0 {
+        let follows = what_follows(leader, source, handle, copied).await;
+        is_all &= matches!(follows, Some(Follows::Nothing | Follows::LaterChunk));
+        if copied.length == 0 && follows != Some(Follows::LaterChunk) {
             return is_all.then_some(());
         }
         runtime::cover("a damaged replica of an unsealed lease is copied as it is");
@@ -125,20 +126,30 @@ async fn copy_rest_verbatim(
     }
 }
 
-/// Whether a holder goes on from `after` with a frame that is rotten or can't be read, or else ends there. `None` if it says
-/// neither.
-async fn has_bad_frame_after(
+/// What a holder has after some of a chunk's bytes.
+#[derive(PartialEq, Eq)]
+enum Follows {
+    Nothing,
+    /// A frame that is rotten or can't be read.
+    BadFrame,
+    /// No more of this chunk, but some of the lease.
+    LaterChunk,
+}
+
+/// `None` if the holder doesn't say, or has good frames there.
+async fn what_follows(
     leader: &Leader,
     holder: &Holder,
     handle: Handle,
     after: ChunkDigest,
-) -> Option<bool> {
+) -> Option<Follows> {
     let frame_key = leader.read(|catalog| catalog.frame_key())?;
     let request = ExamineRest { disk: holder.disk, handle, after, at_most: u32::MAX, frame_key };
     let reply = leader.repair.connections.call(&holder.addr, &request, leader.config.repair.request_timeout);
     match reply.await {
-        Ok(Rest::Verified(verified)) => (verified == after).then_some(false),
-        Ok(Rest::Lost(_)) | Err(CallError::Refused(Refusal::DiskFailed(_))) => Some(true),
+        Ok(Rest::Verified(verified)) => (verified == after).then_some(Follows::Nothing),
+        Ok(Rest::Lost(LostFrame::MISSING_END)) => Some(Follows::LaterChunk),
+        Ok(Rest::Lost(_)) | Err(CallError::Refused(Refusal::DiskFailed(_))) => Some(Follows::BadFrame),
         Err(_) => None,
     }
 }

@@ -165,10 +165,17 @@ pub enum Rest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostFrame {
     /// Where the damage ends and another frame may begin. `None` if it goes on to the replica's end, and
-    /// `u32::MAX` if it has taken that end too.
+    /// [`Self::CHUNK_END`] if it has taken that end too.
     pub until: Option<u32>,
     /// An operator has given up on it. Otherwise it is rotten.
     pub is_given_up: bool,
+}
+
+impl LostFrame {
+    /// Where damage ends that has taken all the rest of a chunk, however long that was.
+    pub const CHUNK_END: u32 = u32::MAX;
+    /// The replica has no more bytes, or is missing, though its disk has a later chunk of the lease.
+    pub const MISSING_END: Self = Self { until: Some(Self::CHUNK_END), is_given_up: false };
 }
 
 /// Carries out an operator's [`GiveUp`](super::housekeeping::GiveUp), if the frame that follows `after` is still rotten
