@@ -89,3 +89,5 @@ The tests of a dropped copy, of a copy that outlasts every timeout, and of a rea
 `the_alarm_names_a_dead_disk…` passed without the check for dead holders in `ChunkRecovery::copy`, so it doesn't cover that check.
 
 A second independent review read the key by which requests share a copy (934102d), and found no fault. It ran nothing.
+
+A third independent review read the classes for last copies and seals, and how a copy becomes urgent, and found no fault. They change only the order of work and the choice of a target.

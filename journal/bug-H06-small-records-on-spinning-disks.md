@@ -37,7 +37,19 @@ Both of the lab's scenarios pass as written.
 ## Cost
 
 Small records are written twice within seconds, even if their file is soon removed, and take their space twice until their segment is freed. Their runs take up to half of the cache, so other readers at a tail find less there.
-Their syncs may raise appends' p99 on a fast disk. [H38](bug-H38-repair-and-scans-beside-appends.md#cost) has three noisy pairs of runs.
+
+What their syncs cost appends was measured in simulated time, on one store with records of 200 bytes. Its drive served writes and syncs one at a time, and had no seeks besides the time of a sync.
+The runs with slow syncs lasted 190 s, so that segments were drained too. The runs before the fix had no cache, which switches it off. Times are in milliseconds, before and after.
+
+| Sync | Files | Records a second | p50 | p90 | p99 | Longest | Syncs a second |
+|---|---|---|---|---|---|---|---|
+| 8 | 300 | 1,000 | 12.5, 13.7 | 16, 26 | 126, 32 | 226, 60 | 121, 122 |
+| 8 | 300 | 4,000 | 12.9, 14.0 | 17, 27 | 50, 33 | 205, 53 | 118, 119 |
+| 8 | 30 | 1,000 | 12.4, 13.0 | 16, 22 | 30, 32 | 114, 50 | 121, 122 |
+| 0.5 | 300 | 3,000, for 20 s | 1.0, 1.0 | 1.7, 2.1 | 3.2, 3.3 | 8.0, 7.8 | 1,454, 1,465 |
+
+So up to a quarter of the appends wait for about one more sync. The tail is shorter, since runs are synced one at a time, and a segment's shares eight at a time.
+A real file system's sync of a growing file costs more than the model's. [H38](bug-H38-repair-and-scans-beside-appends.md#cost) has three noisy pairs of runs on one.
 
 A read that is slow sends a ping every 5 s. A reader whose replicas all answer pings but no reads fails after five minutes, where it failed after 10 s.
 
@@ -55,3 +67,8 @@ An independent review added a test of the seeks, which was marked as expected to
 
 The review also asked whether the longer wait lets a hung disk hold up a reader. It does not: with two of a chunk's three disks hung and their servers answering pings, a reader has all of its records within 2 s
 (`a_reader_does_not_wait_for_hung_disks…`).
+
+A second independent review attacked the drain from memory, and found no fault in it. The store's random crashes had eight frames to a replica, and so never reached it. The length of a run is now a setting of the store,
+and `whatever_was_confirmed_survives_the_draining_of_short_runs` runs those crashes with runs of one or two extents. That found the rest of [H39](bug-H39-a-replaced-file-came-back.md).
+With such runs, the review also ran 60,000 seeds of those crashes, 6,000 seeds of crashes beside extensions, compacting and a damaged sector, and 300 seeds of the simulator, of which 184 drained from memory.
+A disk that small records had filled took 85 to 95% of its size in records, where it took 92% with no cache, and it got its space back sooner once half were deleted.

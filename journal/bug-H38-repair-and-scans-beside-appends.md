@@ -51,3 +51,17 @@ The third run was slow before its fault too, and that wasn't traced. The p99 bef
 
 Scans missed their limit by 2% in one run of three. The cause of the difference between runs hasn't been traced.
 `scans_get_half_of_the_spare_bandwidth…` shows the miss in simulated time, and is marked as expected to fail. Four seeds gave scans 49.1 to 52.5% of the spare bandwidth, with a p99 of 40 ms.
+
+## Review
+
+An independent review ran both simulated scenarios under eight seeds. No load on the machine can change their outcome, but a change to the code can move them within these ranges.
+
+| Measure | Limit | Eight seeds |
+|---|---|---|
+| Appends' p99 during repair, as a multiple of that before | 4 | 1.7 to 2.1 |
+| Time of repair, as a multiple of the least possible | 2.5 | 2.08 to 2.43 |
+| Appends' p99 during scans, ms | 50 | 39.6 to 40.5 |
+| Scans' share of the spare bandwidth | At least 50% | 47.4 to 52.5%, and five missed |
+
+The marked test needs one miss in 16 seeds, so it won't pass by chance. Copies under `Mode::WriteThrough` went through the store's random crashes, and none was found torn under its real name.
+The review only read how Linux's side of that mode is opened and synced, and cut no real power.

@@ -965,7 +965,6 @@ The test of the same name in `client/tests/scripted/lost_ends.rs` reads an open 
 An independent review found the new test sound, but the old one realistic after all, since a restore with `accept-loss` does remove finalized chunks. That was [W32](bug-W32-a-repeat-after-accept-loss.md), whose test restores the case.
 
 
-
 ## How many syncs a commit takes
 
 `a_commit_takes_one_sync_and_a_confirmation_none` timed `Leadership::propose`, which now also saves the commit index ([L27](bug-L27-last-second-of-a-newer-directory.md)). The test holds `propose_with_cost`, which every decision about a lease uses,
@@ -1039,13 +1038,14 @@ Since [W16](bug-W16-a-resend-after-the-window.md), a cursor judges the resends o
 and would no longer have tested a look-back. Their two fake clusters now set `cursor_writers` to 0, which is how cursors behaved before, and no expectation changed. The tests in `recent_writers.rs` and `client/tests/cluster`, and the simulator, run with a list.
 An independent review ran every scripted test with the shipped 32. Seven got the right records where they demand an error or a repeat, and the test of forged cursors couldn't parse the list, which the probe `cursors` does forge. The rest passed.
 
-
 ## Tests that needed small records to stay in the log
 
 Since [H6](bug-H06-small-records-on-spinning-disks.md), short extents leave the log within seconds. Three tests of the store had used small records to fill it. No limit, seed or assertion changed.
 
 - `steady_appends_are_drained_once_they_are_old` has records of 10,000 bytes, where it had 1,000. It still demands that none is drained before 55 s, and each by 130 s.
 - `deleting_half_of_the_replicas_frees_their_space…` and `the_reserve_is_given_up_for_a_drain…` have no cache, so that the log is as full as each first asserts that it is.
+
+An independent review found all three as strict as before. `deleting_half_of_the_replicas…` has had longer records since the log has had parity, so the review gave it its cache back.
 
 ## The check's random rot, after parity
 

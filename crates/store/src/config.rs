@@ -19,6 +19,9 @@ pub struct Config {
     pub idle_timeout: Duration,
     /// How much of what was last appended stays in memory, for readers at the tail.
     pub cache_bytes: usize,
+    /// A run of short extents is drained from memory once it has this many, so that one write and one sync save that many
+    /// reads. They are short if this many fit in `transfer_bytes`.
+    pub run_extents: usize,
     /// The least that the queue limits one read or write to, however slow the disk. The most is 128 times this.
     pub transfer_bytes: usize,
     /// The least size of the reserve file, which is deleted to make space when the disk fills. At most a hundredth of
@@ -71,6 +74,7 @@ impl Default for Config {
             drain_delay: Duration::from_secs(60),
             idle_timeout: Duration::from_secs(3),
             cache_bytes: 64 << 20,
+            run_extents: 32,
             transfer_bytes: 256 << 10,
             reserve_bytes: 256 << 10,
             resume_free_bytes: 128 << 20,

@@ -273,6 +273,26 @@ impl Disk {
         self.directory_syncs.share(self.write(disk::sync_dir(&self.dir.join(CHUNKS)))).await
     }
 
+    /// Durably removes the files that a locked replica's own has replaced. The log no longer has their bytes, so none may
+    /// outlast it, and be taken for the replica at the next start.
+    pub async fn remove_replaced_files(&self, guard: &ReplicaGuard<'_>) -> Result<(), StoreError> {
+        let (current, _) = guard.name_and_length();
+        let is_replaced = |name: &ReplicaName| name.handle == guard.handle && *name != current;
+        let names: Vec<_> = self.state().replaced_files.iter().copied().filter(is_replaced).collect();
+        if names.is_empty() {
+            return Ok(());
+        }
+        for name in names {
+            let failure = disk::remove(&name.path(&self.dir)).await.err();
+            if let Some(error) = failure.filter(|error| error.kind() != io::ErrorKind::NotFound) {
+                return Err(self.write_failed(&error));
+            }
+        }
+        self.sync_chunks_directory().await?;
+        self.state().replaced_files.retain(|name| name.handle != guard.handle);
+        Ok(())
+    }
+
     /// Gives a locked replica's file a new name, which isn't durable yet.
     pub async fn rename(&self, guard: &ReplicaGuard<'_>, to: ReplicaName) -> Result<(), StoreError> {
         let from = {

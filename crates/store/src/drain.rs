@@ -76,7 +76,8 @@ async fn drain_short_runs(disk: &Arc<Disk>, time_allowed: Option<Duration>) {
         let mut state = disk.state();
         // This frees no segment, so it must leave the room that draining one takes.
         let has_room = state.check_writable().is_ok() && state.space.free_bytes > 2 * state.log.segment_bytes;
-        state.replicas.poll_short_runs(has_room && time_allowed.is_some(), began)
+        let may_drain = has_room && time_allowed.is_some();
+        state.replicas.poll_short_runs(may_drain.then_some(disk.config.run_extents), began)
     };
     for handle in due.into_iter().take_while(|_| Some(began.elapsed()) <= time_allowed) {
         let share = disk

@@ -91,6 +91,7 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
         runtime::cover("a crash left two versions of a replica");
         disk.state().quarantine_grew = true;
         let _ = disk.write(disk::rename(&name.path(dir), &quarantine::expiring_path(&disk, name))).await;
+        disk.state().replaced_files.push(name);
     }
     if !has(RESERVE) {
         let _ = disk.write(upkeep::fill_reserve(&disk)).await;

@@ -50,6 +50,7 @@ pub async fn remove(disk: Arc<Disk>, handle: Handle, removal: Removal) -> Result
         copy.rename(kept_path).await?;
         sync_quarantine(&disk).await?;
     }
+    disk.remove_replaced_files(&guard).await?;
     let path = name.path(&disk.dir);
     disk.state().locked_replica(handle).0.is_being_removed = true;
     let removed = match kept_path.as_ref().filter(|_| name.is_whole) {

@@ -148,9 +148,8 @@ impl Draft {
         });
         if let Some(old_name) = old_name.filter(|old_name| *old_name != name) {
             // A crash before this is durable leaves both, and the next start keeps the newer.
-            remove_leftover(&old_name.path(&disk.dir)).await;
-            // If the copy were removed before that, a power cut could bring the old file back without its part of the log.
-            let _ = disk.sync_chunks_directory().await;
+            disk.state().replaced_files.push(old_name);
+            let _ = disk.remove_replaced_files(guard).await;
         }
         synced
     }

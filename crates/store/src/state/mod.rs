@@ -95,6 +95,8 @@ pub struct State<W> {
     pub locked: BTreeSet<Handle>,
     /// The files of copies that were dropped unfinished.
     pub abandoned: Vec<PathBuf>,
+    /// Files that a newer one of their chunk has replaced, until their removal is known to be durable.
+    pub replaced_files: Vec<ReplicaName>,
 
     pub space: Space,
     /// Why writes are refused: `Full` or `Failed`, with the error of the last write for an operator.
@@ -140,6 +142,7 @@ impl<W> State<W> {
             unused_files: BTreeSet::new(),
             locked: BTreeSet::new(),
             abandoned: Vec::new(),
+            replaced_files: Vec::new(),
             space,
             write_error: None,
             has_read_error: false,

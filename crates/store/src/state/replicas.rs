@@ -10,7 +10,7 @@ use protocol::{ChunkDigest, ChunkIndex, Handle, LeaseId, Version};
 use runtime::Instant;
 
 use super::segments::Log;
-use super::short_run::{DUE_EXTENTS, RunLimits, ShortRun};
+use super::short_run::{RunLimits, ShortRun};
 use crate::layout::ReplicaName;
 use crate::log::Extent;
 use crate::span::{Place, Span};
@@ -343,14 +343,14 @@ impl Replicas {
         replica.short_run.take_if(|run| run.pieces.is_empty());
     }
 
-    /// The replicas whose short runs are due to be drained, with the most extents first. Any other run is dropped once it
+    /// The replicas whose short runs have `due_extents` or more, with the most first. Any other run is dropped once it
     /// has stopped growing.
-    pub fn poll_short_runs(&mut self, may_drain: bool, now: Instant) -> Vec<Handle> {
+    pub fn poll_short_runs(&mut self, due_extents: Option<usize>, now: Instant) -> Vec<Handle> {
         let (mut due, mut expired) = (Vec::new(), Vec::new());
         for (handle, replica) in &self.table {
             let Some(run) = &replica.short_run else { continue };
             let extent_count = replica.count_extents_from(run.start());
-            if may_drain && extent_count >= DUE_EXTENTS {
+            if due_extents.is_some_and(|due| extent_count >= due) {
                 due.push((Reverse(extent_count), *handle));
             } else if now - run.grown > CACHE_LIFETIME {
                 expired.push(*handle);

@@ -10,9 +10,6 @@ use runtime::Instant;
 
 use crate::Config;
 
-/// A run is drained once it has this many extents, so that one write and one sync save that many reads.
-pub const DUE_EXTENTS: usize = 32;
-
 #[derive(Clone, Copy, Default)]
 pub struct RunLimits {
     /// A run goes on for as long as its extents are no longer than this on average.
@@ -23,7 +20,7 @@ pub struct RunLimits {
 
 impl RunLimits {
     pub fn new(config: &Config) -> Self {
-        Self { extent_bytes: config.transfer_bytes / 32, total_bytes: config.cache_bytes / 2 }
+        Self { extent_bytes: config.transfer_bytes / config.run_extents, total_bytes: config.cache_bytes / 2 }
     }
 }
 

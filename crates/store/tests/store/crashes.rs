@@ -178,8 +178,19 @@ fn config(random: &Random) -> Config {
     }
 }
 
+/// Nearly every extent is short, and a run of one or two is soon drained from memory.
+fn config_with_short_runs(random: &Random) -> Config {
+    Config {
+        run_extents: random.between(1..=2),
+        transfer_bytes: random.spread(1000..=8000),
+        cache_bytes: random.spread(4000..=40_000),
+        idle_timeout: Duration::from_millis(random.spread(1..=10) as u64),
+        ..config(random)
+    }
+}
+
 /// One process: it writes new chunks, and does everything else to those and to the old ones.
-async fn run_process(record: Rc<RefCell<Record>>, random: Random) {
+async fn run_process(record: Rc<RefCell<Record>>, random: Random, config: fn(&Random) -> Config) {
     let Ok(store) = TestStore::open(Path::new(DIR), config(&random)).await else { return };
     assert_eq!(*record.borrow_mut().disk.get_or_insert(store.disk()), store.disk());
     let mut chunks = record.borrow().chunks.clone();
@@ -237,11 +248,11 @@ async fn check(record: Rc<RefCell<Record>>, disk: Volume, drains: bool) {
     assert_eq!(files.count(), store.replicas().len(), "no file is left over");
 }
 
-async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
+async fn run_with_crashes(world: World, config: fn(&Random) -> Config) -> BTreeSet<&'static str> {
     let (machine, random) = (world.machine("a"), world.random().clone());
     let (disk, record) = (machine.disk(), Rc::<RefCell<Record>>::default());
     for life in 0..6 {
-        let living = machine.spawn(run_process(record.clone(), random.clone()));
+        let living = machine.spawn(run_process(record.clone(), random.clone(), config));
         let injecting_faults = async {
             for _ in 0..random.between(1..=3) {
                 machine.steps(random.between(1..=600) as u64).await;
@@ -271,10 +282,11 @@ async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
     world.coverage().into_keys().collect()
 }
 
-#[test]
-fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
+/// Returns the marks that the seeds reached.
+fn run_seeds(config: fn(&Random) -> Config) -> BTreeSet<&'static str> {
     let seeds = std::env::var("STORE_SEEDS").map_or(2000, |seeds| seeds.parse().unwrap());
-    let reached: BTreeSet<_> = (0..seeds).flat_map(|seed| sim_runtime::run(seed, run_with_crashes)).collect();
+    let run = |seed| sim_runtime::run(seed, move |world| run_with_crashes(world, config));
+    let reached: BTreeSet<_> = (0..seeds).flat_map(run).collect();
     // No read is made to fail here, so this would be a file that isn't where the table has it.
     assert!(!reached.contains("a replica was unreadable"));
     // Nothing rots here either, so a torn write has passed for damage if one of these is reached.
@@ -283,6 +295,17 @@ fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
     {
         assert!(!reached.contains(mark), "a seed reached {mark:?}");
     }
+    reached
+}
+
+#[test]
+fn whatever_was_confirmed_survives_the_draining_of_short_runs() {
+    assert!(run_seeds(config_with_short_runs).contains("short extents are drained from memory"));
+}
+
+#[test]
+fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
+    let reached = run_seeds(config);
     for mark in [
         "a commit group was torn",
         "frames of the log are rebuilt from parity",
