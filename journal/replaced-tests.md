@@ -1001,6 +1001,8 @@ An independent review accepts that. The reply has the path's id, which `Stat` gi
 An independent review found the seal's table, the header's bits, the store's two set-ups, the trap and the probe as strict as before. The last two excuses were wider than they say. A record that was never resent counted as first sent at offset 0,
 so any earlier void excused it, and the last reads could stop at any record after a void. Both now need a record that was resent, with a void between where it was first sent and that copy.
 
+The three open replicas in the store's `parity.rs` were chunks of one lease too. Since [L32](bug-L32-a-replica-cut-between-frames.md) that shows a lost end, so they now belong to three files. No expectation changed.
+
 The stories in `unreadable_frames.rs` need records that no heartbeat has reported. Their set-up lowered its firewall with a heartbeat still held behind it, which sometimes arrived. It now resets those connections first. No expectation changed.
 
 ## Ctrl-C in a scan

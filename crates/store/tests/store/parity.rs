@@ -15,8 +15,8 @@ fn samples() -> [Sample; 3] {
     let sparse = [vec![0; 2000], vec![1], vec![0; 5000], vec![2; 700]].concat();
     [
         Sample::new(0, [100, 1, 1000, 9000]),
-        Sample::of(Sample::small(1).handle, [vec![1], sparse]),
-        Sample::of(Sample::small(2).handle, [vec![1], vec![7; 13_000]]),
+        Sample::of(Sample::in_file(8, 0, []).handle, [vec![1], sparse]),
+        Sample::of(Sample::in_file(9, 0, []).handle, [vec![1], vec![7; 13_000]]),
     ]
 }
 
