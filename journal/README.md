@@ -116,7 +116,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 ## Bugs
 
 Each bug has a file that says how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The open ones are also in
-[the README's known issues](../README.md#known-issues). [The attacks that the security guide admits](admitted-attacks.md) are judged apart, as are [the wrong answers that the documents admitted](admitted-wrong-answers.md).
+[the README's known issues](../README.md#known-issues). The faults that the documents admitted at `be4587b` are judged apart: [losses](admitted-losses.md),
+[wrong answers](admitted-wrong-answers.md), [the gateway's faults](admitted-gateway-faults.md), [hangs](admitted-hangs.md) and [attacks](admitted-attacks.md).
 
 | Lost data | State | What happened |
 |---|---|---|
@@ -145,11 +146,16 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L23](bug-L23-read-only-disks.md) | Fixed | Read-only disks were never copied from |
 | [L24](bug-L24-scrubber-loses-its-place.md) | Fixed | A restart lost the scrubber's place |
 | [L25](bug-L25-lone-coordinator-last-change.md) | Fixed | A lone coordinator dropped its last change after one flipped bit |
-| [L26](bug-L26-zeros-in-the-last-group.md) | **Open** | A sector of the log's last group that turns to zeros loses that group in silence |
-| [L27](bug-L27-last-second-of-a-newer-directory.md) | **Open** | A stale history replaces a change that was committed as the power failed |
-| [L28](bug-L28-restore-and-moved-replicas.md) | **Open** | A restore doesn't find an open lease's replicas once they have all moved |
-| [L29](bug-L29-a-seal-from-one-old-image.md) | **Open** | Two empty disks and one old image are sealed short |
-| [L30](bug-L30-giving-up-beside-an-old-image.md) | **Open** | Giving up on a frame beside an old image can drop the records after it |
+| [L26](bug-L26-zeros-in-the-last-group.md) | Fixed | A sector of the log's last group that turns to zeros lost that group in silence |
+| [L27](bug-L27-last-second-of-a-newer-directory.md) | Fixed | A stale history replaced a change that was committed as the power failed |
+| [L28](bug-L28-restore-and-moved-replicas.md) | Fixed | A restore didn't find an open lease's replicas once they had all moved |
+| [L29](bug-L29-a-seal-from-one-old-image.md) | **Partly open** | Two empty disks and one old image are sealed short |
+| [L30](bug-L30-giving-up-beside-an-old-image.md) | Fixed | Giving up on a frame beside an old image dropped the records after it |
+| [L31](bug-L31-giving-up-on-a-hidden-end.md) | Fixed | Giving up on a chunk's hidden end dropped the lease's later chunks |
+| [L32](bug-L32-a-replica-cut-between-frames.md) | Fixed | A last replica that was cut between two frames took the lease's later chunks with it |
+| [L33](bug-L33-two-damages-in-the-last-group.md) | **Open** | Two damages in the log's last group pass for a torn write |
+| [L38](bug-L38-excess-deleted-for-rotten-holders.md) | Fixed | An excess replica was deleted although its chunk's holders had all rotted |
+| [L41](bug-L41-restarted-numbering.md) | **Open** | An equal batch from a shipper that restarts its numbering is dropped |
 
 | Wrong answers | State | What happened |
 |---|---|---|
@@ -167,30 +173,37 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W12](bug-W12-a-frame-in-a-payload.md) | Fixed | `cat --at` gave a record that nobody appended |
 | [W13](bug-W13-planted-frames.md) | Fixed | A torn write could give a replica a frame that a client planted |
 | [W14](bug-W14-false-end-after-old-images.md) | Fixed | Coordinators that all returned on old images gave a false end of file |
-| [W15](bug-W15-a-repeat-after-three-losses.md) | **Open** | A cursor can repeat a record after all three disks lose the end of a lease |
-| [W16](bug-W16-a-resend-after-the-window.md) | **Open** | A consumer that trims to its cursor fails if a writer resends after the window |
-| [W17](bug-W17-two-gateways.md) | **Open** | Two gateways don't keep one shipper's batches in order on a wide file |
-| [W18](bug-W18-a-repeat-of-a-lost-batch.md) | **Open** | A gateway takes a batch for a repeat after its three replicas are lost |
+| [W15](bug-W15-a-repeat-after-three-losses.md) | Fixed | A cursor repeated a record after all three disks lost the end of a lease |
+| [W16](bug-W16-a-resend-after-the-window.md) | **Partly open** | A consumer that trims to its cursor fails if a writer resends after the window |
+| [W17](bug-W17-two-gateways.md) | Fixed | Two gateways didn't keep one shipper's batches in order on a wide file |
+| [W18](bug-W18-a-repeat-of-a-lost-batch.md) | Fixed | A gateway took a batch for a repeat after its three replicas were lost |
 | [W19](bug-W19-a-change-cut-short.md) | Fixed | A trim or a purge that a revocation cut short was reported as refused |
-| [W20](bug-W20-ctrl-c-in-a-scan.md) | **Open** | `except Exception` around a scan swallows Ctrl-C |
-| [W21](bug-W21-false-end-with-three-servers-down.md) | **Open** | Coordinators on old images give a false end of file if the lost lease's servers are down too |
-| [W22](bug-W22-a-frame-hidden-in-a-record.md) | **Open** | A frame that is hidden in a record is read once that record is given up on |
+| [W20](bug-W20-ctrl-c-in-a-scan.md) | **Partly open** | `except Exception` around a scan swallowed Ctrl-C |
+| [W21](bug-W21-false-end-with-three-servers-down.md) | **Partly open** | Coordinators on old images give a false end of file if the lost lease's servers are down too |
+| [W22](bug-W22-a-frame-hidden-in-a-record.md) | Fixed | A frame that is hidden in a record was read once that record was given up on |
 | [W23](bug-W23-damage-under-a-provisional-seal.md) | Fixed | A reader gave up on a first copy that a silent replica might still have |
-| [W24](bug-W24-order-after-giving-up.md) | **Open** | A resent copy of a record that was given up on is read out of order |
-| [W25](bug-W25-a-record-at-a-given-up-offset.md) | **Open** | A reader got a record at the offset of a frame that was given up on |
+| [W24](bug-W24-order-after-giving-up.md) | Fixed | A resent copy of a record that was given up on was read out of order |
+| [W25](bug-W25-a-record-at-a-given-up-offset.md) | Fixed | The simulator's checker took a void for a record |
+| [W26](bug-W26-splits-that-span-a-loss.md) | Fixed | A job of splits could repeat a record that an open lease then lost |
+| [W30](bug-W30-a-false-trimmed.md) | Fixed | `Trimmed` could be a false alarm on a wide file |
+| [W31](bug-W31-status-of-a-filling-cluster.md) | Fixed | A filling cluster's `status` didn't mention space |
+| [W32](bug-W32-a-repeat-after-accept-loss.md) | Fixed | A cursor repeated a record after a loss of history was accepted |
+| [W33](bug-W33-a-retry-at-another-gateway.md) | **Open** | A numbered batch that is sent again to another gateway is stored twice |
+| [W34](bug-W34-a-batch-held-after-its-503.md) | Fixed | A gateway appended a batch minutes after its 503, though it had sent none of it |
+| [W35](bug-W35-the-rest-of-a-batch-came-late.md) | Fixed | The rest of a batch that got 503 came after the shipper's next batch |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|
-| [H1](bug-H01-retries-buried-the-leader.md) | **Partly open** | After a short outage, clients' retries buried the leader |
+| [H1](bug-H01-retries-buried-the-leader.md) | Fixed | After a short outage, clients' retries buried the leader |
 | [H2](bug-H02-repair-loop-on-spinning-disks.md) | Fixed | On spinning disks, one server's absence set repair into a loop that didn't end |
 | [H3](bug-H03-a-stale-follower-hid-the-leader.md) | Fixed | One follower that was out of touch hid a healthy leader |
 | [H4](bug-H04-callers-knew-only-the-leader.md) | Fixed | Servers and clients that had met only the leader never found the next |
 | [H5](bug-H05-memory-of-reads.md) | Fixed | A read held hundreds of times its size in memory |
-| [H6](bug-H06-small-records-on-spinning-disks.md) | **Open** | Small records in the log of a spinning disk are slow to read and to repair |
+| [H6](bug-H06-small-records-on-spinning-disks.md) | Fixed | Small records in the log of a spinning disk are slow to read and to repair |
 | [H7](bug-H07-sealed-on-a-dead-disk.md) | Fixed | One dead disk in a burst left a file unreadable |
-| [H8](bug-H08-bad-sector-with-no-data.md) | **Partly open** | One bad sector that held no data blocked a file |
+| [H8](bug-H08-bad-sector-with-no-data.md) | Fixed | One bad sector that held no data blocked a file |
 | [H9](bug-H09-one-call-that-never-returns.md) | Fixed | A disk stayed healthy though one of its calls never returned |
-| [H10](bug-H10-full-disk-stays-full.md) | **Partly open** | A full disk stayed full after its data was purged |
+| [H10](bug-H10-full-disk-stays-full.md) | Fixed | A full disk stayed full after its data was purged |
 | [H11](bug-H11-a-dead-name-server-stopped-elections.md) | Fixed | One dead name server stopped elections |
 | [H12](bug-H12-callers-that-hung-up-kept-their-places.md) | Fixed | Callers that had hung up kept their places, and locked live ones out |
 | [H13](bug-H13-a-dropped-connection-hung-a-writer.md) | Fixed | A writer hung when its lease moved to the connection for floods |
@@ -201,13 +214,22 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H18](bug-H18-python-hangs-at-exit.md) | Fixed | A Python program hung at exit after a partial scan |
 | [H19](bug-H19-old-images-stall-servers.md) | Fixed | Coordinators on old images stalled running servers, with no alarm |
 | [H20](bug-H20-out-of-descriptors.md) | Fixed | A server that could open no file stalled its writers |
-| [H21](bug-H21-forgotten-disk-works-again.md) | **Partly open** | A forgotten disk that worked again was not taken back if its server had another |
+| [H21](bug-H21-forgotten-disk-works-again.md) | Fixed | A forgotten disk that worked again was not taken back if its server had another |
 | [H22](bug-H22-runbooks-and-dev.md) | Fixed | Two runbooks could not be followed, and `dev` never returned after `member remove` |
 | [H23](bug-H23-four-of-five-after-a-power-cut.md) | **Open** | Five coordinators stop together, four return, and there is no leader |
 | [H24](bug-H24-starved-server-never-discards.md) | Fixed | A starved server never discarded a stale replica |
-| [H25](bug-H25-torn-writes-that-pass-for-rot.md) | **Open** | Two rare torn writes pass for rot, so that a seal may wait for an operator |
+| [H25](bug-H25-torn-writes-that-pass-for-rot.md) | Fixed | Two rare torn writes passed for rot, so that a seal could wait for an operator |
 | [H26](bug-H26-requests-for-leases-starved-in-the-window.md) | Fixed | Requests for leases starved in a client's window |
 | [H27](bug-H27-a-paused-reader-held-the-window.md) | Fixed | A reader that wasn't being polled held up all of its client's calls |
+| [H28](bug-H28-one-cut-link-stopped-three-servers.md) | Fixed | One cut link stopped the appends of a cluster with three servers |
+| [H29](bug-H29-a-burst-of-opens.md) | **Partly open** | Recovery from a burst of opens had become several times slower |
+| [H31](bug-H31-several-voids-in-one-chunk.md) | Fixed | A chunk with several voids could not be copied |
+| [H32](bug-H32-two-unreadable-blocks.md) | **Open** | Two unreadable blocks after the log's last group hold up a seal |
+| [H33](bug-H33-a-log-that-cannot-be-compacted.md) | **Open** | A full disk stays full if its log can't be compacted and another program takes the reserve |
+| [H37](bug-H37-a-panic-hung-a-librarys-caller.md) | Fixed | A panic in a background task hung the library's caller |
+| [H38](bug-H38-repair-and-scans-beside-appends.md) | **Partly open** | Repair and scans beside appends missed their limits on slow disks |
+| [H39](bug-H39-a-replaced-file-came-back.md) | Fixed | A power cut could bring back, empty, a replica that a copy had replaced |
+| [H42](bug-H42-the-scrubber-missed-its-interval.md) | Fixed | The scrubber could take longer than its interval |
 
 | Security | State | What happened |
 |---|---|---|
@@ -219,4 +241,6 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [X6](bug-X06-sessions-by-token-id.md) | Fixed | A gateway without credentials gave a token's session to anyone who knew its id |
 | [X7](bug-X07-removed-coordinator-takes-tokens.md) | Fixed | A removed coordinator still served a revoked token |
 | [X8](bug-X08-a-token-fills-the-disks.md) | **Open** | One token can fill every disk |
-| [X9](bug-X09-floods-keep-new-connections-out.md) | **Open** | A flood from a node's own address, or from thousands, keeps its new connections out |
+| [X9](bug-X09-floods-keep-new-connections-out.md) | Fixed | A flood from a node's own address, or from thousands, keeps its new connections out |
+| [X10](bug-X10-a-flood-of-challenges.md) | **Open** | A sustained flood of new connections still delays nodes' and operators' own |
+| [X11](bug-X11-backward-numbers.md) | **Partly open** | A writer that numbers its records backwards can stop readers |

@@ -1,15 +1,16 @@
-# Attacks that the documents admitted
+# The attacks that the security guide admits
 
-At `be4587b` the documents admitted six attacks. Each is judged here against [SECURITY.md](../SECURITY.md) and [the threat model](../docs/security.md#threat-model).
+Each was judged against [SECURITY.md](../SECURITY.md), [the threat model](../docs/security.md#threat-model) and [the promises](../docs/promises.md), by reading them.
+An independent review read them again, and changed one judgement, that on filling the disks.
 
-| Attack | Verdict |
+| Attack | Judgement |
 |---|---|
-| `cat --at` gave a record that was forged inside a payload | It broke a promise, and is fixed. Every read by offset now walks the chunk's frames from its start |
-| An append token can fill every disk | It denies service to other tokens, so it is a vulnerability, and is open as [X8](bug-X08-a-token-fills-the-disks.md) |
-| An append token can use up a file's chunk indices in 3 to 48 days | It is outside the threat model. It harms only a file that the token may already fill with anything, `status` warns at half way, and the file can be rotated |
-| A writer can cost each reader long look-backs and hundreds of MiB | It is outside the threat model for a reader's own process, since the writer could as well append that many bytes. It never costs a right answer. In a gateway it is fixed ([X5](bug-X05-tails-exhaust-a-gateway.md)) |
-| Four tokens fill the cluster's quotas | It is outside the threat model. Shares are by token, only an admin at `/` makes tokens, and that admin sets the quotas |
-| Certificates can't be revoked, and one chunkserver's key can falsify any file | It is outside the threat model, in which nodes trust each other. The remedy is new credentials |
+| `cat --at` gives a record that a writer hid in a payload | It was a wrong answer, and is fixed as W12 |
+| A writer makes each reader hold hundreds of MiB | In a gateway it denied service to other tokens, and is fixed as [X5](bug-X05-tails-exhaust-a-gateway.md). In a reader's own process it is bounded, and reaches only those who read a file that the writer may append to |
+| A writer makes each reader look back a long way | It stays. It delays only the readers of that writer's files, as appending that much would, and cutting the search short would let a record through twice |
+| An append token uses up a file's chunk indices | It stays. It takes days, raises an alert at half way, loses no record, and affects only a file that the token may append to |
+| An append token fills every disk | It denies appends to other tokens, which SECURITY.md counts as a vulnerability, so it is an open bug, [X8](bug-X08-a-token-fills-the-disks.md). A quota on bytes would be a new feature. A full cluster loses nothing and serves reads. The remedy is to revoke the token and purge its files |
+| Four tokens at their quotas fill the cluster's | It stays. No single token can, only an admin at `/` can make tokens, and `tallyfs quota` can lower a token's share. Promise 44 states it |
+| Certificates can't be revoked, and a chunkserver's key can falsify any file | It stays. The threat model covers strangers, clients and other clusters, and not a stolen node's key. The guide lists what each key allows, and the remedy |
 
-An independent review read these verdicts against the threat model, and ran none of the six. It doubts one: where tokens share a file, using up its chunk indices denies service to the others, which SECURITY.md counts.
-That takes days, raises an alert, and loses nothing.
+A second independent review doubts one judgement. Where tokens share a file, using up its chunk indices denies service to the others, which SECURITY.md counts. It ran none of these attacks.

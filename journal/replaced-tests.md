@@ -1052,4 +1052,4 @@ An independent review found all three as strict as before. `deleting_half_of_the
 ## The check's random rot, after parity
 
 The fault `rot` often flips a bit in the last 4,096 bytes that a file has in use, to hit a log's last frames. Since [L26](bug-L26-zeros-in-the-last-group.md), those bytes are parity and a table's copy.
-So each such flip now has a twin 4,096 bytes earlier, where the frames are. It draws the same random numbers, and makes every flip that it made before. An independent checker made this change, and nobody has reviewed it.
+So each such flip now has a twin 4,096 bytes earlier, where the frames are. It draws the same random numbers, and makes every flip that it made before. An independent checker made this change. A second reader found it as strict: it makes every flip that it made before, and the twin also defeats the parity.
