@@ -68,7 +68,9 @@ impl Leader {
                 .iter()
                 .filter_map(|(member, now)| Some((member.clone(), now.saturating_sub(*before.get(member)?))));
             let lacks_servers = matches!(self.registry.read().can_place(), Err(Refusal::Unavailable(_)));
-            let arrived = if lacks_servers { 0 } else { ours - ours_before };
+            // At first the last leader turns away each server that has yet to hear of this one.
+            let has_settled = self.began.elapsed() > self.config.heartbeat_timeout;
+            let arrived = if lacks_servers && has_settled { 0 } else { ours - ours_before };
             if let Some(member) = check.record(arrived, turned_away) {
                 runtime::cover("a leader that is out of reach transfers leadership");
                 tracing::warn!(%member, "servers can't reach this leader, so it is transferring leadership");

@@ -2,6 +2,7 @@
 
 mod ages;
 mod cluster;
+mod creations;
 mod elections;
 mod floods;
 mod heartbeats;

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use protocol::messages::housekeeping::Mode;
 use sim_runtime::Machine;
 
 use crate::SECOND;
-use crate::cluster::{Cluster, FILE, scripted};
+use crate::cluster::{Cluster, FILE, addr, scripted};
 
 impl Cluster {
     pub async fn time_an_append(&self) -> Duration {
@@ -31,6 +32,31 @@ fn a_client_that_is_cut_off_from_its_primary_gets_another_within_a_second() {
         let stall = cluster.time_an_append().await;
         assert!(stall < SECOND, "{stall:?}");
         cluster.assert_nothing_is_lost().await;
+    });
+}
+
+/// The second is what patience with handshakes costs (H1). No other node can tell that anything is wrong.
+#[test]
+fn a_new_client_leaves_a_primary_that_accepts_its_connection_and_then_is_paused_or_cut_off() {
+    scripted(6, |cluster| async move {
+        for (is_cut_off, stall_max) in [(false, SECOND), (true, 6 * SECOND)] {
+            let (machine, members) = (cluster.world.machine("new"), cluster.members.iter().map(addr));
+            let connecting = client::Client::connect(members.collect::<Vec<_>>());
+            let appender =
+                machine.run(async { connecting.await.unwrap().appender(FILE).await.unwrap() }).await;
+            let ((_, [primary, ..]), began) = (cluster.lease().await, cluster.world.now());
+            primary.pause();
+            let appending = machine.spawn(async move { appender.append(&b"r"[..]).await.unwrap().await });
+            if is_cut_off {
+                runtime::sleep(SECOND / 50).await;
+                cluster.world.network().partition(std::slice::from_ref(&primary), &[machine]);
+                primary.resume();
+            }
+            appending.await.unwrap().unwrap();
+            let stall = cluster.world.now() - began;
+            assert!(stall < stall_max, "{stall:?}");
+            primary.resume();
+        }
     });
 }
 
@@ -78,6 +104,25 @@ fn a_leader_stays_when_one_server_that_can_be_spared_cannot_reach_it() {
         cluster.world.network().partition(&[leader], &cluster.servers[..1]);
         runtime::sleep(30 * SECOND).await;
         assert_eq!(cluster.leader().await.1.log_position().epoch, catalog.log_position().epoch);
+    });
+}
+
+/// After each transfer the old leader turns every server away once, and of so many servers a few come late.
+#[test]
+fn one_transfer_leads_to_no_more_though_hardly_any_of_many_servers_is_in_service() {
+    scripted(150, |cluster| async move {
+        for server in &cluster.servers[3..] {
+            cluster.set_mode(server, Mode::Maintenance { until: runtime::wall_time() + 600 * SECOND }).await;
+        }
+        cluster.servers[0].crash();
+        let epoch = async || cluster.leader().await.1.log_position().epoch;
+        let first = epoch().await;
+        cluster.world.network().partition(&[cluster.leader().await.0], &cluster.servers[1..2]);
+        cluster.until_catalog(|catalog| catalog.log_position().epoch != first).await;
+        cluster.world.network().heal();
+        let second = epoch().await;
+        runtime::sleep(10 * SECOND).await;
+        assert_eq!(epoch().await, second, "leadership goes round");
     });
 }
 

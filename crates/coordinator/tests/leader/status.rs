@@ -22,7 +22,7 @@ impl Cluster {
         self.servers.iter().find(|it| replicas.iter().all(|replica| replica.name() != it.name())).unwrap()
     }
 
-    async fn set_mode(&self, server: &Machine, mode: Mode) {
+    pub async fn set_mode(&self, server: &Machine, mode: Mode) {
         let request = SetMode { addr: addr(server), mode };
         self.with_client(|client| async move { client.change(&request).await.unwrap() }).await;
     }
