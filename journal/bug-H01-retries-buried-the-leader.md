@@ -69,7 +69,7 @@ ran three clusters at a time, and its build had [H29's fix](bug-H29-a-burst-of-o
 After the servers returned, the backlog took 10 to 25 s. In the draft's run the cores of the leader, the servers and the clients were all full meanwhile. Much of the clients' time goes to checking P-384 signatures, which
 is the default of the library that makes our certificates.
 
-**The cost.** A client behind something that accepts connections and passes nothing on has its lease moved after up to 12 s, where it took under 1 s. No format changed.
+**The cost.** A client behind something that accepts connections and passes nothing on has its lease moved after up to 12 s, where it took under 1 s. One whose link is cut in the middle of a handshake waits 5.8 s. No format changed.
 
 ## What is left
 
@@ -95,3 +95,7 @@ In a fourth pair the newer build carried a fifth of the load, but other tests ha
 In the simulator, against stand-ins for the coordinators, a client with 300 files had every answer within 1.0 s of the end of a partition of a minute or more. A failover of the leader just after that, with the timeout at 8 s,
 was noticed in 0.3 s at the median and 0.8 s at worst, against 0.06 s and 0.12 s for a client that had met no trouble (40 seeds each). The timeout falls only with answers, so an idle client keeps that delay.
 `a_long_partition_slows_neither…` limits both times.
+
+A second independent review attacked the patience with handshakes, in the simulator, with eight seeds each. A new client's append to a paused primary took 0.43 to 0.48 s, and 0.55 s at most if a secondary was paused too.
+An idle writer's took 0.48 s at most. A client that was cut off just after its connection was accepted waited 5.8 s, which is now under the cost above. `a_new_client_leaves_a_primary…` limits the first and the last.
+In one run, an appender needed a new lease while the coordinators had all the connections that they allow, and it went on within 50 ms of there being room.

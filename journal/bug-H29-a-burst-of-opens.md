@@ -51,7 +51,10 @@ The floods of `tallyfs-lab tenants` haven't been run again at full size. No form
 Nothing was lost. With no turns at all, that machine had given 1.0 and 1.3 s, so some of the queues' cost is still unexplained, and the repeated creations were not the whole cause of the stall at a rotation.
 Those two runs also had [L3's fix](bug-L03-late-changes.md), which adds a round trip to each creation, and the first table's runs didn't.
 
-No test in CI shows this, since it is a matter of speed. To see it, give `tallyfs-lab run` this scenario:
+`cargo test --workspace --test retry_storms a_burst_of_opens` is expected to fail, and shows that round trip. A simulated leader that has a fixed budget of steps takes 8.9 s over 4,000 opens of missing files,
+and 6.3 s with the two calls that `c92d183` made for each. No deterministic test can show the queues' cost, since they charge for the time that a poll takes, and in the simulator that is zero.
+
+To see all of it, give `tallyfs-lab run` this scenario:
 
 ```toml
 name = "opens"
@@ -72,3 +75,10 @@ mb_s = 10
 in_flight = 64
 sizes = [{ w = 1, dist = "fixed", kib = 1 }]
 ```
+
+## Review
+
+An independent review attacked the creation that isn't logged, and found no wrong answer (`cargo test --workspace --test leader creations`). A deposed leader doesn't answer it with a file that has been removed, and that test
+fails if the leader doesn't confirm. A late copy doesn't undo a removal, even at a new leader. No creation is exclusive, so a retry may rightly get the file that has the name by then. The number of turns wasn't measured again.
+
+By reading only: writers that have a token each still log a creation each. In an open cluster all clients share the lock on a path, so one may wait for a flooder's creation of the same path, which gives up its wait for the log after 10 s.
