@@ -79,6 +79,35 @@ fn the_last_records_are_not_reordered_in_silence_though_a_resend_was_counted() {
 }
 
 #[test]
+fn the_last_records_are_not_reordered_in_silence_past_a_void() {
+    on_fake_cluster(async |cluster| {
+        add_void_and_resend(&cluster);
+        let out_of_order = Err(Error::OutOfOrder { offset: offset_of(1, 1) });
+        assert_eq!(drain(&mut cluster.reader(Start::Last(4)).await).await, (vec![1, 3], out_of_order));
+        let options = ReadOptions { from: Start::Last(4), allow_repeats: true, ..Default::default() };
+        let mut reader = cluster.client.reader("/file", options).await.unwrap();
+        assert_eq!(drain(&mut reader).await, (vec![1, 3, 2, 4], Ok(())));
+    });
+}
+
+/// Record 2 is counted by its second copy, since its first was trimmed. By then the reader has no memory of record 3.
+#[test]
+fn the_last_records_are_not_reordered_in_silence_by_a_reader_that_has_forgotten_their_writer() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_chunk(0, [first(2)]);
+        cluster.add_frames(1, |_| vec![frame(1, first(3)), frame(2, first(8)), frame(3, first(9))]);
+        trim_first_chunk(&cluster);
+        cluster.add_chunk(2, [resent(2)]);
+        let config = Config { remembered_writers: 1, ..Config::default() };
+        let options = ReadOptions { from: Start::Last(4), ..Default::default() };
+        let mut reader =
+            Client::new(["coordinator:1".into()], config).reader("/file", options).await.unwrap();
+        let out_of_order = Err(Error::OutOfOrder { offset: offset_of(2, 0) });
+        assert_eq!(drain(&mut reader).await, (vec![3, 8, 9], out_of_order));
+    });
+}
+
+#[test]
 fn a_resend_that_fills_a_void_in_its_writers_order_stops_nobody() {
     on_fake_cluster(async |cluster| {
         cluster.add_frames(0, |_| vec![frame(1, first(0)), frame(1, first(1)), frame(2, first(9))]);

@@ -365,11 +365,18 @@ impl DuplicateFilter {
         classification
     }
 
-    /// Whether a later record of this one's writer has been delivered, and no copy of this one has been seen.
-    pub(super) fn is_late(&self, header: &Header) -> bool {
-        self.writers.get(&header.writer).is_some_and(|history| {
-            history.delivered_after(header.sequence).is_some() && !history.seen.contains(header.sequence)
-        })
+    /// Whether the reader keeps order, and has delivered a later record of this one's writer, or needs a look-back to
+    /// know that it hasn't.
+    pub(super) fn may_be_late(&self, offset: Offset, header: &Header) -> bool {
+        if self.allows_repeats && !self.are_repeats_implied {
+            return false;
+        }
+        let history = self.writers.get(&header.writer);
+        let covered_from = history.and_then(|history| history.covered_from).unwrap_or(Offset(u64::MAX));
+        let is_forgotten =
+            |from| self.has_evicted && from < covered_from.min(self.uncovered.end_below(offset));
+        history.is_some_and(|history| history.delivered_after(header.sequence).is_some())
+            || matches!(header.kind, Kind::Resent { look_back_to } if is_forgotten(look_back_to))
     }
 
     /// Notes a record that was delivered. Evicting a writer relies on a look-back to find its records again, so

@@ -61,7 +61,7 @@ pub struct DedupReader {
     pub look_backs: LookBacks,
     pub keeps_all_frames: bool,
     /// The records that `Start::Last` counted and that have yet to be returned. They are delivered even if a
-    /// look-back would now find an earlier copy.
+    /// look-back would now find an earlier copy, but never out of order.
     pub expected: LastRecords,
 }
 
@@ -129,9 +129,7 @@ impl DedupReader {
             let is_resent = matches!(header.kind, Kind::Resent { .. });
             let kind = match header.kind {
                 Kind::Pad => RecordKind::Pad,
-                _ if self.expected.resent.contains(&id)
-                    && !(self.filter.are_repeats_implied && self.filter.is_late(header)) =>
-                {
+                _ if self.expected.resent.contains(&id) && !self.filter.may_be_late(*offset, header) => {
                     self.filter.classify(*offset, &Header { kind: Kind::Record, ..*header });
                     RecordKind::Record
                 }
