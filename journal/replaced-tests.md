@@ -981,6 +981,15 @@ so the test rots the byte 1,000 before the end. Its assertions are the same. An 
 `a_newer_directory_is_kept_aside_if_the_stale_group_no_longer_knows…` had the stale group hold 40 elections. A group now remembers the start of its history through those ([L16](bug-L16-newer-directories-put-back.md)), so a new test demands more of that case: that the member stop.
 The old test keeps its assertions, with 40 restarts of the whole group in place of the elections. The simulator's last phase now removes a coordinator's copy when the new alarm names one, as it does a late replica.
 
+An independent review found the 40 restarts as strict. The test still demands that a copy be kept in some seed and that none be overwritten, and the case that it gave up is now held to more.
+It found the removal of copies less strict, since the operator acted whatever had raised the alarm, and an ordinary power cut can raise it ([H36](bug-H36-a-needless-copy-after-a-power-cut.md)). The operator now acts only in a run in which a coordinator has had an old image or rot.
+
+## The last reads of a trimmed file
+
+The simulator's last reads could stop with `OutOfOrder` only past a void. A trim between two first copies has the same effect ([W24](bug-W24-order-after-giving-up.md)), so seed 6730154 of `652229ba` failed on a right answer.
+They may now also stop at a record that the disks show to be late: it was resent, was first sent below a trim, has no earlier copy left, and follows a later record of its writer. The file is then read with repeats allowed, which must give every record on the disks.
+`a_trim_between_resent_records_first_copies…` in `sim/tests/readers.rs` scripts that. Nobody but its author has checked this change yet.
+
 ## Who may ask for a path's revision
 
 The access matrix expected `GetRevision` for a path to be refused to a token that may only append there. A creation now begins with that request ([L3](bug-L03-late-changes.md)), so the matrix expects it to need the right to append.
@@ -1012,6 +1021,7 @@ The stories in `unreadable_frames.rs` need records that no heartbeat has reporte
 `test_ctrl_c_ends_a_stalled_query_once…` failed now and then with DuckDB, and was changed to take DuckDB's `RuntimeError("Query interrupted")` for a `KeyboardInterrupt`, and to run each query once beforehand.
 An independent review finds that the test was wrong, since DuckDB raises that error in a program that doesn't import Tallyfs, but that the change was less strict: all six interruptions could be excused.
 A new case gives DuckDB one thread, so that the stream sees the signal first, and excuses nothing. Another test shows DuckDB's error with no scan. The first query only keeps the signal out of an engine's imports.
+A second independent review read that case, and finds the test as strict again: the excuse is for one exact error, the one-thread query can't match its condition, and all six interruptions must still run their clean-up. It didn't run the test.
 
 For [H10](bug-H10-full-disk-stays-full.md), `what_a_seal_cuts_off_does_not_take_the_room…` waits until the full disk has room for the tail, and not until the reserve is gone, since compacting now makes that room.
 
@@ -1032,7 +1042,10 @@ That step is gone, and the random runs and the marked test of L29 demand what th
 For [L19](bug-L19-last-replica-of-an-unsealed-lease.md), the test of a survivor with rot became `…is_copied_past_a_rotten_frame`. It still demands the records before the rot and then an error, and now also all the later records once the operator has given up on that frame. An independent review found it stricter.
 
 The simulator's operator gave up on a frame only at a server where the simulator had damaged it. In seed 6410089 an unacknowledged frame had a bad sector on both servers that had it, was copied, and then both were wiped, so the seal rightly waited at the copy, and no operator came.
-The operator now also gives up at a server that isn't one of the lease's three, if the chunk has had some loss. As before, it never does while any disk has the frame, and the checkers demand every acknowledged record. Nobody but its author has checked this change yet.
+The operator now also gives up at a server that isn't one of the lease's three, if the chunk has had some loss. As before, it never does while any disk has the frame, and the checkers demand every acknowledged record.
+
+An independent review agrees that the old operator was wrong, and traced seed 1000000186 of `652229ba` to the same cause. But it found the change less strict. A lease is copied only after some loss, so that condition always held,
+and the operator would have given up on a bad frame that the copying had itself made up. It now gives up at a copy only if rot or a bad sector may have reached that chunk. A wipe or an old image isn't enough.
 
 ## Fake clusters whose cursors list no writers
 

@@ -1,6 +1,7 @@
 //! The liveness phase. Faults have ended, every operation must finish and every chunk be repaired with no help, and
 //! then the whole history is checked.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
@@ -121,7 +122,9 @@ impl LivenessPhase<'_> {
         let lease = self.cluster.wire_state.borrow().leases.get(&handle.lease).cloned();
         let is_copy = *is_rotten && lease.is_some_and(|it| it.replicas.iter().all(|own| own.addr != *addr));
         let budget = self.cluster.loss_budget.borrow();
-        budget.has_lost(addr, *handle) || ((may_be_torn || is_copy) && budget.of(*handle) > 0)
+        budget.has_lost(addr, *handle)
+            || (may_be_torn && budget.of(*handle) > 0)
+            || (is_copy && budget.may_have_damaged(*handle))
     }
 
     /// Looks at the disks themselves, so that the operator never hides a seal that could have gone on by itself.
@@ -260,9 +263,12 @@ impl LivenessPhase<'_> {
         Ok(())
     }
 
-    /// Does as the alarm says when a coordinator that was on an old image, or was forgotten, couldn't know whether its last
-    /// entries were committed. That none was is for the checkers to show.
+    /// Does as the alarm says when a coordinator couldn't know whether its last entries were committed. That none was is
+    /// for the checkers to show. Unless some coordinator has been on an old image, the cluster must need no such help.
     async fn take_coordinators_copies_away(&self, alarms: &[String]) {
+        if !self.cluster.loss_budget.borrow().has_rolled_back_coordinator() {
+            return;
+        }
         for node in &self.cluster.coordinators {
             let words = alarms.iter().filter(|it| it.contains(&*node.addr)).flat_map(|it| it.split(' '));
             for copy in words.filter(|word| word.contains("/replaced-")) {
@@ -275,28 +281,35 @@ impl LivenessPhase<'_> {
 
     async fn read_every_way(&self, file: &QueueFile, contents: &Contents) -> Result<(), Error> {
         let reader = FileReader::new(self.cluster, &self.client, file.clone());
-        // A reader stops at a resent record whose first copy may have been given up on, and goes on only if told to.
-        let unless_past_void = |outcome| match outcome {
+        let has_late_record = Cell::new(false);
+        // A reader stops at a resent record whose first copy was given up on or trimmed, and goes on only if told to.
+        let unless_past_hole = |outcome| match outcome {
             Err(Error::MayRepeat { offset } | Error::OutOfOrder { offset })
                 if read_once::is_resent_past_void(self.cluster, file.id, contents, offset) =>
             {
                 runtime::cover("a reader stops at a record that was resent past a void");
                 Ok(())
             }
+            Err(Error::OutOfOrder { offset })
+                if read_once::is_late_after_trim(self.cluster, file.id, contents, offset) =>
+            {
+                has_late_record.set(true);
+                Ok(())
+            }
             other => other,
         };
-        unless_past_void(reader.scan(Start::Beginning, None).await)?;
-        unless_past_void(reader.scan_splits().await)?;
-        unless_past_void(reader.scan_by_cursors().await)?;
+        unless_past_hole(reader.scan(Start::Beginning, None).await)?;
+        unless_past_hole(reader.scan_splits().await)?;
+        unless_past_hole(reader.scan_by_cursors().await)?;
         for _ in 0..3 {
             for outcome in [reader.scan_from(reader.recent_offset(), None).await, reader.read_at().await] {
                 match outcome {
                     Err(error @ Error::Trimmed { .. }) => reader.check_error(&error),
-                    other => unless_past_void(other)?,
+                    other => unless_past_hole(other)?,
                 }
             }
         }
-        if !self.cluster.wire_state.borrow_mut().file(file.id).given_up.is_empty() {
+        if has_late_record.get() || !self.cluster.wire_state.borrow_mut().file(file.id).given_up.is_empty() {
             self.read_allowing_repeats(file, contents).await?;
         }
         Ok(())

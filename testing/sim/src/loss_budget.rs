@@ -18,6 +18,8 @@ pub(crate) struct LossBudget {
     /// The servers that were wiped, put back to an old image, or destroyed. Any replica on them may have been lost.
     servers: BTreeSet<Addr>,
     rotten: BTreeMap<Handle, BTreeSet<Addr>>,
+    /// Some server was counted as lost for damage to its log, which may be to any of its replicas.
+    has_damaged_log: bool,
     /// The coordinators that have lost data, each with whether it may be unable to tell that it has.
     coordinators: BTreeMap<Addr, bool>,
     /// Servers that are never coming back.
@@ -35,6 +37,11 @@ impl LossBudget {
         self.servers.contains(addr) || self.rotten.get(&handle).is_some_and(|rotten| rotten.contains(addr))
     }
 
+    /// Whether rot or a bad sector may have reached some replica of `handle`. A wipe or an old image leaves no bad frame.
+    pub fn may_have_damaged(&self, handle: Handle) -> bool {
+        self.has_damaged_log || self.rotten.contains_key(&handle)
+    }
+
     /// Counts all of a server's replicas as lost, unless that would be more than is tolerated.
     pub fn try_lose_server(&mut self, addr: &Addr) -> bool {
         let mut servers = self.servers.clone();
@@ -49,13 +56,22 @@ impl LossBudget {
 
     /// Counts what damage to one place of a server's disk may cost, unless that would be more than is tolerated.
     pub fn try_lose(&mut self, addr: &Addr, loss: Loss) -> bool {
-        let Loss::Replicas(handles) = loss else { return self.try_lose_server(addr) };
+        let Loss::Replicas(handles) = loss else {
+            let tolerated = self.try_lose_server(addr);
+            self.has_damaged_log |= tolerated;
+            return tolerated;
+        };
         let tolerated =
             handles.iter().all(|&handle| self.has_lost(addr, handle) || self.of(handle) < REPLICA_LOSSES_MAX);
         for handle in handles.into_iter().filter(|_| tolerated) {
             self.rotten.entry(handle).or_default().insert(addr.clone());
         }
         tolerated
+    }
+
+    /// Whether a coordinator has lost data without being able to tell, by an old image or by rot.
+    pub fn has_rolled_back_coordinator(&self) -> bool {
+        self.coordinators.values().any(|is_undetectable| *is_undetectable)
     }
 
     /// A minority of the voters may lose their disks, and some of those without being able to tell (S18).

@@ -113,6 +113,30 @@ fn a_read_of_the_last_records_passes_a_trim_of_older_ones_but_its_cursor_passes_
     });
 }
 
+/// The writer has no acknowledgements, so it resends all twenty records, and a trim takes the first copies of eight.
+#[test]
+fn a_trim_between_resent_records_first_copies_stops_a_scan_and_the_checkers_accept_that() {
+    tell(Settings::plain(1 << 14), async |cluster, client| {
+        let writer = client.appender(PATH).await.unwrap();
+        write(cluster, &writer, 1).await;
+        let [primary, ..] = cluster.replicas(&leases(cluster, &client).await[0]);
+        cluster.world.network().cut(&primary.machine, &cluster.operator);
+        let failing_over = async {
+            sleep(SECOND / 5).await;
+            cluster.world.network().reset_connections(&primary.machine, 1);
+            primary.stop(Stop::PowerCut);
+            cluster.world.network().heal();
+            primary.restart();
+        };
+        futures::join!(join_all((0..20).map(|_| write(cluster, &writer, 4000))), failing_over);
+        trim(cluster, &client, Offset(2 << 14)).await;
+
+        let scanned = cluster.scan(&cluster.files()[0], Start::Beginning).await;
+        assert!(matches!(scanned, Err(Error::OutOfOrder { .. })), "{scanned:?}");
+        cluster.run_liveness_phase().await;
+    });
+}
+
 #[test]
 fn a_split_above_a_provisional_seal_does_not_grow_with_the_open_leases() {
     let mut settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(1 << 20) };

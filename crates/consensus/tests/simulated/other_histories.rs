@@ -6,6 +6,7 @@ use futures::future::join_all;
 use protocol::Addr;
 use protocol::messages::members::Condition;
 use rpc::Identity;
+use sim_runtime::DiskLatency;
 use tallyfs_consensus::{Backup, Config, StartError};
 
 use crate::cluster::{Cluster, DIR, Node, millis, seconds};
@@ -390,6 +391,33 @@ fn a_power_cut_that_takes_the_leader_first_keeps_nothing_aside() {
             cluster.start_all();
             cluster.converge().await;
             assert_eq!(copies_kept_by(&deposed), Vec::<PathBuf>::new());
+        });
+    }
+}
+
+/// The slow member's leap comes after the first leader's election, so that leader takes it for another restart of all.
+#[test]
+#[should_panic(expected = "a needless copy")] // Known bug H36
+fn a_power_cut_from_which_one_member_returns_slowly_keeps_nothing_aside() {
+    for seed in 0..10 {
+        sim_runtime::run(seed, move |world| async move {
+            let cluster = Cluster::new(&world, 3).await;
+            cluster.commit(1).await;
+            let [_, _, slow] = cluster.roles().await;
+            stop_all(&cluster);
+            slow.machine
+                .disk()
+                .set_latency(DiskLatency { sync: seconds(2)..=seconds(2), ..Default::default() });
+            cluster.start_all();
+
+            let deposed = cluster.leader().await;
+            cluster.isolate(&deposed);
+            slow.machine.disk().set_latency(DiskLatency::default());
+            cluster.commit_at(&deposed).await.unwrap_err();
+            cluster.commit(1).await;
+            world.network().heal();
+            cluster.converge().await;
+            assert!(copies_kept_by(&deposed).is_empty(), "a needless copy");
         });
     }
 }

@@ -192,6 +192,22 @@ pub(crate) fn is_resent_past_void(
     id.is_some_and(|id| exemptions(cluster, file, contents).may_have_voided_copy(id, offset))
 }
 
+/// Whether the file holds the record at `offset` out of its writer's order, and a trim may have taken its first copy.
+pub(crate) fn is_late_after_trim(
+    cluster: &Cluster,
+    file: FileId,
+    contents: &Contents,
+    offset: Offset,
+) -> bool {
+    let Some(record) = contents.get(&offset) else { return false };
+    let earlier = || contents.range(..offset).map(|(_, other)| other).filter(|it| it.writer == record.writer);
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let wire_state = wire_state.file(file);
+    wire_state.look_backs.get(record).is_some_and(|first_sent| *first_sent < wire_state.released_below)
+        && earlier().all(|other| other != record)
+        && earlier().any(|other| other.sequence > record.sequence)
+}
+
 fn exemptions(cluster: &Cluster, file: FileId, contents: &Contents) -> Exemptions {
     let (history, mut wire_state) = (cluster.history.borrow(), cluster.wire_state.borrow_mut());
     let wire_state = wire_state.file(file);
