@@ -1,4 +1,4 @@
-# H36: An ordinary power cut can raise the alarm for a coordinator's copy (open)
+# H36: An ordinary power cut could raise the alarm for a coordinator's copy
 
 ## How it showed
 
@@ -12,17 +12,25 @@ has leapt again, and the first leader takes that for another restart of all the 
 
 ## Fix
 
-None was built. A member could do without the copy if its own process took the entry, since not all the members have then restarted. That would also drop the copy that a running member keeps when it is forgotten and the others go on from old images.
-Or the slow member could poll again once its vote is saved, and give up its leap, which means lowering a saved vote.
+A member remembers the poll that ended its restart recovery. When it is about to keep a copy, it first checks that its last change is newer than every log in that poll, and that every member answered that poll.
+It then asks them all again. If each is still the same process, no disk has gone back since the change was made, so Raft replaces the change only if it was never committed, and the member keeps no copy.
+In every other case, silence included, it keeps the copy as before (`have_all_run_since` in `consensus/src/other_histories.rs`).
+
+It would not be enough that the member's own process took the entry. The others can go back to old images and go on while it is cut off, and it isn't told that they have.
 
 ## Test
 
 ```sh
-cargo test --workspace --test simulated returns_slowly
+cargo test --workspace --test simulated -- returns_slowly runs_on_while
 ```
 
-It is marked as expected to fail. The simulator's operator removes such a copy only after a coordinator's old image or rot, so a random seed that meets this bug fails with the alarm's text.
+The first test failed before the fix. The second has a running member hold the only copy of a confirmed change, and fails if the processes aren't compared.
+
+## Cost
+
+A member that is about to keep a copy may first poll the others, which takes up to 500 ms if one is silent. Nothing else changes, and no format does.
 
 ## What is left
 
-All of it. Remove the copy that the alarm names.
+The copy is still kept if, besides the slow member's leap, some member is silent in either poll or has restarted between them. That member may have been on an old image, so this is one of the needless copies that L27 lists as its cost.
+The simulator's operator removes a copy only after a coordinator's old image or rot, so a random seed that meets this case fails with the alarm's text.

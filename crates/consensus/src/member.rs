@@ -39,6 +39,8 @@ pub struct Member<M: StateMachine> {
     pub status_client: StatusClient,
     /// The addresses in the newest membership heard of, which this member's own log may lack.
     peer_hints: Mutex<Vec<Addr>>,
+    /// What the members said in the poll that ended this one's restart recovery.
+    pub recovery_poll: OnceLock<MemberStatuses>,
     /// Unset until restart recovery has finished (S18).
     pub raft: OnceLock<Raft<M>>,
     pub leadership: watch::Sender<Option<Leadership<M>>>,
@@ -96,6 +98,7 @@ impl<M: StateMachine> Member<M> {
             peer_hints: Mutex::new(
                 identity.as_ref().map(|identity| identity.peers.clone()).unwrap_or_default(),
             ),
+            recovery_poll: OnceLock::new(),
             raft: OnceLock::new(),
             leadership: watch::Sender::default(),
             failure: SetOnce::new(),
@@ -237,7 +240,7 @@ impl<M: StateMachine> Member<M> {
             }
             match self.poll_recovery_bound(cluster).await {
                 // A member that knows of no others has polled nobody, which is no reason to lower its bound.
-                Ok(Some(bound)) if is_below_bound && self.addrs().len() > 1 => {
+                Ok(Some((bound, _))) if is_below_bound && self.addrs().len() > 1 => {
                     // Both are bounds on what this member acknowledged, so the lower will do.
                     let mut log_bound = self.peers.log_bound.lock();
                     *log_bound = bound.last.min(*log_bound);

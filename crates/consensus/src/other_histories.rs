@@ -87,11 +87,27 @@ impl<M: StateMachine> Member<M> {
         theirs.index <= ours.index && self.peers.log.conflicts_with(theirs)
     }
 
-    /// Copies the directory aside, unless this process has made a copy that holds `last`.
+    /// Whether every member has been running since before `entry` was made. No disk has then gone back, so Raft replaces
+    /// the entry only if it was never committed. The leap was that of a member which was slow to finish restarting.
+    ///
+    /// It isn't enough that this member has been running, since the others can restart and go on without it.
+    async fn have_all_run_since(&self, entry: EntryId) -> bool {
+        let Some(then) = self.recovery_poll.get() else { return false };
+        if then.0.values().any(|member| member.last >= Some(entry))
+            || self.addrs().iter().any(|addr| !then.0.contains_key(addr))
+        {
+            return false;
+        }
+        let others = || then.0.iter().filter(|(addr, _)| **addr != self.options.addr);
+        let now = self.status_client.ask(others().map(|(addr, _)| addr.clone()).collect()).await;
+        others().all(|(addr, then)| now.0.get(addr).is_some_and(|now| now.incarnation == then.incarnation))
+    }
+
+    /// Copies the directory aside, unless this process has made a copy that holds `last`, or can show that none is needed.
     async fn keep_copy(&self, last: EntryId) -> Result<(), Refusal> {
         let disk = self.disk()?;
         let mut kept_through = disk.kept_through.lock().await;
-        if *kept_through >= Some(last) {
+        if *kept_through >= Some(last) || self.have_all_run_since(last).await {
             return Ok(());
         }
         let snapshots = disk.snapshots.clone();

@@ -81,7 +81,8 @@ impl<M: StateMachine> Member<M> {
     pub async fn recover_after_restart(&self, cluster: ClusterId) -> Result<(), StartError> {
         let mut last_warning = runtime::now();
         loop {
-            if let Some(bound) = self.poll_recovery_bound(cluster).await? {
+            if let Some((bound, statuses)) = self.poll_recovery_bound(cluster).await? {
+                self.recovery_poll.get_or_init(|| statuses);
                 *self.peers.log_bound.lock() = bound.last;
                 let log = &self.peers.log;
                 let Some(ballot) = bound.ballot.filter(|_| bound.ballot > log.vote().map(|vote| vote.ballot))
@@ -110,8 +111,11 @@ impl<M: StateMachine> Member<M> {
     }
 
     /// Polls twice, and uses only the processes that answered both times. Otherwise a leader could complete a quorum
-    /// after one member had answered, and lose its disk before answering itself.
-    pub async fn poll_recovery_bound(&self, cluster: ClusterId) -> Result<Option<RecoveryBound>, StartError> {
+    /// after one member had answered, and lose its disk before answering itself. Returns their answers too.
+    pub async fn poll_recovery_bound(
+        &self,
+        cluster: ClusterId,
+    ) -> Result<Option<(RecoveryBound, MemberStatuses)>, StartError> {
         let lifetime = self.config().reply_lifetime;
         let expired = self.started.elapsed() > lifetime + lifetime / 8;
         let old_images = self.config().old_images_tolerated;
@@ -137,7 +141,7 @@ impl<M: StateMachine> Member<M> {
             let term = bound.ballot.unwrap_or_default().term + skipped;
             bound.ballot = Some(Ballot { term, ..Ballot::default() }.end_of_term().ballot);
         }
-        Ok(bound)
+        Ok(bound.map(|bound| (bound, second)))
     }
 
     /// The addresses that a member was started with, and that its pending restore didn't name. Each must prove to be

@@ -395,9 +395,8 @@ fn a_power_cut_that_takes_the_leader_first_keeps_nothing_aside() {
     }
 }
 
-/// The slow member's leap comes after the first leader's election, so that leader takes it for another restart of all.
+/// The slow member's leap comes after the first leader's election, and so looks like another restart of all.
 #[test]
-#[should_panic(expected = "a needless copy")] // Known bug H36
 fn a_power_cut_from_which_one_member_returns_slowly_keeps_nothing_aside() {
     for seed in 0..10 {
         sim_runtime::run(seed, move |world| async move {
@@ -418,6 +417,49 @@ fn a_power_cut_from_which_one_member_returns_slowly_keeps_nothing_aside() {
             world.network().heal();
             cluster.converge().await;
             assert!(copies_kept_by(&deposed).is_empty(), "a needless copy");
+        });
+    }
+}
+
+/// Its own process took the command, as in the test above, but the others have restarted since.
+#[test]
+fn a_member_that_runs_on_while_the_others_go_back_to_old_images_keeps_a_copy() {
+    for seed in 0..10 {
+        sim_runtime::run(seed, move |world| async move {
+            let cluster =
+                Cluster::blank(&world, "m", 5, Config { old_images_tolerated: 1, ..Config::default() });
+            cluster.init().await;
+            stop_all(&cluster);
+            cluster.start_all();
+            cluster.converge().await;
+            let [others @ .., witness] = cluster.roles::<5>().await;
+            let old = others.each_ref().map(|node| node.machine.disk().image());
+
+            // The witness is cut off once it has the command, and before that is committed.
+            let slow = DiskLatency { sync: millis(200)..=millis(200), ..Default::default() };
+            others.iter().for_each(|node| node.machine.disk().set_latency(slow.clone()));
+            let cutting_off = async {
+                runtime::sleep(millis(100)).await;
+                cluster.isolate(&witness);
+            };
+            tokio::join!(biased; cluster.commit(1), cutting_off);
+            let confirmed = others[0].state().unwrap();
+            for (node, image) in others.iter().zip(&old) {
+                node.machine.cut_power();
+                node.machine.disk().restore(image);
+                node.machine.disk().set_latency(DiskLatency::default());
+            }
+            let stale = Cluster { checker: Default::default(), ..cluster.clone() };
+            stale.start_all();
+            stale.commit(1).await;
+            // What the old leader sent into the partition would tell the witness of the commit.
+            world.network().reset_connections(&witness.machine, 1);
+            world.network().heal();
+            stale.converge().await;
+
+            let copy = copies_kept_by(&witness).pop().expect("a confirmed command was overwritten");
+            let kept = witness.machine.run(async move { Backup::<TestMachine>::read(&copy).await }).await;
+            assert!(kept.unwrap().machine == confirmed);
         });
     }
 }
