@@ -25,3 +25,7 @@ A new leader that a needed server can't reach keeps its place for about a second
 ## What is left
 
 Nothing is known.
+
+## Review
+
+An independent review read the fix, and found no fault. It ran nothing.

@@ -36,3 +36,5 @@ An independent review found two more ways to the same fault, and fixed both. Eac
 - A start that found both files moved the older to quarantine with no sync.
 
 The review agrees that this lost no data. The file comes back only in place of a replica that the coordinator had ordered removed, and it becomes a holder again only by an adoption, which verifies it.
+
+A second independent review read those two fixes, and found no fault. It ran nothing.

@@ -27,3 +27,7 @@ A pass takes two more syncs. Disks with small replicas are now scrubbed at the c
 ## What is left
 
 Nothing.
+
+## Review
+
+An independent review read the fix, and found no fault. A late request is made up for by two ticks at most, so a stall causes no burst. It ran nothing.

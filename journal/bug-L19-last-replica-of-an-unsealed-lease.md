@@ -32,6 +32,7 @@ A copy remembers a bad frame after its source has been destroyed. If no other di
 
 - Readers still get an error at the lease's end until its absent servers return or are forgotten, since nothing else can show where it ends. They read from a copy only once it stands in for a disk.
 - A sector that the source can't read while it is being copied stays zeros in the copy, even if the source reads it later.
+- A short frame between two bad sectors can be zeros in the copy too ([L39](bug-L39-a-short-frame-between-bad-sectors.md)).
 - A copy stays marked as cut short if a part of its source's log can't be read, if 64 KiB in a row can't, or if three tries fail. It keeps what was copied, but allows no seal.
 
 ## Review
@@ -45,3 +46,5 @@ A second independent review read the change for copies that are cut short (473de
 A third independent review broke the verbatim copy twice, because it skipped 512 bytes for each failed read. A bad sector at a replica's end made the copy longer than its source, and the zeros looked like one more rotten frame, so the seal waited for an operator although two whole replicas were there.
 And a read that failed only once left zeros over good frames. The copy now searches back for the first byte that can be read. The tests are `a_copy_past_a_bad_sector_makes_up_no_frame…` and `a_passing_read_error_leaves_no_zeros…`.
 Two of 200 random seeds failed at such copies ([the simulator's part](replaced-tests.md#bad-frames-in-a-copy-of-an-unsealed-lease)). It found no way for a copy to shorten a seal, or to give a reader a frame that doesn't verify.
+
+A fourth independent review ran one attack on that search, with two bad sectors close together in the log, and found [L39](bug-L39-a-short-frame-between-bad-sectors.md).

@@ -52,3 +52,5 @@ The wait of 100 ms gives up nothing: a leader whose commit index wasn't saved is
 
 One draft of the alarm read the directory once more at each start, and so sent the seeds of `a_killed_leader_is_replaced_within_a_second` down other paths. One of the 30 then took 1.49 s. Two candidates stood in one term, and the
 higher deposed the lower just after it had won, which cost a second election. That has nothing to do with this fix, and is not fixed. The alarm now uses the listing that a start already makes, so the test takes its old paths.
+
+A second independent review read how those changes decide to keep a copy, write it and report it, and found no fault. It ran nothing.

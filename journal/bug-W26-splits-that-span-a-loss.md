@@ -32,3 +32,5 @@ Nothing.
 ## Review
 
 An independent review read the fix and ran its test again, and found no fault. It made no attack of its own.
+
+A second independent review did the same. It read how a split treats a provisional chunk, which `open_before` leaves out, and found that safe because no split begins above one. It made no attack either.

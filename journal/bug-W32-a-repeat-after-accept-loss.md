@@ -26,3 +26,7 @@ It failed before the fix, with the repeat. No test does this on a real cluster.
 
 In a file that has had such a loss, or a million leases, each look-back makes a few more `Locate` calls, and one that crosses the loss makes a binary search.
 A cursor that began before the gap fails at such a resend even if it read the file only after the loss, unless it lists the writer. One run with repeats allowed gets past it.
+
+## Review
+
+An independent review read the change to the look-back, but not the search for the gaps, and ran the test again. It found no fault, and made no attack of its own.

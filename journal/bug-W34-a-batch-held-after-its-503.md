@@ -29,3 +29,7 @@ An outstanding record takes one more timestamp.
 ## What is left
 
 Records that are in doubt, and those that were queued behind them, may still be stored after the 503. If the retry went to another gateway, they are second copies, and may follow the shipper's later batches. That is part of [W33](bug-W33-a-retry-at-another-gateway.md).
+
+## Review
+
+An independent review read the two deadlines and what a retry appends, and found no fault. It ran nothing.

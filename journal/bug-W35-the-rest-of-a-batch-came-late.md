@@ -23,3 +23,7 @@ It failed before the fix.
 ## Cost
 
 A batch that takes several timeouts to append needs a retry for each.
+
+## Review
+
+An independent review read the fix, and found no way for a record to be queued after its request's timeout, or for a retry to skip one that wasn't acknowledged. It ran nothing.

@@ -33,3 +33,7 @@ Both were faults of the simulator, and each passes on that commit with only the 
 
 - In 6730154, a trim fell between the first copies of two records that were then resent. The last scan stopped with `OutOfOrder`, as W24 says that it must.
 - In 1000000186, an unacknowledged frame rotted on both servers that had it, and the lease was copied. The seal rightly waited, and its alarm named the copy, at which the simulator's operator wouldn't give up.
+
+## Review
+
+An independent review ran the tests again, and one attack, which broke the fix: [W37](bug-W37-a-trim-hid-a-forgotten-record.md).

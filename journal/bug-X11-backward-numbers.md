@@ -38,3 +38,7 @@ A writer that attacks in every lease therefore stops each new reader of a trimme
 No reader or primary can tell that case from an honest one. The hostile writer can do just what an honest one does: send record 2 early in a lease and record 5 late in it, ignore the acknowledgements, and resend both under the next lease.
 Once a trim falls between the first copies, a reader that has given record 5 can only drop record 2, which breaks promises 4 and 35, give it, which breaks promise 19, or stop.
 It stops. Revoke the writer's token, and read with repeats allowed, which never stops so.
+
+## Review
+
+An independent review read the fix, and ran its scripted tests again. It found no honest writer's record that the narrower rule lets out of order, and made no attack of its own.

@@ -988,7 +988,10 @@ It found the removal of copies less strict, since the operator acted whatever ha
 
 The simulator's last reads could stop with `OutOfOrder` only past a void. A trim between two first copies has the same effect ([W24](bug-W24-order-after-giving-up.md)), so seed 6730154 of `652229ba` failed on a right answer.
 They may now also stop at a record that the disks show to be late: it was resent, was first sent below a trim, has no earlier copy left, and follows a later record of its writer. The file is then read with repeats allowed, which must give every record on the disks.
-`a_trim_between_resent_records_first_copies…` in `sim/tests/readers.rs` scripts that. Nobody but its author has checked this change yet.
+`a_trim_between_resent_records_first_copies…` in `sim/tests/readers.rs` scripts that.
+
+An independent review agrees that the old check was wrong, but found the excuse too wide. It also covered a reader that began after the later record, a read of one record, and a trim that was asked for and never made.
+It now needs the later record to be at or after the reader's start, and the file to have no record left at or before where this one was first sent. The review made that change, which only adds conditions, and ran the story with it.
 
 ## Who may ask for a path's revision
 
@@ -1009,10 +1012,13 @@ An independent review accepts that. The reply has the path's id, which `Stat` gi
 
 An independent review found the seal's table, the header's bits, the store's two set-ups, the trap and the probe as strict as before. The last two excuses were wider than they say. A record that was never resent counted as first sent at offset 0,
 so any earlier void excused it, and the last reads could stop at any record after a void. Both now need a record that was resent, with a void between where it was first sent and that copy.
+A second independent review read those two, and found that each excuses only a part of what it did before.
 
 The three open replicas in the store's `parity.rs` were chunks of one lease too. Since [L32](bug-L32-a-replica-cut-between-frames.md) that shows a lost end, so they now belong to three files. No expectation changed.
+An independent review read that, and found it as strict: the frames and their lengths are the same, and only two handles differ.
 
 The stories in `unreadable_frames.rs` need records that no heartbeat has reported. Their set-up lowered its firewall with a heartbeat still held behind it, which sometimes arrived. It now resets those connections first. No expectation changed.
+An independent review read that and ran the stories, and found them as strict. A reported mark would only help the seal, so dropping it keeps the harder case, which is the one that they describe.
 
 ## Ctrl-C in a scan
 

@@ -12,7 +12,7 @@ use client::{AppendOptions, Client, Error, ReadOptions, Start};
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers, Mode, SetMode, UnreadableFrame};
 use protocol::messages::layout::{LayoutTail, Locate};
-use protocol::{Chunk, ChunkIndex, FileId, frame};
+use protocol::{Chunk, ChunkIndex, FileId, Offset, frame};
 use sim_runtime::Volume;
 use store::SegmentId;
 
@@ -283,7 +283,7 @@ impl LivenessPhase<'_> {
         let reader = FileReader::new(self.cluster, &self.client, file.clone());
         let has_late_record = Cell::new(false);
         // A reader stops at a resent record whose first copy was given up on or trimmed, and goes on only if told to.
-        let unless_past_hole = |outcome| match outcome {
+        let unless_past_hole = |from, outcome| match outcome {
             Err(Error::MayRepeat { offset } | Error::OutOfOrder { offset })
                 if read_once::is_resent_past_void(self.cluster, file.id, contents, offset) =>
             {
@@ -291,21 +291,25 @@ impl LivenessPhase<'_> {
                 Ok(())
             }
             Err(Error::OutOfOrder { offset })
-                if read_once::is_late_after_trim(self.cluster, file.id, contents, offset) =>
+                if read_once::is_late_after_trim(self.cluster, file.id, contents, from, offset) =>
             {
                 has_late_record.set(true);
                 Ok(())
             }
             other => other,
         };
-        unless_past_hole(reader.scan(Start::Beginning, None).await)?;
-        unless_past_hole(reader.scan_splits().await)?;
-        unless_past_hole(reader.scan_by_cursors().await)?;
+        unless_past_hole(Offset(0), reader.scan(Start::Beginning, None).await)?;
+        unless_past_hole(Offset(0), reader.scan_splits().await)?;
+        unless_past_hole(Offset(0), reader.scan_by_cursors().await)?;
         for _ in 0..3 {
-            for outcome in [reader.scan_from(reader.recent_offset(), None).await, reader.read_at().await] {
+            let from = reader.recent_offset();
+            // A read of one record has had no later one.
+            for (from, outcome) in
+                [(from, reader.scan_from(from, None).await), (Offset(u64::MAX), reader.read_at().await)]
+            {
                 match outcome {
                     Err(error @ Error::Trimmed { .. }) => reader.check_error(&error),
-                    other => unless_past_hole(other)?,
+                    other => unless_past_hole(from, other)?,
                 }
             }
         }

@@ -107,6 +107,26 @@ fn the_last_records_are_not_reordered_in_silence_by_a_reader_that_has_forgotten_
     });
 }
 
+/// As above, but record 3 is trimmed once it has been given, so the look-back can't find it either.
+#[test]
+fn the_last_records_are_not_reordered_in_silence_after_a_trim_of_a_forgotten_writers_record() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_chunk(0, [first(2)]);
+        cluster.add_frames(1, |_| vec![frame(1, first(3)), frame(2, first(8)), frame(3, first(9))]);
+        trim_first_chunk(&cluster);
+        cluster.add_frames(2, |_| vec![frame(3, first(10)), frame(1, resent(2))]);
+        let config = Config { remembered_writers: 1, ..Config::default() };
+        let options = ReadOptions { from: Start::Last(5), ..Default::default() };
+        let mut reader =
+            Client::new(["coordinator:1".into()], config).reader("/file", options).await.unwrap();
+        for expected in [3, 8, 9, 10] {
+            assert_eq!(reader.next().await.unwrap().unwrap().sequence.0, expected);
+        }
+        trim_first_chunk(&cluster);
+        assert_eq!(drain(&mut reader).await, (vec![], Err(Error::MayRepeat { offset: offset_of(2, 1) })));
+    });
+}
+
 #[test]
 fn a_resend_that_fills_a_void_in_its_writers_order_stops_nobody() {
     on_fake_cluster(async |cluster| {

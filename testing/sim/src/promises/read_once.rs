@@ -192,20 +192,24 @@ pub(crate) fn is_resent_past_void(
     id.is_some_and(|id| exemptions(cluster, file, contents).may_have_voided_copy(id, offset))
 }
 
-/// Whether the file holds the record at `offset` out of its writer's order, and a trim may have taken its first copy.
+/// Whether a reader that began at `from` has had a later record of this one's writer, and a trim may have taken this
+/// one's first copy.
 pub(crate) fn is_late_after_trim(
     cluster: &Cluster,
     file: FileId,
     contents: &Contents,
+    from: Offset,
     offset: Offset,
 ) -> bool {
     let Some(record) = contents.get(&offset) else { return false };
-    let earlier = || contents.range(..offset).map(|(_, other)| other).filter(|it| it.writer == record.writer);
+    let earlier = || contents.range(..offset).filter(|(_, other)| other.writer == record.writer);
+    // A trim that was only asked for leaves no hole.
+    let is_gone = |first_sent: &Offset| contents.range(..=*first_sent).next().is_none();
     let mut wire_state = cluster.wire_state.borrow_mut();
     let wire_state = wire_state.file(file);
-    wire_state.look_backs.get(record).is_some_and(|first_sent| *first_sent < wire_state.released_below)
-        && earlier().all(|other| other != record)
-        && earlier().any(|other| other.sequence > record.sequence)
+    wire_state.look_backs.get(record).is_some_and(|at| *at < wire_state.released_below && is_gone(at))
+        && earlier().all(|(_, other)| other != record)
+        && earlier().any(|(at, other)| *at >= from && other.sequence > record.sequence)
 }
 
 fn exemptions(cluster: &Cluster, file: FileId, contents: &Contents) -> Exemptions {

@@ -365,16 +365,16 @@ impl DuplicateFilter {
         classification
     }
 
-    /// Whether the reader keeps order, and has delivered a later record of this one's writer, or needs a look-back to
-    /// know that it hasn't.
+    /// Whether the reader keeps order, and has delivered a later record of this one's writer, or may have forgotten one
+    /// that no look-back has yet searched for, or that is gone.
     pub(super) fn may_be_late(&self, offset: Offset, header: &Header) -> bool {
         if self.allows_repeats && !self.are_repeats_implied {
             return false;
         }
         let history = self.writers.get(&header.writer);
         let covered_from = history.and_then(|history| history.covered_from).unwrap_or(Offset(u64::MAX));
-        let is_forgotten =
-            |from| self.has_evicted && from < covered_from.min(self.uncovered.end_below(offset));
+        let unknown_to = covered_from.min(self.uncovered.end_below(offset)).max(self.gone.end_below(offset));
+        let is_forgotten = |from| self.has_evicted && from < unknown_to;
         history.is_some_and(|history| history.delivered_after(header.sequence).is_some())
             || matches!(header.kind, Kind::Resent { look_back_to } if is_forgotten(look_back_to))
     }
