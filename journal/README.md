@@ -155,6 +155,8 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L32](bug-L32-a-replica-cut-between-frames.md) | Fixed | A last replica that was cut between two frames took the lease's later chunks with it |
 | [L33](bug-L33-two-damages-in-the-last-group.md) | **Open** | Two damages in the log's last group pass for a torn write |
 | [L38](bug-L38-excess-deleted-for-rotten-holders.md) | Fixed | An excess replica was deleted although its chunk's holders had all rotted |
+| [L39](bug-L39-a-short-frame-between-bad-sectors.md) | **Open** | The copy of an unsealed lease loses a short frame between two bad sectors |
+| [L40](bug-L40-a-last-chunk-cut-between-frames.md) | **Open** | A lease's last chunk that is cut between two frames is sealed short in silence |
 | [L41](bug-L41-restarted-numbering.md) | **Open** | An equal batch from a shipper that restarts its numbering is dropped |
 
 | Wrong answers | State | What happened |
@@ -191,6 +193,8 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W33](bug-W33-a-retry-at-another-gateway.md) | **Open** | A numbered batch that is sent again to another gateway is stored twice |
 | [W34](bug-W34-a-batch-held-after-its-503.md) | Fixed | A gateway appended a batch minutes after its 503, though it had sent none of it |
 | [W35](bug-W35-the-rest-of-a-batch-came-late.md) | Fixed | The rest of a batch that got 503 came after the shipper's next batch |
+| [W36](bug-W36-the-last-records-out-of-order.md) | Fixed | A reader of the last records gave a resent record out of order |
+| [W37](bug-W37-a-trim-hid-a-forgotten-record.md) | Fixed | A reader of the last records gave a resent record out of order, after a trim took a record that it had forgotten |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|
@@ -223,13 +227,16 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H27](bug-H27-a-paused-reader-held-the-window.md) | Fixed | A reader that wasn't being polled held up all of its client's calls |
 | [H28](bug-H28-one-cut-link-stopped-three-servers.md) | Fixed | One cut link stopped the appends of a cluster with three servers |
 | [H29](bug-H29-a-burst-of-opens.md) | **Partly open** | Recovery from a burst of opens had become several times slower |
+| [H30](bug-H30-one-transfer-caused-the-next.md) | Fixed | One transfer of leadership caused the next |
 | [H31](bug-H31-several-voids-in-one-chunk.md) | Fixed | A chunk with several voids could not be copied |
 | [H32](bug-H32-two-unreadable-blocks.md) | **Open** | Two unreadable blocks after the log's last group hold up a seal |
 | [H33](bug-H33-a-log-that-cannot-be-compacted.md) | **Open** | A full disk stays full if its log can't be compacted and another program takes the reserve |
+| [H36](bug-H36-a-needless-copy-after-a-power-cut.md) | Fixed | An ordinary power cut could raise the alarm for a coordinator's copy |
 | [H37](bug-H37-a-panic-hung-a-librarys-caller.md) | Fixed | A panic in a background task hung the library's caller |
 | [H38](bug-H38-repair-and-scans-beside-appends.md) | **Partly open** | Repair and scans beside appends missed their limits on slow disks |
 | [H39](bug-H39-a-replaced-file-came-back.md) | Fixed | A power cut could bring back, empty, a replica that a copy had replaced |
 | [H42](bug-H42-the-scrubber-missed-its-interval.md) | Fixed | The scrubber could take longer than its interval |
+| [H44](bug-H44-failovers-in-a-cold-start.md) | **Open** | A crowd's cold start causes failovers |
 
 | Security | State | What happened |
 |---|---|---|

@@ -48,13 +48,15 @@ In a variant, one server died for good at 60 s and a second at 180 s. With 700 s
 Shorter runs, of 300 and 520 s with an earlier build, ended with 110 and 26 breaches of rule 5, for chunks that were not yet repaired.
 
 Both were run again after the later fixes, with those of H6 and H38, on a machine that compilers had overloaded. No run broke a rule, but **all missed the limit of 1,000 ms on stalls, as did `c36d60f` beside them.**
-That was a release build, and the later one was not. Only the last row had cores to itself, so the scenario as written has yet to be judged on a quiet machine.
+That was a release build, and the later one was not. Only the last row had cores to itself.
 
 | Run | Repair, s | At `c36d60f` | Longest stall, ms | At `c36d60f` |
 |---|---|---|---|---|
 | As written | 112, 121 | 107 | 1,779, 3,663 | 1,673 |
 | A second server dies | 657, 650 | 660 | 4,347, 2,644 | 1,212 |
 | As written, but ended at 190 s | 101 | | 277 | |
+
+A release build of `e4a92796` then ran the scenario as written on eight cores of its own, once, and passed: repair took 97 s, and the longest stall was 242 ms. The variant with a second death hasn't had such a run.
 
 ## Cost
 

@@ -28,10 +28,9 @@ any other disk has that end. In the other, a restored catalog has an unsealed le
 
 ## What is left
 
-If the file that is cut is the lease's last, no disk shows that there was more. That is the case of an old image ([L29](bug-L29-a-seal-from-one-old-image.md)).
-The same goes for a file that is cut after it has taken a seal's version, if the chunk's other holders are lost before that seal is final.
+A cut with no later chunk after it still goes unnoticed, which is [L40](bug-L40-a-last-chunk-cut-between-frames.md).
 
 ## Review
 
 An independent review ran the tests again, and one attack: two disks are wiped, and all three servers lose power just after `repair give-up`. It held, for a file that was cut and for one that was missing (`giving_up_on_a_replica_that_is_cut…`).
-It only read the rest, and found no way for the fix to shorten a seal. The two cases that are left have no test of their own, and the README now lists them.
+It only read the rest, and found no way for the fix to shorten a seal.
