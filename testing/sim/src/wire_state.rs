@@ -41,7 +41,8 @@ pub(crate) struct ReplicatedChunk {
 pub(crate) struct FileWireState {
     /// Every acknowledgement that a primary has sent, whether or not it arrived.
     pub acknowledged: BTreeMap<Offset, RecordId>,
-    /// For a record that was acknowledged as resent, how far back an earlier copy may be (S9).
+    /// For a record that was acknowledged as resent, or is stored as resent and was never acknowledged, how far back an
+    /// earlier copy may be (S9).
     pub look_backs: BTreeMap<RecordId, Offset>,
     /// For each lease, how far its acknowledgements had got, and when.
     progress: BTreeMap<Version, Vec<(Duration, Offset)>>,
@@ -71,6 +72,14 @@ pub(crate) struct FileWireState {
 
 impl FileWireState {
     pub const ALL: Offset = Offset(u64::MAX);
+
+    /// A seal can keep a resend that no primary acknowledged, and it can be late like any other (W38). An acknowledged
+    /// record is left alone, since a look-back can also excuse a reader for missing it.
+    pub fn note_stored_resend(&mut self, record: RecordId, look_back_to: Offset) {
+        if !self.look_backs.contains_key(&record) && !self.acknowledged.values().any(|it| *it == record) {
+            self.look_backs.insert(record, look_back_to);
+        }
+    }
 
     pub fn advance(&mut self, now: Duration, lease: Version, end: Offset) {
         let progress = self.progress.entry(lease).or_default();

@@ -58,7 +58,12 @@ pub(crate) fn read_from_disks(cluster: &Cluster, chunks: &[Chunk]) -> Result<Con
         for (header, _) in frames(&read_replicas(cluster, chunk).map_err(|why| format!("{why}: {chunk:?}"))?)
         {
             match header.kind {
-                Kind::Record | Kind::Resent { .. } => _ = contents.insert(offset, (&header).into()),
+                Kind::Record => _ = contents.insert(offset, (&header).into()),
+                Kind::Resent { look_back_to } => {
+                    let record = (&header).into();
+                    contents.insert(offset, record);
+                    cluster.wire_state.borrow_mut().file(file).note_stored_resend(record, look_back_to);
+                }
                 Kind::Void => require!(
                     follows_void || cluster.wire_state.borrow_mut().file(file).given_up.contains(&offset),
                     "file {file} has a void at offset {offset}, where no operator gave up on a frame"

@@ -10,7 +10,7 @@ mod wide;
 
 use std::time::Duration;
 
-use protocol::frame::Header;
+use protocol::frame::{Header, Kind};
 use protocol::messages::data::{Append, Tail};
 use protocol::messages::housekeeping::GetRepairInfo;
 use protocol::messages::layout::{AwaitLease, LeaseOffer, Locate};
@@ -219,5 +219,45 @@ fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
         sleep(SECOND / 10).await;
         network.heal_link(&primary.machine, &late.machine);
         drop(appended.await);
+    });
+}
+
+/// Leaves these frames of one writer on the primary alone, unacknowledged, and stops all three replicas.
+async fn strand_frames(cluster: &Cluster, lease: &Lease, frames: &[(u64, Kind)]) {
+    let replicas = cluster.replicas(lease);
+    replicas[1..].iter().for_each(|it| cluster.world.network().cut(&replicas[0].machine, &it.machine));
+    let encode = |&(sequence, kind): &(u64, Kind)| {
+        let header = Header { kind, ..Header::record(WriterId(1), Sequence(sequence), b"late") };
+        [&header.encode()[..], b"late"].concat()
+    };
+    let writer = Connection::open(lease.primary().addr.clone(), Identity::client());
+    let append = Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+    let _appended = writer.send(&append, &[frames.iter().flat_map(encode).collect::<Vec<_>>().into()]);
+    sleep(SECOND / 10).await;
+    replicas.iter().for_each(|it| it.stop(Stop::PowerCut));
+    cluster.world.network().heal();
+}
+
+/// The checkers must accept the reader's error, though the wiretap has seen no acknowledgement of the resend (W38).
+#[test]
+fn a_resend_that_was_never_acknowledged_is_late_after_a_void() {
+    set_trap(async |cluster| {
+        let (old, client) = (lease_after(cluster, Version(0)).await, cluster.operator_client());
+        (0..2).for_each(|nth| cluster.note_append(old.id.file, WriterId(1), Sequence(nth), "late".into()));
+        strand_frames(cluster, &old, &[(0, Kind::Record), (1, Kind::Record)]).await;
+        cluster.rot(&cluster.replicas(&old)[0], old.id.handle(old.first), |_| protocol::frame::HEADER_BYTES);
+        cluster.replicas(&old).iter().for_each(|it| it.restart());
+        sleep(20 * SECOND).await;
+        let frames = client.call(&GetRepairInfo).await.unwrap().unreadable_frames;
+        cluster.give_up(&client, &frames[0]).await.unwrap();
+        sleep(20 * SECOND).await;
+
+        let new = lease_after(cluster, old.id.version).await;
+        strand_frames(cluster, &new, &[(0, Kind::Resent { look_back_to: frames[0].offset })]).await;
+        cluster.replicas(&new).iter().for_each(|it| it.restart());
+        sleep(20 * SECOND).await;
+        let mut reader = client.reader(&cluster.files()[0].path, Default::default()).await.unwrap();
+        assert_eq!(reader.next().await.unwrap().unwrap().sequence, Sequence(1));
+        assert!(matches!(reader.next().await, Err(client::Error::OutOfOrder { .. })));
     });
 }
