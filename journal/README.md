@@ -237,6 +237,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H39](bug-H39-a-replaced-file-came-back.md) | Fixed | A power cut could bring back, empty, a replica that a copy had replaced |
 | [H42](bug-H42-the-scrubber-missed-its-interval.md) | Fixed | The scrubber could take longer than its interval |
 | [H44](bug-H44-failovers-in-a-cold-start.md) | **Open** | A crowd's cold start causes failovers |
+| [H45](bug-H45-a-starved-servers-excess-replicas.md) | **Open** | A starved server keeps its excess replicas for minutes |
 
 | Security | State | What happened |
 |---|---|---|
