@@ -19,7 +19,7 @@ If it has, the record goes through the duplicate filter, which stops the reader 
 cargo test --workspace --test scripted after_a_trim_of_a_forgotten
 ```
 
-It failed before the fix, with the record out of order. Nobody but its author has reviewed the fix.
+It failed before the fix, with the record out of order.
 
 ## Cost
 

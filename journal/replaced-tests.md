@@ -1073,7 +1073,7 @@ An independent review found all three as strict as before. `deleting_half_of_the
 The fault `rot` often flips a bit in the last 4,096 bytes that a file has in use, to hit a log's last frames. Since [L26](bug-L26-zeros-in-the-last-group.md), those bytes are parity and a table's copy.
 So each such flip now has a twin 4,096 bytes earlier, where the frames are. It draws the same random numbers, and makes every flip that it made before. An independent checker made this change. A second reader found it as strict: it makes every flip that it made before, and the twin also defeats the parity.
 
-## A late resend that was never acknowledged (W38)
+## A late resend that was never acknowledged
 
 In seed 7102844 of `e4a92796`, the last scan stopped with `OutOfOrder`, and the simulator took that for a false alarm. The reader was right. The operator had given up on offsets 47277 to 47384, which held a writer's record 6, and its records 7 to 10 followed the void.
 The writer had resent record 6 and then timed out, and a seal kept that copy. The simulator learned where a resend was first sent only from its acknowledgement, so it didn't know that this record had been resent.
@@ -1081,4 +1081,4 @@ The writer had resent record 6 and then timed out, and a seal kept that copy. Th
 It now also reads that from the frame on the disks, but only for a record of which no copy was ever acknowledged. Such a record gets the rules that an acknowledged resend has: a void or a trim must lie between its first send and the copy.
 No reader is excused for missing an acknowledged record that it was owed before, and no run takes another path. A record whose first copy was acknowledged and whose resend wasn't is still not excused, so a seed may yet fail for that.
 
-The trap `a_resend_that_was_never_acknowledged_is_late_after_a_void` fails with the seed's message without the change. With it, the trap and the seed pass. The change has had no independent review.
+The trap `a_resend_that_was_never_acknowledged_is_late_after_a_void` fails with the seed's message without the change. With it, the trap and the seed pass. An independent reader found it as strict: it adds a look-back only for a record that was never acknowledged.

@@ -73,7 +73,7 @@ pub(crate) struct FileWireState {
 impl FileWireState {
     pub const ALL: Offset = Offset(u64::MAX);
 
-    /// A seal can keep a resend that no primary acknowledged, and it can be late like any other (W38). An acknowledged
+    /// A seal can keep a resend that no primary acknowledged, and it can be late like any other. An acknowledged
     /// record is left alone, since a look-back can also excuse a reader for missing it.
     pub fn note_stored_resend(&mut self, record: RecordId, look_back_to: Offset) {
         if !self.look_backs.contains_key(&record) && !self.acknowledged.values().any(|it| *it == record) {

@@ -238,7 +238,7 @@ async fn strand_frames(cluster: &Cluster, lease: &Lease, frames: &[(u64, Kind)])
     cluster.world.network().heal();
 }
 
-/// The checkers must accept the reader's error, though the wiretap has seen no acknowledgement of the resend (W38).
+/// The checkers must accept the reader's error, though the wiretap has seen no acknowledgement of the resend.
 #[test]
 fn a_resend_that_was_never_acknowledged_is_late_after_a_void() {
     set_trap(async |cluster| {
