@@ -1,4 +1,4 @@
-# H45: A starved server keeps its excess replicas for minutes (open)
+# H45: A starved server kept its excess replicas for minutes
 
 ## How it showed
 
@@ -18,19 +18,28 @@ Nothing is stuck, and no rule keeps these replicas. For diagnosis only, both see
 
 The size of a group, the reuse for a rack and the step to the next group after a timeout are all in be4587b too, which wasn't run for this.
 
+The pieces were that short because the disk's queue took the waits for a CPU to be the drive's, and so shrank its window to the floor. That made more requests, each with waits of its own.
+
 ## Fix
 
-None was built. The second case needs an audit to send a disk no more adoptions while earlier ones are unanswered, and to count a late answer, as `repair/adoptions.rs` does for a seal.
-That alone may not meet the limit, since the reads themselves are slow. Deleting such a replica unread would, but leaves its chunk on fewer racks until it is copied back to the same server.
-The first case needs fewer steps for each deletion. The checker is unchanged, although its limit is fixed and the work grows with the number of replicas.
+- Repair's calls no longer time out while the server is at work. A call waits for as long as its connection answers pings and its disk is up (`repair/long_calls.rs`). So every answer counts,
+  and no request is sent on top of another. This replaces the timeout that followed each disk's replies. [H50](bug-H50-a-seal-never-ended-on-slow-disks.md) has the other requests of this kind.
+- While a disk takes no appends, its queue leaves the waits for a CPU out of a request's time. It estimates them from how long the request took to reach a disk thread (`Queue::finish_turn`).
+- A `Discard` names up to 512 replicas, whatever the limit on the chunks that a log entry may change, since it changes none. A server deletes 16 at a time in one task, where each had its own.
 
 ## Test
 
     cargo test --workspace --test slow_sources _its_excess_replicas
 
-The two tests of a starved server are expected to fail. The third gives the same servers 40 times as many steps, and passes. The test of deletions has more replicas than its seed had,
-since its server has no other work, and deleted 570 in time.
+The two tests of a starved server failed before the fix, and are unchanged. Of the 120 s that they allow, the deletions now take 30 s and the adoptions 45 s.
+The same changes give `a_starved_server_takes_back_replicas_however_few_fit_in_a_log_entry` a wide margin: its five seeds take 52 to 54 s of 120 s.
+Both of the seeds above pass, although a change to the code makes any seed take another path.
+
+## Cost
+
+A call that has had no answer sends a ping every 5 s. A `trim`, and the expiry of old chunks, wait for a slow server's deletions where they went on after 20 to 160 s.
+An idle disk on a busy machine may have longer reads in flight when appends begin, within the same upper limit as before.
 
 ## What is left
 
-All of it. A random seed that starves a server this hard can fail in the same way.
+Nothing. The work still grows with the number of replicas, whereas the checker's limit is fixed.

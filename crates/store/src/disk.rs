@@ -45,12 +45,13 @@ pub struct Disk {
 pub struct Turn {
     disk: Arc<Disk>,
     grant: Grant,
-    was_used: bool,
+    /// When the transfer began, if it has been made.
+    began: Option<runtime::Instant>,
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.disk.state().queue.finish_turn(self.grant, self.was_used, runtime::now());
+        self.disk.state().queue.finish_turn(self.grant, self.began, runtime::now());
         self.disk.give_turns();
     }
 }
@@ -221,8 +222,9 @@ impl Disk {
         let work = begin(turn.grant.bytes);
         // The turn goes with the thread, which a hung disk keeps long after the caller has given up.
         runtime::on_disk_thread(async move {
+            let began = runtime::now();
             let outcome = turn.disk.watch(access, work).await;
-            turn.was_used = true;
+            turn.began = Some(began);
             drop(turn);
             outcome
         })
@@ -234,11 +236,11 @@ impl Disk {
             let mut state = self.state();
             let Some((waiter, grant)) = state.queue.poll_turn(runtime::now()) else { return };
             if waiter.is_closed() {
-                state.queue.finish_turn(grant, false, runtime::now());
+                state.queue.finish_turn(grant, None, runtime::now());
                 continue;
             }
             drop(state);
-            let _ = waiter.send(Turn { disk: self.clone(), grant, was_used: false });
+            let _ = waiter.send(Turn { disk: self.clone(), grant, began: None });
         }
     }
 

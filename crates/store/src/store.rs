@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use protocol::frame::FrameKey;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport};
 use protocol::stats::StoreStats;
@@ -352,6 +353,12 @@ impl Store {
     /// after its caller has gone on to other things (S20).
     pub async fn delete(&self, handle: Handle) -> Result<(), StoreError> {
         run_to_completion(quarantine::remove(self.disk.clone(), handle, Removal::Delete)).await
+    }
+
+    /// Deletes many replicas in one task, and with few syncs. One that fails doesn't stop the others.
+    pub async fn delete_all(&self, handles: impl Iterator<Item = Handle>) -> Result<(), StoreError> {
+        let removing = join_all(handles.map(|it| quarantine::remove(self.disk.clone(), it, Removal::Delete)));
+        run_to_completion(async move { removing.await.into_iter().collect() }).await
     }
 
     /// Like [`delete`](Self::delete), but an operator can still get at the file for a while.

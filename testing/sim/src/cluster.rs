@@ -8,8 +8,13 @@ use chunkserver::Chunkserver;
 use client::Client;
 use coordinator::Coordinator;
 use futures::FutureExt;
+use protocol::messages::chunkserver_control::{Adopt, MakeCopy};
+use protocol::messages::housekeeping::ListServers;
 use protocol::messages::tokens::CreateToken;
-use protocol::{Addr, ChunkSize, FileId, Lease, Rights, Secret, TokenId, TokenKey};
+use protocol::{
+    Addr, Chunk, ChunkSize, FileId, LeaderEpoch, Lease, LogIndex, LogPosition, Rights, Secret, TokenId,
+    TokenKey,
+};
 use rpc::Credentials;
 use sim_runtime::{Image, Machine, Random, World};
 use tokio::sync::{Notify, oneshot};
@@ -229,6 +234,23 @@ impl Cluster {
             .replicas
             .each_ref()
             .map(|replica| self.node(&replica.addr).expect("a replica is on a server").clone())
+    }
+
+    /// A server that doesn't hold the chunk, and a request that makes it take a copy behind the coordinator's back.
+    pub async fn fourth_copy(&self, chunk: &Chunk) -> (Addr, MakeCopy) {
+        let servers = self.client().call(&ListServers).await.expect("a leader lists the servers");
+        let is_spare = |addr: &Addr| chunk.holders.iter().all(|holder| holder.addr != *addr);
+        let target = servers.into_iter().find(|it| is_spare(&it.addr)).expect("there is a fourth server");
+        let adopt = Adopt {
+            log_position: LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0) },
+            disk: target.disks[0].disk,
+            handle: chunk.handle,
+            version: chunk.version,
+            digest: chunk.digest,
+            preserves_longer: false,
+        };
+        let (sources, route) = (chunk.holders.clone(), Vec::new());
+        (target.addr, MakeCopy { adopt, sources, route, spread_over: Duration::ZERO, is_urgent: false })
     }
 
     pub fn coordinator_addrs(&self) -> Vec<Addr> {

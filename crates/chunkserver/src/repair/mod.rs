@@ -12,6 +12,7 @@ mod scrub;
 mod verbatim;
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -163,26 +164,30 @@ async fn discard(server: Arc<Server>, request: Discard) -> Result<(), Refusal> {
     }
     let (server, store) = (&server, server.disk(request.disk)?);
     store.unless_hung(server.persist_log_position(request.log_position, store)).await?;
-    let discard_one = |(handle, mode)| async move {
+    // Gives a replica that is to be deleted with its guard, which is held until it has been.
+    let prepare = |(handle, mode)| async move {
         let guard = server.repair.chunk_locks.lock(request.disk, handle).await;
         if !guard.may_discard(request.log_position.index) {
             runtime::cover("a late discard spared a newer copy");
-            return Ok(());
+            return Ok(None);
         }
         server.quiesce_chunk(handle).await;
         match mode {
-            DiscardMode::Delete => store.delete(handle).await,
-            DiscardMode::Quarantine => store.quarantine(handle).await,
-            DiscardMode::Preserve => store.preserve(handle).await,
-            DiscardMode::PreserveIfLonger(sealed) => {
-                store.preserve_if_longer(handle, sealed).await?;
-                store.delete(handle).await
-            }
+            DiscardMode::Delete => {}
+            DiscardMode::Quarantine => return store.quarantine(handle).await.map(|()| None),
+            DiscardMode::Preserve => return store.preserve(handle).await.map(|()| None),
+            DiscardMode::PreserveIfLonger(sealed) => store.preserve_if_longer(handle, sealed).await?,
         }
+        Ok(Some((handle, guard)))
     };
-    let discarding = stream::iter(request.replicas).map(discard_one).buffer_unordered(CONCURRENT_DISCARDS);
+    let preparing = stream::iter(request.replicas).map(prepare).buffer_unordered(CONCURRENT_DISCARDS);
+    let (mut groups, mut outcome) = (pin!(preparing.ready_chunks(CONCURRENT_DISCARDS)), Ok(()));
     // A discard that fails mustn't stop the others, which may free the space that it needs.
-    Ok(discarding.fold(Ok(()), |so_far, outcome| std::future::ready(so_far.and(outcome))).await?)
+    while let Some(group) = groups.next().await {
+        let deleted = store.delete_all(group.iter().flatten().flatten().map(|(handle, _)| *handle)).await;
+        outcome = group.into_iter().fold(outcome.and(deleted), |so_far, it| so_far.and(it.map(drop)));
+    }
+    Ok(outcome?)
 }
 
 async fn audit(server: Arc<Server>, request: Audit) -> Result<Listing, Refusal> {

@@ -231,7 +231,7 @@ async fn fetch_listing(
     let mut listing = Listing { more: true, ..Listing::default() };
     for _ in 0..LISTING_PAGES_MAX {
         let request = Audit { disk: holder.disk, expected: listing.rest_of(&expected) };
-        let page = chunkserver_calls::call(leader, &holder.addr, disk, &request, Duration::ZERO).await;
+        let page = chunkserver_calls::call(leader, &holder.addr, disk, &request).await;
         listing.extend(page.ok()?);
         if !listing.more {
             break;

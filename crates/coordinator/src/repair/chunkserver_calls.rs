@@ -9,7 +9,7 @@ use protocol::{Addr, DiskId, Handle, Refusal, Request, Version};
 use rpc::CallError;
 
 use super::plan::Move;
-use super::propose;
+use super::{long_calls, propose};
 use crate::catalog::{AdoptReceipt, Answer, Catalog, DiskNumber, HolderChange, Housekeeping};
 use crate::service::Leader;
 
@@ -71,18 +71,17 @@ impl AdoptRequest {
     }
 
     pub async fn try_send(&self, leader: &Leader) -> Result<bool, CallError> {
-        call(leader, &self.addr, self.receipt.disk, &self.adopt, Duration::ZERO).await
+        call(leader, &self.addr, self.receipt.disk, &self.adopt).await
     }
 }
 
-/// Sends a request, and gives up early if the disk goes missing meanwhile. A leader that has lost history sends
+/// Makes a [long call](long_calls), and gives up if the disk goes missing meanwhile. A leader that has lost history sends
 /// nothing (S19).
 pub async fn call<R: Request>(
     leader: &Leader,
     addr: &Addr,
     disk: DiskNumber,
     request: &R,
-    extra_timeout: Duration,
 ) -> Result<R::Reply, CallError> {
     leader.check_history()?;
     let config = &leader.config.repair;
@@ -94,15 +93,11 @@ pub async fn call<R: Request>(
             }
         }
     };
-    let (timeouts, began) = (&leader.repair.call_timeouts, runtime::now());
-    let timeout = timeouts.lock().get(disk, began) + extra_timeout;
-    let reply = tokio::select! {
+    tokio::select! {
         biased;
-        reply = leader.repair.connections.call(addr, request, timeout) => reply,
-        error = missing => return Err(error),
-    };
-    timeouts.lock().note_call(disk, began.elapsed().saturating_sub(extra_timeout), runtime::now());
-    reply
+        reply = long_calls::call(leader.repair.connections.get(addr), request) => reply,
+        error = missing => Err(error),
+    }
 }
 
 /// Where a copy takes its frames from. See [`MakeCopy`].
@@ -164,7 +159,7 @@ pub async fn await_copy(
     let Adopt { handle, version, .. } = request.adopt;
     let mut request = request.clone();
     loop {
-        match call(leader, addr, target, &request, MakeCopy::REPLY_DELAY_MAX).await {
+        match call(leader, addr, target, &request).await {
             Ok(CopyState::Done) => return Ok(()),
             Ok(CopyState::UnderWay) => runtime::cover("a copy outlasts its request"),
             Ok(CopyState::SourcesLate { lacking }) => return Err(CopyError::SourcesLate { lacking }),
@@ -249,7 +244,7 @@ pub async fn send_discards(leader: &Leader, answer: Answer) {
 async fn send_discard(leader: &Leader, addr: Addr, request: Discard) {
     let disk = leader.read(|catalog| catalog.disk_number(request.disk)).expect("a disk is never forgotten");
     let is_responsive = leader.registry.read().is_responsive(disk);
-    if is_responsive && call(leader, &addr, disk, &request, Duration::ZERO).await.is_ok() {
+    if is_responsive && call(leader, &addr, disk, &request).await.is_ok() {
         leader.repair.totals.lock().discarded += request.replicas.len() as u64;
     } else {
         leader.repair.audits.lock().request_audit(disk);

@@ -6,8 +6,7 @@ use std::time::Duration;
 pub struct Config {
     /// How often repair's tasks look for work.
     pub tick_interval: Duration,
-    /// How long a server has to carry out a request, beyond any time that it is told to take. One that has lately
-    /// been slow gets longer.
+    /// How long a step of repair waits for the budget, or a seal for adoptions, before it looks at its work again.
     pub request_timeout: Duration,
     /// How long a failed lease's writers have the disks to themselves, before finalizing its seal begins.
     pub finalize_delay: Duration,

@@ -12,14 +12,12 @@ use rpc::CallError;
 
 use super::budget::Transfer;
 use super::disk_status::Liveness;
-use super::{chunkserver_calls, propose};
+use super::{chunkserver_calls, long_calls, propose};
 use crate::catalog::{DiskNumber, Housekeeping, LEASE_COPIES_MAX, LeaseCopy, Stage};
 use crate::service::Leader;
 
 const CONCURRENT_LEASES: usize = 16;
 const VERBATIM_COPY_ATTEMPTS: usize = 3;
-/// A source may take seconds over each bad sector.
-const VERBATIM_COPY_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn copy_loop(leader: Arc<Leader>) {
     loop {
@@ -111,8 +109,7 @@ async fn copy_rest_verbatim(
     loop {
         let (holder, log_position) = leader.read(|it| Some((it.holder(target)?, it.log_position())))?;
         let request = CopyVerbatim { log_position, disk: holder.disk, handle, source: source.clone() };
-        let length =
-            chunkserver_calls::call(leader, &holder.addr, target, &request, VERBATIM_COPY_TIMEOUT).await;
+        let length = chunkserver_calls::call(leader, &holder.addr, target, &request).await;
         let copied = ChunkDigest { length: length.ok()?, ..ChunkDigest::default() };
         // A part of the source's log that can't be read may hide more.
         let follows = what_follows(leader, source, handle, copied).await;
@@ -145,8 +142,7 @@ async fn what_follows(
 ) -> Option<Follows> {
     let frame_key = leader.read(|catalog| catalog.frame_key())?;
     let request = ExamineRest { disk: holder.disk, handle, after, at_most: u32::MAX, frame_key };
-    let reply = leader.repair.connections.call(&holder.addr, &request, leader.config.repair.request_timeout);
-    match reply.await {
+    match long_calls::call(leader.repair.connections.get(&holder.addr), &request).await {
         Ok(Rest::Verified(verified)) => (verified == after).then_some(Follows::Nothing),
         Ok(Rest::Lost(LostFrame::MISSING_END)) => Some(Follows::LaterChunk),
         Ok(Rest::Lost(_)) | Err(CallError::Refused(Refusal::DiskFailed(_))) => Some(Follows::BadFrame),

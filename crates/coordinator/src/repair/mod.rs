@@ -19,7 +19,6 @@
 mod adoptions;
 mod audit;
 mod budget;
-mod call_timeouts;
 mod chunkserver_calls;
 mod config;
 mod copy_scheduler;
@@ -28,6 +27,7 @@ mod expiry;
 mod finalize_seals;
 mod gc;
 mod lease_copies;
+pub(crate) mod long_calls;
 pub(crate) mod operator;
 mod plan;
 mod priority;
@@ -51,7 +51,6 @@ use tokio::sync::{Notify, watch};
 
 use self::audit::Audits;
 use self::budget::{Budget, Transfer};
-use self::call_timeouts::CallTimeouts;
 pub use self::config::Config;
 use self::copy_scheduler::CopyScheduler;
 use self::disk_status::{DiskStatusTable, LivenessClocks};
@@ -72,7 +71,6 @@ pub(crate) struct Repair {
     pub connections: Pool,
     pub unreadable_frames: Mutex<UnreadableFrames>,
     pub strays: Mutex<Strays>,
-    call_timeouts: Mutex<CallTimeouts>,
     status_table: Mutex<Option<(Instant, Arc<DiskStatusTable>)>>,
     pending_seals: Mutex<PendingSeals>,
     source_turns: SourceTurns,
@@ -89,12 +87,11 @@ pub(crate) struct Repair {
 }
 
 impl Repair {
-    pub fn new(identity: Identity, limits: Limits, config: &Config) -> Self {
+    pub fn new(identity: Identity, limits: Limits) -> Self {
         Self {
             connections: Pool::new(identity),
             unreadable_frames: Mutex::default(),
             strays: Mutex::default(),
-            call_timeouts: Mutex::new(CallTimeouts::new(config.request_timeout)),
             status_table: Mutex::default(),
             pending_seals: Mutex::default(),
             source_turns: SourceTurns::default(),

@@ -25,6 +25,8 @@ use crate::service::Leader;
 const GROUP_REPLICAS_MAX: u32 = 8;
 /// A large replica costs mostly its read, and in a group would only wait for the others' budget.
 const GROUP_BYTES_MAX: u32 = 8 << 20;
+/// One log entry invalidates at most this many replicas. They share one `Discard`, and so its syncs.
+const DISCARD_REPLICAS_MAX: usize = 512;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Differences {
@@ -66,9 +68,7 @@ pub async fn remove_missing_holders(
 pub async fn resolve_replicas(leader: &Arc<Leader>, disk: DiskNumber, items: &[Item]) -> bool {
     let incarnation = || leader.read(|catalog| catalog.incarnation_of(disk));
     let (audited, mut is_clean) = (incarnation(), true);
-    for batch in neediest_first(leader, disk, items)
-        .chunks(leader.config.repair.chunks_per_entry.max(GROUP_REPLICAS_MAX) as usize)
-    {
+    for batch in neediest_first(leader, disk, items).chunks(DISCARD_REPLICAS_MAX) {
         let (mut unwanted, mut discarded_at) = (Vec::new(), runtime::now());
         for group in batch.chunks(group_size(batch)) {
             // Every open lease's replica is among the orphans, and none of those gives this anything to wait for.

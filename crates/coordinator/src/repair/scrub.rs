@@ -150,8 +150,7 @@ async fn scrub(
         return ScrubState::PausedSince(began);
     };
     let request = Scrub { disk: holder.disk, bytes };
-    let Ok(scrubbed) = chunkserver_calls::call(leader, &holder.addr, disk, &request, Duration::ZERO).await
-    else {
+    let Ok(scrubbed) = chunkserver_calls::call(leader, &holder.addr, disk, &request).await else {
         return ScrubState::DueAt(runtime::now() + leader.config.repair.retry_interval);
     };
     leader.repair.budget.lock().spend(&transfer, scrubbed.bytes.saturating_sub(bytes), runtime::now());

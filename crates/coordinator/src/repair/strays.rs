@@ -98,5 +98,5 @@ pub async fn examine_replica(
     let (holder, log_position) =
         leader.read(|catalog| Some((catalog.holder(disk)?, catalog.log_position())))?;
     let request = Examine { log_position, disk: holder.disk, handle, at_most };
-    chunkserver_calls::call(leader, &holder.addr, disk, &request, Duration::ZERO).await.ok()
+    chunkserver_calls::call(leader, &holder.addr, disk, &request).await.ok()
 }

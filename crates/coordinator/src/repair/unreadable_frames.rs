@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use protocol::messages::chunkserver_control::SetAside;
-use protocol::messages::housekeeping::{GIVE_UP_WAIT_MAX, GiveUp, UnreadableFrame};
+use protocol::messages::housekeeping::{GiveUp, UnreadableFrame};
 use protocol::{ChunkDigest, Handle, Refusal};
 
 use super::chunkserver_calls;
@@ -94,7 +94,7 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
     leader.propose(Command::NoteLoss(handle.lease.file)).await?;
     let request = SetAside { log_position, disk, handle, after: found.prefix };
-    let reply = chunkserver_calls::call(&leader, &frame.addr, number, &request, GIVE_UP_WAIT_MAX / 2).await;
+    let reply = chunkserver_calls::call(&leader, &frame.addr, number, &request).await;
     reply.map_err(|error| {
         Refusal::Unavailable(format!("{} hasn't set its replica aside: {error}", frame.addr))
     })

@@ -120,7 +120,7 @@ impl Leader {
             registry: RwLock::new(registry),
             seals: broadcast::Sender::new(SEALS_QUEUED_MAX),
             identity: identity.clone(),
-            repair: Repair::new(identity.clone(), catalog.limits(), &config.repair),
+            repair: Repair::new(identity.clone(), catalog.limits()),
             began,
             clock,
             addr: addr.clone(),

@@ -30,6 +30,9 @@ const SLOW_SYNC_TIME: Duration = Duration::from_millis(200);
 const WINDOW_TIME: Duration = Duration::from_millis(19);
 /// The same while there are no appends to delay. A spinning disk needs long reads.
 const IDLE_WINDOW_TIME: Duration = Duration::from_millis(100);
+/// A request waits for a CPU about this many times as long as it did to begin. Shorter requests would only add to those waits,
+/// so while there are no appends to delay, they don't count as the drive's time.
+const CPU_WAITS_PER_TURN: u32 = 4;
 /// For how long after the last commit group appends count as arriving, or as queueing, and likewise for repair.
 const MEMORY: Duration = Duration::from_secs(1);
 /// A scrub or a drain that gives way pauses for this many times as long as its read took, within a limit.
@@ -335,13 +338,15 @@ impl<W> Queue<W> {
         ))
     }
 
-    pub fn finish_turn(&mut self, grant: Grant, was_used: bool, now: Instant) {
+    /// `began` is when the turn's transfer reached a disk thread, if it was made at all.
+    pub fn finish_turn(&mut self, grant: Grant, began: Option<Instant>, now: Instant) {
         self.window_bytes_in_flight -= grant.bytes;
         self.last_turn = now;
-        if was_used && grant.is_limited {
-            let halvings =
-                if self.is_taking_appends(now) { WINDOW_HALVINGS_BESIDE_APPENDS } else { HALVINGS };
-            self.window_rate.record(grant.in_flight_bytes, now - grant.at, self.window_time(now), halvings);
-        }
+        let Some(began) = began.filter(|_| grant.is_limited) else { return };
+        let (time, halvings) = match self.is_taking_appends(now) {
+            true => (now - grant.at, WINDOW_HALVINGS_BESIDE_APPENDS),
+            false => ((now - grant.at).saturating_sub(CPU_WAITS_PER_TURN * (began - grant.at)), HALVINGS),
+        };
+        self.window_rate.record(grant.in_flight_bytes, time, self.window_time(now), halvings);
     }
 }

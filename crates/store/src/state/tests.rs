@@ -111,7 +111,7 @@ fn serve(queue: &mut Queue<Class>, count: usize) -> [usize; Class::ALL.len()] {
         let (class, grant) = queue.poll_turn(START).expect("the window is empty");
         served[class as usize] += grant.bytes;
         queue.push(class, FLOOR_BYTES, class);
-        queue.finish_turn(grant, false, START);
+        queue.finish_turn(grant, None, START);
     }
     served
 }
@@ -160,7 +160,7 @@ fn a_copy_that_asks_for_one_turn_at_a_time_gets_twice_as_many_as_the_drain() {
         }
         now = now + TURN_TIME;
         turns[class as usize] += 1;
-        queue.finish_turn(grant, false, now);
+        queue.finish_turn(grant, None, now);
         next = queue.poll_turn(now);
         match class {
             Class::Drain => drain_asks_at = Some(now + queue.pause_after(class, TURN_TIME, now)),

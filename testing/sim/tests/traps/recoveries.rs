@@ -1,8 +1,6 @@
 //! States that the cluster was once stuck in. The liveness phase fails if it doesn't get out of them by itself.
 
-use protocol::messages::chunkserver_control::{Adopt, MakeCopy};
-use protocol::messages::housekeeping::ListServers;
-use protocol::{LeaderEpoch, LogIndex, LogPosition};
+use protocol::messages::chunkserver_control::MakeCopy;
 use sim_runtime::{CpuQuota, Hang};
 
 use super::*;
@@ -63,32 +61,14 @@ fn disks_that_each_have_more_than_a_page_of_excess_replicas_do_not_wait_for_each
         sleep(5 * SECOND).await;
 
         // Every chunk gets a fourth replica, behind the coordinator's back.
-        let servers = client.call(&ListServers).await.unwrap();
         for file in cluster.files() {
             let locate = Locate { file: file.id, from: ChunkIndex(0), limit: 100 };
             for chunk in client.call(&locate).await.unwrap().chunks {
-                let fourth = servers
-                    .iter()
-                    .find(|it| chunk.holders.iter().all(|holder| holder.addr != it.addr))
+                let (fourth, order) = cluster.fourth_copy(&chunk).await;
+                client
+                    .call_server(&fourth, &MakeCopy { is_urgent: true, ..order }, 5 * SECOND)
+                    .await
                     .unwrap();
-                let log_position = LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0) };
-                let (handle, version, digest) = (chunk.handle, chunk.version, chunk.digest);
-                let adopt = Adopt {
-                    log_position,
-                    disk: fourth.disks[0].disk,
-                    handle,
-                    version,
-                    digest,
-                    preserves_longer: false,
-                };
-                let order = MakeCopy {
-                    adopt,
-                    sources: chunk.holders,
-                    route: Vec::new(),
-                    spread_over: Default::default(),
-                    is_urgent: true,
-                };
-                client.call_server(&fourth.addr, &order, 5 * SECOND).await.unwrap();
             }
         }
 

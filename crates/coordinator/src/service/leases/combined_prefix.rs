@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use protocol::messages::chunkserver_control::{ExamineRest, FillHole, Leg, Rest};
-use protocol::messages::housekeeping::GIVE_UP_WAIT_MAX;
-use protocol::{ChunkDigest, Handle, LeaseId, Refusal};
+use protocol::{ChunkDigest, DiskId, Handle, LeaseId, Refusal};
 use rpc::CallError;
 
 use crate::catalog::{Catalog, DiskNumber};
 use crate::lease::seal::{self, Continuation, Hole, SealInput};
-use crate::repair::strays;
+use crate::repair::{long_calls, strays};
 use crate::service::Leader;
 
+/// How long a walk waits for the other disks, if one has given more frames.
 const EXAMINE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Each of a lease's open chunks, as far as `disks` and any that a lost history moved it to hold it between them. `None`
@@ -55,7 +56,7 @@ pub async fn combined_prefix(
         let holder = leader.read(|catalog| catalog.holder(disks[marked]))?;
         let at_most = at_most.min(leader.read(|catalog| catalog.chunk_size().bytes()));
         let request = FillHole { disk: holder.disk, handle, after, until, at_most };
-        leader.leases.fences.call(&holder.addr, &request, GIVE_UP_WAIT_MAX).await.ok()?;
+        long_calls::call(leader.repair.connections.get(&holder.addr), &request).await.ok()?;
         prefix = after;
     }
 }
@@ -80,12 +81,8 @@ pub async fn follow_good_frames(
     let frame_key = leader.read(Catalog::frame_key)?;
     let (mut hole, mut route) = (None, Vec::new());
     while !disks.is_empty() && !prefix.padded {
-        let ask = async |disk: &DiskNumber| {
-            let holder = leader.read(|catalog| catalog.holder(*disk))?;
-            let request = ExamineRest { disk: holder.disk, handle, after: prefix, at_most, frame_key };
-            Some(leader.leases.fences.call(&holder.addr, &request, EXAMINE_TIMEOUT).await)
-        };
-        let replies = join_all(disks.iter().map(ask)).await;
+        let request = |disk| ExamineRest { disk, handle, after: prefix, at_most, frame_key };
+        let replies = examine_rest(leader, disks, prefix, request).await;
         let continuation = |reply: &Option<_>| match reply {
             Some(Ok(Rest::Verified(verified))) => Continuation::Verified(*verified),
             Some(Ok(Rest::Lost(frame))) => Continuation::Lost(*frame),
@@ -122,4 +119,29 @@ pub async fn follow_good_frames(
     }
     leader.repair.unreadable_frames.lock().forget(handle);
     Some(Walk { prefix, hole, route })
+}
+
+/// Each disk's reply. A slow disk is waited for, unless another has frames after `prefix`.
+async fn examine_rest(
+    leader: &Leader,
+    disks: &[DiskNumber],
+    prefix: ChunkDigest,
+    request: impl Fn(DiskId) -> ExamineRest,
+) -> Vec<Option<Result<Rest, CallError>>> {
+    let ask = async |nth: usize| {
+        let Some(holder) = leader.read(|catalog| catalog.holder(disks[nth])) else { return (nth, None) };
+        let connection = leader.repair.connections.get(&holder.addr);
+        (nth, Some(long_calls::call(connection, &request(holder.disk)).await))
+    };
+    let mut asking: FuturesUnordered<_> = (0..disks.len()).map(ask).collect();
+    let (mut replies, deadline) = (vec![None; disks.len()], runtime::now() + EXAMINE_TIMEOUT);
+    let mut has_more = false;
+    while let Some((nth, reply)) = match has_more {
+        true => runtime::timeout_at(deadline, asking.next()).await.unwrap_or_default(),
+        false => asking.next().await,
+    } {
+        has_more |= matches!(reply, Some(Ok(Rest::Verified(verified))) if verified != prefix);
+        replies[nth] = reply;
+    }
+    replies
 }
