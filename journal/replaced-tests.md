@@ -1082,3 +1082,8 @@ It now also reads that from the frame on the disks, but only for a record of whi
 No reader is excused for missing an acknowledged record that it was owed before, and no run takes another path. A record whose first copy was acknowledged and whose resend wasn't is still not excused, so a seed may yet fail for that.
 
 The trap `a_resend_that_was_never_acknowledged_is_late_after_a_void` fails with the seed's message without the change. With it, the trap and the seed pass. An independent reader found it as strict: it adds a look-back only for a record that was never acknowledged.
+
+## A rotten table before an unreadable one
+
+`an_unreadable_table_is_silence_though_the_one_before_it_is_rotten` flipped one bit in each copy of a table. Since [H32](bug-H32-two-unreadable-blocks.md) such a table is mended, and the disk rightly gives its frame. The test now flips a bit in four bytes of each copy's salt,
+which is beyond mending, and expects what it did before.

@@ -14,7 +14,7 @@ use crate::layout::SegmentId;
 pub const SECTOR_BYTES: usize = 512;
 const HEADER_BYTES: usize = 40;
 const EXTENT_BYTES: usize = 28;
-const CHECKSUM: Range<usize> = 8..12;
+pub const CHECKSUM: Range<usize> = 8..12;
 const COUNTS: Range<usize> = 24..32;
 const FOLLOWS_CONFIRMED: u32 = 1;
 static PADDING: [u8; BLOCK_BYTES + SECTOR_BYTES] = [0; _];

@@ -1,6 +1,7 @@
 //! The format of the log's segments and indexes, and what a start makes of them.
 
 mod format;
+mod mend;
 mod parity;
 mod recovery;
 

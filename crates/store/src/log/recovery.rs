@@ -14,6 +14,7 @@ use protocol::{Handle, LeaseId};
 use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 
 use super::format::{Extent, SECTOR_BYTES, Table, count_zero_sectors};
+use super::mend::mend_table;
 use super::parity::{self, Patch};
 use crate::error::is_resource_exhaustion;
 use crate::identity::Identity;
@@ -226,13 +227,20 @@ impl Image<'_> {
         }
     }
 
-    /// The first table, or copy of one, of a group that begins at `from` or later. Returns whether it is the copy.
+    /// The first table, or copy of one, of a group that begins at `from` or later. Returns whether it is the copy, or has been mended.
     fn next_table(&self, from: usize) -> Option<(Table, bool)> {
-        (from..self.bytes.len()).step_by(SECTOR_BYTES).find_map(|offset| {
+        let sound = (from..self.bytes.len()).step_by(SECTOR_BYTES).find_map(|offset| {
             let table = table_at(self.segment, self.bytes, offset).filter(|it| it.offset as usize >= from)?;
             let is_copy = table.offset as usize != offset;
             Some((table, is_copy))
-        })
+        });
+        if sound.as_ref().is_none_or(|(table, _)| table.offset as usize > from)
+            && let Some(mended) = mend_table(self.segment, self.bytes, from)
+        {
+            runtime::cover("a rotten table of the log is mended");
+            return Some((mended, true));
+        }
+        sound
     }
 
     /// Finds the groups, and where the last one ends.

@@ -48,7 +48,13 @@ fn an_unreadable_table_is_silence_though_the_one_before_it_is_rotten() {
         async |_| Sample::small(0).append_each(&open().await).await,
         async |disk| {
             let (sample, segment) = (Sample::small(0), segments(&disk)[0].path(Path::new(DIR)));
-            assert!(disk.rot(&segment, 3 * GROUP_BYTES) && disk.rot(&segment, 4 * GROUP_BYTES - 512));
+            // This is too much rot to be mended.
+            for byte in 0..4 {
+                assert!(
+                    disk.rot(&segment, 3 * GROUP_BYTES + byte)
+                        && disk.rot(&segment, 4 * GROUP_BYTES - 512 + byte)
+                );
+            }
             hide_tables(&disk, &segment, 4 * GROUP_BYTES);
             let store = open().await;
             store.examine_rest(sample.handle, sample.prefixes[3], u32::MAX).await.unwrap_err();
