@@ -1,4 +1,4 @@
-# L39: The copy of an unsealed lease loses a short frame between two bad sectors (open)
+# L39: The copy of an unsealed lease lost a short frame between two bad sectors
 
 ## How it showed
 
@@ -7,20 +7,20 @@ The seal waited with an alarm, as it should. But `repair give-up` then cost all 
 
 ## Cause
 
-After a failed read, the copy tries again 512 bytes further on, and searches back from the first read that works. That assumes that the bytes in between are one bad stretch, which holds for a replica's own file.
-In the log, neighbouring frames can be in different sectors, so the copy can step over a good one, and has zeros in its place.
+After a failed read, the copy tried again 512 bytes further on, and searched back from the first read that worked. That assumes that the bytes in between are one bad stretch, which holds for a replica's own file.
+In the log, neighbouring frames can be in different sectors, so the copy could step over a good one, and had zeros in its place.
 
 ## Fix
 
-None has been kept. With a step of 32 bytes, which is less than a frame, the test passes. But a bad sector of 4 KiB then takes 128 failed reads in place of 8. A drive may take seconds over each and the copy has two minutes,
-so by that estimate one bad sector would leave the copy cut short, which is worse. The better fix is for a failed `Fetch` to say where the extent that failed ends. That hasn't been built.
+The reply to a `Fetch` that begins in a bad sector says how many bytes in a row the replica has in that sector. The copy skips exactly those, and the search is gone. Once a read works, each skipped stretch is tried once more, in case its error has passed.
+A failure that names no sector is never turned into zeros: after three tries, the copy fails.
 
 ## Test
 
     cargo test --workspace --test hidden_losses between_two_bad_sectors
 
-It is marked as expected to fail.
+It failed before the fix.
 
-## What is left
+## Cost
 
-All of it. It takes two bad sectors under frames that are less than 512 bytes apart, the loss of all three of the lease's disks, and an operator's `repair give-up`. The source is never changed.
+The reply to `Fetch` changed. A bad sector of 4 KiB now fails two fetches, where it failed nine or more.

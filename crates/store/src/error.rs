@@ -47,6 +47,8 @@ pub enum StoreError {
     Superseded { handle: Handle, version: Version },
     #[error("replica {handle} is damaged at position {position}: {fault}")]
     Damaged { handle: Handle, position: u32, fault: BadFrame },
+    #[error("the replica's next {unreadable_bytes} bytes are in a sector that can't be read")]
+    BadSector { unreadable_bytes: u32 },
     #[error("replica {handle} has lost the frame at position {position}")]
     Lost { handle: Handle, position: u32, frame: LostFrame },
     #[error("the bytes received aren't those of chunk {0}; copy it from another replica")]
@@ -61,6 +63,7 @@ impl From<StoreError> for Refusal {
             StoreError::NoReplica => Self::NoReplica,
             StoreError::Full => Self::Full,
             StoreError::Failed(reason) | StoreError::Exhausted(reason) => Self::DiskFailed(reason),
+            StoreError::BadSector { .. } => Self::DiskFailed(error.to_string()),
             StoreError::NotAppendable { .. } => Self::OutOfOrder,
             StoreError::Damaged { .. } | StoreError::Lost { .. } | StoreError::BadCopy(_) => Self::Corrupt,
             StoreError::Superseded { .. } | StoreError::OtherCluster { .. } => {

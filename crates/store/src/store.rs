@@ -174,7 +174,7 @@ impl Store {
     }
 
     /// Like [`read`](Self::read), at whatever version the replica has, but it stops short at a bad sector, or if the disk
-    /// is slow. It fails only if a bad sector leaves nothing.
+    /// is slow. It fails only if that leaves nothing, and with [`StoreError::BadSector`] if a bad sector is why.
     pub async fn salvage(&self, handle: Handle, position: u32, length: u32) -> Result<Bytes, StoreError> {
         self.salvage_as(Class::Repair, handle, position, length).await
     }
@@ -204,7 +204,12 @@ impl Store {
             let deadline = Some(runtime::now() + PARTIAL_READ_TIME);
             let read = read_until(&self.disk, handle, positions, class, Source::Cache, deadline).await;
             let bytes = self.count_read(read.joined());
-            read.error.filter(|_| bytes.is_empty()).map_or(Ok(bytes), Err)
+            match read.error.filter(|_| bytes.is_empty()) {
+                Some(StoreError::Failed(_)) if read.unreadable_bytes > 0 => {
+                    Err(StoreError::BadSector { unreadable_bytes: read.unreadable_bytes as u32 })
+                }
+                error => error.map_or(Ok(bytes), Err),
+            }
         };
         self.unless_hung(reading).await
     }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use protocol::messages::chunkserver_control::{Adopt, CopyState, MakeCopy};
 use protocol::messages::data::MAX_READ_BYTES;
-use protocol::messages::replication::Fetch;
+use protocol::messages::replication::{Fetch, Fetched};
 use protocol::{ChunkDigest, Refusal};
+use store::StoreError;
 
 use super::adopt_locked;
 use super::copy_jobs::Urgency;
@@ -17,7 +18,7 @@ use crate::server::Server;
 /// A copy that hasn't begun by now is refused, so that the leader can choose another target.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<((), Bytes), Refusal> {
+pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<(Fetched, Bytes), Refusal> {
     let Fetch { disk, handle, position, length, timeout, is_urgent } = request;
     let (store, length) = (server.disk(disk)?, length.min(MAX_READ_BYTES));
     let reading = async {
@@ -28,7 +29,10 @@ pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<((), Bytes), R
         }
     };
     let busy = |_| Refusal::Unavailable(format!("the disk had no time for the read within {timeout:?}"));
-    Ok(((), runtime::timeout(timeout, reading).await.map_err(busy)??))
+    match runtime::timeout(timeout, reading).await.map_err(busy)? {
+        Err(StoreError::BadSector { unreadable_bytes }) => Ok((Fetched { unreadable_bytes }, Bytes::new())),
+        piece => Ok((Fetched { unreadable_bytes: 0 }, piece?)),
+    }
 }
 
 pub async fn make_copy(server: Arc<Server>, request: MakeCopy) -> Result<CopyState, Refusal> {

@@ -223,7 +223,10 @@ impl<'a> FrameFetcher<'a> {
         };
         let (connection, began) = (self.server.repair.sources.get(&source.holder.addr), runtime::now());
         let piece = match connection.transfer(&fetch, &[], timeout).await {
-            Ok(((), piece)) if (1..=length as usize).contains(&piece.len()) => piece,
+            Ok((_, piece)) if (1..=length as usize).contains(&piece.len()) => piece,
+            Ok((fetched, _)) if fetched.unreadable_bytes > 0 => {
+                return Err(FetchError::Unreadable("it has a bad sector there".to_owned()));
+            }
             Ok(_) => return Err(FetchError::Lacks(BadFrame::Incomplete.to_string())),
             Err(CallError::Refused(Refusal::Unavailable(_))) => return Err(FetchError::Busy),
             Err(CallError::Refused(Refusal::DiskFailed(reason))) => {

@@ -12,8 +12,8 @@ use rpc::CallError;
 use crate::server::Server;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
-/// A fetch that fails is tried again this much further on. It is the smallest sector.
-const SKIP_BYTES: u32 = 512;
+/// How often a fetch is made that fails without naming a bad sector.
+const FETCH_ATTEMPTS: usize = 3;
 /// A source that fails for longer than this is more likely to be hung than to have bad sectors.
 const UNREADABLE_BYTES_MAX: u32 = 64 << 10;
 
@@ -44,32 +44,44 @@ async fn next_readable(
     handle: Handle,
     position: u32,
 ) -> Result<(u32, Bytes), Refusal> {
-    let fetch = async |skipped: u32| {
-        let (disk, position, length) = (source.disk, position + skipped, server.config.copy_piece_bytes);
-        let request = Fetch { disk, handle, position, length, timeout: FETCH_TIMEOUT, is_urgent: true };
-        match server.repair.sources.get(&source.addr).transfer(&request, &[], FETCH_TIMEOUT).await {
-            Ok(((), piece)) => Ok(Some(piece)),
-            Err(CallError::Refused(Refusal::NoReplica)) if position == 0 => Ok(Some(Bytes::new())),
-            Err(CallError::Refused(Refusal::DiskFailed(_))) if skipped < UNREADABLE_BYTES_MAX => Ok(None),
-            Err(error) => Err(Refusal::Unavailable(format!("the source gives no more: {error}"))),
+    let fetch = async |skipped: u32| fetch(server, source, handle, position + skipped).await;
+    let (mut failed_starts, mut skipped) = (Vec::new(), 0);
+    let piece = loop {
+        match fetch(skipped).await? {
+            (0, piece) => break piece,
+            (unreadable, _) if skipped.saturating_add(unreadable) <= UNREADABLE_BYTES_MAX => {
+                failed_starts.push(skipped);
+                skipped += unreadable;
+            }
+            _ => return Err(Refusal::Unavailable("the source has too many bad sectors in a row".to_owned())),
         }
     };
-    let mut unreadable = 0;
-    let mut piece = loop {
-        match fetch(unreadable).await? {
-            Some(piece) => break piece,
-            None => unreadable += SKIP_BYTES,
+    // Zeros for an error that has passed would spoil a good frame.
+    for start in failed_starts {
+        if let (0, earlier) = fetch(start).await? {
+            return Ok((start, earlier));
         }
-    };
-    // The skips went too far if the replica or one of its extents ends within the sector, or if the error has passed. Zeros
-    // for those bytes would spoil a good frame, or look like one more frame that has rotted.
-    let (mut failing, mut probe) = (0, unreadable.saturating_sub(1));
-    while failing < unreadable {
-        match fetch(probe).await? {
-            Some(earlier) => (unreadable, piece) = (probe, earlier),
-            None => failing = probe + 1,
-        }
-        probe = failing.midpoint(unreadable);
     }
-    Ok((unreadable, piece))
+    Ok((skipped, piece))
+}
+
+/// How many bytes from `position` on are in a bad sector, or if none are, what the source has there.
+async fn fetch(
+    server: &Server,
+    source: &Holder,
+    handle: Handle,
+    position: u32,
+) -> Result<(u32, Bytes), Refusal> {
+    let (disk, length) = (source.disk, server.config.copy_piece_bytes);
+    let request = Fetch { disk, handle, position, length, timeout: FETCH_TIMEOUT, is_urgent: true };
+    let mut attempts = 0;
+    loop {
+        attempts += 1;
+        match server.repair.sources.get(&source.addr).transfer(&request, &[], FETCH_TIMEOUT).await {
+            Ok((fetched, piece)) => return Ok((fetched.unreadable_bytes, piece)),
+            Err(CallError::Refused(Refusal::NoReplica)) if position == 0 => return Ok((0, Bytes::new())),
+            Err(CallError::Refused(Refusal::DiskFailed(_))) if attempts < FETCH_ATTEMPTS => {}
+            Err(error) => return Err(Refusal::Unavailable(format!("the source gives no more: {error}"))),
+        }
+    }
 }

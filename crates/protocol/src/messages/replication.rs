@@ -38,7 +38,7 @@ pub struct Probe {
 }
 
 /// Reads part of a replica in order to copy it. The reply's payload may stop short, since a slow disk answers with what
-/// it has read so far. It is empty only where the replica ends.
+/// it has read so far. It is empty only where the replica ends, or at a bad sector.
 ///
 /// Any version will do: all replicas of a handle are prefixes of the same bytes, and a copy counts only if the
 /// whole of it matches the table.
@@ -54,8 +54,14 @@ pub struct Fetch {
     pub is_urgent: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetched {
+    /// If the first byte is in a bad sector, how many bytes in a row the replica has there. Its next may be anywhere else.
+    pub unreadable_bytes: u32,
+}
+
 impl Request for Fetch {
-    type Reply = ();
+    type Reply = Fetched;
     const METHOD: u16 = 402;
     const IS_READ_ONLY: bool = true;
 
