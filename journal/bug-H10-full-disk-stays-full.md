@@ -32,7 +32,7 @@ The reserve is 256 KiB larger while the log holds data. Frames that are compacte
 
 ## What is left
 
-The reserve is still given up if no segment can be compacted into it, which is [H33](bug-H33-a-log-that-cannot-be-compacted.md).
+The reserve is still given up on a file system that copies on write, which is [H33](bug-H33-a-log-that-cannot-be-compacted.md).
 
 ## Review
 

@@ -1,4 +1,4 @@
-# H33: A full disk stays full if its log can't be compacted and another program takes the reserve (open)
+# H33: A full disk stays full if its log can't be compacted and another program takes the reserve (partly open)
 
 ## How it showed
 
@@ -6,19 +6,26 @@ Every segment of a full disk's log had rotten frames, and another program took e
 
 ## Cause
 
-Compacting passes over a segment that has a bad frame. If it frees nothing, the disk gives up its reserve for a drain, as it did before [H10](bug-H10-full-disk-stays-full.md) was fixed, and the other program takes that room first.
-Reading the code shows two more ways to the same end: a crash between a compaction's two renames leaves no reserve, and a file system that copies on write needs new blocks even to overwrite one.
+Compacting passed over a segment that had a bad frame. If it freed nothing, the disk gave up its reserve for a drain, as it did before [H10](bug-H10-full-disk-stays-full.md) was fixed, and the other program took that room first.
+Segments with bad sectors led to the same end. So did a crash between a compaction's two renames, which left no reserve.
 
 ## Fix
 
-None has been built. Compacting could carry rot over on its second try, as the drain does, and a start could make the copy that a crash left into the reserve. Neither would help on a file system that copies on write.
+- Compacting reads a segment with a bad frame a second time. If the bytes are the same, they are rot: the replica is listed as damaged, and its bytes are copied as they are.
+- A segment that has been passed over is no reason to give up the reserve, since a drain couldn't free it either. It is compacted once its sectors read again, or once repair has removed the replicas that lie on them.
+- A start makes the copy that a crash left into the reserve.
 
 ## Test
 
-    cargo test --workspace --test store no_segment_can_be_compacted
+    cargo test --workspace --test store -- every_segment_has_rot no_segment_could_be_read wherever_it_is_cut_off copies_on_write
 
-It is marked as expected to fail.
+The first failed before the fix. The last is marked as expected to fail.
 
 ## Cost
 
-Nothing is lost. The disk takes no appends until an operator stops the other program and frees a segment's worth of space, which is at most 64 MiB.
+A segment with rot is read twice.
+
+## What is left
+
+On a file system that copies on write, such as ZFS, overwriting the reserve takes new blocks. The disk then gives up the reserve for a drain, and loses it if another program takes every block at once. The store has no call there by which to hold a block that it can write,
+so any room that it frees is the other program's as much as its own. Nothing is lost. The disk takes no appends until an operator stops that program and frees at most 64 MiB. A quota on the other program avoids it.

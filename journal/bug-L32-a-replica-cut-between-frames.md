@@ -28,7 +28,7 @@ any other disk has that end. In the other, a restored catalog has an unsealed le
 
 ## What is left
 
-A cut with no later chunk after it still goes unnoticed, which is [L40](bug-L40-a-last-chunk-cut-between-frames.md).
+Nothing. A cut with no later chunk after it was [L40](bug-L40-a-last-chunk-cut-between-frames.md).
 
 ## Review
 

@@ -1,24 +1,42 @@
-# L40: A lease's last chunk that is cut between two frames is sealed short in silence (open)
+# L40: A lease's last chunk that was cut between two frames was sealed short in silence
 
 ## How it showed
 
 In the simulator, two of an unsealed lease's disks were lost. On the third, the drained file of the lease's last chunk was shortened to a frame's end. A reader got 25 of 26 acknowledged records, and no error.
-By reading, the same happens to a file that is cut after it has taken a seal's version, if the chunk's other holders are lost before that seal is final. That case has no test.
+The same happened to a file that was cut after it had taken a seal's version, while that seal wasn't final.
+
+A search for other places that trusted a length or an absence found four, and each was shown by a test. A replica's file that had gone counted as a replica that had never existed. A copy's file could be cut in the same way.
+A sealed replica whose file was cut lost the frames that the log still had. And a closed segment that had gone took the ends of its replicas with it.
 
 ## Cause
 
-What is left of the file verifies, and the log no longer has its frames. The fix of [L32](bug-L32-a-replica-cut-between-frames.md) takes a later chunk as proof that there was more, and here there is none.
+What was left verified, and nothing else on the disk said that there had been more. The fix of [L32](bug-L32-a-replica-cut-between-frames.md) takes a later chunk as proof of that, and here there is none.
 
 ## Fix
 
-None has been tried. The drain could record how long it has made each open replica's file, somewhere other than in that file's length, before it frees the log. A start would then know that the file is short.
+The disk records each replica's length in the name of an empty file, in the new directory `lengths/` ([the format](../docs/reference/chunk-format.md#recorded-lengths)). A record rises before a segment is indexed or removed, before a drained file gets a whole replica's name, and when a replica
+takes a seal or is copied in. It falls, durably, before a replica is cut, replaced or removed.
+
+A start gives a replica at least its recorded length, and makes an empty file for one that has none. The bytes that neither the file nor the log has are a gap, which reads as zeros. So no message changed, and the rest is what rot already gets: the replica is listed as damaged,
+its copy remembers the bad frame, and a seal takes the frames from another disk, or waits with an alarm that names `repair give-up`.
+
+The length isn't in the replica's own name, since that would be gone with the file. It isn't in a file's contents, since a full disk has no block for those.
 
 ## Test
 
     cargo test --workspace --test hidden_losses last_chunk_that_is_cut
+    cargo test --workspace --test store lengths::
 
-It is marked as expected to fail.
+Both stories, and the five tests of a cut or a missing file, failed before the fix.
 
 ## Cost
 
-It takes the loss of two disks and damage to the third. Only records beyond the last commit mark that the coordinators heard of go unnoticed.
+Each replica takes a second inode, and a start lists a second directory. Closing a segment takes a rename for each replica that has grown, and one more sync of a directory. No append waits for those.
+Taking a seal, removing a replica, and copying in a chunk that isn't full each take one more sync of a directory, which concurrent ones share. None of this was timed.
+
+A replica's file that an operator deletes by hand comes back as a damaged replica at the next start, until repair replaces or removes it.
+
+## What is left
+
+A length is recorded when its segment closes, which is within a minute of an append, or 3 s after the last. A copy of a full chunk is recorded within a second. A disk that loses bytes before then, or loses a record together with
+its bytes, has gone back to an earlier state of its own, and counts as an old image ([L29](bug-L29-a-seal-from-one-old-image.md)).

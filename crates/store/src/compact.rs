@@ -13,29 +13,29 @@ use protocol::Handle;
 use runtime::disk::{self, Mode};
 
 use crate::disk::{Disk, remove_leftover};
-use crate::drain;
 use crate::layout::{LOG, QUARANTINE, RESERVE, SegmentId};
 use crate::log::{Extent, Table};
 use crate::read::{Share, read_shares};
 use crate::span::PinnedSegment;
 use crate::state::{Access, Class};
+use crate::{drain, scan};
 
 const PIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Compacts segments for about one health check's time, and returns whether that freed anything.
+/// Compacts segments for about one health check's time, and returns whether that freed anything, or more are left to try.
 pub async fn compact_log(disk: &Arc<Disk>) -> bool {
     let (began, mut has_freed) = (runtime::now(), false);
     while began.elapsed() < disk.config.check_interval {
         match compact_next(disk).await {
-            Ok(None) => break,
+            Ok(None) => return has_freed,
             Ok(Some(is_done)) => has_freed |= is_done,
             Err(error) => {
                 tracing::warn!(dir = %disk.dir.display(), %error, "can't compact the log of a full disk");
-                break;
+                return has_freed;
             }
         }
     }
-    has_freed
+    true
 }
 
 /// `None` if no segment is worth it, and `false` if the best one had to be passed over.
@@ -81,17 +81,39 @@ async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
     make_reserve_of(disk, old, old_path).await.map(|()| Some(true))
 }
 
-/// A segment's live frames, unless some are bad, or quarantine has a link to its file, which must never be overwritten.
+/// A segment's live frames, unless some can't be read, or quarantine has a link to its file, which must never be overwritten.
 async fn read_if_replaceable(disk: &Arc<Disk>, id: SegmentId) -> io::Result<Option<BTreeMap<Handle, Share>>> {
     if disk::list(&disk.dir.join(QUARANTINE)).await?.iter().any(|it| it.name.ends_with(&id.to_string())) {
         return Ok(None);
     }
-    let (shares, outcome) = read_shares(disk, id.number, Class::Tail, |_, _| true, drop).await;
-    let verifying = async move {
-        let is_sound = shares.iter().all(|(handle, share)| drain::verify(*handle, share).is_ok());
-        (outcome.is_ok() && is_sound).then_some(shares)
+    let read = async || {
+        let (shares, outcome) = read_shares(disk, id.number, Class::Tail, |_, _| true, drop).await;
+        outcome.ok().map(|()| shares)
     };
-    Ok(runtime::on_disk_thread(verifying).await)
+    let Some(shares) = read().await else { return Ok(None) };
+    let verifying = async move {
+        let faults =
+            shares.iter().filter_map(|(handle, it)| Some((*handle, drain::verify(*handle, it).err()?)));
+        (faults.collect::<Vec<_>>(), shares)
+    };
+    let (faults, shares) = runtime::on_disk_thread(verifying).await;
+    if faults.is_empty() {
+        return Ok(Some(shares));
+    }
+    // It may be the read that was bad. Bytes that are the same at a second read are rot, which is no worse in the copy.
+    let Some(again) = read().await else { return Ok(None) };
+    for (handle, error) in faults {
+        if again.get(&handle).is_some_and(|it| !bytes_of(it).eq(bytes_of(&shares[&handle]))) {
+            return Ok(None);
+        }
+        scan::note_rot(disk, handle, shares[&handle].generation, &error);
+    }
+    runtime::cover("rot is carried into a compacted segment");
+    Ok(Some(shares))
+}
+
+fn bytes_of(share: &Share) -> impl Iterator<Item = &u8> {
+    share.pieces.iter().flat_map(|(_, piece)| piece.iter())
 }
 
 /// A whole segment and its extents: one commit group, and an empty one which shows that the first isn't torn.
@@ -138,6 +160,12 @@ async fn make_reserve_of(disk: &Disk, id: SegmentId, path: PinnedSegment) -> io:
     }
     remove_leftover(&id.index_path(&disk.dir)).await;
     Ok(())
+}
+
+/// A crash between a compaction's two renames leaves the copy beside its segment, and no reserve. Removing the copy would
+/// leave its room to another program.
+pub async fn restore_reserve(disk: &Disk, copy: SegmentId) -> io::Result<()> {
+    make_reserve_of(disk, copy, copy.path(&disk.dir).into()).await
 }
 
 async fn sync_names(disk: &Disk) -> io::Result<()> {

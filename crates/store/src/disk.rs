@@ -15,6 +15,7 @@ use crate::directory_sync::DirectorySyncs;
 use crate::error::{is_out_of_space, is_resource_exhaustion};
 use crate::identity::Identity;
 use crate::layout::{CHUNKS, ReplicaName};
+use crate::lengths::Lengths;
 use crate::scan::LogPasses;
 use crate::state::{self, Access, Backoff, Class, Damage, Grant, Liveness};
 use crate::{Config, StoreError};
@@ -33,6 +34,8 @@ pub struct Disk {
     pub call_begun: Notify,
     pub liveness: watch::Sender<Liveness>,
     directory_syncs: DirectorySyncs,
+    pub lengths: tokio::sync::Mutex<Lengths>,
+    pub lengths_syncs: DirectorySyncs,
     pub saving_identity: tokio::sync::Mutex<()>,
     /// Held while the incomplete segments are read again.
     pub reread_backoff: tokio::sync::Mutex<Backoff>,
@@ -72,7 +75,10 @@ impl ReplicaGuard<'_> {
 
 impl Drop for ReplicaGuard<'_> {
     fn drop(&mut self) {
-        self.disk.change(|state| state.locked.remove(&self.handle));
+        self.disk.change(|state| {
+            state.locked.remove(&self.handle);
+            state.shrinking.remove(&self.handle);
+        });
     }
 }
 
@@ -95,6 +101,7 @@ impl Disk {
         dir: &Path,
         config: Config,
         state: State,
+        lengths: Lengths,
         held: Arc<dyn HeldDir>,
         lock: Arc<dyn File>,
     ) -> Self {
@@ -108,6 +115,8 @@ impl Disk {
             call_begun: Notify::new(),
             liveness: watch::Sender::default(),
             directory_syncs: DirectorySyncs::default(),
+            lengths: lengths.into(),
+            lengths_syncs: DirectorySyncs::default(),
             saving_identity: tokio::sync::Mutex::default(),
             reread_backoff: Backoff::new(runtime::now()).into(),
             log_passes: LogPasses::default(),

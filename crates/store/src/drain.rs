@@ -24,7 +24,7 @@ use crate::read::{Share, read_shares};
 use crate::receive::Draft;
 use crate::state::{Access, Class, DrainOrder, Replica, Stage};
 use crate::verifier::Verifier;
-use crate::{StoreError, scan, write};
+use crate::{StoreError, lengths, scan, write};
 
 /// How many replicas' files may be being written at once, so that their syncs overlap.
 const CONCURRENT_REPLICAS: usize = 8;
@@ -285,11 +285,15 @@ fn note_progress(disk: &Arc<Disk>, transferred_bytes: usize) {
 }
 
 /// Marks the files that have all of their replicas' bytes as whole. The rename needs no sync, since either name is true.
-async fn rename_drained_replicas(disk: &Disk) {
+async fn rename_drained_replicas(disk: &Arc<Disk>) {
     let handles: Vec<_> = {
         let state = disk.state();
         state.replicas.all().filter(|it| state.is_drained(it)).map(|it| it.name.handle).collect()
     };
+    // The log's extents count for nothing once the name has changed.
+    if handles.is_empty() || lengths::raise_all(disk).await.is_err() {
+        return;
+    }
     let drained = |state: &State, handle| {
         state.replicas.get(handle).filter(|it| state.is_drained(it)).map(|it| it.name)
     };

@@ -12,6 +12,7 @@ pub(crate) const SCRUBBED: &str = "scrubbed";
 pub const CHUNKS: &str = "chunks";
 pub const LOG: &str = "log";
 pub const QUARANTINE: &str = "quarantine";
+pub(crate) const LENGTHS: &str = "lengths";
 pub(crate) const DAMAGED: &str = "damaged";
 
 /// Begins the name of a copy that isn't whole yet. It lies among the replicas, so one directory sync admits it.

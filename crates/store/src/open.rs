@@ -10,15 +10,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::DiskId;
+use protocol::{DiskId, Handle};
 use runtime::disk::{self, Entry, File, Mode};
 
 use crate::disk::{Disk, State, remove_leftover};
 use crate::identity::Identity;
-use crate::layout::{CHUNKS, IDENTITY, INCOMING, LOCK, LOG, QUARANTINE, RESERVE, ReplicaName, SegmentId};
+use crate::layout::{
+    CHUNKS, IDENTITY, INCOMING, LENGTHS, LOCK, LOG, QUARANTINE, RESERVE, ReplicaName, SegmentId,
+};
+use crate::lengths::{self, Lengths};
 use crate::log::{Patch, Recovered};
 use crate::state::{Damage, Log, Replicas, Segment, Stage};
-use crate::{Config, OpenError, log, quarantine, upkeep};
+use crate::{Config, OpenError, compact, log, quarantine, upkeep};
 
 /// What an empty file system holds, what is left of a format that was cut short, and what a probe may leave
 /// on a disk that was swapped beneath it.
@@ -34,8 +37,13 @@ pub struct Contents {
     pub replicas: Replicas,
     pub log: Log,
     pub has_rot: bool,
+    lengths: Lengths,
+    /// The replicas that have a recorded length, and no file.
+    missing: Vec<Handle>,
     /// Files that hold nothing of any replica.
     leftovers: Vec<PathBuf>,
+    /// Copies of segments that a crash kept from taking their places.
+    compacted_copies: Vec<SegmentId>,
     damaged_indexes: Vec<PathBuf>,
     /// The ends of segments that were taken for torn writes, each with where it begins.
     torn: Vec<(SegmentId, usize, Vec<u8>)>,
@@ -60,7 +68,10 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     let entries = disk::list(dir).await.map_err(failed)?;
     let has = |name| entries.iter().any(|entry| entry.name == name);
     let identity = establish_identity(dir, has(CHUNKS) && has(LOG)).await?;
-    for name in [QUARANTINE, LOG, CHUNKS] {
+    if has(LENGTHS) && !has(CHUNKS) {
+        lengths::remove_all(dir).await.map_err(failed)?;
+    }
+    for name in [QUARANTINE, LENGTHS, LOG, CHUNKS] {
         if !has(name) {
             disk::create_dir_all(&dir.join(name)).await.map_err(failed)?;
         }
@@ -68,12 +79,23 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     for name in [LOG, CHUNKS] {
         disk::sync_dir(&dir.join(name)).await.map_err(failed)?;
     }
+    disk::sync_dir(&dir.join(LENGTHS)).await.map_err(failed)?;
 
     sync_partial_files(dir).await.map_err(failed)?;
 
     let space = disk::space(dir).await.map_err(failed)?;
-    let Contents { replicas, mut log, has_rot, leftovers, damaged_indexes, torn, superseded, .. } =
-        read_patched_contents(dir).await.map_err(failed)?;
+    let Contents {
+        replicas,
+        mut log,
+        has_rot,
+        lengths,
+        leftovers,
+        compacted_copies,
+        damaged_indexes,
+        torn,
+        superseded,
+        ..
+    } = read_patched_contents(dir).await.map_err(failed)?;
     // An index lacks the appends that were never confirmed. Now that they may be sealed, it must never read again.
     for path in damaged_indexes {
         disk::remove(&path).await.map_err(failed)?;
@@ -82,9 +104,14 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     log.segment_bytes = config.segment_bytes_on(space);
     let mut state = State::new(identity, replicas, log, space, &config, runtime::now());
     state.wants_scrub = has_rot;
-    let disk = Arc::new(Disk::new(dir, config, state, held, lock));
+    let disk = Arc::new(Disk::new(dir, config, state, lengths, held, lock));
     for path in leftovers {
         remove_leftover(&path).await;
+    }
+    let mut has_reserve = has(RESERVE);
+    for copy in compacted_copies {
+        has_reserve = has_reserve || compact::restore_reserve(&disk, copy).await.is_ok();
+        remove_leftover(&copy.path(dir)).await;
     }
     // A full disk must still open, to be read and deleted from.
     for name in superseded {
@@ -93,7 +120,7 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
         let _ = disk.write(disk::rename(&name.path(dir), &quarantine::expiring_path(&disk, name))).await;
         disk.state().replaced_files.push(name);
     }
-    if !has(RESERVE) {
+    if !has_reserve {
         let _ = disk.write(upkeep::fill_reserve(&disk)).await;
     } else if space.free_bytes < disk.config.reserve_bytes {
         // The last process may have left only a part of the reserve, on a disk that is still full.
@@ -138,29 +165,44 @@ async fn read_patched_contents(dir: &Path) -> io::Result<Contents> {
     for (segment, patches) in contents.patches.drain(..) {
         has_changed |= log::write_patches(dir, segment, patches).await;
     }
+    // An empty file makes a replica's extents count again, and the bytes that they don't cover are a gap.
+    for handle in &contents.missing {
+        tracing::warn!(dir = %dir.display(), %handle, "a replica's file has gone");
+        disk::open(&ReplicaName::first(*handle).path(dir), Mode::Create).await?;
+    }
+    if !contents.missing.is_empty() {
+        disk::sync_dir(&dir.join(CHUNKS)).await?;
+        has_changed = true;
+    }
     if has_changed { read_contents(dir).await } else { Ok(contents) }
 }
 
 /// Lists the replicas' files, and lays the log's extents over them. It changes nothing.
 pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
     let log = Log::new(runtime::now());
+    let (lengths, leftovers) = Lengths::load(dir).await?;
     let mut contents = Contents {
         replicas: Replicas::default(),
         log,
         has_rot: false,
-        leftovers: Vec::new(),
+        lengths,
+        missing: Vec::new(),
+        leftovers,
+        compacted_copies: Vec::new(),
         damaged_indexes: Vec::new(),
         torn: Vec::new(),
         patches: Vec::new(),
         superseded: Vec::new(),
     };
     let file_lengths = contents.find_files(dir).await?;
+    contents.missing = contents.lengths.handles().filter(|it| contents.replicas.get(*it).is_none()).collect();
     let last_lacking_table = contents.find_extents(dir).await?;
-    for (name, file_bytes) in file_lengths.into_iter().filter(|(name, _)| !name.is_whole) {
+    for (name, file_bytes) in file_lengths {
         let replica = contents.replicas.get_mut(name.handle).expect("each file has been entered");
         let began_in =
             replica.extents().first().filter(|first| first.position == 0).map(|first| first.segment);
-        if last_lacking_table.is_some_and(|last| began_in.is_none_or(|began| began <= last)) {
+        if !name.is_whole && last_lacking_table.is_some_and(|last| began_in.is_none_or(|began| began <= last))
+        {
             replica.hidden_end = u32::MAX;
         }
         replica.gap = replica.find_gap(file_bytes);
@@ -191,7 +233,7 @@ impl Contents {
         for (name, length) in lengths {
             self.superseded
                 .extend(newest.pop_if(|(older, _)| older.handle == name.handle).map(|(older, _)| older));
-            self.replicas.insert(name, length, &mut self.log);
+            self.replicas.insert(name, length.max(self.lengths.get(name.handle)), &mut self.log);
             newest.push((name, length));
         }
         Ok(newest)
@@ -208,7 +250,7 @@ impl Contents {
                 }
                 if segments.get(&id.number).is_some_and(|(earlier, _)| id.is_successor_of(*earlier)) {
                     runtime::cover("a crash left a segment beside its compacted copy");
-                    self.leftovers.push(id.path(dir));
+                    self.compacted_copies.push(id);
                 } else if segments.insert(id.number, (id, entry.length)).is_some() {
                     return Err(io::Error::other(format!("two segments of the log have the number of {id}")));
                 }

@@ -16,7 +16,7 @@ use crate::layout::{QUARANTINE, ReplicaName, SegmentId};
 use crate::receive::Draft;
 use crate::scan::examine_rest;
 use crate::state::{Class, Stage};
-use crate::{StoreError, lost_frames};
+use crate::{StoreError, lengths, lost_frames};
 
 /// The names of late replicas begin with this, so no sweep takes them.
 const LATE: &str = "late_";
@@ -51,6 +51,7 @@ pub async fn remove(disk: Arc<Disk>, handle: Handle, removal: Removal) -> Result
         sync_quarantine(&disk).await?;
     }
     disk.remove_replaced_files(&guard).await?;
+    lengths::lower(&disk, &guard, 0).await?;
     let path = name.path(&disk.dir);
     disk.state().locked_replica(handle).0.is_being_removed = true;
     let removed = match kept_path.as_ref().filter(|_| name.is_whole) {

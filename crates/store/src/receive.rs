@@ -15,7 +15,7 @@ use crate::layout::{CHUNKS, INCOMING, ReplicaName};
 use crate::read::{Source, read};
 use crate::state::{Access, Append, Class, Damage, Verified};
 use crate::verifier::Verifier;
-use crate::{StoreError, write};
+use crate::{StoreError, lengths, write};
 
 /// A file that nobody sees until it is given its real name. Dropping it discards it.
 pub(crate) struct Draft {
@@ -28,13 +28,24 @@ pub(crate) struct Draft {
     written_bytes: u64,
     /// What it has been given since the last whole block.
     rest: Bytes,
+    /// Its length is left for the next health check to record. Nearly all of repair's copies are of full chunks, and share
+    /// that one sync.
+    is_full_chunk: bool,
 }
 
 impl Draft {
     pub async fn create(disk: &Arc<Disk>, handle: Handle, class: Class) -> Result<Self, StoreError> {
         let path = disk.dir.join(CHUNKS).join(format!("{INCOMING}{handle}-{:016x}", runtime::random()));
         let file = disk::open(&path, Mode::WriteThrough).await.map_err(|error| disk.write_failed(&error))?;
-        Ok(Self { disk: disk.clone(), class, path: Some(path), file, written_bytes: 0, rest: Bytes::new() })
+        Ok(Self {
+            disk: disk.clone(),
+            class,
+            path: Some(path),
+            file,
+            written_bytes: 0,
+            rest: Bytes::new(),
+            is_full_chunk: false,
+        })
     }
 
     /// Each turn's bytes reach the drive within that turn, so that none pile up for an append to wait behind. A sync would
@@ -132,26 +143,33 @@ impl Draft {
         let (disk, handle) = (self.disk.clone(), guard.handle);
         let name = ReplicaName { handle, version, is_whole: true };
         let old_name = disk.state().replicas.get(handle).map(|old| old.name);
+        lengths::lower(&disk, guard, length).await?;
         self.rename(&name.path(&disk.dir)).await?;
         let synced = disk.sync_chunks_directory().await;
         if synced.is_err() && old_name != Some(name) {
             remove_leftover(&name.path(&disk.dir)).await;
+            disk.state().replaced_files.push(name);
             return synced;
         }
         disk.change(|state| {
             state.replicas.insert(name, length, &mut state.log);
             state.is_active = true;
+            state.has_unrecorded_lengths = true;
             if synced.is_err() {
                 // The old file is gone for now, but a power cut could bring it back.
                 state.replicas.note_damage(handle, Damage::Mismatched);
             }
         });
+        let recorded = match synced {
+            Ok(()) if !self.is_full_chunk => lengths::raise(&disk, guard, length).await,
+            synced => synced,
+        };
         if let Some(old_name) = old_name.filter(|old_name| *old_name != name) {
             // A crash before this is durable leaves both, and the next start keeps the newer.
             disk.state().replaced_files.push(old_name);
             let _ = disk.remove_replaced_files(guard).await;
         }
-        synced
+        recorded
     }
 }
 
@@ -181,9 +199,10 @@ impl Incoming {
     ) -> Result<Self, StoreError> {
         disk.state().check_writable()?;
         check_not_superseded(&disk, handle, version)?;
-        let draft = Some(Draft::create(&disk, handle, Class::Repair).await?);
+        let mut draft = Draft::create(&disk, handle, Class::Repair).await?;
+        draft.is_full_chunk = expected.padded;
         let verifier = Verifier::new(handle, ChunkDigest::default());
-        Ok(Self { draft, handle, version, expected, verifier, written_bytes: 0 })
+        Ok(Self { draft: Some(draft), handle, version, expected, verifier, written_bytes: 0 })
     }
 
     /// The chunk is down to its last copy, so from now on the writes go ahead of other copies and of the scans of seals.

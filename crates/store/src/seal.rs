@@ -11,7 +11,7 @@ use crate::read::Source;
 use crate::receive::Draft;
 use crate::scan::{reread_log_for, scan, scan_for_seal};
 use crate::state::{Class, Damage, VERIFIED_LIFETIME, Verified};
-use crate::{StoreError, quarantine};
+use crate::{StoreError, lengths, quarantine};
 
 /// The name changes last, so a crash leaves either the old version, with all that the seal keeps, or the new one exactly
 /// as sealed.
@@ -123,6 +123,7 @@ async fn cut_and_rename(
     new_name: ReplicaName,
     length: u32,
 ) -> Result<(), StoreError> {
+    lengths::lower(disk, guard, length).await?;
     let name = disk.change(|state| {
         let (replica, _) = state.locked_replica(guard.handle);
         replica.cut(length);
@@ -136,12 +137,12 @@ async fn cut_and_rename(
         file.set_length(length.into()).await?;
         file.sync().await
     });
-    let cut = disk.write(cutting).await;
+    let (cut, recorded) = futures::join!(disk.write(cutting), lengths::raise(disk, guard, length));
     disk.change(|state| {
         let (replica, log) = state.locked_replica(guard.handle);
         replica.release_extents_past_end(log);
     });
-    cut?;
+    cut.and(recorded)?;
     if new_name != name {
         disk.rename(guard, new_name).await?;
     }

@@ -12,7 +12,7 @@ use crate::error::{is_out_of_space, is_resource_exhaustion};
 use crate::identity::{self, Identity};
 use crate::layout::{CHUNKS, RESERVE, identity_path};
 use crate::state::{Access, Liveness, TICK_INTERVAL};
-use crate::{StoreError, compact, quarantine};
+use crate::{StoreError, compact, lengths, quarantine};
 
 const IDLE_CHECK_FACTOR: u32 = 5;
 const IDENTITY_ROOM_BYTES: [u64; 4] = [16 << 10, 32 << 10, 64 << 10, u64::MAX];
@@ -75,6 +75,10 @@ pub async fn monitor_health(disk: Arc<Disk>) {
         });
         for path in abandoned {
             remove_leftover(&path).await;
+        }
+        let is_writable = disk.state().write_error.is_none();
+        if is_writable && disk.state().has_unrecorded_lengths {
+            let _ = lengths::raise_all(&disk).await;
         }
         // A sweep also lists the late replicas, whose alarm should end soon after an operator has taken them away.
         let is_sweep_due = !disk.state().late_replicas.is_empty()
@@ -201,11 +205,11 @@ fn reserve_bytes(disk: &Disk) -> u64 {
 /// gains nothing. Returns how much is kept.
 async fn keep_reserve_for_a_drain(disk: &Arc<Disk>) -> u64 {
     let (wanted_bytes, spare_bytes) = (drain_reserve_bytes(disk), written_reserve_bytes(disk));
-    let lacks_room = {
+    let lacks_room = || {
         let state = disk.state();
         state.log.has_space_to_free(wanted_bytes, runtime::now()) && state.space.free_bytes < wanted_bytes
     };
-    let is_wanted_now = lacks_room && !compact::compact_log(disk).await;
+    let is_wanted_now = lacks_room() && !compact::compact_log(disk).await && lacks_room();
     let keeping = async {
         let file = disk::open(&disk.dir.join(RESERVE), Mode::Create).await?;
         let length = file.length().await?;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use runtime::disk::{self, Mode};
 
-use crate::StoreError;
 use crate::disk::{Disk, State, remove_leftover};
 use crate::layout::{LOG, ReplicaName, SegmentId};
 use crate::log::Table;
 use crate::state::{Access, GroupId, GroupWrite, Segment, Stage};
+use crate::{StoreError, lengths};
 
 /// Starts as many commit groups as should be in flight now, each on a disk thread.
 pub fn submit(disk: &Arc<Disk>) {
@@ -146,6 +146,10 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
             (dead.is_some() || closed.is_some()).then_some((dead, closed))
         };
         let (dead, closed) = disk.until_log_work(poll).await;
+        // From here on, the segment no longer shows how long its drained replicas are. A full disk must free it regardless.
+        if closed.is_some() || dead.as_ref().is_some_and(|it| it.stage != Stage::Indexed) {
+            let _ = lengths::raise_all(&disk).await;
+        }
         if let Some(dead) = dead {
             remove_leftover(&dead.path).await;
             remove_leftover(&dead.id.index_path(&disk.dir)).await;

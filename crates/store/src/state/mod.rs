@@ -93,9 +93,13 @@ pub struct State<W> {
     pub unused_files: BTreeSet<Handle>,
     /// The replicas that are being adopted, drained, replaced or removed. Appends and reads take no lock.
     pub locked: BTreeSet<Handle>,
+    /// Those of them that may be about to lose bytes, so that their recorded lengths mustn't rise.
+    pub shrinking: BTreeSet<Handle>,
+    /// The next health check is to record the replicas' lengths.
+    pub has_unrecorded_lengths: bool,
     /// The files of copies that were dropped unfinished.
     pub abandoned: Vec<PathBuf>,
-    /// Files that a newer one of their chunk has replaced, until their removal is known to be durable.
+    /// Files that another of their chunk has replaced, until their removal is known to be durable.
     pub replaced_files: Vec<ReplicaName>,
 
     pub space: Space,
@@ -141,6 +145,8 @@ impl<W> State<W> {
             files_to_create: BTreeSet::new(),
             unused_files: BTreeSet::new(),
             locked: BTreeSet::new(),
+            shrinking: BTreeSet::new(),
+            has_unrecorded_lengths: true,
             abandoned: Vec::new(),
             replaced_files: Vec::new(),
             space,
@@ -447,6 +453,22 @@ impl<W> State<W> {
                 replica.hidden_end = 0;
             }
         }
+    }
+
+    /// The length that each replica is sure to keep, for the caller to record.
+    pub fn take_lengths_to_record(&mut self) -> Vec<(Handle, u32)> {
+        self.has_unrecorded_lengths = !self.shrinking.is_empty();
+        // A copy whose name couldn't be synced may be back after a power cut, and may be shorter.
+        let may_be_replaced = |it: &Replica| {
+            self.replaced_files.iter().any(|name| name.handle == it.name.handle && *name > it.name)
+        };
+        let staying = self.replicas.all().filter(|it| {
+            !it.is_being_removed && !may_be_replaced(it) && !self.shrinking.contains(&it.name.handle)
+        });
+        // What follows a hidden part of the log is cut if that part proves to be torn.
+        staying
+            .map(|it| (it.name.handle, it.gap.filter(|_| it.may_be_short()).unwrap_or(it.length)))
+            .collect()
     }
 
     /// The live extents of one segment, in the order that they lie there.

@@ -135,11 +135,12 @@ impl Replica {
     /// The first of its bytes that is neither in the log nor within a file of this length.
     pub fn find_gap(&self, file_bytes: u32) -> Option<u32> {
         let mut covered = file_bytes;
-        self.extents.iter().find_map(|extent| {
+        let inner = self.extents.iter().find_map(|extent| {
             let gap = (extent.position > covered).then_some(covered);
             covered = covered.max(extent.end());
             gap
-        })
+        });
+        inner.or((covered < self.length).then_some(covered))
     }
 
     /// Whether it has bytes in this segment that follow a gap. Draining those would hide the gap from the next start.

@@ -343,10 +343,13 @@ impl Log {
     }
 
     /// Whether a drain would free at least `wanted_bytes` of removed replicas, or else an eighth of a log that has
-    /// taken no append for a while.
+    /// taken no append for a while. A segment that has lately been passed over doesn't count, since a drain would fail too.
     pub fn has_space_to_free(&self, wanted_bytes: u64, now: Instant) -> bool {
         let sum = |bytes_of: fn(&Segment) -> u64| {
-            self.all().filter(|it| it.live_extents > 0).map(bytes_of).sum::<u64>()
+            self.all()
+                .filter(|it| it.live_extents > 0 && it.backoff.retry_at <= now)
+                .map(bytes_of)
+                .sum::<u64>()
         };
         sum(|it| it.removed_bytes) >= wanted_bytes
             || now - self.last_group >= PADDING_DRAIN_DELAY

@@ -275,6 +275,7 @@ impl File for OpenFile {
                 return Err(io::Error::from_raw_os_error(EIO));
             }
             let held_bytes = inode.lock().allocated_bytes(position as usize..position as usize + bytes.len());
+            let held_bytes = if state.copies_on_write { 0 } else { held_bytes };
             // A hole takes memory here, so no file may be longer than the disk.
             let longest =
                 state.capacity_bytes.unwrap_or(UNLIMITED_BYTES).max(inode.lock().cached.len() as u64);

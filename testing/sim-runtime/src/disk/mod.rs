@@ -31,6 +31,7 @@ struct State {
     directories: Directories,
     latency: DiskLatency,
     capacity_bytes: Option<u64>,
+    copies_on_write: bool,
     failing_syncs: u64,
     failing_writes: u64,
     failing_reads: u64,
@@ -90,6 +91,7 @@ impl Volume {
             mount_point,
             latency: DiskLatency::default(),
             capacity_bytes: None,
+            copies_on_write: false,
             failing_syncs: 0,
             failing_writes: 0,
             failing_reads: 0,
@@ -114,6 +116,11 @@ impl Volume {
     /// Writes that would take the files past this fail with `StorageFull`. A hole takes no space. `None` is no limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;
+    }
+
+    /// From now on a write needs as much free space as it has bytes, even over blocks that its file holds.
+    pub fn copy_on_write(&self) {
+        self.0.lock().copies_on_write = true;
     }
 
     pub fn used_bytes(&self) -> u64 {

@@ -1,0 +1,142 @@
+//! Recording how long each replica has been, so that a start notices a file or a segment that has been cut or has gone (S10).
+//!
+//! A record is the name of an empty file, which needs no checksum, and no blocks on a full disk. It is never more than the
+//! replica has durably: it rises after the replica grows, and falls before the replica is cut, replaced or removed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use protocol::Handle;
+use runtime::disk::{self, Mode};
+
+use crate::StoreError;
+use crate::disk::{Disk, ReplicaGuard};
+use crate::layout::LENGTHS;
+use crate::state::Access;
+
+/// What is in the directory of lengths. A replica that has no record counts as having one of 0.
+#[derive(Default)]
+pub struct Lengths {
+    recorded: BTreeMap<Handle, u32>,
+    /// The records that have changed since the directory was last synced, each with the number of its last change.
+    unsynced: BTreeMap<Handle, u64>,
+    change_count: u64,
+}
+
+impl Lengths {
+    /// Also returns the lower of any two records for one replica, which a crash can leave.
+    pub async fn load(dir: &Path) -> io::Result<(Self, Vec<PathBuf>)> {
+        let entries = match disk::list(&dir.join(LENGTHS)).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            entries => entries?,
+        };
+        let records: BTreeSet<_> = entries.iter().filter_map(|entry| parse(&entry.name)).collect();
+        let (mut lengths, mut leftovers) = (Self::default(), Vec::new());
+        for (handle, length) in records {
+            leftovers.extend(lengths.recorded.insert(handle, length).map(|lower| path(dir, handle, lower)));
+        }
+        Ok((lengths, leftovers))
+    }
+
+    pub fn get(&self, handle: Handle) -> u32 {
+        self.recorded.get(&handle).copied().unwrap_or(0)
+    }
+
+    pub fn handles(&self) -> impl Iterator<Item = Handle> {
+        self.recorded.keys().copied()
+    }
+
+    async fn set(&mut self, dir: &Path, handle: Handle, length: u32) -> io::Result<()> {
+        let old = self.get(handle);
+        if old == length {
+            return Ok(());
+        }
+        let (from, to) = (path(dir, handle, old), path(dir, handle, length));
+        let changed = match (old, length) {
+            (0, _) => Err(io::ErrorKind::NotFound.into()),
+            (_, 0) => disk::remove(&from).await,
+            _ => disk::rename(&from, &to).await,
+        };
+        match changed {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            Err(_) if length > 0 => _ = disk::open(&to, Mode::Create).await?,
+            _ => {}
+        }
+        match length {
+            0 => self.recorded.remove(&handle),
+            _ => self.recorded.insert(handle, length),
+        };
+        self.change_count += 1;
+        self.unsynced.insert(handle, self.change_count);
+        Ok(())
+    }
+}
+
+fn path(dir: &Path, handle: Handle, length: u32) -> PathBuf {
+    dir.join(LENGTHS).join(format!("{handle}.{length}"))
+}
+
+fn parse(name: &str) -> Option<(Handle, u32)> {
+    let (handle, length) = name.split_once('.')?;
+    let (handle, length): (Handle, u32) = (handle.parse().ok()?, length.parse().ok()?);
+    (length > 0 && format!("{handle}.{length}") == name).then_some((handle, length))
+}
+
+/// Durably removes every record, for a directory that begins again as a new disk.
+pub async fn remove_all(dir: &Path) -> io::Result<()> {
+    let dir = dir.join(LENGTHS);
+    for entry in disk::list(&dir).await? {
+        disk::remove(&dir.join(entry.name)).await?;
+    }
+    disk::sync_dir(&dir).await
+}
+
+/// Durably brings every record up to its replica's length. If that fails, the next health check tries again.
+pub async fn raise_all(disk: &Arc<Disk>) -> Result<(), StoreError> {
+    let owner = disk.clone();
+    let raising = runtime::on_disk_thread(async move {
+        let mut lengths = owner.lengths.lock().await;
+        let mut due = owner.state().take_lengths_to_record();
+        due.retain(|(handle, length)| *length > lengths.get(*handle));
+        for (handle, length) in due {
+            owner.watch(Access::Read, lengths.set(&owner.dir, handle, length)).await?;
+        }
+        io::Result::Ok(!lengths.unsynced.is_empty())
+    });
+    let raised = match raising.await {
+        Ok(true) => sync(disk).await,
+        Ok(false) => Ok(()),
+        Err(error) => Err(disk.write_failed(&error)),
+    };
+    disk.state().has_unrecorded_lengths |= raised.is_err();
+    raised
+}
+
+/// Durably keeps a replica's record at or below `length` for as long as it is locked. Only then may it be shortened to that.
+pub async fn lower(disk: &Disk, guard: &ReplicaGuard<'_>, length: u32) -> Result<(), StoreError> {
+    disk.state().shrinking.insert(guard.handle);
+    record(disk, guard.handle, |recorded| recorded.min(length)).await
+}
+
+/// Durably records a length that a locked replica durably has.
+pub async fn raise(disk: &Disk, guard: &ReplicaGuard<'_>, length: u32) -> Result<(), StoreError> {
+    record(disk, guard.handle, |recorded| recorded.max(length)).await
+}
+
+async fn record(disk: &Disk, handle: Handle, change: impl FnOnce(u32) -> u32) -> Result<(), StoreError> {
+    let mut lengths = disk.lengths.lock().await;
+    let length = change(lengths.get(handle));
+    lengths.set(&disk.dir, handle, length).await.map_err(|error| disk.write_failed(&error))?;
+    let is_durable = !lengths.unsynced.contains_key(&handle);
+    drop(lengths);
+    if is_durable { Ok(()) } else { sync(disk).await }
+}
+
+async fn sync(disk: &Disk) -> Result<(), StoreError> {
+    let covered = disk.lengths.lock().await.change_count;
+    disk.lengths_syncs.share(disk.write(disk::sync_dir(&disk.dir.join(LENGTHS)))).await?;
+    disk.lengths.lock().await.unsynced.retain(|_, change| *change > covered);
+    Ok(())
+}
