@@ -1,0 +1,194 @@
+//! Copying what is left of a lease whose seal waits for absent servers (S12).
+
+use std::rc::Rc;
+
+use protocol::frame::HEADER_BYTES;
+use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::GetRepairInfo;
+use runtime::sleep;
+use tallyfs_sim::{Settings, Stop};
+
+use crate::story::*;
+
+/// A lease's three servers stop together, and one comes back for a while.
+#[test]
+fn the_last_replica_of_an_unsealed_lease_is_copied_and_outlives_its_disk() {
+    for (wait, lost_copies) in [(30 * SECOND, 0), (6 * 60 * SECOND, 1)] {
+        tell_on(
+            Settings { disks_by_server: vec![1; 7], ..Settings::plain(CHUNK_BYTES) },
+            async move |cluster, client| {
+                let (chunk, replicas) = append_unreported(cluster, &client).await;
+                replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+                heal_and_lose_heartbeats(cluster);
+                replicas[0].restart();
+                sleep(wait).await;
+                let mut lost = cluster.servers.clone();
+                lost.retain(|it| {
+                    it.stored_replica(chunk).is_some() && !replicas.iter().any(|own| Rc::ptr_eq(own, it))
+                });
+                assert_eq!(lost.len(), 1 + lost_copies);
+                lost.truncate(lost_copies);
+                lost.extend(replicas);
+                lost.iter().for_each(|server| server.stop(Stop::PowerCut));
+                forget(&client, &lost).await;
+                expect_a_healthy_file(&client, ALPHABET).await;
+            },
+        );
+    }
+}
+
+/// The copy has the rotten frame too, so it gives readers the records before it and then an error, as its source would.
+#[test]
+fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_rotten_frame() {
+    tell(async |cluster, client| {
+        let (chunk, replicas) = append_unreported(cluster, &client).await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        rot(&replicas[0], chunk.lease.handle(chunk.index + 2), 1);
+        heal_and_lose_heartbeats(cluster);
+        replicas[0].restart();
+        sleep(30 * SECOND).await;
+        replicas[0].stop(Stop::PowerCut);
+        forget(&client, &replicas).await;
+        sleep(60 * SECOND).await;
+        let (letters, error) = read(&client).await;
+        assert_eq!(letters, "abcdefghi");
+        assert!(error.is_some() && !client.call(&Status).await.unwrap().healthy);
+        give_up_as_the_alarm_says(&client).await;
+        expect_a_healthy_file(&client, &ALPHABET.replace('j', "")).await;
+    });
+}
+
+/// The bad sector is in the payload of "j".
+#[test]
+fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_bad_sector() {
+    tell(async |cluster, client| {
+        let (chunk, replicas) = append_unreported(cluster, &client).await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        let replica = replicas[0].stored_replica(chunk.lease.handle(chunk.index + 2)).unwrap();
+        for (path, position) in replica.places(FRAME_BYTES + 520) {
+            assert!(replicas[0].disks[0].1.make_bad_sector(path, position));
+        }
+        heal_and_lose_heartbeats(cluster);
+        replicas[0].restart();
+        sleep(60 * SECOND).await;
+        replicas[0].stop(Stop::PowerCut);
+        forget(&client, &replicas).await;
+        sleep(60 * SECOND).await;
+        give_up_as_the_alarm_says(&client).await;
+        sleep(60 * SECOND).await;
+        let (letters, error) = read(&client).await;
+        assert!(
+            letters.starts_with("abcdefghi") && letters.ends_with(&ALPHABET[11..]),
+            "{letters}, {error:?}"
+        );
+    });
+}
+
+/// The survivor has a bad sector at the very end of "y" or of "z", and is replaced once it has been copied.
+#[test]
+fn a_copy_past_a_bad_sector_makes_up_no_frame_and_spoils_none() {
+    for position in [FRAME_BYTES - 1, 2 * FRAME_BYTES - 1] {
+        tell(async move |cluster, client| {
+            let (first, replicas) = append_unreported(cluster, &client).await;
+            let chunk = first.lease.handle(first.index + 6);
+            replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+            // It drains its log while it is still cut off.
+            replicas[0].restart();
+            sleep(200 * SECOND).await;
+            replicas[0].stop(Stop::PowerCut);
+            for (path, position) in replicas[0].stored_replica(chunk).unwrap().places(position) {
+                assert!(replicas[0].disks[0].1.make_bad_sector(path, position));
+            }
+            heal_and_lose_heartbeats(cluster);
+            replicas[0].restart();
+            sleep(60 * SECOND).await;
+            replicas[0].stop(Stop::PowerCut);
+            let mut others =
+                cluster.servers.iter().filter(|it| !replicas.iter().any(|own| Rc::ptr_eq(own, it)));
+            let copied = others.find_map(|it| Some(it.stored_replica(chunk)?.length));
+            forget(&client, &replicas[..1]).await;
+            replicas[1..].iter().for_each(|replica| replica.restart());
+            expect_a_healthy_file(&client, ALPHABET).await;
+            assert_eq!(copied, Some(2 * FRAME_BYTES));
+        });
+    }
+}
+
+/// Short records follow the alphabet, each in a sector of its own in the survivor's log. Those of "2" and "4" go bad.
+#[test]
+fn a_copy_keeps_a_short_frame_between_two_bad_sectors() {
+    const SHORT_BYTES: usize = 100;
+    tell(async |cluster, client| {
+        let (first, replicas) = append_unreported(cluster, &client).await;
+        let (chunk, appender) = (first.lease.handle(first.index + 6), client.appender(PATH).await.unwrap());
+        for digit in "12345678".bytes() {
+            let record = vec![digit; SHORT_BYTES - HEADER_BYTES];
+            cluster.append(&appender, record.into()).await.unwrap().await.unwrap();
+        }
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        replicas[0].restart();
+        sleep(SECOND).await;
+        let replica = replicas[0].stored_replica(chunk).unwrap();
+        for (path, position) in
+            [1, 3].into_iter().flat_map(|nth| replica.places(2 * FRAME_BYTES + nth * SHORT_BYTES))
+        {
+            assert!(replica.disk.make_bad_sector(path, position));
+        }
+        replica.disk.evict();
+        heal_and_lose_heartbeats(cluster);
+        sleep(60 * SECOND).await;
+        replicas[0].stop(Stop::PowerCut);
+        forget(&client, &replicas).await;
+        for _ in 0..2 {
+            sleep(60 * SECOND).await;
+            if !client.call(&GetRepairInfo).await.unwrap().unreadable_frames.is_empty() {
+                give_up_as_the_alarm_says(&client).await;
+            }
+        }
+        expect_a_healthy_file(&client, &format!("{ALPHABET}135678")).await;
+    });
+}
+
+/// The survivor has rot in "j". Some of its reads fail while it is being copied, and would have worked if they were repeated.
+#[test]
+fn a_passing_read_error_leaves_no_zeros_in_the_copy_of_an_unsealed_lease() {
+    tell(async |cluster, client| {
+        let (first, replicas) = append_unreported(cluster, &client).await;
+        let chunk = first.lease.handle(first.index + 2);
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        rot(&replicas[0], chunk, 1);
+        heal_and_lose_heartbeats(cluster);
+        replicas[0].restart();
+        let has = |handle| cluster.servers.iter().filter(|it| it.stored_replica(handle).is_some()).count();
+        while has(first.lease.handle(first.index + 3)) < 4 {
+            sleep(SECOND / 10_000).await;
+        }
+        replicas[0].disks[0].1.fail_reads(2);
+        sleep(60 * SECOND).await;
+        replicas[0].stop(Stop::PowerCut);
+        forget(&client, &replicas).await;
+        sleep(60 * SECOND).await;
+        give_up_as_the_alarm_says(&client).await;
+        expect_a_healthy_file(&client, &ALPHABET.replace('j', "")).await;
+    });
+}
+
+/// The server that comes back is on an old image, and the other two are only late.
+#[test]
+fn a_copy_of_an_unsealed_lease_does_not_decide_its_end_and_goes_once_it_is_sealed() {
+    tell(async |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "ab").await;
+        let (chunk, images) = (lease.id.handle(lease.first), replicas[0].images());
+        append(cluster, &client, "c").await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        replicas[0].restore(&images);
+        replicas[0].restart();
+        sleep(6 * 60 * SECOND).await;
+        let count = || cluster.servers.iter().filter(|it| it.stored_replica(chunk).is_some()).count();
+        assert_eq!(count(), 5);
+        assert!(read(&client).await.1.is_some());
+        replicas[1..].iter().for_each(|replica| replica.restart());
+        expect_a_healthy_file(&client, "abc").await;
+        assert_eq!(count(), 3);
+    });
+}

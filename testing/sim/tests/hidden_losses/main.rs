@@ -1,0 +1,9 @@
+//! Acknowledged records are either read, or their loss is reported. And while some disk has each frame, they are read.
+
+mod cut_files;
+mod giving_up;
+mod late_disks;
+mod lease_copies;
+mod recorded_chunks;
+mod story;
+mod voids;

@@ -1,0 +1,156 @@
+//! What these stories share: appending letters, damaging disks, and doing what an alarm says.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Client, ReadOptions};
+use protocol::frame::HEADER_BYTES;
+use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::{Forget, GetRepairInfo};
+use protocol::messages::layout::Locate;
+use protocol::{Chunk, Handle, Lease, Offset};
+use runtime::sleep;
+use sim_runtime::Image;
+use tallyfs_sim::{Cluster, Node, Settings, Stop};
+
+pub const PATH: &str = "/queues/0";
+pub const SECOND: Duration = Duration::from_secs(1);
+/// Four frames and a pad fill a chunk.
+pub const FRAME_BYTES: usize = 1000;
+pub const CHUNK_BYTES: u32 = 4096;
+
+pub fn tell_on(settings: Settings, story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
+    tell_from(0, settings, story);
+}
+
+pub fn tell_from(
+    seed: u64,
+    mut settings: Settings,
+    story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static,
+) {
+    // A story that damages a replica means it to be lost, and not to be copied from memory.
+    settings.chunkserver.store.cache_bytes = 0;
+    sim_runtime::run(seed, move |world| async move {
+        let cluster = Cluster::start(&world, settings).await;
+        let operator = cluster.operator.clone();
+        let telling = async move {
+            // These stories damage the disks by hand, which the loss budget of `saved_on_three` doesn't know of.
+            cluster.release(&cluster.files()[0], Offset(u64::MAX));
+            story(&cluster, cluster.client()).await;
+        };
+        operator.run(telling).await;
+    });
+}
+
+pub fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
+    tell_on(Settings::plain(CHUNK_BYTES), story);
+}
+
+/// Appends a record for each letter, one at a time.
+pub async fn append(cluster: &Cluster, client: &Client, letters: &str) -> (Lease, [Rc<Node>; 3]) {
+    let appender = client.appender(PATH).await.unwrap();
+    for letter in letters.bytes() {
+        let record = vec![letter; FRAME_BYTES - HEADER_BYTES];
+        cluster.append(&appender, record.into()).await.unwrap().await.unwrap();
+    }
+    let lease = cluster.lease(cluster.files()[0].id).unwrap();
+    let replicas = cluster.replicas(&lease);
+    (lease, replicas)
+}
+
+/// The letters that a reader gets, and the error that stops it, if any does.
+pub async fn read(client: &Client) -> (String, Option<String>) {
+    let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+    let mut letters = String::new();
+    loop {
+        match reader.next().await {
+            Ok(Some(record)) => letters.push(record.data[0].into()),
+            Ok(None) => return (letters, None),
+            Err(error) => return (letters, Some(error.to_string())),
+        }
+    }
+}
+
+pub fn while_down(servers: &[Rc<Node>], damage: impl FnOnce()) {
+    servers.iter().for_each(|server| server.stop(Stop::PowerCut));
+    damage();
+    servers.iter().for_each(|server| server.restart());
+}
+
+pub fn rot(server: &Node, handle: Handle, frame: usize) {
+    let replica = server.stored_replica(handle).unwrap();
+    // A pad is a bare header.
+    replica.rot((frame * FRAME_BYTES + 600).min(replica.length - 1));
+    replica.disk.evict();
+}
+
+/// Six chunks and a half. The first holds "abcd".
+pub const ALPHABET: &str = "abcdefghijklmnopqrstuvwxyz";
+
+/// Has the alphabet acknowledged, with a commit mark reported only for "ab". The primary stays cut off from the coordinators.
+pub async fn append_unreported(cluster: &Cluster, client: &Client) -> (Handle, [Rc<Node>; 3]) {
+    let (lease, replicas) = append(cluster, client, &ALPHABET[..2]).await;
+    sleep(2 * SECOND).await;
+    stop_reports(cluster, &replicas[0]);
+    append(cluster, client, &ALPHABET[2..]).await;
+    (lease.id.handle(lease.first), replicas)
+}
+
+/// A heartbeat that the partition held up could otherwise still report a commit mark.
+pub fn heal_and_lose_heartbeats(cluster: &Cluster) {
+    cluster.coordinators.iter().for_each(|node| cluster.world.network().reset_connections(&node.machine, 1));
+    cluster.world.network().heal();
+}
+
+/// Expects a reader's error and an alarm, and then runs the one command that the alarm names.
+pub async fn give_up_as_the_alarm_says(client: &Client) {
+    let (letters, error) = read(client).await;
+    assert!(error.is_some(), "a reader gets {letters}, and no error");
+    let [frame] = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.try_into().unwrap();
+    let command = format!("`tallyfs repair give-up {} --disk {}`", frame.handle, frame.disk);
+    let alarms = client.call(&Status).await.unwrap().alarms;
+    assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
+    client.change(&frame.give_up()).await.unwrap();
+}
+
+/// Lets the seal begin, and a minute later gives up on the one frame that it waits for.
+pub async fn heal_and_give_up(cluster: &Cluster, client: &Client) {
+    heal_and_lose_heartbeats(cluster);
+    sleep(60 * SECOND).await;
+    give_up_as_the_alarm_says(client).await;
+}
+
+/// Cuts a server off from the coordinators, so that they hear of no more of its commit marks.
+pub fn stop_reports(cluster: &Cluster, server: &Node) {
+    let coordinators: Vec<_> = cluster.coordinators.iter().map(|node| node.machine.clone()).collect();
+    cluster.world.network().partition(std::slice::from_ref(&server.machine), &coordinators);
+}
+
+pub async fn expect_a_healthy_file(client: &Client, letters: &str) {
+    sleep(60 * SECOND).await;
+    let alarms = client.call(&Status).await.unwrap().alarms;
+    assert_eq!((read(client).await, alarms), ((letters.to_owned(), None), Vec::new()));
+}
+
+/// Like [`append_unreported`], and also gives images of the first replica's disks from when they had only "ab".
+pub async fn append_after_an_image(
+    cluster: &Cluster,
+    client: &Client,
+) -> (Handle, [Rc<Node>; 3], Vec<Image>) {
+    let (lease, replicas) = append(cluster, client, "ab").await;
+    let images = replicas[0].images();
+    stop_reports(cluster, &replicas[0]);
+    append(cluster, client, &ALPHABET[2..]).await;
+    (lease.id.handle(lease.first), replicas, images)
+}
+
+pub async fn row_of(client: &Client, handle: Handle) -> Chunk {
+    let locate = Locate { file: handle.lease.file, from: handle.index, limit: 1 };
+    client.call(&locate).await.unwrap().chunks.remove(0)
+}
+
+pub async fn forget(client: &Client, servers: &[Rc<Node>]) {
+    for server in servers {
+        client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
+    }
+}
