@@ -51,6 +51,6 @@ By reading, it also found that a purge during the copying could leave a copy tha
 The wait of 100 ms gives up nothing: a leader whose commit index wasn't saved is in the follower's case, and keeps a copy.
 
 One draft of the alarm read the directory once more at each start, and so sent the seeds of `a_killed_leader_is_replaced_within_a_second` down other paths. One of the 30 then took 1.49 s. Two candidates stood in one term, and the
-higher deposed the lower just after it had won, which cost a second election. That has nothing to do with this fix, and is not fixed. The alarm now uses the listing that a start already makes, so the test takes its old paths.
+higher deposed the lower just after it had won, which cost a second election. That has nothing to do with this fix, and was [H56](bug-H56-two-candidates-in-one-term.md). The alarm now uses the listing that a start already makes, so the test takes its old paths.
 
 A second independent review read how those changes decide to keep a copy, write it and report it, and found no fault. It ran nothing.

@@ -84,6 +84,8 @@ pub struct Peers {
     /// Pre-votes are refused until then, since the election that this member last voted in may still be waiting for
     /// disks.
     voting_until: Mutex<Instant>,
+    /// The first candidate of the latest round of pre-votes, which may be this member, and when it stood.
+    first_candidate: Mutex<Option<(RaftId, Instant)>>,
 }
 
 impl Peers {
@@ -106,6 +108,7 @@ impl Peers {
             quorum_replies: Mutex::default(),
             purge_wanted: Mutex::default(),
             voting_until: Mutex::new(Instant::BOOT),
+            first_candidate: Mutex::default(),
         }
     }
 
@@ -157,6 +160,26 @@ impl Peers {
         }
     }
 
+    /// When this member may answer a pre-vote: at once for the first candidate, and for each of its rivals in turn.
+    ///
+    /// Raft grants a pre-vote to any number of candidates. If two go on to stand in one term, the higher deposes the
+    /// lower just after it has won, and the voters then wait out the winner's lease and another timeout. A rival is
+    /// only delayed, so that some candidate goes on if the first ones have split the pre-votes or can't win.
+    pub fn turn_of_pre_vote(&self, pre_vote: &RequestVote) -> Instant {
+        let (candidate, now) = (pre_vote.vote.ballot.candidate, runtime::now());
+        if pre_vote.last < self.log.last() {
+            return now;
+        }
+        let voters = self.log.membership().map(|logged| logged.membership.voters()).unwrap_or_default();
+        let round = self.config.election_timeout_min / 2;
+        let mut first = self.first_candidate.lock();
+        first.take_if(|(_, stood)| now >= *stood + round);
+        let (first, stood) = *first.get_or_insert((candidate, now));
+        // The highest goes first, since no rival that comes after it can depose it.
+        let place = 1 + voters.iter().filter(|voter| **voter > candidate).count() as u32;
+        if first == candidate { now } else { stood + round * place / (1 + voters.len() as u32) }
+    }
+
     pub async fn request_vote(
         &self,
         target: &PeerAddress,
@@ -164,6 +187,10 @@ impl Peers {
     ) -> Result<VoteReply, PeerError> {
         if let Some(reason) = self.reason_to_refuse_vote(&vote_request) {
             return Err(PeerError::Withheld(reason));
+        }
+        if vote_request.is_pre_vote {
+            // This member has granted its own pre-vote, so rivals wait for their turns here too.
+            self.turn_of_pre_vote(&vote_request);
         }
         let Some(proxies) = self.proxies_for(target.id) else {
             return self.send_request_vote(target, &vote_request).await;

@@ -76,6 +76,12 @@ async fn request_vote<M: StateMachine>(
     raft: Raft<M>,
     vote_request: RequestVote,
 ) -> Result<VoteReply, Refusal> {
+    if vote_request.is_pre_vote {
+        let turn = member.peers.turn_of_pre_vote(&vote_request);
+        if turn > runtime::now() {
+            runtime::sleep_until(turn).await;
+        }
+    }
     if let Some(reason) = member.peers.reason_to_refuse_vote(&vote_request) {
         return Err(Refusal::Unavailable(reason.to_owned()));
     }

@@ -38,6 +38,28 @@ fn a_killed_leader_is_replaced_within_a_second() {
     }
 }
 
+/// The followers are paused until all of their timeouts have run out, so they campaign at the same moment.
+#[test]
+fn candidates_that_stand_together_need_only_one_election() {
+    for seed in 0..100 {
+        sim_runtime::run(seed, move |world| async move {
+            let cluster = Cluster::new(&world, 5).await;
+            cluster.commit(3).await;
+            cluster.converge().await;
+            let [leader, followers @ ..] = cluster.roles::<5>().await;
+            leader.machine.cut_power();
+            runtime::sleep(millis(400)).await;
+            followers.iter().for_each(|it| it.machine.pause());
+            runtime::sleep(millis(600)).await;
+            followers.iter().for_each(|it| it.machine.resume());
+            let resumed = runtime::now();
+            cluster.commit(1).await;
+            let took = resumed.elapsed();
+            assert!(took < Config::default().election_timeout_min, "seed {seed} took {took:?}");
+        });
+    }
+}
+
 #[test]
 fn a_commit_takes_one_sync_and_a_confirmation_none() {
     sim_runtime::run(1, |world| async move {
