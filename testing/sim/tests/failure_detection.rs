@@ -4,8 +4,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::{Appender, Client};
-use protocol::Lease;
+use futures::future::join_all;
 use protocol::messages::admin::{ClusterStatus, Status};
+use protocol::messages::data::Tail;
+use protocol::messages::housekeeping::{Mode, SetMode};
+use protocol::{Lease, Offset};
+use rpc::{CallError, Connection, Identity};
 use runtime::{now, sleep};
 use sim_runtime::{DiskLatency, Hang};
 use tallyfs_sim::{Cluster, Node, Settings};
@@ -151,6 +155,48 @@ fn disks_that_all_stall_together_cause_no_failover() {
         assert_eq!(story.status().await.failover_count, 0);
         disks().for_each(|disk| disk.set_latency(DiskLatency::default()));
     });
+}
+
+/// The leader gives a drain 30 s. Only one that is slow may take so long, and not one that a replica has stopped.
+#[test]
+fn a_hand_over_whose_drain_stops_is_fenced_within_five_seconds() {
+    for (slot, is_paused) in [0, 1].into_iter().flat_map(|slot| [(slot, false), (slot, true)]) {
+        tell(async move |story| {
+            let disks = || story.cluster.servers.iter().flat_map(|server| server.volumes());
+            let slow = DiskLatency { sync: SECOND / 3..=SECOND / 3, ..DiskLatency::default() };
+            disks().for_each(|disk| disk.set_latency(slow.clone()));
+            let (lease, victim) = (story.lease(), story.replica(slot));
+            let set_mode = |mode| SetMode { addr: lease.replicas[2].addr.clone(), mode };
+            let watching = async {
+                story.client.change(&set_mode(Mode::Draining)).await.unwrap();
+                // A primary refuses readers while it drains.
+                let tail = Tail { lease: lease.id, from: Offset(0), max_bytes: 0, wait: false };
+                let primary = Connection::open(lease.primary().addr.clone(), Identity::client());
+                while !matches!(primary.call(&tail, SECOND).await, Err(CallError::Refused(_))) {
+                    sleep(MILLISECOND).await;
+                }
+                match is_paused {
+                    true => victim.machine.pause(),
+                    false => victim.volumes().for_each(|disk| disk.hang(Hang::Syncs)),
+                }
+                sleep(5 * SECOND).await;
+                assert!(story.status().await.failovers.iter().any(|it| it.lease == lease.id));
+                victim.machine.resume();
+                disks().for_each(|disk| disk.end_hang());
+            };
+            // Each writer begins a little later, so the primary always has batches that wait for a sync.
+            let writers = (0..8).map(async |nth| {
+                sleep(nth * 50 * MILLISECOND).await;
+                story.append_for(4 * SECOND).await;
+            });
+            futures::join!(join_all(writers), async {
+                sleep(SECOND).await;
+                watching.await;
+            });
+            disks().for_each(|disk| disk.set_latency(DiskLatency::default()));
+            story.client.change(&set_mode(Mode::InService)).await.unwrap();
+        });
+    }
 }
 
 #[test]

@@ -77,6 +77,27 @@ fn a_copy_to_a_disk_that_turns_out_to_be_slow_is_made_elsewhere() {
     });
 }
 
+/// In the test above, the disk is known to have stalled before any copy is placed.
+#[test]
+fn a_copy_to_a_disk_that_turns_slow_once_it_has_begun_is_made_elsewhere() {
+    scripted_with_repair_delay(6, SECOND, |cluster| async move {
+        let [_, dead, _] = cluster.holders().await;
+        let nth = cluster.servers.iter().position(|it| it.name() == dead.name()).unwrap();
+        let slow = cluster.servers[(nth + 3) % 6].disk();
+        dead.crash();
+        let deadline = runtime::now() + 12 * SECOND;
+        let copy_begins = async {
+            while !slow.files().iter().any(|(path, _)| path.to_string_lossy().contains(store::INCOMING)) {
+                runtime::sleep(SECOND / 10_000).await;
+            }
+        };
+        runtime::timeout_at(deadline, copy_begins).await.unwrap();
+        slow.set_latency(DiskLatency { sync: 7 * SECOND..=7 * SECOND, ..DiskLatency::default() });
+        runtime::sleep_until(deadline).await;
+        assert_eq!(replicas_on(&cluster.leader().await.1, &dead), 0);
+    });
+}
+
 #[test]
 fn nothing_is_copied_when_a_cluster_that_was_stopped_for_long_comes_back_bit_by_bit() {
     scripted(6, |cluster| async move {

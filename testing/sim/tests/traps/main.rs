@@ -3,6 +3,7 @@
 //!
 //! A story only sets the trap. What happens then is for the promises' own checkers to judge.
 
+mod bad_sectors;
 mod closed;
 mod recoveries;
 mod seals;
