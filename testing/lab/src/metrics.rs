@@ -94,6 +94,10 @@ pub fn quantile(values: &mut [f64], fraction: f64) -> f64 {
 
 impl Measures<'_> {
     pub fn value(&self, expect: &Expect) -> f64 {
+        self.in_window(expect) / expect.of_baseline().map_or(1.0, |it| self.in_window(&it))
+    }
+
+    fn in_window(&self, expect: &Expect) -> f64 {
         let window_s = expect.window_s(self.scenario);
         let per_second = |bytes: u64| bytes as f64 / MB / (window_s.end - window_s.start);
         let (appends, reads) = (&self.findings.appends, &self.findings.reads);

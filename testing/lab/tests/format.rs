@@ -187,6 +187,7 @@ fn latency_counts_from_the_intended_time_within_the_window() {
     let of =
         |expect| measure(expect, &Repairs::default(), None, |due| Some(if due < 3.0 { 70.0 } else { 5.0 }));
     assert_eq!(of("metric = 'p99_ms'"), 5.0);
+    assert_eq!(of("metric = 'p99_ms', window = [0, 3], baseline = [3, 10]"), 14.0);
     assert_eq!(of("metric = 'worst_file_p99_ms', window = [0, 10]"), 70.0);
     assert_eq!(of("metric = 'acked_mb_s', window = [4, 9]"), 100.0);
     assert!(of("metric = 'worst_file_p99_ms', window = [0, 1]").is_nan());

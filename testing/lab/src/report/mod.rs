@@ -153,7 +153,8 @@ impl Report {
                 (.., false) => "MISSED",
             };
             let of = if expect.of.is_empty() { "all".to_owned() } else { expect.of.join(", ") };
-            let window = format!("{}-{} s", window_s.start, window_s.end);
+            let baseline = expect.baseline.map(|(from_s, to_s)| format!(" / {from_s}-{to_s} s"));
+            let window = format!("{}-{} s{}", window_s.start, window_s.end, baseline.unwrap_or_default());
             vec![
                 expect.metric.to_string(),
                 of,

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{Fault, Scenario, one_or_many, only_with};
@@ -18,6 +18,8 @@ pub struct Expect {
     #[serde(default, deserialize_with = "one_or_many")]
     pub of: Vec<String>,
     pub window: Option<(f64, f64)>,
+    /// Another window. The value is then the metric as a multiple of what it was there.
+    pub baseline: Option<(f64, f64)>,
     pub min: Option<f64>,
     pub max: Option<f64>,
     #[serde(default)]
@@ -83,13 +85,18 @@ impl fmt::Display for Metric {
 impl Expect {
     /// The metric over all groups and the default window, with no bounds.
     pub fn plain(metric: Metric) -> Self {
-        Self { metric, of: Vec::new(), window: None, min: None, max: None, score: true }
+        Self { metric, of: Vec::new(), window: None, baseline: None, min: None, max: None, score: true }
     }
 
     pub fn window_s(&self, scenario: &Scenario) -> Range<f64> {
         let warm_s = if scenario.duration_s > WARM_UP_S { WARM_UP_S } else { 0.0 };
         let (from_s, to_s) = self.window.unwrap_or((warm_s, scenario.duration_s));
         from_s..to_s
+    }
+
+    /// The same metric in the `baseline` window, if there is one.
+    pub fn of_baseline(&self) -> Option<Self> {
+        self.baseline.map(|window| Self { window: Some(window), baseline: None, ..self.clone() })
     }
 
     pub fn covers(&self, group: &str) -> bool {
@@ -104,6 +111,9 @@ impl Expect {
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<()> {
         let window_s = self.window_s(scenario);
         ensure!(window_s.start >= 0.0 && !window_s.is_empty(), "`window` must be [from_s, to_s], from 0 on");
+        let baseline = [("baseline", self.baseline.is_some())];
+        only_with("a metric of producers or readers", !self.metric.is_of_cluster(), &baseline)?;
+        self.of_baseline().map_or(Ok(()), |it| it.validate(scenario)).context("in `baseline`")?;
         let window = [("window", self.window.is_some())];
         only_with("a metric that is taken over time", self.metric != Metric::StoredPct, &window)?;
         let has_groups = !self.metric.is_of_cluster()
