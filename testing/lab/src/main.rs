@@ -99,6 +99,9 @@ struct RunArgs {
     /// Multiply every rate by this, and judge only safety
     #[arg(long)]
     scale: Option<f64>,
+    /// If a chunk lacks a replica when `settle_s` is over, wait up to this much longer for its repair
+    #[arg(long, value_name = "SECONDS", default_value_t = 0, requires = "scale")]
+    await_repair_s: u32,
     /// Leave the disks and history files behind
     #[arg(long)]
     keep: bool,
@@ -307,6 +310,7 @@ impl RunArgs {
             binary: self.machine.binary()?,
             dirs: workspace::Dirs { data: self.dirs[0].clone(), scratch: self.dirs[1].clone() },
             skip_syncs: of_paths.or(self.skip_syncs.then_some(SkippedSyncs::All)),
+            await_repair_s: self.await_repair_s.into(),
             logs_to: self.output.report.clone(),
         };
         run::run(&scenario, &options)

@@ -15,7 +15,9 @@ use crate::clients::{self, Clock, ClusterAccess, FileNames, Share, WorkerPool};
 use crate::faults::{FaultInjector, FaultScheduler, FaultSpan, disks};
 use crate::history::{HistoryFile, Recorder, Time};
 use crate::metrics::{LeaseEnds, Repairs, Samples};
-use crate::observe::{Inspector, RepairTraffic, ReplicationCheck, ResourceMonitor, evidence, widths};
+use crate::observe::{
+    Inspector, Placements, RepairTraffic, ReplicationCheck, ResourceMonitor, evidence, widths,
+};
 use crate::report::{Report, RunContext};
 use crate::retention::RetentionTask;
 use crate::rig::shim::Knob;
@@ -41,6 +43,8 @@ pub struct Options {
     pub binary: PathBuf,
     pub dirs: Dirs,
     pub skip_syncs: Option<SkippedSyncs>,
+    /// How long after `settle_s` a repair may still end.
+    pub await_repair_s: f64,
     pub logs_to: Option<PathBuf>,
 }
 
@@ -67,6 +71,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
     let run = Run {
         scenario,
         space,
+        await_repair_s: options.await_repair_s,
         tokio: &tokio,
         payloads: Payloads::new(scenario.seed),
         over: AtomicBool::new(false),
@@ -89,6 +94,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
 struct Run<'a> {
     scenario: &'a Scenario,
     space: &'a Dirs,
+    await_repair_s: f64,
     tokio: &'a Runtime,
     replication: ReplicationCheck<'a>,
     payloads: Payloads,
@@ -194,20 +200,13 @@ impl Run<'_> {
                     widths::sample(replication.inspector, replication.sets, clock, scenario.end_s());
                 scope.spawn(|| self.tokio.block_on(sampling))
             });
-            let earlier = scope.spawn(|| {
-                clock.block_until(scenario.duration_s.max(scenario.end_s() - HAND_OVER_LEAD_S));
-                let placements = replication.inspector.placements(replication.sets, Duration::from_secs(1));
-                let limit = Duration::from_secs_f64(HAND_OVER_LEAD_S);
-                self.tokio.block_on(async { runtime::timeout(limit, placements).await.ok()?.ok() })
-            });
+            let earlier = scope.spawn(|| self.placements_before(clock, scenario.end_s()));
             let sampled = self.sample_nodes(clock);
             let servers = &replication.rig.nodes[replication.rig.servers.clone()];
             let stored_bytes = self
                 .expects(Metric::StoredPct)
                 .then(|| servers.iter().map(|server| disks::allocated_bytes(&server.dir)).sum());
-            let earlier = earlier.join().expect("no panic").unwrap_or_default();
-            let lacking_in_time =
-                self.tokio.block_on(replication.lacking_at_end(earlier)).unwrap_or_default();
+            let lacking_in_time = self.lacking_in_time(clock, earlier.join().expect("no panic"));
             let (faults, mut skipped) = faults.join().expect("no panic");
             skipped.extend(width_steps.join().expect("no panic"));
             let mut lacking = lacking.join().expect("no panic");
@@ -237,6 +236,32 @@ impl Run<'_> {
                 lacking_in_time,
             })
         })
+    }
+
+    /// The placements shortly before a count at `count_s`.
+    fn placements_before(&self, clock: Clock, count_s: Time) -> Placements {
+        clock.block_until(self.scenario.duration_s.max(count_s - HAND_OVER_LEAD_S));
+        let placements = self.replication.inspector.placements(self.replication.sets, Duration::from_secs(1));
+        let limit = Duration::from_secs_f64(HAND_OVER_LEAD_S);
+        self.tokio
+            .block_on(async { runtime::timeout(limit, placements).await.ok()?.ok() })
+            .unwrap_or_default()
+    }
+
+    /// The chunks that lack a replica at the end of `settle_s`, or after that at the end of `await_repair_s`.
+    fn lacking_in_time(&self, clock: Clock, mut earlier: Placements) -> BTreeSet<(FileId, ChunkIndex)> {
+        loop {
+            let lacking = self.tokio.block_on(self.replication.lacking_at_end(earlier));
+            let next_s = clock.now() + HAND_OVER_LEAD_S;
+            if lacking.as_ref().is_ok_and(BTreeSet::is_empty)
+                || next_s > self.scenario.end_s() + self.await_repair_s
+            {
+                return lacking.unwrap_or_default();
+            }
+            eprintln!("{:7.2} s  waiting for repair", clock.now());
+            earlier = self.placements_before(clock, next_s);
+            clock.block_until(next_s);
+        }
     }
 
     fn expects(&self, metric: Metric) -> bool {

@@ -1,8 +1,9 @@
-//! Runs every scenario on real processes, at a quarter of its rates and judged on safety, memory and width alone.
+//! Runs every scenario that isn't in a subdirectory on real processes, at a quarter of its rates and judged on safety, memory and width alone.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod fault_effects;
+mod heavy;
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
@@ -20,6 +21,8 @@ use tallyfs_lab::rig::shim::{self, Knobs};
 use tallyfs_lab::scenario::{Metric, Scenario};
 
 const LAB: &str = env!("CARGO_BIN_EXE_tallyfs-lab");
+/// With these flags, a run fails for a repair that never ends, but not for one that a busy machine has slowed.
+const AWAIT_REPAIR: &[&str] = &["--await-repair-s", "120"];
 
 static TALLYFS: LazyLock<PathBuf> = LazyLock::new(|| {
     let built = Command::new(LAB).arg("build").stderr(Stdio::inherit()).output().unwrap();
@@ -66,12 +69,13 @@ fn can_run(path: &Path) -> bool {
         return true;
     }
     assert!(std::env::var_os("CI").is_none(), "{} needs root", path.display());
-    // Not `eprintln!`, which the test harness would swallow.
-    _ = std::io::Write::write_all(
-        &mut std::io::stderr(),
-        format!("SKIPPED: {} needs root\n", path.display()).as_bytes(),
-    );
+    say_skipped(&format!("{} needs root", path.display()));
     false
+}
+
+fn say_skipped(reason: &str) {
+    // Not `eprintln!`, which the test harness would swallow.
+    _ = std::io::Write::write_all(&mut std::io::stderr(), format!("SKIPPED: {reason}\n").as_bytes());
 }
 
 fn verdict(command: &mut Command) -> Value {
@@ -89,9 +93,13 @@ fn output_of(command: &mut Command) -> (Value, String) {
 }
 
 fn is_safe(path: &Path) {
+    is_safe_with(path, &["--scale", "0.25"]);
+}
+
+fn is_safe_with(path: &Path, flags: &[&str]) {
     if can_run(path) {
         let _permit = ClusterPermit::take();
-        let verdict = verdict(lab().arg("run").arg(path).args(["--scale", "0.25"]));
+        let verdict = verdict(lab().arg("run").arg(path).args(flags));
         assert!(verdict["passed"] == true && verdict["acked_records"].as_u64() > Some(100));
         // Of all the limits, only those on memory and width hold however slow the machine is.
         let expects = Scenario::read(path).unwrap().expects;
@@ -112,7 +120,8 @@ macro_rules! scenarios {
         #[test]
         fn no_scenario_is_left_out() {
             let files = scenario("any").parent().unwrap().read_dir().unwrap();
-            assert_eq!(files.filter(|file| file.as_ref().unwrap().path().is_file()).count(), [$(stringify!($name)),*].len());
+            let run = [$(stringify!($name),)* stringify!(bad_sectors)];
+            assert_eq!(files.filter(|file| file.as_ref().unwrap().path().is_file()).count(), run.len());
         }
     };
 }
@@ -120,8 +129,15 @@ macro_rules! scenarios {
 scenarios! {
     paused_primary retries_and_padding rack_loss partitions lost_disks rot rot_in_open_chunks power_loss power_loss_while_draining sick_disks stepped_clocks
     coordinator_faults rolling_restart rotation late_producers overload ballast
-    hung_disk bad_sectors starvation endless_faults hostile_clients restart_with_open_chunks
+    hung_disk starvation endless_faults hostile_clients restart_with_open_chunks
     wide_failovers wide_partitions wide_power_loss wide_leader_loss wide_by_load
+}
+
+/// Only the scrubber is sure to meet the last of its sectors, and that gives way to all other work. So the time that it
+/// takes is judged in the simulator, by `traps/bad_sectors.rs`.
+#[test]
+fn bad_sectors() {
+    is_safe_with(&scenario("bad-sectors"), &[&["--scale", "0.25"], AWAIT_REPAIR].concat());
 }
 
 /// It fails if a flood is missing or isn't understood, if anything of the other tenant's fails, or if memory runs away.
