@@ -67,7 +67,7 @@ async fn run(world: World) -> World {
         ..Config::default()
     };
     let cluster = Cluster::blank(&world, "m", *random.pick(&[1, 2, 3, 3, 3, 4, 5, 5, 5]), config);
-    cluster.nodes.iter().for_each(|node| node.machine.set_clock_drift(random.below(20_000) as i64 - 10_000));
+    cluster.nodes.iter().for_each(|node| node.machine.set_clock_drift(random.below(100_000) as i64 - 50_000));
     cluster.init().await;
     let mut images: Vec<_> = cluster.nodes.iter().map(|node| vec![node.machine.disk().image()]).collect();
     let (mut late_forgets, mut ever_forgetful) = (Vec::new(), BTreeSet::new());

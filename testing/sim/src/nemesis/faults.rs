@@ -94,7 +94,7 @@ impl Fault {
 }
 
 /// The lease's margin is for clocks whose rates are each within this of true (S3).
-const MOST_DRIFT_PPM: i64 = 10_000;
+const MOST_DRIFT_PPM: i64 = 50_000;
 
 impl Nemesis {
     pub(super) async fn inject(&self, fault: Fault, node: &Rc<Node>, time: Duration) {
