@@ -53,7 +53,7 @@ heavy_scenarios! {
 const NOT_RUN: &[(&str, &str)] = &[
     (
         "large/47-million-chunks",
-        "five full tables and 4,000 fake servers need the whole machine, and an optimised build",
+        "it takes five minutes, three of them to fill its table, and nothing can run beside it",
     ),
     (
         "large/many-machines",
