@@ -85,7 +85,8 @@ The old store's figures (`15503e8`) are **single runs on another machine, which 
 The log takes over five times as much when a spinning disk has many files, and scans no longer stall appends. On slow disks that don't seek it gains nothing, and its p99 under overload is higher. It also uses more memory.
 The scans, the repair and the cold file each missed a limit in every run. [H38](bug-H38-repair-and-scans-beside-appends.md) has later figures for the first two.
 
-The four sustained scenarios were cut from 130 s to 25 s for these runs, so they end before any segment is a minute old. The disks allow 126 MB/s. The servers' peak memory in them was 199 to 380 MiB, and none had a failover.
+`forced-drain` is now `sustained-slow-few-files` again, and the four that this table calls `sustained-*` are now `undrained-*` ([why](replaced-tests.md#the-tests-that-had-been-loosened-by-be4587b)).
+Those four were cut from 130 s to 25 s for these runs, so they end before any segment is a minute old. The disks allow 126 MB/s. The servers' peak memory in them was 199 to 380 MiB, and none had a failover.
 
 ## Wrong guesses, and what the checks found
 
@@ -99,6 +100,6 @@ The four sustained scenarios were cut from 130 s to 25 s for these runs, so they
 Six failed at `b381ec8`, for four reasons.
 
 - **A reader got a record twice** (seed 2368613). Two replicas of the first copy were rotten, and the third answered with no bytes, since a bad sector hid its extent. Such a read now fails. A read that begins inside a hidden stretch can still look like damage.
-- **A chunk stayed unreadable** (2058020), since its only sound replica had looked short, and repair believed the listing. A chunk with no good holder now has every excess replica verified. That has no scripted test: two drafts passed without the change.
+- **A chunk stayed unreadable** (2058020), since its only sound replica had looked short, and repair believed the listing. A chunk with no good holder now has every excess replica verified. `an_excess_replica_that_looks_short_is_asked…` scripts that.
 - **A starved leader never found a successor** (2310326, 2902217, 3108295), since it read the replies to its heartbeats too late. That fault is older than the log.
 - **A starved server never discards a stale replica** (3106207), probably because an audit discards only after a whole batch, and the server goes missing first. It costs only space, and **it still fails**.

@@ -1087,3 +1087,43 @@ The trap `a_resend_that_was_never_acknowledged_is_late_after_a_void` fails with 
 
 `an_unreadable_table_is_silence_though_the_one_before_it_is_rotten` flipped one bit in each copy of a table. Since [H32](bug-H32-two-unreadable-blocks.md) such a table is mended, and the disk rightly gives its frame. The test now flips a bit in four bytes of each copy's salt,
 which is beyond mending, and expects what it did before.
+
+## The tests that had been loosened by be4587b
+
+An independent reading listed every test that had been made easier or dropped since `15503e8`. These verdicts are by someone who had made none of those changes.
+The runs were on 12 cores at a high priority, of a machine with a load average of 70 to 140. The lab reported in each that its generator had kept up.
+
+| The change | Verdict |
+|---|---|
+| `kill-busiest` and `pause-busiest` got disks twice as fast after they had failed (4fe8922) | **The first forms were right, and are restored** byte for byte. Three runs of six missed the p99, by 0.2 to 18% ([H54](bug-H54-p99-after-a-fault-at-high-load.md)) |
+| The four `disk/sustained-*` lost their small log (ed0cc87) | **The first forms were right, and are restored** byte for byte. `forced-drain` was a copy of one, and is gone. The later forms measure something else, and stay as `disk/undrained-*`. One run missed the limit on memory ([H55](bug-H55-memory-in-a-forced-drain.md)) |
+| A drain that commits nothing was fenced in 5 s, and now has 30 (4fe8922, ce024da) | **The rule changed, rightly, and no promise gave the 5 s.** It fenced leases whose disks were working flat out, which [caused 49 failovers](failure-detector.md#wrong-guesses) in one run. What it had guarded has a test again: `a_hand_over_whose_drain_stops_is_fenced_within_five_seconds` pauses a replica, or hangs its disk, in mid-drain. A primary that doesn't acknowledge a hand-over still has 5 s, and its test |
+| The tests of repair's throttle were deleted (5c7aae2) | **They went with their code, and have been replaced.** `repair_beside_appends.rs` judges two ratios in simulated time. The suite now also runs `repair-beside-appends.toml` at its full rate, for safety. Its limits are unchanged |
+| Three limits in `moves.rs` | Two were restored, and [the third draft was wrong](#three-limits-in-movesrs-that-were-loosened-before-they-were-first-committed). We agree |
+| `one-slow-small-records`, from 15 ms to 25 (108bb70) | **Replaced by the rule that the number stood for.** The lab can now compare two windows, and the scenario demands 1.3 times its own healthy p99. That was 1.02 to 1.06 in three runs. The 25 ms stay too, and were missed ([H57](bug-H57-small-records-p99.md)) |
+| `wide-by-load` became a closed load (44fc6b9) | **Restored.** The suite runs the old form, `wide/by-open-load.toml`, at its full rate |
+| `overload` had no limit on its quiet file | **The draft's 2 s are restored.** They were missed because the store didn't take files in turn, and now it does. Three runs stalled for 0.20 to 0.42 s |
+| A token's quota of names was halved (f4b18cb) | **Right.** `tenants` found that a token could take too much memory, and the system's default was changed. The test's limit wasn't, and it still fills whatever the quota allows |
+| The simulator's operator gave up on too much | **Mended**, as [the section on L1](#a-seal-waits-for-a-rotten-frame-l1) says. It acts only if no disk has the frame |
+| The lab's count of replicas during a run reads no logs | **Right.** It feeds `repair_s` and `needs_repair`, and reading the logs would load the disks that it times. Both counts that judge safety read every length |
+| The lab's last check waits for seals (3b92bdc) | **Right.** The earlier verdict feared that rot which is mended during that wait goes unseen. But the count before the wait also asks whether the lab's own damage is still there (`is_damaged`), so such a chunk is "repaired too late". A lease that ends in the last second is excused, and can't be late yet |
+| The random test that each append completes once and in order was deleted (a7620e4) | **It has a successor** of the same name, in the store's `outcomes.rs`. It has the same 200 seeds, eight replicas and three demands, but runs the whole store, with failed writes and syncs and with cancellations, and reads the confirmed bytes back |
+
+## The probe `late_resend` allows `OutOfOrder`
+
+This was so from the probe's first commit (78e8ebf), and wasn't recorded here. With a record's first copy trimmed, promise 19 forbids giving its resend after a later record, and promise 35 demands it ([W24](bug-W24-order-after-giving-up.md)).
+The probe lets a plain `cat` stop with an error there. It still demands that what came before is in order, that a `cat` which exits 0 reaches the end, and that `--allow-repeats` gives all three records.
+So it is **weaker than promise 35 read alone**, and no reader that streams can keep both. It failed on the build before the fix. It takes any loud exit for that error, and doesn't check its words, which the tests in `client/tests/scripted/order.rs` do.
+
+## Two tests that a busy machine failed now and then
+
+Neither change has had an independent reading yet.
+
+**The crowds' cap on failovers was wrong.** It was the number of leases that one *client* may move, about 140. But a server that the kernel keeps off its cores for 150 ms must be suspected (promise 42), and each of the six is in about 150 leases.
+The test measured only its own starvation. It now also reads from `/proc` how long each of the servers' threads was ready and had no core. Each freeze of 100 ms, counted at most once a second for each server, excuses one failover for each file.
+In a run with no freeze, the allowance is exactly what it was. A server that is slow by its own fault is running or asleep, and earns nothing. In a run with freezes the test is **looser**: one at a load average near 90 had four, and was allowed 1,343 failovers, of which it had 84.
+To make up for that, `a_frozen_server_costs_a_crowd_only_its_own_leases` demands in simulated time that 4,000 writers cause no failover, and that a freeze ends only that server's leases, each once.
+
+**`bad-sectors` judged the scrubber's speed in real time.** Its last sectors go bad 12 s before the verdict, and often nothing but the scrubber reads them. That gives way to appends and to repair by design, pausing for 30 times as long as each read took.
+In 20 runs on a busy machine, the repair ended after 5.8 to 10.4 s, so a little more load fails the run. The promise is 14 days. The scenario's file is unchanged, and a run by hand still has the 12 s.
+The suite's run now waits up to two more minutes for the repair, and then judges everything as before. The 12 s are judged in simulated time, by `bad_sectors_that_nobody_reads_are_repaired_within_twelve_seconds…`, on less data.

@@ -57,6 +57,6 @@ twelve failures since, the rack that the listed chunks lacked was that of the di
 | With the first two changes | 21 | 6 |
 | With all three | 21 | 0 |
 
-The third change wasn't tried alone. The first two have scripted tests that were seen to fail without them. **Only this scenario guards the third:**
-`a_copy_to_a_disk_that_turns_out_to_be_slow_is_made_elsewhere` was written for it, but passes without it, probably because its disk has stalled before the copy is placed.
+The third change wasn't tried alone. The first two have scripted tests that were seen to fail without them. `a_copy_to_a_disk_that_turns_slow_once_it_has_begun…` now guards the third.
+`a_copy_to_a_disk_that_turns_out_to_be_slow_is_made_elsewhere` was written for it first, but passes without it, because its disk has stalled before the copy is placed.
 The coordinator's tests and 300 seeds pass. No other scenario was run, and why `rot` and `bad-sectors` once took 18 s to repair wasn't looked into.

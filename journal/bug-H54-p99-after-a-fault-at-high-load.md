@@ -1,0 +1,34 @@
+# H54: After a server is lost at high load, appends' p99 can pass 50 ms (open)
+
+## How it showed
+
+`placement/kill-busiest` and `pause-busiest` were [restored](replaced-tests.md#the-tests-that-had-been-loosened-by-be4587b). They offer 105 MB/s to twelve disks of 60 MiB/s, and then take the busiest file's primary away.
+These runs are of `9aaa8ef`, on 12 cores at a high priority, while the machine had a load average of 87 to 139. The generator kept up. Times are in milliseconds.
+
+| | Limit | `kill-busiest` | `pause-busiest` |
+|---|---|---|---|
+| p99 before the fault | | 27, 33, 29 | 28, 30, 28 |
+| The longest append | 100, and 300 | 88, 78, 90 | 279, 255, 268 |
+| p99 of the second that begins 1 s after the fault | 50 | 43, 43, **50.1** | **59**, **52**, 46 |
+| p99 from then to the end | 50 | 44, 41, 48 | **51**, **51**, 45 |
+
+When they were first written, that p99 was 64 to 75 ms.
+
+## Cause
+
+It wasn't traced. The other eleven disks take the lost server's load, and also the copies of the chunks that it had open.
+
+## Fix
+
+None was tried. Nothing is lost, and no promise gives this figure.
+
+## Test
+
+    tallyfs-lab run testing/lab/scenarios/placement/pause-busiest.toml
+
+The suite runs both scenarios for safety. It has no test that is expected to fail, since half of the runs pass, and such a test must always fail.
+A copy in simulated time, at a sixteenth of the size, was tried and dropped: its disks were overloaded before the fault, probably because each commit group's fixed cost doesn't shrink with the records.
+
+## What is left
+
+All of it.
