@@ -15,7 +15,7 @@ It costs memory and waiting during an outage. Such a batch counts against its to
 After an outage of over two minutes, a record may be resent beyond the default `--resend-window`. A consumer that trims to its cursor may then get an error, where it used to get a duplicate in silence.
 
 A batch without a number has no fix. Its retry is byte for byte the same as a new batch of equal lines, which must be stored if it gets 200 (promise 55 of [the frozen list](../testing/promises/PROMISES.md)), and which would get 503 for ever if it were refused (56).
-A retry that reaches another gateway process is still stored twice ([W33](bug-W33-a-retry-at-another-gateway.md)), and so are records that were in doubt at a removal that was then undone.
+[W33](bug-W33-a-retry-at-another-gateway.md) has since moved the memory of numbered batches from the gateway to the coordinators. A batch that is in doubt now holds up only its own producer.
 
 ## A tail that resumed from an offset repeated records: fixed
 

@@ -28,7 +28,7 @@ An outstanding record takes one more timestamp.
 
 ## What is left
 
-Records that are in doubt, and those that were queued behind them, may still be stored after the 503. If the retry went to another gateway, they are second copies, and may follow the shipper's later batches. That is part of [W33](bug-W33-a-retry-at-another-gateway.md).
+Records that are in doubt may still be stored after the 503. If the retry went to another gateway, readers drop them as second copies ([W33](bug-W33-a-retry-at-another-gateway.md)).
 
 ## Review
 

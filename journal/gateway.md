@@ -34,9 +34,10 @@ These were reasoned about, not measured.
 - **Remember each producer's highest number, and drop anything below.** The same loss, and parallel workers arrive out of order.
 - **Wrap each record in an envelope with producer and number.** This works across gateways, but changes what readers get. A shipper
   that wants it can put an id in its own records.
-- **Chosen: remember acknowledged batches, by a keyed 128-bit digest of file, producer, number and records.** A hit means that these
+- **Chosen at first: remember acknowledged batches, by a keyed 128-bit digest of file, producer, number and records.** A hit means that these
   very bytes are on three disks at those offsets. Forgetting costs a duplicate, never a record. It covers the common retry, a
-  timeout during a failover, and the docs say plainly that it doesn't cover a second gateway.
+  timeout during a failover, but not a second gateway.
+- **Chosen now: have the coordinators remember each batch's writer.** [W33](bug-W33-a-retry-at-another-gateway.md) has the design.
 
 ## Memory
 

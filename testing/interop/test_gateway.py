@@ -253,12 +253,41 @@ def test_a_numbered_batch_is_appended_once_however_its_retries_overlap(cluster, 
     assert [reply.getheader("Tallyfs-Repeat") for reply in replies].count("true") == 15
 
 
-@pytest.mark.known_bug("W33", "stored twice")
 def test_a_numbered_batch_is_appended_once_through_two_gateways(cluster, path):
     with cluster.another_gateway() as other:
         for gateway in [cluster.gateway, other]:
             assert gateway.post(path, b"paid", headers=numbered(1)).status == 200
     assert cluster.lines(path) == [b"paid"], "it was stored twice"
+
+
+def test_a_repeat_at_another_gateway_gets_the_first_offsets_after_a_change_of_leader(path):
+    lines = [b"%099999d" % number for number in range(50)] + [b"x" * (LIMIT + 1), b"last"]
+    post = lambda gateway: gateway.post(path, b"\n".join(lines), headers=numbered(1))
+    with Cluster.start(coordinators=3) as cluster, cluster.another_gateway() as other:
+        first = post(cluster.gateway)
+        with cluster.paused(json.loads(cluster.run("status", "--json", check=False))["leader"]):
+            again = post(other)
+        assert (again.status, again.json, again.getheader("Tallyfs-Repeat")) == (422, first.json, "true")
+        assert cluster.lines(path) == lines[:-2] + [b"last"]
+
+
+def test_a_numbered_batch_is_read_once_if_its_gateway_is_killed_while_it_is_in_doubt(path):
+    with Cluster.start(servers=3) as cluster, cluster.another_gateway("--timeout", "1s") as first:
+        eventually("there is a lease", lambda: first.post(path, b"first").status == 200)
+        with cluster.paused(cluster.replicas(path)[1]):
+            assert first.post(path, b"paid", headers=numbered(1)).status == 503
+            first.process.kill()
+        eventually("the retry is acknowledged", lambda: cluster.gateway.post(path, b"paid", headers=numbered(1)).status == 200)
+        assert cluster.lines(path) == [b"first", b"paid"]
+
+
+def test_a_new_numbered_batch_is_no_resend_to_a_reader_whose_past_is_trimmed(cluster, path):
+    for number in range(3):
+        offsets = cluster.gateway.post(path, (b"x" * 99_999 + b"\n") * 50, headers=numbered(number)).json["offsets"]
+    cursor = json.loads(cluster.gateway.get(f"{path}?format=json&cursors=true").read().splitlines()[-1])["cursor"]
+    cluster.run("trim", path, "--before", str(offsets[0]), "--yes")
+    assert cluster.gateway.post(path, b"new", headers=numbered(0, "another")).status == 200
+    assert cluster.gateway.get(f"{path}?cursor={cursor}").read() == b"new\n"
 
 
 @pytest.mark.known_bug("L41", "taken for a retry")

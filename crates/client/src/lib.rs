@@ -77,7 +77,7 @@ mod width;
 pub use append::{Ack, AppendOptions, Appender};
 // For the gateway.
 #[doc(hidden)]
-pub use append::Deadlines;
+pub use append::NumberedOutcome;
 pub use bytes::Bytes;
 pub use change::Change;
 pub use client::Client;

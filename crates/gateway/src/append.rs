@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Extension;
 use axum::body::{Body, BodyDataStream, HttpBody};
@@ -10,15 +9,15 @@ use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use client::{Ack, Appender, Deadlines, Offset};
+use client::{Ack, Appender, NumberedOutcome, Offset};
 use futures::StreamExt;
-use runtime::Instant;
+use protocol::Fingerprint;
 use serde::{Deserialize, Serialize};
 
 use crate::Shared;
 use crate::batch::{self, Batch};
-use crate::dedup::{Label, Stored};
 use crate::failure::Failure;
+use crate::label::Label;
 use crate::quota::Claim;
 use crate::request::{Deadline, Parameters, Target};
 use crate::server::ConnectionPermit;
@@ -30,7 +29,7 @@ const WINDOW_RECORDS: usize = 16_384;
 const OUTSTANDING_RECORD_BYTES: usize = 256;
 
 /// An offset for each record of a batch. A record that is too large has none.
-pub type Offsets = Vec<Option<Offset>>;
+type Offsets = Vec<Option<Offset>>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -84,31 +83,15 @@ pub async fn handle(
     let stalled = appender.clone();
     let work = tokio::spawn(async move {
         let Batch { records, blank_lines, claim } = batch;
-        let numbered = label.filter(|label| label.sequence.is_some());
-        let outcome = numbered.as_ref().map(|label| {
-            shared.dedup.outcome(session.owner, opened.file, opened.lost_through, label, &records)
-        });
-        let outcome = outcome.unwrap_or_default();
-        let earlier = runtime::timeout_at(deadline.at, outcome.lock()).await;
-        let mut stored = earlier.map_err(|_| partly_appended(overdue(&appender, deadline)))?;
-        stored.take_if(|earlier| earlier.offsets.is_empty());
-        if let Some(first) = &*stored {
-            let checking = first.is_intact(&session.client, &opened);
-            if !deadline.run("asking whether the file still has this batch", checking).await? {
-                tracing::warn!(%path, "the file may have lost a batch that was sent again, so it is appended again");
-                *stored = None;
-            }
-        }
-        let is_repeat = stored.as_ref().is_some_and(|earlier| earlier.offsets.len() == records.len());
-        let Stored { offsets, .. } =
-            stored.get_or_insert(Stored { offsets: Vec::new(), loss_count: opened.loss_count });
-        // A retry would store again whatever this attempt left in doubt, so that is settled even after the 503, for as long
-        // as a retry would be recognised.
-        let grace = if numbered.is_some() { shared.config.dedup_max_age } else { Duration::ZERO };
-        append_rest(&appender, records, offsets, deadline, deadline.at + grace).await?;
+        let digest = label.as_ref().and_then(|label| label.digest(opened.lost_through, &records));
+        let appended = match label.as_ref().zip(digest) {
+            Some((label, digest)) => append_numbered(&appender, label, digest, records, deadline).await,
+            None => append_all(&appender, records, deadline).await.map(|offsets| (offsets, false)),
+        };
+        let (offsets, is_repeat) = appended.map_err(partly_appended)?;
         let oversized = offsets.iter().filter(|offset| offset.is_none()).count() as u64;
         let skipped = Skipped { blank: blank_lines, oversized };
-        if let Some(Label { producer, sequence }) = numbered.filter(|_| is_repeat) {
+        if let Some(Label { producer, sequence }) = label.filter(|_| is_repeat) {
             shared.meter.lock().count_repeat();
             let producer = String::from_utf8_lossy(&producer);
             tracing::warn!(%path, ?producer, sequence, "took a batch for a retry, and didn't append it again");
@@ -118,7 +101,7 @@ pub async fn handle(
         if oversized > 0 {
             tracing::warn!(%path, oversized, "left oversized records out of a batch");
         }
-        Ok(reply(offsets, skipped, limit, is_repeat, [claim, request_claim]))
+        Ok(reply(&offsets, skipped, limit, is_repeat, [claim, request_claim]))
     });
     match runtime::timeout_at(deadline.at, work).await {
         Ok(done) => done.unwrap_or_else(|stopped| Err(Failure::unavailable(stopped))),
@@ -170,55 +153,60 @@ fn check_sizes(records: &[Bytes], limit: usize, policy: Oversized) -> Result<(),
     }
 }
 
-/// Appends the records that have no place in `offsets` yet, and extends that as far as all are acknowledged.
-///
+/// Gives the offsets, and whether the batch is a repeat.
+async fn append_numbered(
+    appender: &Appender,
+    label: &Label,
+    digest: Fingerprint,
+    mut records: Vec<Bytes>,
+    deadline: Deadline,
+) -> Result<(Offsets, bool), Failure> {
+    let fits = |record: &Bytes| record.len() <= appender.max_record_bytes();
+    let fitting: Vec<bool> = records.iter().map(fits).collect();
+    records.retain(fits);
+    let outcome = appender.append_numbered(&label.producer, digest, &records, deadline.at).await;
+    let NumberedOutcome { offsets, is_repeat } = outcome.map_err(|cause| {
+        if runtime::now() < deadline.at {
+            cause.into()
+        } else {
+            deadline.missed(format_args!("appending: {cause}"))
+        }
+    })?;
+    drop(records);
+    let mut offsets = offsets.into_iter();
+    Ok((fitting.into_iter().map(|fits| if fits { offsets.next() } else { None }).collect(), is_repeat))
+}
+
 /// It queues no more after a failure or the deadline, and returns once every record that it did queue has its outcome.
-async fn append_rest(
+async fn append_all(
     appender: &Appender,
     records: Vec<Bytes>,
-    offsets: &mut Offsets,
     deadline: Deadline,
-    settle_until: Instant,
-) -> Result<(), Failure> {
-    let record_count = records.len();
-    offsets.reserve_exact(record_count - offsets.len());
-    let rest = records.into_iter().enumerate().skip(offsets.len());
-    let mut fitting = rest.filter(|(_, record)| record.len() <= appender.max_record_bytes());
-    let (mut window, mut failure, mut has_gap) = (VecDeque::<(usize, Ack)>::new(), None, false);
+) -> Result<Offsets, Failure> {
+    let mut offsets = vec![None; records.len()];
+    let mut fitting =
+        records.into_iter().enumerate().filter(|(_, it)| it.len() <= appender.max_record_bytes());
+    let (mut window, mut failure) = (VecDeque::<(usize, Ack)>::new(), None);
     loop {
         let may_queue = failure.is_none() && window.len() < WINDOW_RECORDS;
         let next = if may_queue { fitting.next() } else { None };
         let step = if let Some((index, record)) = next {
-            queue(appender, record, deadline, settle_until).await.map(|ack| window.push_back((index, ack)))
+            queue(appender, record, deadline).await.map(|ack| window.push_back((index, ack)))
         } else if let Some((index, ack)) = window.pop_front() {
-            let outcome = ack.await;
-            has_gap |= outcome.is_err();
-            if !has_gap {
-                offsets.resize(index, None);
-                offsets.push(outcome.as_ref().ok().copied());
-            }
-            outcome.map(drop).map_err(|error| error.cause().clone().into())
+            ack.await
+                .map(|offset| offsets[index] = Some(offset))
+                .map_err(|error| error.cause().clone().into())
         } else {
-            break;
+            return failure.map_or(Ok(offsets), Err);
         };
         failure = failure.or(step.err());
     }
-    if let Some(failure) = failure {
-        return Err(partly_appended(failure));
-    }
-    offsets.resize(record_count, None);
-    Ok(())
 }
 
-async fn queue(
-    appender: &Appender,
-    record: Bytes,
-    deadline: Deadline,
-    settle_until: Instant,
-) -> Result<Ack, Failure> {
-    let deadlines = || Deadlines { unsent: deadline.at, in_doubt: settle_until };
+async fn queue(appender: &Appender, record: Bytes, deadline: Deadline) -> Result<Ack, Failure> {
     if runtime::now() < deadline.at
-        && let Ok(queued) = runtime::timeout_at(deadline.at, appender.append_until(record, deadlines)).await
+        && let Ok(queued) =
+            runtime::timeout_at(deadline.at, appender.append_until(record, || deadline.at)).await
     {
         return Ok(queued?);
     }

@@ -6,8 +6,8 @@
 
 mod append;
 mod batch;
-mod dedup;
 mod failure;
+mod label;
 mod metrics;
 mod quota;
 mod read;
@@ -30,7 +30,6 @@ use protocol::Addr;
 use tls::Certificate;
 use tokio::sync::{Semaphore, watch};
 
-use crate::dedup::DedupCache;
 use crate::failure::Failure;
 use crate::quota::Quota;
 use crate::request::{NoParameters, Parameters};
@@ -65,9 +64,6 @@ pub struct Config {
     pub header_timeout: Duration,
     /// A peer that takes none of its reply for this long is hung up on.
     pub stall_timeout: Duration,
-    /// How long, and in how much memory, numbered batches are remembered.
-    pub dedup_max_age: Duration,
-    pub dedup_bytes: usize,
 }
 
 impl Default for Config {
@@ -81,8 +77,6 @@ impl Default for Config {
             timeout: Duration::from_secs(20),
             header_timeout: Duration::from_secs(75),
             stall_timeout: Duration::from_secs(300),
-            dedup_max_age: Duration::from_secs(600),
-            dedup_bytes: 64 << 20,
         }
     }
 }
@@ -98,7 +92,6 @@ struct Shared {
     memory: Arc<Quota>,
     reads: Arc<Quota>,
     unpackers: Arc<Semaphore>,
-    dedup: DedupCache,
     leaving: watch::Sender<bool>,
     meter: Mutex<metrics::Meter>,
 }
@@ -119,7 +112,6 @@ impl Shared {
             memory,
             reads: Quota::new(config.reads as usize, "reads and tails at once (--max-reads)"),
             unpackers: Arc::new(Semaphore::new(config.unpackers)),
-            dedup: DedupCache::new(&config),
             leaving: watch::Sender::new(false),
             meter: Mutex::default(),
             config,

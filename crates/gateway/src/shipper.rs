@@ -7,7 +7,7 @@ use std::net::IpAddr;
 
 use client::Bucket;
 
-use crate::dedup::Label;
+use crate::label::Label;
 
 /// The bucket of whoever sent a batch, as far as a gateway can tell: the producer that it names, or else its address. A
 /// connection wouldn't do, since a shipper that sends one batch after another may use a new one for each.

@@ -11,17 +11,18 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::frame::crc;
+use protocol::messages::batches::FirstRecord;
 use protocol::messages::data::Appended;
 use protocol::messages::layout::LeaseOffer;
 use protocol::messages::namespace::Opened;
-use protocol::{ChunkSize, FileId, Sequence, Version, WriterId};
+use protocol::{ChunkSize, FileId, Offset, Sequence, Version, WriterId};
 use rpc::CallError;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use super::Appender;
-use super::acks::{self, AckSender, PendingAcks};
+use super::acks::{self, Ack, AckSender, PendingAcks};
 use super::flood::Flood;
 use super::lease_sender::{LeaseSender, SentRequest, no_primary};
 use super::offers::OfferPicker;
@@ -56,6 +57,18 @@ struct State {
     /// Why nothing more can be appended, and since when: the file is removed, or the token no longer allows it.
     fatal_error: Option<(Error, Instant)>,
     has_panicked: bool,
+}
+
+/// The writer of a claim, which is detached when this is dropped.
+pub struct Attached<'a> {
+    sender: &'a FileSender,
+    key: WriterId,
+}
+
+impl Drop for Attached<'_> {
+    fn drop(&mut self) {
+        self.sender.detach(self.key);
+    }
 }
 
 /// What a supervisor does after a [`FileSender::tick`].
@@ -111,7 +124,11 @@ impl FileSender {
         }
         let version = match state.lease_of.get(&appender.sent_writer) {
             Some(version) => *version,
-            None => self.add_writer(&mut state, appender, now),
+            None => {
+                let writer = Writer::new(appender.sent_writer, self.chunk_size);
+                let entry = WriterEntry::new(writer, PendingAcks::new(appender.room.clone()));
+                self.add_writer(&mut state, appender.sent_writer, entry, now)
+            }
         };
         let lease = state.lease_mut(version);
         lease.expect_records(now);
@@ -122,16 +139,48 @@ impl FileSender {
         Ok(sequence.expect("a writer's entry outlives its appender"))
     }
 
+    /// Queues the records of a claim, all at once, so that they are one request (S23).
+    pub fn append_claimed(
+        self: &Arc<Self>,
+        first: FirstRecord,
+        look_back_to: Offset,
+        records: &[Bytes],
+        deadlines: Deadlines,
+    ) -> Result<(Attached<'_>, Vec<Ack>), Error> {
+        let mut writer = Writer::for_claim(first, look_back_to, self.chunk_size);
+        let push = |payload: &Bytes| {
+            let (sender, outcome) = oneshot::channel();
+            let ack = AckSender { outcome: sender, room: 0 };
+            Ack { sequence: writer.push(payload.clone(), crc(payload), deadlines, ack), outcome }
+        };
+        let acks = records.iter().map(push).collect();
+        // Not the writer's id, which an earlier attempt may have requests in flight under.
+        let (key, now) = (WriterId(runtime::random()), runtime::now());
+        let mut state = self.state.lock();
+        if let Some((cause, _)) = &state.fatal_error {
+            return Err(cause.clone());
+        }
+        let entry = WriterEntry::new(writer, PendingAcks::new(Arc::new(Semaphore::new(0))));
+        let version = self.add_writer(&mut state, key, entry, now);
+        self.send(state.lease_mut(version), now);
+        Ok((Attached { sender: self, key }, acks))
+    }
+
     /// Puts a writer on a lease at its first record, when any open lease will do (W2). On a wide file it waits for
     /// offers of its own, since the leases that this client is using may be only some of the file's.
-    fn add_writer(self: &Arc<Self>, state: &mut State, appender: &Appender, now: Instant) -> Version {
+    fn add_writer(
+        self: &Arc<Self>,
+        state: &mut State,
+        key: WriterId,
+        entry: WriterEntry,
+        now: Instant,
+    ) -> Version {
         let newest = state.leases.last_key_value().filter(|(_, lease)| lease.route.takes_new_writers());
         let version = newest.map_or(NO_LEASE, |(version, _)| *version);
         let lease = state.leases.entry(version).or_insert_with(|| self.start(None, Flood::default(), now));
-        let writer = Writer::new(appender.sent_writer, self.chunk_size);
-        let entry = WriterEntry::new(writer, PendingAcks::new(appender.room.clone()));
-        lease.queue.insert(appender.sent_writer, entry, self.client.config());
-        state.lease_of.insert(appender.sent_writer, version);
+        lease.expect_records(now);
+        lease.queue.insert(key, entry, self.client.config());
+        state.lease_of.insert(key, version);
         version
     }
 
@@ -269,7 +318,9 @@ impl FileSender {
         match (&state.fatal_error, state.lease_of.get(&id)) {
             (Some((cause, _)), _) => cause.clone(),
             (None, Some(version)) => state.leases[version].timeout_cause(),
-            (None, None) => no_primary(),
+            (None, None) => {
+                state.leases.values().next_back().map_or_else(no_primary, LeaseSender::timeout_cause)
+            }
         }
     }
 

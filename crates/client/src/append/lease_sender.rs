@@ -99,8 +99,11 @@ impl LeaseSender {
             let send = |writer, batch: Batch<'_, AckSender>| {
                 self.connection.take_if(|connection| connection.is_closed());
                 let connection = self.connection.get_or_insert_with(|| pool.get(&lease.primary().addr));
-                let request =
-                    Append { lease: lease.id, writer, oldest_outstanding: batch.oldest_outstanding };
+                let request = Append {
+                    lease: lease.id,
+                    writer: batch.writer(),
+                    oldest_outstanding: batch.oldest_outstanding,
+                };
                 let write = |out: &mut Payload| {
                     for (header, payload) in batch.frames() {
                         out.copy(&header.encode());

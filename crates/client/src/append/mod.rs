@@ -4,11 +4,13 @@
 //! [`route`] is what the client knows of that lease. [`lease_sender`] drives the three and sends the requests, [`acks`]
 //! gives the application its outcomes, and [`supervisor`] handles timeouts and failover. [`flood`] moves a busy lease
 //! to a separate connection. [`file_sender`] puts each writer on one of its file's leases, which [`offers`] picks.
+//! [`numbered`] sends batches that another process may send too.
 
 mod acks;
 mod file_sender;
 mod flood;
 mod lease_sender;
+mod numbered;
 mod offers;
 mod primary_check;
 mod queue;
@@ -32,8 +34,10 @@ pub use self::acks::Ack;
 use self::acks::AckSender;
 use self::file_sender::FileSender;
 pub(crate) use self::file_sender::FileSenders;
+pub use self::numbered::NumberedOutcome;
+use self::numbered::Numbering;
 pub(crate) use self::primary_check::PrimaryCheck;
-pub use self::writer::Deadlines;
+use self::writer::Deadlines;
 use crate::{AppendError, Bucket, Client, Error};
 
 /// What a record counts for against [`AppendOptions::max_outstanding_bytes`] beyond its payload, so that the number
@@ -85,6 +89,7 @@ pub struct Appender {
     give_up_after: Duration,
     room: Arc<Semaphore>,
     room_bytes: usize,
+    numbering: Numbering,
 }
 
 impl Client {
@@ -111,6 +116,7 @@ impl Client {
             give_up_after: options.give_up_after,
             room,
             room_bytes,
+            numbering: Numbering::default(),
         })
     }
 
@@ -132,16 +138,16 @@ impl Appender {
     /// [`Error::EmptyRecord`] or [`Error::RecordTooLarge`] for a bad length, and the reason for closing once the
     /// appender [is closed](Self::is_closed).
     pub async fn append(&self, data: impl Into<Bytes>) -> Result<Ack, Error> {
-        self.append_until(data, || Deadlines::at(runtime::now() + self.give_up_after)).await
+        self.append_until(data, || runtime::now() + self.give_up_after).await
     }
 
-    /// Like [`append`](Self::append), with deadlines for this record alone, which are asked for once it has room. Outcomes
+    /// Like [`append`](Self::append), with a deadline for this record alone, which is asked for once it has room. Outcomes
     /// come in order, so the appender's later records don't time out before this one has its outcome.
     #[doc(hidden)]
     pub async fn append_until(
         &self,
         data: impl Into<Bytes>,
-        deadlines: impl FnOnce() -> Deadlines,
+        deadline: impl FnOnce() -> runtime::Instant,
     ) -> Result<Ack, Error> {
         let data = data.into();
         Error::check_record(data.len(), self.max_record_bytes())?;
@@ -149,7 +155,7 @@ impl Appender {
         let permit = self.room.acquire_many(room).await.map_err(|_| acks::stopped().cause().clone())?;
         let (outcome_sender, outcome) = oneshot::channel();
         let ack = AckSender { outcome: outcome_sender, room };
-        let sequence = self.sender.append(self, data, deadlines(), ack)?;
+        let sequence = self.sender.append(self, data, Deadlines::at(deadline()), ack)?;
         permit.forget();
         Ok(Ack { sequence, outcome })
     }

@@ -31,6 +31,7 @@ impl WriterEntry {
 
 #[derive(Default)]
 pub struct SendQueue {
+    /// By their ids, except that the writer of a claim has a key of its own.
     writers: FxHashMap<WriterId, WriterEntry>,
     /// Writers that have a batch to send. They are served round-robin, a batch each.
     ready: VecDeque<WriterId>,

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use protocol::frame::{HEADER_BYTES, Header, Kind};
+use protocol::messages::batches::FirstRecord;
 use protocol::messages::data::{MAX_APPEND_BYTES, MAX_OUTSTANDING_RECORDS};
 use protocol::{ChunkSize, Offset, Sequence, WriterId};
 use runtime::Instant;
@@ -15,13 +16,19 @@ use crate::Config;
 /// How many records an idle writer keeps room for.
 const IDLE_QUEUE_RECORDS: usize = 16;
 
+/// The limit on one request. A primary takes a request whole or not at all, so one that spanned many chunks might fit in
+/// no lease.
+pub fn request_bytes_max(chunk_size: ChunkSize) -> usize {
+    MAX_APPEND_BYTES.min(chunk_size.bytes() as usize)
+}
+
 /// One writer's queue of outstanding records. Each record carries a `T`, which comes back with its [`Outcome`].
 /// Outcomes come in the records' order.
 pub struct Writer<T> {
     id: WriterId,
-    /// The limit on one request. A primary takes a request whole or not at all, so one that spanned many chunks might
-    /// fit in no lease.
     request_bytes_max: usize,
+    /// Set if other processes may send these records too. They then go in one request, as resends with this bound (S23).
+    shared_look_back_to: Option<Offset>,
     /// The outstanding records, with consecutive sequence numbers from `oldest` on.
     records: VecDeque<OutstandingRecord<T>>,
     oldest: u64,
@@ -118,6 +125,10 @@ pub struct Batch<'a, T> {
 }
 
 impl<T> Batch<'_, T> {
+    pub fn writer(&self) -> WriterId {
+        self.writer.id
+    }
+
     pub fn frames(&self) -> impl Iterator<Item = (Header, &Bytes)> {
         self.sequences.clone().map(|sequence| {
             let record = &self.writer.records[(sequence - self.writer.oldest) as usize];
@@ -125,6 +136,8 @@ impl<T> Batch<'_, T> {
                 Some(look_back_to) if sequence < self.first_new => Kind::Resent { look_back_to },
                 _ => Kind::Record,
             };
+            let kind =
+                self.writer.shared_look_back_to.map_or(kind, |look_back_to| Kind::Resent { look_back_to });
             let header = Header {
                 kind,
                 payload_bytes: record.payload.len() as u32,
@@ -143,7 +156,8 @@ impl<T> Writer<T> {
     pub fn new(id: WriterId, chunk_size: ChunkSize) -> Self {
         Self {
             id,
-            request_bytes_max: MAX_APPEND_BYTES.min(chunk_size.bytes() as usize),
+            request_bytes_max: request_bytes_max(chunk_size),
+            shared_look_back_to: None,
             records: VecDeque::new(),
             oldest: 0,
             next_to_send: 0,
@@ -152,6 +166,16 @@ impl<T> Writer<T> {
             first_request_id: 0,
             has_failed_request: false,
             wire_bytes: 0,
+        }
+    }
+
+    /// A writer for the records of one claim, which must fit in one request.
+    pub fn for_claim(first: FirstRecord, look_back_to: Offset, chunk_size: ChunkSize) -> Self {
+        Self {
+            shared_look_back_to: Some(look_back_to),
+            oldest: first.sequence.0,
+            next_to_send: first.sequence.0,
+            ..Self::new(first.writer, chunk_size)
         }
     }
 
@@ -201,8 +225,9 @@ impl<T> Writer<T> {
         let first = self.next_to_send;
         let (mut bytes, mut first_new) = (0, first);
         let sendable = if mark.is_fresh { MAX_OUTSTANDING_RECORDS - (first - self.oldest) } else { 0 };
+        let batch_bytes = if self.shared_look_back_to.is_some() { usize::MAX } else { config.batch_bytes };
         for record in self.records.range_mut((first - self.oldest) as usize..).take(sendable as usize) {
-            if bytes > 0 && bytes + record.frame_bytes() > config.batch_bytes.min(self.request_bytes_max) {
+            if bytes > 0 && bytes + record.frame_bytes() > batch_bytes.min(self.request_bytes_max) {
                 break;
             }
             bytes += record.frame_bytes();

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use protocol::messages::admin::Reason;
+use protocol::messages::batches::{Claim, ClaimBatch, FinishBatch};
 use protocol::messages::changes::Revision;
 use protocol::messages::chunkserver_control::Discard;
 use protocol::messages::heartbeat::{Progress, Register};
@@ -109,7 +110,7 @@ pub enum Command {
     RevokeToken(TokenId),
     /// Gives up a lost history, in which servers acted on entries up to this one (S19).
     AcceptLoss(LogIndex),
-    /// Only brings the uptime up to date.
+    /// Brings the uptime up to date, and forgets batches that have expired.
     AdvanceUptime,
     /// A command for a token's request. What it adds to the catalog counts against that token's quotas.
     ByToken(TokenId, Box<Command>),
@@ -132,6 +133,8 @@ pub enum Command {
     RefuseClone(Addr, Incarnation, DiskId),
     /// Counts a loss of the file's records, before an operator gives up on one of its frames.
     NoteLoss(FileId),
+    ClaimBatch(ClaimBatch),
+    FinishBatch(FinishBatch),
 }
 
 impl Command {
@@ -169,6 +172,9 @@ pub enum Answer {
     Discard(Vec<(Addr, Discard)>),
     /// The file may be trimmed to this offset, whatever its path is by then.
     TrimTo(FileId, Offset),
+    Claim(Claim),
+    /// Whether nobody else was told to send a batch that has been finished.
+    IsSoleSender(bool),
 }
 
 /// What the leader has to look at again.
@@ -238,7 +244,7 @@ impl Catalog {
             Command::CreateToken(request) => self.create_token(request)?,
             Command::RevokeToken(id) => self.revoke_token(id)?,
             Command::AcceptLoss(newest_seen) => self.accept_loss(newest_seen)?,
-            Command::AdvanceUptime => {}
+            Command::AdvanceUptime => self.batches.evict(self.head.uptime),
             Command::SetDownSince(changes) => self.set_down_since(changes),
             Command::ByToken(token, command) => {
                 self.caller = Some(token);
@@ -254,6 +260,8 @@ impl Catalog {
                 self.head.refused_clones.insert(addr, (incarnation, disk));
             }
             Command::NoteLoss(file) => self.note_loss(file),
+            Command::ClaimBatch(request) => return self.claim_batch(request).map(Answer::Claim),
+            Command::FinishBatch(request) => return Ok(Answer::IsSoleSender(self.finish_batch(request))),
             Command::SetWriterKey(key) => _ = self.writer_key.get_or_insert(key),
         }
         Ok(Answer::Done)

@@ -1,21 +1,22 @@
 //! Whether records that were acknowledged are still stored, for a writer that would otherwise not send them again.
 
 use protocol::frame::HEADER_BYTES;
-use protocol::messages::layout::CheckStored;
 use protocol::{FileId, Offset, Refusal};
 
 use super::{Catalog, Row, Stage};
 
 impl Catalog {
-    pub fn check_stored(&self, request: &CheckStored) -> Result<bool, Refusal> {
-        let CheckStored { file: id, loss_count, offsets } = request;
-        if offsets.len() > CheckStored::OFFSETS_MAX {
-            return Err(Refusal::Invalid(format!("ask for at most {} offsets", CheckStored::OFFSETS_MAX)));
-        }
-        let file = self.live_file(*id)?;
-        let mut untrimmed = offsets.iter().filter(|offset| **offset >= file.start);
-        untrimmed
-            .try_fold(file.loss_count == *loss_count, |so_far, it| Ok(so_far && self.is_stored(*id, *it)?))
+    /// Whether records that were appended when the file had this count of losses are still stored, as far as the
+    /// coordinators know. One that was trimmed while it could be read counts as stored.
+    pub fn are_stored(
+        &self,
+        id: FileId,
+        loss_count: u32,
+        offsets: impl IntoIterator<Item = Offset>,
+    ) -> Result<bool, Refusal> {
+        let file = self.live_file(id)?;
+        let mut untrimmed = offsets.into_iter().filter(|offset| *offset >= file.start);
+        untrimmed.try_fold(file.loss_count == loss_count, |so_far, it| Ok(so_far && self.is_stored(id, it)?))
     }
 
     /// An offset is enough to name the record, since none that was acknowledged is given out again (W1, S12).

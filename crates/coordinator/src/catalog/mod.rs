@@ -5,6 +5,7 @@
 //! no lock.
 
 mod assignments;
+mod batches;
 mod chunk_table;
 mod chunks;
 mod command;
@@ -106,6 +107,7 @@ pub struct Catalog {
     nodes: OrdMap<FileId, Arc<Node>>,
     /// The answers to the latest changes, so that a retry gets the same answer.
     answers: OrdMap<LogIndex, (Nonce, Result<Answer, Refusal>)>,
+    batches: batches::Batches,
     /// Every lease that isn't sealed.
     leases: OrdMap<LeaseId, Arc<Grant>>,
     /// Every concurrent lease that is unsealed or has chunks, by the end of its range.

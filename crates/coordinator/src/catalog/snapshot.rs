@@ -35,6 +35,7 @@ const DOWN_SINCE: u8 = 18;
 const CONCURRENT_LEASE: u8 = 19;
 const WIDTH_RULE: u8 = 20;
 const REVISION: u8 = 21;
+const BATCH: u8 = 30;
 
 impl StateMachine for Catalog {
     type Command = Proposal;
@@ -93,6 +94,7 @@ impl StateMachine for Catalog {
                 |it| &it.revisions,
                 |it| PartId(REVISION, it.to_key().0, it.to_key().1),
             ))
+            .chain(changed(self, earlier, |it| &it.batches.by_claim, |index| PartId(BATCH, index.0, 0)))
     }
 
     fn restore_part(&mut self, PartId(kind, major, minor): PartId, bytes: &[u8]) -> Result<(), BadPart> {
@@ -107,6 +109,7 @@ impl StateMachine for Catalog {
             DISK => self.restore_disk(disk()?, decode(bytes)?)?,
             NODE => _ = self.nodes.insert(FileId(major), decode(bytes)?),
             ANSWER => _ = self.answers.insert(LogIndex(major), decode(bytes)?),
+            BATCH => _ = self.batches.by_claim.insert(LogIndex(major), decode(bytes)?),
             LEASE => _ = self.leases.insert(lease, decode(bytes)?),
             PROVISIONAL => _ = self.provisional.insert(lease, decode(bytes)?),
             PAGE => self.restore_page((FileId(major), minor as u32), page_format::decode(bytes)?)?,
@@ -155,6 +158,7 @@ impl StateMachine for Catalog {
         }
         self.leases.keys().for_each(|lease| self.ledgers.leases.recharge(lease, 1));
         self.indices = indices;
+        self.batches.reindex();
         self.count_paths();
         self.leases.clone().keys().for_each(|lease| self.index_leases_of(lease.file));
     }

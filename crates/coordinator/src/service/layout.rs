@@ -5,7 +5,7 @@ use std::sync::Arc;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{CommitMark, Tail};
 use protocol::messages::layout::{
-    CheckStored, FindResendHorizon, Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader, Watch,
+    FindResendHorizon, Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader, Watch,
 };
 use protocol::{ChunkIndex, Offset, Principal, Refusal, Version};
 use rpc::CallError;
@@ -77,11 +77,6 @@ impl Leader {
         self.confirm_for_reader().await?;
         let now = self.clock.uptime();
         self.read(|catalog| catalog.resend_horizon(&request, now))
-    }
-
-    pub async fn check_stored(self: Arc<Self>, request: CheckStored) -> Result<bool, Refusal> {
-        self.confirm_for_reader().await?;
-        self.read(|catalog| catalog.check_stored(&request))
     }
 
     pub async fn watch(self: Arc<Self>, Watch { file, past }: Watch) -> Result<Version, Refusal> {

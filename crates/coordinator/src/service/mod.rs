@@ -10,6 +10,7 @@
 mod alarms;
 mod backups;
 mod balancer;
+mod batches;
 pub(crate) mod changes;
 mod file_watchers;
 mod heartbeats;

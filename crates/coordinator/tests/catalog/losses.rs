@@ -1,13 +1,11 @@
 //! What the catalog says of records that were acknowledged. Tests of real processes cover destroyed disks.
 
-use protocol::messages::layout::CheckStored;
-
 use super::leases::seal;
 use super::width::wide_file;
 use super::*;
 
 fn is_stored(log: &Log, file: FileId, offset: u64) -> Option<bool> {
-    log.check_stored(&CheckStored { file, loss_count: 0, offsets: vec![Offset(offset)] }).ok()
+    log.are_stored(file, 0, [Offset(offset)]).ok()
 }
 
 #[test]

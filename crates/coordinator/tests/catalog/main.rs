@@ -1,5 +1,6 @@
 //! The catalog and the registry, a command at a time.
 
+mod batches;
 mod closed_leases;
 mod holders;
 mod lease_manager;

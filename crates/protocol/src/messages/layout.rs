@@ -22,7 +22,6 @@ requests! {
     206: AwaitFence => bool, |it| File(Rights::APPEND, it.lease.file), waits LONG_POLL, reads 0;
     207: FindResendHorizon => Offset, |it| File(Rights::READ, it.file), reads 0;
     220: AwaitBucketLease => Vec<LeaseOffer>, |it| File(Rights::APPEND, it.file), waits LONG_POLL, repeatable "a lease that nobody uses ends by itself", cancellable true;
-    221: CheckStored => bool, |it| File(Rights::APPEND, it.file), reads 0;
 }
 
 /// Asks whom to append to, and has a lease granted if there is none that the writer may use.
@@ -190,19 +189,4 @@ pub struct TailViaLeader {
     pub lease: LeaseId,
     pub from: Offset,
     pub wait: bool,
-}
-
-/// Asks whether acknowledged records are still stored, as far as the coordinators know. One that was trimmed while it could
-/// be read counts as stored. The request is refused while the end of a record's lease is unknown.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckStored {
-    pub file: FileId,
-    /// The file's [`loss_count`](super::namespace::Opened::loss_count) from before the records were appended.
-    pub loss_count: u32,
-    /// The last of the records in each chunk will do.
-    pub offsets: Vec<Offset>,
-}
-
-impl CheckStored {
-    pub const OFFSETS_MAX: usize = 64;
 }

@@ -4,6 +4,7 @@
 //! |---|---|---|---|
 //! | [`namespace`] | client | coordinator | 100… |
 //! | [`layout`] | client | coordinator | 200… |
+//! | [`batches`] | client | coordinator | 221… |
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
@@ -64,6 +65,7 @@ macro_rules! requests {
 }
 
 pub mod admin;
+pub mod batches;
 pub mod changes;
 pub mod chunkserver_control;
 pub mod data;
@@ -106,6 +108,7 @@ pub trait Visitor {
 
 pub fn visit_requests(visitor: &mut impl Visitor) {
     admin::visit(visitor);
+    batches::visit(visitor);
     changes::visit(visitor);
     data::visit(visitor);
     visitor.visit::<data::Read>();

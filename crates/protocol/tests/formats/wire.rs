@@ -5,7 +5,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use tallyfs_protocol::messages::changes::{self, Once};
 use tallyfs_protocol::messages::{
-    admin, chunkserver_control, data, heartbeat, housekeeping, layout, namespace, replication, tokens, width,
+    admin, batches, chunkserver_control, data, heartbeat, housekeeping, layout, namespace, replication,
+    tokens, width,
 };
 use tallyfs_protocol::wire::{
     BadWire, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, decode_message,
@@ -129,8 +130,8 @@ proptest! {
         let _ = (bytes.first_chunk().map(Hello::decode), bytes.first_chunk().map(Envelope::decode), Envelope::verify(&bytes));
         for decode in decoders! {
             namespace: Open Stat List ListFiles MakeDirectory Rename Remove;
-            layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease
-                CheckStored;
+            layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease;
+            batches: ClaimBatch FinishBatch;
             width: GetWidth;
             changes: GetRevision;
             data: Append Read Tail Ping ReportDamage Check;

@@ -9,14 +9,15 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::BoxFuture;
 use protocol::frame::Header;
+use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord};
 use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail};
 use protocol::messages::housekeeping::{
     self, EmptyTrash, GetRetention, ListTrash, PreviewDrop, Retention, TrimTo, Undelete,
 };
 use protocol::messages::layout::{
-    AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, CheckStored, FindResendHorizon, ListLeases,
-    Locate, TailViaLeader, Watch,
+    AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, FindResendHorizon, ListLeases, Locate,
+    TailViaLeader, Watch,
 };
 use protocol::messages::members::{FindLeader, GetMembers};
 use protocol::messages::namespace::{Creation, List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
@@ -96,8 +97,12 @@ pub fn all() -> Result<Vec<Flood>> {
             it.call(CannotReach { lease: offer.lease.id }).await
         };
         AwaitBucketLease => it.call(AwaitBucketLease { file: any_file(it), past: Version(0), bucket: client::Bucket::of(b"key") }).await;
-        CheckStored => {
-            it.call(CheckStored { file: data_file(it), loss_count: 0, offsets: vec![Offset(0); CheckStored::OFFSETS_MAX] }).await
+        ClaimBatch => it.call(new_claim(it)).await;
+        FinishBatch => {
+            let claim = new_claim(it);
+            it.call(claim.clone()).await?;
+            let placement = Some(vec![Offset(0)..=Offset(u64::MAX); FinishBatch::CHUNKS_MAX]);
+            it.call(FinishBatch { batch: claim.batch, first: claim.proposed, placement }).await
         };
         AwaitFence => it.call(AwaitFence { lease: lease(it).id }).await;
         TailViaLeader => it.call(TailViaLeader { lease: lease(it).id, from: Offset(0), wait: false }).await;
@@ -207,6 +212,15 @@ fn nonce() -> Nonce {
 
 fn path(text: &str) -> FilePath {
     text.parse().expect("the floods' paths are valid")
+}
+
+fn new_claim(it: &Sender) -> ClaimBatch {
+    let number: u64 = runtime::random();
+    ClaimBatch {
+        batch: BatchId { file: data_file(it), digest: protocol::Fingerprint::of(&number.to_le_bytes()) },
+        bucket: client::Bucket::of(b"key"),
+        proposed: FirstRecord { writer: WriterId(number), sequence: protocol::Sequence(0) },
+    }
 }
 
 fn data_file(sender: &Sender) -> FileId {

@@ -1,0 +1,202 @@
+//! Numbered batches, which are read once however many processes send them (S23).
+//!
+//! A batch goes in parts, each of which is one request, and so is taken whole or not at all. The coordinators say which
+//! writer and sequence numbers a part has, so a second process's copy of it is an ordinary resend.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use protocol::frame::HEADER_BYTES;
+use protocol::messages::batches::{
+    BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
+};
+use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
+use protocol::{ChunkSize, Fingerprint, Offset, Sequence, WriterId};
+use runtime::Instant;
+
+use super::writer::{self, Deadlines};
+use super::{Ack, Appender};
+use crate::{AppendError, Error};
+
+const IDLE_WRITERS_MAX: usize = 16;
+/// How long the coordinators get to note a part's outcome. If they don't, a retry sends it again, and readers drop it.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
+
+type Turn = tokio::sync::Mutex<()>;
+
+/// What an appender keeps from one numbered batch to the next.
+#[derive(Default)]
+pub struct Numbering {
+    /// The next records of writers that nobody is sending under. A new writer for each batch would fill the primary's and
+    /// the readers' tables.
+    idle_writers: Mutex<Vec<FirstRecord>>,
+    /// For each producer that has a batch under way.
+    turns: Mutex<Vec<(Fingerprint, Weak<Turn>)>>,
+}
+
+/// The outcome of [`Appender::append_numbered`].
+#[derive(Debug)]
+pub struct NumberedOutcome {
+    /// One for each record.
+    pub offsets: Vec<Offset>,
+    /// All of the batch was known to be stored, so nothing was sent.
+    pub is_repeat: bool,
+}
+
+impl Numbering {
+    fn turn_of(&self, producer: Fingerprint) -> Arc<Turn> {
+        let mut turns = self.turns.lock();
+        turns.retain(|(_, turn)| turn.strong_count() > 0);
+        let running = turns.iter().find(|(name, _)| *name == producer).and_then(|(_, turn)| turn.upgrade());
+        running.unwrap_or_else(|| {
+            let turn = Arc::default();
+            turns.push((producer, Arc::downgrade(&turn)));
+            turn
+        })
+    }
+
+    fn take_writer(&self) -> FirstRecord {
+        let new = || FirstRecord { writer: WriterId(runtime::random()), sequence: Sequence(0) };
+        self.idle_writers.lock().pop().unwrap_or_else(new)
+    }
+
+    fn give_back_writer(&self, next: FirstRecord) {
+        let mut idle = self.idle_writers.lock();
+        if idle.len() < IDLE_WRITERS_MAX {
+            idle.push(next);
+        }
+    }
+}
+
+impl Appender {
+    /// Appends the records so that they are read once, if this or any other process with the same token gives the same
+    /// `digest` within ten minutes. That has to be a hash of the records and of the batch's name.
+    ///
+    /// Nothing is first sent after `deadline`. A part that is in doubt then is settled before this returns, and the
+    /// producer's next batch waits for that, so as not to overtake it.
+    ///
+    /// # Panics
+    ///
+    /// If the appender has no bucket.
+    #[doc(hidden)]
+    pub async fn append_numbered(
+        &self,
+        producer: &[u8],
+        mut digest: Fingerprint,
+        mut records: &[Bytes],
+        deadline: Instant,
+    ) -> Result<NumberedOutcome, Error> {
+        records.iter().try_for_each(|record| Error::check_record(record.len(), self.max_record_bytes()))?;
+        let turn = self.numbering.turn_of(Fingerprint::of(producer));
+        let _turn = runtime::timeout_at(deadline, turn.lock()).await.map_err(|_| self.timeout_cause())?;
+        let (mut offsets, mut is_repeat) = (Vec::with_capacity(records.len()), !records.is_empty());
+        while !records.is_empty() {
+            let part;
+            (part, records) = records.split_at(part_length(records, self.chunk_size()));
+            let (first, outcome) =
+                self.append_part(BatchId { file: self.file(), digest }, part, deadline).await?;
+            // A part's id depends on the last one's claim. So if one is appended anew, so are the rest, and they follow it.
+            let claim = [first.writer.0, first.sequence.0, part.len() as u64].map(u64::to_le_bytes);
+            digest = Fingerprint::of_parts([digest.as_bytes(), claim.as_flattened()]);
+            offsets.extend(outcome.offsets);
+            is_repeat &= outcome.is_repeat;
+        }
+        Ok(NumberedOutcome { offsets, is_repeat })
+    }
+
+    async fn append_part(
+        &self,
+        batch: BatchId,
+        records: &[Bytes],
+        deadline: Instant,
+    ) -> Result<(FirstRecord, NumberedOutcome), Error> {
+        let client = &self.sender.client;
+        let bucket = self.sender.bucket.expect("only a bucket keeps a numbered batch's senders in order");
+        // From here on another process may send under this writer, so it is used again only on the coordinators' word.
+        let proposed = self.numbering.take_writer();
+        let claim = runtime::timeout_at(deadline, client.call(&ClaimBatch { batch, bucket, proposed })).await;
+        let late =
+            || Error::Unavailable("the coordinators didn't give the batch a writer in time".to_owned());
+        let (first, look_back_to) =
+            match claim.ok().filter(|_| runtime::now() < deadline).ok_or_else(late)?? {
+                Claim::Send { first, look_back_to } => (first, look_back_to),
+                Claim::Stored { first, placement } => {
+                    let offsets = offsets_in(&placement, records).ok_or_else(|| bad_claim("offsets"))?;
+                    return Ok((first, NumberedOutcome { offsets, is_repeat: true }));
+                }
+            };
+        let next = first.sequence.0.checked_add(records.len() as u64).filter(|next| *next < u64::MAX / 2);
+        let next = FirstRecord { sequence: Sequence(next.ok_or_else(|| bad_claim("numbers"))?), ..first };
+        if first != proposed {
+            runtime::cover("a numbered batch is taken over");
+            tracing::warn!(file = %batch.file, "took a batch for a retry of one whose outcome is unknown");
+        }
+
+        let deadlines = Deadlines { unsent: deadline, in_doubt: deadline + RETRY_WINDOW };
+        let finish = async |placement| {
+            client
+                .call_within(&FinishBatch { batch, first, placement }, FINISH_TIMEOUT)
+                .await
+                .unwrap_or(false)
+        };
+        let (_writer, acks) = self.sender.append_claimed(first, look_back_to, records, deadlines)?;
+        match offsets_of(acks).await {
+            Ok(offsets) => {
+                if finish(Some(placement_of(&offsets, self.chunk_size()))).await && first == proposed {
+                    self.numbering.give_back_writer(next);
+                }
+                Ok((first, NumberedOutcome { offsets, is_repeat: false }))
+            }
+            Err(AppendError::Refused(cause)) => {
+                finish(None).await;
+                Err(cause)
+            }
+            Err(error) => Err(error.cause().clone()),
+        }
+    }
+}
+
+/// Only another client with the same token can have made such a claim.
+fn bad_claim(what: &str) -> Error {
+    Error::Unavailable(format!("the coordinators have {what} for this batch that don't fit its records"))
+}
+
+/// The records of one request all have the same outcome.
+async fn offsets_of(acks: Vec<Ack>) -> Result<Vec<Offset>, AppendError> {
+    let mut offsets = Vec::with_capacity(acks.len());
+    for ack in acks {
+        offsets.push(ack.await?);
+    }
+    Ok(offsets)
+}
+
+/// How many of the records go in the next request. Every process must divide a batch in the same way.
+fn part_length(records: &[Bytes], chunk_size: ChunkSize) -> usize {
+    let mut bytes = 0;
+    let fits = |record: &&Bytes| {
+        bytes += HEADER_BYTES + record.len();
+        bytes <= writer::request_bytes_max(chunk_size)
+    };
+    records.iter().take(MAX_OUTSTANDING_RECORDS as usize).take_while(fits).count().max(1)
+}
+
+fn placement_of(offsets: &[Offset], chunk_size: ChunkSize) -> Placement {
+    let runs = offsets.chunk_by(|a, b| chunk_size.index_of(*a) == chunk_size.index_of(*b));
+    runs.map(|run| run[0]..=run[run.len() - 1]).collect()
+}
+
+/// The inverse of [`placement_of`]. `None` if the records can't be placed so.
+fn offsets_in(placement: &Placement, records: &[Bytes]) -> Option<Vec<Offset>> {
+    let (mut offsets, mut records) = (Vec::with_capacity(records.len()), records.iter());
+    for run in placement {
+        let mut at = run.start().0;
+        while at <= run.end().0 {
+            offsets.push(Offset(at));
+            at = at.checked_add((HEADER_BYTES + records.next()?.len()) as u64)?;
+        }
+        offsets.last().filter(|last| *last == run.end())?;
+    }
+    records.next().is_none().then_some(offsets)
+}

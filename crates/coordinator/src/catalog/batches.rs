@@ -1,0 +1,166 @@
+//! The numbered batches of the last ten minutes: the writer of each, and where it was stored (S23).
+
+use imbl::{OrdMap, OrdSet};
+use protocol::messages::batches::{
+    BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
+};
+use protocol::{LogIndex, Offset, Refusal};
+use serde::{Deserialize, Serialize};
+
+use super::quotas::{Ledger, Owner};
+use super::{Catalog, Uptime};
+
+const BATCHES_KEPT: u64 = if cfg!(test) { 10 } else { 500_000 };
+/// How many expired batches one command forgets.
+const EXPIRIES_MAX: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Batch {
+    owner: Owner,
+    id: BatchId,
+    expiry: Uptime,
+    first: FirstRecord,
+    /// No copy of it is below this.
+    look_back_to: Offset,
+    /// The file's count of losses from before any of it was sent.
+    loss_count: u32,
+    /// A second claim has been told to send it.
+    is_shared: bool,
+    placement: Option<Placement>,
+}
+
+/// Only `by_claim` is in a snapshot.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Batches {
+    /// By the entry that claimed each, and so oldest first.
+    pub by_claim: OrdMap<LogIndex, Batch>,
+    by_id: OrdMap<(Owner, BatchId), LogIndex>,
+    by_owner: OrdSet<(Owner, LogIndex)>,
+    counts: Ledger<()>,
+}
+
+impl Batches {
+    /// Derives the rest from `by_claim`.
+    pub fn reindex(&mut self) {
+        for (index, batch) in std::mem::take(self).by_claim {
+            self.insert(index, batch);
+        }
+    }
+
+    fn insert(&mut self, index: LogIndex, batch: Batch) {
+        self.by_id.insert((batch.owner, batch.id), index);
+        self.by_owner.insert((batch.owner, index));
+        self.counts.resize(batch.owner, 0, 1);
+        self.by_claim.insert(index, batch);
+    }
+
+    fn remove(&mut self, index: LogIndex) {
+        let Some(batch) = self.by_claim.remove(&index) else { return };
+        self.by_id.remove(&(batch.owner, batch.id));
+        self.by_owner.remove(&(batch.owner, index));
+        self.counts.resize(batch.owner, 1, 0);
+    }
+
+    fn find(&self, owner: Owner, id: BatchId) -> Option<(LogIndex, &Batch)> {
+        let index = *self.by_id.get(&(owner, id))?;
+        Some((index, &self.by_claim[&index]))
+    }
+
+    /// Forgets some that have expired. If there are still too many, the token that has most loses its oldest, so that one
+    /// token's flood can't have another's retry stored twice.
+    pub fn evict(&mut self, now: Uptime) {
+        for _ in 0..EXPIRIES_MAX {
+            let Some(&(index, _)) = self.by_claim.get_min().filter(|(_, it)| it.expiry <= now) else { break };
+            self.remove(index);
+        }
+        while self.counts.total() > BATCHES_KEPT
+            && let Some(owner) = self.counts.largest_owner()
+            && let Some(&(_, index)) = self.by_owner.get_next(&(owner, LogIndex(0)))
+        {
+            self.remove(index);
+        }
+    }
+}
+
+impl Catalog {
+    /// Where a batch is, if it was acknowledged and the file still has it. That is unknown while its lease is skipped.
+    pub fn stored_batch(&self, owner: Owner, id: BatchId, now: Uptime) -> Result<Option<Claim>, Refusal> {
+        let Some((_, batch)) = self.batches.find(owner, id).filter(|(_, it)| now < it.expiry) else {
+            return Ok(None);
+        };
+        let Some(placement) = &batch.placement else { return Ok(None) };
+        let last_in_chunks = placement.iter().map(|run| *run.end());
+        let is_stored = self.are_stored(id.file, batch.loss_count, last_in_chunks)?;
+        Ok(is_stored.then(|| Claim::Stored { first: batch.first, placement: placement.clone() }))
+    }
+
+    pub(super) fn claim_batch(&mut self, request: ClaimBatch) -> Result<Claim, Refusal> {
+        let ClaimBatch { batch: id, bucket, proposed } = request;
+        let (owner, now) = (self.caller, self.uptime());
+        let file = self.live_file(id.file)?;
+        let loss_count = file.loss_count;
+        // The bucket's records go to its lease, or else to one that has yet to be granted (W1, W2).
+        let lowest = self.lease_of_bucket(id.file, bucket).map_or(file.next, |grant| grant.lease.unrecorded);
+        if let Some(stored) = self.stored_batch(owner, id, now)? {
+            return Ok(stored);
+        }
+        if let Some((index, _)) = self.batches.find(owner, id) {
+            let batch = &mut self.batches.by_claim[&index];
+            let is_copy = batch.first == proposed;
+            if is_copy || (now < batch.expiry && batch.placement.is_none()) {
+                batch.is_shared |= !is_copy;
+                return Ok(Claim::Send { first: batch.first, look_back_to: batch.look_back_to });
+            }
+            self.batches.remove(index);
+        }
+        let look_back_to = self.chunk_size().start_of(lowest);
+        let batch = Batch {
+            owner,
+            id,
+            expiry: now + RETRY_WINDOW,
+            first: proposed,
+            look_back_to,
+            loss_count,
+            is_shared: false,
+            placement: None,
+        };
+        self.batches.insert(self.head.applied, batch);
+        self.batches.evict(now);
+        Ok(Claim::Send { first: proposed, look_back_to })
+    }
+
+    pub(super) fn finish_batch(&mut self, FinishBatch { batch: id, first, placement }: FinishBatch) -> bool {
+        let Some((index, _)) = self.batches.find(self.caller, id).filter(|(_, it)| it.first == first) else {
+            return false;
+        };
+        let batch = &mut self.batches.by_claim[&index];
+        let is_shared = batch.is_shared;
+        batch.placement = batch.placement.take().or(placement);
+        // It has no copy, so a retry can have a new writer, and a bound that is nearer to where it will be stored.
+        if batch.placement.is_none() && !is_shared {
+            self.batches.remove(index);
+        }
+        !is_shared
+    }
+}
+
+#[test]
+fn a_busy_token_pushes_out_only_its_own_batches() {
+    use protocol::{Fingerprint, Sequence, TokenId, WriterId};
+
+    let mut catalog = Catalog::with_other_files(0);
+    let file = catalog.create(&"/file".parse().unwrap()).unwrap();
+    let mut is_new = |token, batch: u8| {
+        catalog.head.applied = catalog.head.applied + 1;
+        catalog.caller = Some(TokenId(token));
+        let proposed = FirstRecord { writer: WriterId(catalog.head.applied.0), sequence: Sequence(0) };
+        let batch = BatchId { file, digest: Fingerprint::of(&[batch]) };
+        let bucket = protocol::messages::width::Bucket::of(b"");
+        let claim = catalog.claim_batch(ClaimBatch { batch, bucket, proposed }).unwrap();
+        assert!(catalog.batches.by_claim.len() as u64 <= BATCHES_KEPT);
+        matches!(claim, Claim::Send { first, .. } if first == proposed)
+    };
+    assert!(is_new(1, 0));
+    assert!((0..100).all(|batch| is_new(2, batch)));
+    assert_eq!([is_new(1, 0), is_new(2, 99), is_new(2, 0)], [false, false, true]);
+}

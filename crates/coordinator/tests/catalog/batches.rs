@@ -1,0 +1,104 @@
+//! Claims of numbered batches (S23).
+
+use protocol::messages::batches::{BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, RETRY_WINDOW};
+use protocol::messages::width::Bucket;
+use protocol::{Fingerprint, Sequence, TokenId, WriterId};
+
+use super::snapshots::Snapshot;
+use super::*;
+
+/// A file with a lease, and attempts at one batch. Attempt `n` proposes writer `n`.
+struct Attempts {
+    log: Log,
+    lease: LeaseId,
+    token: Option<TokenId>,
+}
+
+fn first(writer: u64) -> FirstRecord {
+    FirstRecord { writer: WriterId(writer), sequence: Sequence(7) }
+}
+
+fn send_as(writer: u64, look_back_to: u64) -> Claim {
+    Claim::Send { first: first(writer), look_back_to: Offset(look_back_to) }
+}
+
+fn stored() -> Claim {
+    Claim::Stored { first: first(1), placement: vec![Offset(0)..=Offset(50)] }
+}
+
+impl Attempts {
+    fn new() -> Self {
+        let mut log = Log::new(3, 3);
+        let file = log.create("/file");
+        Self { lease: log.grant(file), log, token: None }
+    }
+
+    fn batch(&self) -> BatchId {
+        BatchId { file: self.lease.file, digest: Fingerprint::of(b"batch") }
+    }
+
+    fn claim(&mut self, writer: u64) -> Claim {
+        let request = ClaimBatch { batch: self.batch(), bucket: Bucket::of(b""), proposed: first(writer) };
+        let Ok(Answer::Claim(claim)) = self.log.apply(Command::ClaimBatch(request).by(self.token)) else {
+            panic!()
+        };
+        claim
+    }
+
+    /// Gives whether the writer may be used again.
+    fn finish(&mut self, writer: u64, is_stored: bool) -> bool {
+        let placement = is_stored.then(|| vec![Offset(0)..=Offset(50)]);
+        let request = FinishBatch { batch: self.batch(), first: first(writer), placement };
+        self.log.apply(Command::FinishBatch(request).by(self.token)) == Ok(Answer::IsSoleSender(true))
+    }
+}
+
+#[test]
+fn a_retry_gets_the_first_attempts_writer_and_bound_and_then_its_offsets() {
+    let mut it = Attempts::new();
+    assert_eq!(it.claim(1), send_as(1, 0));
+    it.log.report(progress(it.lease, 0, 2 * CHUNK));
+    let mut snapshot = Snapshot::default();
+    snapshot.update(&it.log);
+    assert_eq!(snapshot.restore(), it.log.catalog);
+    assert_eq!(it.claim(2), send_as(1, 0));
+    assert!(!it.finish(1, true), "the retry may still be sending under that writer");
+    assert_eq!(it.claim(3), stored());
+}
+
+#[test]
+fn a_copy_of_a_claim_is_no_second_sender() {
+    let mut it = Attempts::new();
+    assert_eq!([it.claim(1), it.claim(1)], [send_as(1, 0), send_as(1, 0)]);
+    assert!(it.finish(1, true));
+}
+
+#[test]
+fn a_claim_that_stored_nothing_is_forgotten_unless_another_sender_has_it() {
+    let mut it = Attempts::new();
+    it.claim(1);
+    it.finish(1, false);
+    it.log.report(progress(it.lease, 0, 2 * CHUNK));
+    assert_eq!([it.claim(2), it.claim(3)], [send_as(2, 2 * CHUNK), send_as(2, 2 * CHUNK)]);
+    it.finish(2, false);
+    assert!(!it.finish(1, true), "a late word on an earlier claim");
+    assert_eq!(it.claim(4), send_as(2, 2 * CHUNK));
+}
+
+#[test]
+fn an_equal_batch_is_new_after_the_window_after_a_loss_and_under_another_token() {
+    let changes: [fn(&mut Attempts); 3] = [
+        |it| it.log.entries += RETRY_WINDOW.as_secs(),
+        |it| _ = it.log.apply(Command::NoteLoss(it.lease.file)),
+        |it| it.token = Some(TokenId(1)),
+    ];
+    for change in changes {
+        let mut it = Attempts::new();
+        it.claim(1);
+        it.finish(1, true);
+        it.log.entries += RETRY_WINDOW.as_secs() - 5;
+        assert_eq!(it.claim(2), stored());
+        change(&mut it);
+        assert_eq!(it.claim(3), send_as(3, 0));
+    }
+}

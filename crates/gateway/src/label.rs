@@ -1,0 +1,37 @@
+//! The headers with which a shipper names itself and numbers its batches.
+
+use axum::http::{HeaderMap, HeaderValue};
+use bytes::Bytes;
+use protocol::{Fingerprint, Version};
+
+use crate::failure::Failure;
+
+/// The name that a shipper gives itself, and the number that it gives a batch. The name alone keeps its batches in order.
+/// Only a batch with both can be a repeat.
+pub struct Label {
+    pub producer: Vec<u8>,
+    pub sequence: Option<u64>,
+}
+
+impl Label {
+    pub fn of(headers: &HeaderMap) -> Result<Option<Self>, Failure> {
+        let bad_sequence = || Failure::bad("Tallyfs-Sequence must be a whole number");
+        let parse = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
+        let sequence = headers.get("tallyfs-sequence").map(|value| parse(value).ok_or_else(bad_sequence));
+        match (headers.get("tallyfs-producer"), sequence.transpose()?) {
+            (None, None) => Ok(None),
+            (None, Some(_)) => Err(Failure::bad("Tallyfs-Sequence needs Tallyfs-Producer")),
+            (Some(producer), _) if producer.is_empty() => Err(Failure::bad("Tallyfs-Producer is empty")),
+            (Some(producer), sequence) => Ok(Some(Self { producer: producer.as_bytes().to_vec(), sequence })),
+        }
+    }
+
+    /// What a retry has in common with its first attempt, if the batch is numbered. The records are part of that, since
+    /// nothing stops a shipper from using a number again. So is the file's last loss of history, which may have dropped the
+    /// first attempt.
+    pub fn digest(&self, lost_through: Version, records: &[Bytes]) -> Option<Fingerprint> {
+        let (sequence, lost_through) = (self.sequence?.to_le_bytes(), lost_through.0.to_le_bytes());
+        let name = [&self.producer[..], &sequence, &lost_through];
+        Some(Fingerprint::of_parts(name.into_iter().chain(records.iter().map(|record| &record[..]))))
+    }
+}

@@ -1,0 +1,66 @@
+//! Client to coordinator: which writer a numbered batch has, so that every process that sends it sends the same records (S23).
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::width::Bucket;
+use crate::{FileId, Fingerprint, Offset, Rights, Sequence, WriterId};
+
+requests! {
+    221: ClaimBatch => Claim, |it| File(Rights::APPEND, it.batch.file), repeatable "a copy has the same first record, and changes nothing", cancellable true;
+    222: FinishBatch => bool, |it| File(Rights::APPEND, it.batch.file), repeatable "it names its claim, which ends only once", cancellable true;
+}
+
+/// How long the coordinators remember a claim.
+pub const RETRY_WINDOW: Duration = Duration::from_secs(600);
+
+/// Some records that fit in one `Append`. Each token has ids of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BatchId {
+    pub file: FileId,
+    /// A hash of the records, and of whatever tells them from equal ones that are no retry.
+    pub digest: Fingerprint,
+}
+
+/// The writer and the sequence number of a batch's first record. The rest have the numbers that follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirstRecord {
+    pub writer: WriterId,
+    pub sequence: Sequence,
+}
+
+/// Asks what to send a batch as. It gets `proposed`, unless it has been claimed within [`RETRY_WINDOW`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimBatch {
+    pub batch: BatchId,
+    pub bucket: Bucket,
+    pub proposed: FirstRecord,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// Send it in one request, with each record marked as resent, since another process may send it too (S9).
+    Send { first: FirstRecord, look_back_to: Offset },
+    /// It has been acknowledged, and the coordinators know of no loss of it.
+    Stored { first: FirstRecord, placement: Placement },
+}
+
+/// The offsets of a batch's first and last records in each chunk. One request's records have no others between them.
+pub type Placement = Vec<RangeInclusive<Offset>>;
+
+/// Says what became of a claimed batch. The reply is whether nobody else was told to send it, so that its writer may go on
+/// to another batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinishBatch {
+    pub batch: BatchId,
+    pub first: FirstRecord,
+    /// Where it was acknowledged, or `None` if its sender has stored none of it, and never will.
+    pub placement: Option<Placement>,
+}
+
+impl FinishBatch {
+    /// A request is no larger than a chunk, so it reaches fewer chunks than this.
+    pub const CHUNKS_MAX: usize = 4;
+}
