@@ -12,10 +12,12 @@ Only text and an error number can pass through an Arrow stream. An engine that r
 ## Fix
 
 On the main thread, the stream keeps the signal handler's exception, fails as before, and sets a trace function on the frame that called the engine. Python tells that function of the engine's exception before it looks for a handler, and
-an exception from a trace function replaces the one that it was told of. So the program gets one `KeyboardInterrupt`, from the engine's call, and tracing is off again.
+an exception from a trace function replaces the one that it was told of. So the program gets one `KeyboardInterrupt`, from the engine's call, and tracing is off again. Python drops the trace function at that moment, and its finalizer puts back a debugger's tracing, if there was any.
 
 Other threads learn of Ctrl-C from the socket that Python writes each signal's number to. One that has then waited half a second for a batch fails the stream. DuckDB releases the stream on the main thread as its query fails, and the
 package handles the signal there, in the same way.
+
+A program's own handler for `SIGINT` can't run while an engine holds the main thread, and nobody can know whether it would end the query or let it finish. So a scan that was opened on the main thread then waits 5 s for a batch, which outlasts a failover, and fails.
 
 An earlier attempt raised the signal again with `_thread.interrupt_main`. The second `KeyboardInterrupt` arrived inside the program's `finally` block, whose clean-up was then skipped, so it was taken out.
 Ending the stream early without an error would also put the exception in the right place, but a query that writes its result would keep part of a scan for the whole.
@@ -28,16 +30,19 @@ python -m pytest testing/interop -k ctrl_c
 
 ## Cost
 
-The package takes Python's wake-up descriptor if it is free, and keeps a socket pair. Ctrl-C ends a stalled scan on any thread of the process, and so does an earlier Ctrl-C that the program caught after that stream was opened.
+The package takes Python's wake-up descriptor if it is free, and keeps a socket pair. Ctrl-C ends a stalled scan on any other thread of the process, and so does an earlier Ctrl-C that the program caught after that stream was opened.
+A program whose handler lets a query finish gets the query's error instead, if the cluster then stalls for 5 s.
 
 ## What is left
 
-- If DuckDB sees the signal before the stream does, the query ends with its own `RuntimeError("Query interrupted")`. A query of `range()`, with no scan in it, does the same.
+Nothing that is left gives a wrong answer.
+
+- In a program that has set a wake-up descriptor, a stalled scan on an engine's thread waits for its timeout. That case of the test is marked as expected to fail. Python has one such descriptor, and tells no other thread of a signal.
+  The package could take it and pass the bytes on, but asyncio learns of every signal that way, so a fault there would lose a program's `SIGTERM`. That wasn't built.
+- If DuckDB sees the signal before the stream does, the query ends with its own `RuntimeError("Query interrupted")`. DuckDB has run the handler and raised by then, with no call to the package in between. A query of `range()`, with no scan in it, does the same.
 - Polars' lazy scans and pyarrow's `Scanner` neither look for signals nor release the stream on the main thread. Their `KeyboardInterrupt` comes as the first handler of their exception begins, as it does after any such call into C. It isn't swallowed, but
   if that handler is a `finally` block, it is cut short.
-- With a trace function already set, the engine's exception stays, since replacing it would switch the debugger off. That case of the test is marked as expected to fail.
-- In a program with its own handler for `SIGINT` or its own wake-up descriptor, a stalled scan on an engine's thread waits for its timeout.
 
 ## Review
 
-An independent review interrupted 24 stalled DuckDB queries. 22 raised `KeyboardInterrupt`, and two DuckDB's own error. It narrowed [the test's allowance](replaced-tests.md#ctrl-c-in-a-scan) for that error, and added the marked case.
+An independent review interrupted 24 stalled DuckDB queries. 22 raised `KeyboardInterrupt`, and two DuckDB's own error. It narrowed [the test's allowance](replaced-tests.md#ctrl-c-in-a-scan) for that error, and added a case under a debugger, which is now a test of its own.

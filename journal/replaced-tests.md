@@ -1127,3 +1127,8 @@ To make up for that, `a_frozen_server_costs_a_crowd_only_its_own_leases` demands
 **`bad-sectors` judged the scrubber's speed in real time.** Its last sectors go bad 12 s before the verdict, and often nothing but the scrubber reads them. That gives way to appends and to repair by design, pausing for 30 times as long as each read took.
 In 20 runs on a busy machine, the repair ended after 5.8 to 10.4 s, so a little more load fails the run. The promise is 14 days. The scenario's file is unchanged, and a run by hand still has the 12 s.
 The suite's run now waits up to two more minutes for the repair, and then judges everything as before. The 12 s are judged in simulated time, by `bad_sectors_that_nobody_reads_are_repaired_within_twelve_seconds…`, on less data.
+
+## Ctrl-C in a scan under a debugger
+
+The marked case `sys.settrace(…); pyarrow.table(batches)` of `test_ctrl_c_ends_a_stalled_query_once_and_its_clean_up_runs` could never have passed with a right fix for [W20](bug-W20-ctrl-c-in-a-scan.md), since that test ends by requiring that nothing is tracing.
+`test_ctrl_c_in_a_scan_is_not_swallowed_under_a_debugger_and_leaves_it_running` replaces it. It requires `KeyboardInterrupt` as well, and that the debugger is still told of the lines that follow.

@@ -241,7 +241,6 @@ DUCKDB_INTERRUPTED = "RuntimeError('Query interrupted')"
         "pyarrow.dataset.Scanner.from_batches(pyarrow.RecordBatchReader.from_stream(batches)).to_table()",
         "duckdb.sql('SELECT count(*) FROM batches').fetchall()",
         "duckdb.connect(config=dict(threads=1)).sql('SELECT count(*) FROM batches').fetchall()",
-        pytest.param("sys.settrace(lambda *_: None); pyarrow.table(batches)", marks=pytest.mark.known_bug("W20", "swallowed Ctrl-C")),
     ],
 )
 def test_ctrl_c_ends_a_stalled_query_once_and_its_clean_up_runs(doomed, query):
@@ -278,6 +277,78 @@ assert (events, sys.gettrace()) == (["cleaned up", "interrupted"] * 6, None), ev
         with doomed.paused(*doomed.addrs_of("chunkserver")):
             os.write(python.stdin.fileno(), b"\n")
             assert python.wait(TIMEOUT) == 0, "it swallowed Ctrl-C, or skipped its clean-up"
+
+
+def run_while_stalled(cluster, before, stalled):
+    """Runs a program with a scan, `batches`. Its second part runs with the chunkservers paused, and gets Ctrl-C after a second."""
+    script = f"""
+import os, signal, socket, sys, threading, pyarrow.dataset, tallyfs
+signal.signal(signal.SIGINT, signal.default_int_handler)
+batches, events = tallyfs.connect(timeout=float("inf")).scan("/file"), []
+on_engine_threads = lambda: pyarrow.dataset.Scanner.from_batches(pyarrow.RecordBatchReader.from_stream(batches)).to_table()
+{before}
+on_engine_threads()
+input("ready\\n")
+threading.Timer(1, os.kill, [os.getpid(), signal.SIGINT]).start()
+{stalled}
+"""
+    cluster.run("append", "/file", input=b"record\n")
+    options = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, env={**os.environ, "TALLYFS_CLUSTER": cluster.addrs})
+    with running([sys.executable, "-c", script], **options) as python:
+        assert python.stdout.readline() == b"ready\n"
+        with cluster.paused(*cluster.addrs_of("chunkserver")):
+            os.write(python.stdin.fileno(), b"\n")
+            return python.wait(30)
+
+
+def test_ctrl_c_in_a_scan_is_not_swallowed_under_a_debugger_and_leaves_it_running(doomed):
+    program = """
+def debugger(frame, event, _):
+    if frame.f_code.co_name == "query" and event == "line":
+        events.append(frame.f_lineno - frame.f_code.co_firstlineno)
+    return debugger
+def query():
+    try:
+        pyarrow.table(batches)
+    except Exception:
+        sys.exit("swallowed")
+    except KeyboardInterrupt:
+        return sys.gettrace()
+sys.settrace(debugger)
+assert query() is debugger and events[-1] == 6, events
+"""
+    assert run_while_stalled(doomed, "", program) == 0
+
+
+@pytest.mark.parametrize(
+    "wake_up",
+    [
+        "",
+        pytest.param(
+            "ends = socket.socketpair(); ends[0].setblocking(False); signal.set_wakeup_fd(ends[0].fileno())",
+            marks=pytest.mark.known_bug("W20", "timed out"),
+        ),
+    ],
+    ids=["no wake-up descriptor", "its own wake-up descriptor"],
+)
+def test_a_programs_own_handler_gets_ctrl_c_in_a_stalled_scan(doomed, wake_up):
+    handler = "signal.signal(signal.SIGINT, lambda *_: os._exit(42))"
+    assert run_while_stalled(doomed, f"{handler}\n{wake_up}", "on_engine_threads()") == 42
+
+
+def test_a_stalled_scan_on_the_main_thread_goes_on_after_a_ctrl_c_that_the_program_has_dealt_with(doomed):
+    program = """
+reader = pyarrow.RecordBatchReader.from_stream(batches)
+try:
+    reader.read_next_batch()
+except KeyboardInterrupt:
+    threading.Timer(2, os._exit, [42]).start()
+    try:
+        reader.read_next_batch()
+    finally:
+        os._exit(1)
+"""
+    assert run_while_stalled(doomed, "", program) == 42
 
 
 def test_duckdb_answers_ctrl_c_with_its_own_error_in_a_query_that_has_no_scan():

@@ -6,6 +6,7 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use pyo3::prelude::*;
 
@@ -53,21 +54,27 @@ pub fn wakeup_fd(py: Python<'_>) -> io::Result<RawFd> {
 pub struct InterruptWatch {
     signals: &'static Signals,
     earlier_count: usize,
+    /// How long an engine's thread goes on waiting for a batch once it has seen Ctrl-C.
+    pub delay: Duration,
 }
 
 impl InterruptWatch {
-    /// `None` if the program has a use of its own for Ctrl-C.
+    /// `None` if Ctrl-C is to end no scan.
     pub fn start(py: Python<'_>) -> PyResult<Option<Self>> {
-        if !py.import("tallyfs._interrupts")?.call_method0("watch")?.is_truthy()? {
-            return Ok(None);
-        }
+        let seconds: Option<f64> = py.import("tallyfs._interrupts")?.call_method0("watch")?.extract()?;
+        let Some(delay) = seconds.map(Duration::from_secs_f64) else { return Ok(None) };
         let signals = Signals::current(py)?;
-        Ok(Some(Self { signals, earlier_count: signals.count_interrupts() }))
+        Ok(Some(Self { signals, earlier_count: signals.count_interrupts(), delay }))
     }
 
     pub fn is_interrupted(&self) -> bool {
         self.signals.count_interrupts() != self.earlier_count
     }
+}
+
+/// Whether this is the thread that runs signal handlers.
+pub fn is_main_thread(py: Python<'_>) -> PyResult<bool> {
+    py.import("tallyfs._interrupts")?.call_method0("is_main_thread")?.extract()
 }
 
 /// Has a signal handler's exception come out of the engine's call, and gives its text for the stream.

@@ -1,5 +1,6 @@
 //! Reading as an Arrow C stream. Batches are built on the client's thread, and no record becomes a Python object.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll};
@@ -14,16 +15,13 @@ use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 use tokio::sync::mpsc;
 
-use crate::interrupts::{InterruptWatch, raise_at_call};
+use crate::interrupts::{InterruptWatch, is_main_thread, raise_at_call};
 use crate::process::{ProcessLocal, ProcessRuntime, is_python_thread, lock};
 
 const BATCH_BYTES: usize = 4 << 20;
 const BATCH_RECORDS: usize = 65_536;
 /// How long an exit waits for engines. One may keep a stream that it has stopped reading.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long an engine's thread goes on waiting for a batch once it has seen Ctrl-C. An engine that looks for Ctrl-C itself
-/// is to find that first, and not the stream's failure.
-const INTERRUPT_DELAY: Duration = Duration::from_millis(500);
 
 /// The streams that may be open, each with the process that made it.
 static STREAMS: Mutex<Vec<(u32, Weak<StreamState>)>> = Mutex::new(Vec::new());
@@ -152,19 +150,27 @@ impl Batches {
     /// for ever, and the engine waits for its threads at exit.
     fn receive(&self) -> Result<Option<RecordBatch>, String> {
         let mut interrupted_at = None;
+        let handles_signals = Cell::new(false);
         let poll = |receiver: &Mutex<BatchReceiver>, context: &mut Context<'_>| {
             let mut receiver = lock(receiver);
             receiver.start = None;
             match receiver.batches.poll_recv(context) {
-                Poll::Pending if self.has_waited_past_ctrl_c(&mut interrupted_at) => {
+                Poll::Pending
+                    if !handles_signals.get() && self.has_waited_past_ctrl_c(&mut interrupted_at) =>
+                {
                     Poll::Ready(Err("KeyboardInterrupt"))
                 }
                 polled => polled.map(|received| received.ok_or("this scan has failed; start another")),
             }
         };
         let received = if is_python_thread() {
-            let waiting =
-                |py: Python<'_>| self.receiver.poll_until(py, None, poll).map_err(|it| raise_at_call(py, it));
+            let waiting = |py: Python<'_>| {
+                let waited = is_main_thread(py).and_then(|is_main| {
+                    handles_signals.set(is_main);
+                    self.receiver.poll_until(py, None, poll)
+                });
+                waited.map_err(|it| raise_at_call(py, it))
+            };
             Python::try_attach(waiting).ok_or("Python is shutting down")??
         } else {
             self.state.is_read_by_engine.store(true, SeqCst);
@@ -175,7 +181,8 @@ impl Batches {
 
     /// Only the main thread handles signals, and an engine may have it waiting for this one.
     fn has_waited_past_ctrl_c(&self, interrupted_at: &mut Option<Instant>) -> bool {
-        self.is_interrupted() && interrupted_at.get_or_insert_with(Instant::now).elapsed() >= INTERRUPT_DELAY
+        let watch = self.interrupts.as_ref().filter(|watch| watch.is_interrupted());
+        watch.is_some_and(|watch| interrupted_at.get_or_insert_with(Instant::now).elapsed() >= watch.delay)
     }
 
     fn is_interrupted(&self) -> bool {

@@ -1,41 +1,73 @@
 """Ctrl-C while an engine is reading a scan. Only text passes through an Arrow stream, so the exception goes round it."""
 
 import contextlib
+import functools
 import os
 import signal
 import sys
+import threading
 from types import FrameType
 from typing import Any
 
 from . import _native
 
+# An engine that looks for Ctrl-C itself is to find that first, and not the stream's failure.
+_DELAY = 0.5
+# A program's own handler can't run while the engine holds the main thread. It may want the query to finish, so a failover
+# has time to pass.
+_OWN_HANDLER_DELAY = 5.0
+
+
+class _Raiser(functools.partial):  # type: ignore[type-arg]
+    """A frame's trace function, which puts back what it replaced when Python drops it.
+
+    It is a `partial`, so that it has no frame of its own, through which the exception's traceback would keep it.
+    """
+
+    replaced: tuple[FrameType, Any, Any]
+
+    def __del__(self) -> None:
+        frame, frame.f_trace, tracer = self.replaced
+        sys.settrace(tracer)
+
+
+def _raise(error: BaseException, *_event: Any) -> None:
+    raise error
+
 
 def raise_at_call(error: BaseException) -> None:
     """Has `error` replace the exception with which the engine's call is about to fail. The stream calls this.
 
-    A trace function's exception replaces the one that it is told of, before any handler runs, and ends the tracing.
-    A debugger's tracing would end too, so under one the engine's exception stays.
+    A trace function's exception replaces the one that it is told of, before any handler runs. Python then ends the tracing
+    and drops that function, which is when a debugger's tracing is put back.
     """
-
-    def trace(frame: FrameType, event: str, argument: Any) -> None:
-        raise error
-
-    if (caller := sys._getframe().f_back) and sys.gettrace() is None:
-        caller.f_trace = trace
+    if (caller := sys._getframe().f_back) and not isinstance(caller.f_trace, _Raiser):
+        raiser = _Raiser(_raise, error)
+        raiser.replaced = (caller, caller.f_trace, sys.gettrace())
+        caller.f_trace = raiser
         sys.settrace(lambda *_: None)
 
 
-def watch() -> bool:
-    """Has Python tell engines' threads of each signal, unless it is telling somebody else. Says whether Ctrl-C is to end a scan."""
-    if signal.getsignal(signal.SIGINT) is not signal.default_int_handler:
-        return False
+def is_main_thread() -> bool:
+    return threading.get_ident() == threading.main_thread().ident
+
+
+def watch() -> float | None:
+    """Has Python tell engines' threads of each signal, unless it is telling somebody else.
+
+    Gives the seconds for which one goes on waiting for a batch after Ctrl-C, or None if Ctrl-C is to end no scan.
+    """
+    handler = signal.getsignal(signal.SIGINT)
+    is_default = handler is signal.default_int_handler
+    if not (is_default or (callable(handler) and is_main_thread())):
+        return None
     with contextlib.suppress(ValueError):  # Only the main thread may ask.
         ours = _native.wakeup_fd()
         other = signal.set_wakeup_fd(ours, warn_on_full_buffer=False)
         if other != -1 and other not in _wakeup_fds:
-            signal.set_wakeup_fd(other)
+            signal.set_wakeup_fd(other, warn_on_full_buffer=False)
         _wakeup_fds.add(ours)
-    return True
+    return _DELAY if is_default else _OWN_HANDLER_DELAY
 
 
 def _stop_telling_the_parent() -> None:
