@@ -58,8 +58,10 @@ Each part, of up to 1 MiB or 16,384 records, costs two log entries and a request
 | One batch of 8 MB | 53, 49 and 51 ms | 124, 108 and 94 ms |
 
 The first row is mostly noise, but the best runs suggest 1.5 ms more. Batches without a number take the same path as before. A full table of claims takes each coordinator an estimated 250 MB.
+A primary keeps the offsets of each writer's last request, and a file now has a writer for each batch under way. With 64 shippers whose batches had 10,000 records, that filled its table and moved the lease about every 30 batches, at 84% and 94% of the old rate.
 The limit of 500,000 is for the cluster, where each gateway used to keep up to 250,000 batches. So above 830 numbered batches a second, the busiest token's are remembered for less than ten minutes.
 
 ## What is left
 
 A retry that takes a part over in a later lease is a resend. If it comes more than two minutes late, a consumer that trims to its cursor may get `MayRepeat`, as for any resend ([W16](bug-W16-a-resend-after-the-window.md)), where it used to get a duplicate in silence.
+A part that is claimed while its lease is being failed over is stored as a resend, even if that lease never got it. A reader that starts after that lease then waits for its seal, as it does for a part that was in doubt there.
