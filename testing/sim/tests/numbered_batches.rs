@@ -163,47 +163,40 @@ async fn tell(cluster: Rc<Cluster>) {
     gateways.iter().for_each(|gateway| std::mem::forget(gateway.appenders.take()));
 }
 
+/// Runs a story on a cluster whose leases move often, and gives how many parts were taken over by a second sender.
+fn play<F: Future<Output = ()> + 'static>(seed: u64, story: fn(Rc<Cluster>) -> F) -> u64 {
+    let mut settings = Settings::plain(16 << 10);
+    settings.coordinator.rotation_interval = 5 * SECOND;
+    sim_runtime::run(seed, move |world| async move {
+        let cluster = Cluster::start(&world, settings).await;
+        runtime::sleep(3 * SECOND).await;
+        cluster.operator.clone().run(story(cluster)).await;
+        world.coverage().get("a numbered batch is taken over").copied().unwrap_or(0)
+    })
+}
+
 #[test]
 fn a_numbered_batch_is_read_once_and_in_order_whichever_gateways_send_it() {
-    let seeds = std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap());
-    let take_overs = (8_100_000..8_100_000 + seeds).map(|seed| {
-        sim_runtime::run(seed, move |world| async move {
-            let mut settings = Settings::plain(16 << 10);
-            settings.coordinator.rotation_interval = 5 * SECOND;
-            let cluster = Cluster::start(&world, settings).await;
-            runtime::sleep(3 * SECOND).await;
-            cluster.operator.clone().run(tell(cluster)).await;
-            world.coverage().get("a numbered batch is taken over").copied().unwrap_or(0)
-        })
-    });
-    assert!(take_overs.sum::<u64>() > 10);
+    assert!((8_100_000..8_100_004).map(|seed| play(seed, tell)).sum::<u64>() > 10);
 }
 
 /// The first part of the batch is claimed five minutes before the rest, and so is forgotten first.
 #[test]
 fn a_batch_whose_first_part_is_forgotten_is_appended_again_whole() {
-    sim_runtime::run(8_100_000, async |world| {
-        let cluster = Cluster::start(&world, Settings::plain(16 << 10)).await;
-        runtime::sleep(3 * SECOND).await;
-        let story = |cluster: Rc<Cluster>| async move {
-            let options = AppendOptions { bucket: Some(Bucket::of(b"")), ..AppendOptions::default() };
-            let appender = cluster.client().appender_with(PATH, options).await.unwrap();
-            let records = vec![Bytes::from(vec![0; 3000]); 8];
-            let post = async |count| {
-                let deadline = runtime::now() + 10 * SECOND;
-                appender
-                    .append_numbered(b"", Fingerprint::of(b""), &records[..count], deadline)
-                    .await
-                    .unwrap()
-            };
-            let first_part = post(5).await;
-            runtime::sleep(300 * SECOND).await;
-            let whole = post(8).await;
-            assert_eq!(whole.offsets[..5], first_part.offsets);
-            runtime::sleep(310 * SECOND).await;
-            let again = post(8).await;
-            assert!(!again.is_repeat && [whole.offsets, again.offsets].concat().is_sorted(), "out of order");
+    play(8_100_000, |cluster| async move {
+        let options = AppendOptions { bucket: Some(Bucket::of(b"")), ..AppendOptions::default() };
+        let appender = cluster.client().appender_with(PATH, options).await.unwrap();
+        let records = vec![Bytes::from(vec![0; 3000]); 8];
+        let post = async |count| {
+            let deadline = runtime::now() + 10 * SECOND;
+            appender.append_numbered(b"", Fingerprint::of(b""), &records[..count], deadline).await.unwrap()
         };
-        cluster.operator.clone().run(story(cluster)).await;
+        let first_part = post(5).await;
+        runtime::sleep(300 * SECOND).await;
+        let whole = post(8).await;
+        assert_eq!(whole.offsets[..5], first_part.offsets);
+        runtime::sleep(310 * SECOND).await;
+        let again = post(8).await;
+        assert!(!again.is_repeat && [whole.offsets, again.offsets].concat().is_sorted(), "out of order");
     });
 }
