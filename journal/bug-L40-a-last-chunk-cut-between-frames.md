@@ -14,7 +14,7 @@ What was left verified, and nothing else on the disk said that there had been mo
 
 ## Fix
 
-The disk records each replica's length in the name of an empty file, in the new directory `lengths/` ([the format](../docs/reference/chunk-format.md#recorded-lengths)). A record rises before a segment is indexed or removed, before a drained file gets a whole replica's name, and when a replica
+The disk records each replica's length in the name of an empty file, in the new directory `lengths/` ([the format](../docs/reference/chunk-format.md#recorded-lengths)). A record rises soon after a segment closes, before a drained extent leaves the log or its index, before a drained file gets a whole replica's name, and when a replica
 takes a seal or is copied in. It falls, durably, before a replica is cut, replaced or removed.
 
 A start gives a replica at least its recorded length, and makes an empty file for one that has none. The bytes that neither the file nor the log has are a gap, which reads as zeros. So no message changed, and the rest is what rot already gets: the replica is listed as damaged,
@@ -31,12 +31,13 @@ Both stories, and the five tests of a cut or a missing file, failed before the f
 
 ## Cost
 
-Each replica takes a second inode, and a start lists a second directory. Closing a segment takes a rename for each replica that has grown, and one more sync of a directory. No append waits for those.
+Each replica takes a second inode, and a start lists a second directory. Closing a segment and freeing one each take a rename for each replica that has grown, and one more sync of a directory. No append waits for those.
+At first every index waited for them, which left more segments to be read after a power cut, and `a_slow_disk_reads_each_open_chunk_once…` failed.
 Taking a seal, removing a replica, and copying in a chunk that isn't full each take one more sync of a directory, which concurrent ones share. None of this was timed.
 
 A replica's file that an operator deletes by hand comes back as a damaged replica at the next start, until repair replaces or removes it.
 
 ## What is left
 
-A length is recorded when its segment closes, which is within a minute of an append, or 3 s after the last. A copy of a full chunk is recorded within a second. A disk that loses bytes before then, or loses a record together with
+A length is recorded within a second of a full chunk's copy, or of its segment's closing, which comes within a minute of an append or 3 s after the last. A disk that loses bytes before then, or loses a record together with
 its bytes, has gone back to an earlier state of its own, and counts as an old image ([L29](bug-L29-a-seal-from-one-old-image.md)).

@@ -18,7 +18,7 @@ use crate::log::{Extent, Table};
 use crate::read::{Share, read_shares};
 use crate::span::PinnedSegment;
 use crate::state::{Access, Class};
-use crate::{drain, scan};
+use crate::{drain, lengths, scan};
 
 const PIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -53,6 +53,8 @@ async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
         return Ok(Some(false));
     };
 
+    // The copy won't show how long the drained replicas are. A full disk must free the segment regardless.
+    let _ = lengths::raise_all(disk).await;
     let new = old.successor(runtime::random());
     let (extents, mut unwritten) = lay_out(new, shares);
     let length = unwritten.len() as u64;

@@ -76,8 +76,8 @@ pub async fn monitor_health(disk: Arc<Disk>) {
         for path in abandoned {
             remove_leftover(&path).await;
         }
-        let is_writable = disk.state().write_error.is_none();
-        if is_writable && disk.state().has_unrecorded_lengths {
+        let has_failed = disk.state().has_failed();
+        if !has_failed && disk.state().has_unrecorded_lengths {
             let _ = lengths::raise_all(&disk).await;
         }
         // A sweep also lists the late replicas, whose alarm should end soon after an operator has taken them away.

@@ -146,9 +146,12 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
             (dead.is_some() || closed.is_some()).then_some((dead, closed))
         };
         let (dead, closed) = disk.until_log_work(poll).await;
-        // From here on, the segment no longer shows how long its drained replicas are. A full disk must free it regardless.
-        if closed.is_some() || dead.as_ref().is_some_and(|it| it.stage != Stage::Indexed) {
+        // The segment is about to stop showing how long its drained replicas are. A full disk must free it regardless.
+        let omits_extents = |(id, ..): &(SegmentId, _, _)| disk.state().log.get_mut(id.number).has_released;
+        if dead.as_ref().is_some_and(|it| it.has_released) || closed.as_ref().is_some_and(omits_extents) {
             let _ = lengths::raise_all(&disk).await;
+        } else {
+            disk.state().has_unrecorded_lengths |= closed.is_some();
         }
         if let Some(dead) = dead {
             remove_leftover(&dead.path).await;

@@ -42,6 +42,8 @@ pub struct Segment {
     written_bytes: u64,
     pub live_bytes: u64,
     pub live_extents: usize,
+    /// Some of its extents are no longer live, so an index won't list them.
+    pub has_released: bool,
     /// How many of its bytes belong to replicas that have been removed.
     pub removed_bytes: u64,
     /// Where in its chunk each replica's extents in this segment begin, whether or not they are still live.
@@ -63,6 +65,7 @@ impl Segment {
             written_bytes: 0,
             live_bytes: 0,
             live_extents: 0,
+            has_released: false,
             removed_bytes: 0,
             runs: Vec::new(),
             closed: now,
@@ -211,6 +214,7 @@ impl Log {
         let segment = self.get_mut(extent.segment);
         segment.live_bytes -= u64::from(extent.length);
         segment.live_extents -= 1;
+        segment.has_released = true;
         self.revision += u64::from(segment.live_extents == 0);
     }
 

@@ -101,7 +101,7 @@ fn a_closed_segment_that_has_gone_is_not_the_end_of_its_replicas() {
     let writing = async |_| {
         let store = open_with(Config { segment_bytes: GROUP_BYTES as u64, ..never_draining() }).await;
         sample().append_each(&store).await;
-        sleep(Duration::from_secs(1)).await;
+        sleep(Duration::from_secs(2)).await;
     };
     across_a_power_cut(writing, async |disk| {
         for segment in &segments(&disk)[1..] {
