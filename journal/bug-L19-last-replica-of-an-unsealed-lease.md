@@ -11,7 +11,7 @@ Repair copied only chunks that are in the table, and a lease's last chunks get t
 ## Fix
 
 The leader copies what a skipped lease's replicas have verified to other servers: at once if it is on one disk, and to three disks after the grace period. The catalog lists the copies with the lease.
-A copy answers the seal in place of a disk that is destroyed, and never in place of a silent one, so it decides nothing that its source wouldn't have. Audits remove the copies that the seal doesn't use.
+A copy answers the seal in place of a disk that is destroyed, and never in place of a silent one, so it decides nothing that its source wouldn't have. It also gives the frames that have since rotted on the lease's own disks ([L63](bug-L63-a-frame-that-a-copy-had.md)). Audits remove the copies that the seal doesn't use.
 
 From a survivor's first bad frame on, its replicas are copied as they are (`CopyVerbatim`), with zeros for the sectors that can't be read. Such a copy gives a seal the answers that its source would,
 so if it is all that is left, an operator can give up on the bad frame and keep those after it.

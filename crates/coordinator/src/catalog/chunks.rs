@@ -16,6 +16,8 @@ const CONCURRENT_LEASES_PER_LAYOUT: usize = 64;
 pub struct Provisional {
     /// The disks of the lease's replicas. Each had every acknowledged record, whether or not it is a holder.
     pub disks: [DiskNumber; 3],
+    /// The disks that the lease was copied to while it was unsealed (S12).
+    pub copies: Vec<DiskNumber>,
     /// The lease's chunks from this one on have the seal's version.
     pub first: ChunkIndex,
     pub version: Version,

@@ -265,6 +265,7 @@ impl Catalog {
             return Err(Refusal::Invalid(format!("lease {id} can't end at offset {}", decision.end)));
         }
         let commit = decision.commit.max(grant.commit);
+        let copies = self.lease_copies(id);
         if decision.keeps_range {
             let witnesses = grant.disks.iter().filter(|disk| !self.is_destroyed(**disk)).count();
             self.note_disk_seal(id, witnesses);
@@ -278,7 +279,7 @@ impl Catalog {
         }
         if let Some(nth) = decision.chunks.iter().position(|chunk| !chunk.finished) {
             self.provisional
-                .insert(id, Provisional { disks, first: from + nth as u32, version: sealed, commit });
+                .insert(id, Provisional { disks, copies, first: from + nth as u32, version: sealed, commit });
             self.changes.push(Change::Sealed(id));
         }
         self.remove_lease(id, if decision.keeps_range { limit } else { until }, next);

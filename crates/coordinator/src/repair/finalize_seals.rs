@@ -113,7 +113,7 @@ struct ChunkRecovery {
     version: Version,
     /// The disks of the lease's three replicas.
     lease_disks: [DiskNumber; 3],
-    /// The disks that a lost history had moved the chunk to (S19).
+    /// The disks that a lost history had moved the chunk to (S19), and the lease's copies once its own disks have failed it.
     stray_disks: Vec<DiskNumber>,
     /// Holders that have the chunk at this version.
     confirmed: Vec<DiskNumber>,
@@ -191,6 +191,10 @@ impl ChunkRecovery {
         }
         self.stray_disks =
             leader.read(|catalog| leader.repair.strays.lock().disks_with(catalog, self.handle));
+        if self.confirmed.is_empty() && !self.answered.is_empty() {
+            let copies = leader.read(|catalog| catalog.lease_copies(self.handle.lease));
+            self.stray_disks.extend(copies.into_iter().filter(|disk| leader.registry.read().is_up(*disk)));
+        }
         for request in leader.read(|catalog| self.adopt_requests(catalog, &row)) {
             self.adoptions.send(leader, request);
         }

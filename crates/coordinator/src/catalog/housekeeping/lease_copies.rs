@@ -28,6 +28,14 @@ impl Catalog {
         grant.disks.map(|disk| if self.is_destroyed(disk) { copies.next().unwrap_or(disk) } else { disk })
     }
 
+    /// The disks that a lease has been copied to, until its seal is final. They may have frames that have since rotted on its
+    /// own disks.
+    pub fn lease_copies(&self, id: LeaseId) -> Vec<DiskNumber> {
+        let unsealed = self.lease(id).into_iter().flat_map(|grant| &grant.copies).map(|copy| &copy.disk);
+        let sealed = self.provisional(id).into_iter().flat_map(|seal| &seal.copies);
+        unsealed.chain(sealed).copied().filter(|disk| !self.is_destroyed(*disk)).collect()
+    }
+
     /// The offset that a lease's seal must reach. A seal from copies alone must find all that was copied, and more if
     /// a copy is cut short.
     pub fn least_seal_end(&self, grant: &Grant) -> Offset {

@@ -89,6 +89,14 @@ pub async fn follow_good_frames(
             Some(Err(_)) | None => Continuation::Unknown,
         };
         let answers: Vec<_> = replies.iter().map(continuation).collect();
+        if seal::extend(prefix, &answers).is_none()
+            && let Some((disk, longer)) = extend_from_copies(leader, handle, disks, prefix, request).await
+        {
+            runtime::cover("a copy of a lease gives a frame that its own disks have lost");
+            route.push(Leg { disk: leader.read(|catalog| catalog.disk(disk).id), end: longer.length });
+            prefix = longer;
+            continue;
+        }
         hole = seal::find_hole(prefix, &answers);
         if hole.is_some() {
             break;
@@ -119,6 +127,24 @@ pub async fn follow_good_frames(
     }
     leader.repair.unreadable_frames.lock().forget(handle);
     Some(Walk { prefix, hole, route })
+}
+
+/// How far a copy of the lease, other than those `asked`, carries `prefix`, if any does. Only a copy's good frames count, so
+/// it never says where the chunk ends, and never holds up a seal (S12).
+async fn extend_from_copies(
+    leader: &Leader,
+    handle: Handle,
+    asked: &[DiskNumber],
+    prefix: ChunkDigest,
+    request: impl Fn(DiskId) -> ExamineRest,
+) -> Option<(DiskNumber, ChunkDigest)> {
+    let mut copies = leader.read(|catalog| catalog.lease_copies(handle.lease));
+    copies.retain(|disk| !asked.contains(disk) && leader.registry.read().is_up(*disk));
+    let replies = examine_rest(leader, &copies, prefix, request).await;
+    copies.into_iter().zip(replies).find_map(|(disk, reply)| match reply {
+        Some(Ok(Rest::Verified(longer))) if longer.length > prefix.length => Some((disk, longer)),
+        _ => None,
+    })
 }
 
 /// Each disk's reply. A slow disk is waited for, unless another has frames after `prefix`.

@@ -1,0 +1,29 @@
+# L63: An operator was told to give up a frame that a copy of the lease had
+
+## How it showed
+
+A random seed never sealed a lease. Its three servers had stopped, the first to return had been copied, and a frame had then rotted on that server, which was the only one of the three that had it.
+The alarm said that no other disk could give the frame, and named `repair give-up`. That would have dropped a record which the copy had whole, and which in the scripted test had been acknowledged.
+
+## Cause
+
+A copy of an unsealed lease ([L19](bug-L19-last-replica-of-an-unsealed-lease.md)) was asked only in place of a disk that had been destroyed, and the catalog forgot the copies at the seal.
+
+## Fix
+
+When none of a lease's disks can give a frame, the walk over its frames asks the copies that are up, and takes only good frames from them. So a copy never says where a chunk ends (`extend_from_copies`).
+A provisional seal keeps the list of copies, and asks them for a chunk that none of its own disks confirms.
+
+## Test
+
+    cargo test --workspace --test known_faults from_a_copy
+
+It failed before the fix.
+
+## Cost
+
+A provisional seal has one more field in a snapshot. A seal that waits for a frame asks the copies too on each try.
+
+## What is left
+
+A copy whose server is down isn't waited for, and the alarm doesn't name it.
