@@ -11,7 +11,7 @@ The leader stopped only once a server had shown it a log position outside its hi
 ## Fix
 
 The members keep a flag in memory, which says that their history has been checked against the servers. Each leader passes it to its followers, so only a restart of them all loses it, and the alarm clears it.
-A leader without it answers no reader until all but two servers have been checked, or the rest are missing. Every lease has three servers, so one of them is among those checked.
+A leader without it answers no reader until all but two servers have been checked, or at least one has and the rest are missing. Every lease has three servers, so one of them is among those checked.
 
 ## Test
 

@@ -22,8 +22,8 @@ got no alarm on its sixth seed. Reading the code for why turned up two holes, an
 ## What is left
 
 A restored leader can commit for up to a heartbeat before any server shows it the truth, and can serve stale reads for that
-long. The alarm is in the leader's memory, not in the log, and lapses a minute after the last server stops raising it:
-otherwise one bad message would stop a cluster for good.
+long. The alarm is in the leader's memory, not in the log, and lapses after a minute if only one server stands by it and another agrees with the leader:
+otherwise one bad message would stop a cluster for good ([W56](bug-W56-an-alarm-that-lapsed.md)).
 
 ## Carrying on afterwards
 

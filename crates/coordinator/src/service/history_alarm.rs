@@ -28,6 +28,8 @@ pub(super) struct HistoryAlarm {
     is_latched: bool,
     /// The catalog's servers that have shown their newest log position since.
     heard: BTreeSet<Addr>,
+    /// Those of them whose last position wasn't in our history.
+    dissenting: BTreeSet<Addr>,
 }
 
 impl HistoryAlarm {
@@ -38,7 +40,17 @@ impl HistoryAlarm {
             shown: None,
             is_latched,
             heard: BTreeSet::new(),
+            dissenting: BTreeSet::new(),
         }
+    }
+
+    /// One bad report mustn't stop a cluster for good. So the alarm ends if nobody has raised it for `delay`, at most one
+    /// server stands by it, and some other has a position in our history. Silence alone ends nothing.
+    fn has_lapsed(&self, delay: Duration) -> bool {
+        !self.is_latched
+            && self.shown.is_some_and(|(_, shown)| shown.elapsed() > delay)
+            && self.dissenting.len() <= 1
+            && self.heard.len() > self.dissenting.len()
     }
 
     pub fn from_catalog(catalog: &Catalog) -> Option<Self> {
@@ -76,16 +88,42 @@ impl Leader {
     /// Like [`confirm`](Self::confirm), for an answer that tells a reader what exists or where a file ends. After all
     /// the coordinators have restarted, it also waits until the servers have had their say.
     pub async fn confirm_for_reader(&self) -> Result<(), Refusal> {
-        self.history_check.done.wait().await;
+        self.await_history_check().await?;
         self.confirm().await
     }
 
-    /// Waits for one of every three servers to be heard, for the others to be missed, or for the alarm.
+    /// Fails rather than waits while every server is missing.
+    async fn await_history_check(&self) -> Result<(), Refusal> {
+        let done = &self.history_check.done;
+        while !done.initialized() {
+            if self.history_check.heard.lock().is_empty() && self.are_all_servers_missing() {
+                return Err(Refusal::Unavailable(
+                    "no chunkserver has been heard from since the coordinators restarted, so they can't tell whether \
+                     they have their newest data; start the chunkservers"
+                        .to_owned(),
+                ));
+            }
+            let _ = runtime::timeout(self.config.heartbeat_interval, done.wait()).await;
+        }
+        Ok(())
+    }
+
+    fn are_all_servers_missing(&self) -> bool {
+        let registry = self.registry.read();
+        registry.states().next().is_some() && registry.states().all(|(_, state)| state.missing)
+    }
+
+    /// Waits for one of every three servers to be heard, or for the alarm. It makes do with fewer once the others are
+    /// missing, and have had as long since the first was heard. It never makes do with none.
     pub(super) async fn finish_history_check(self: Arc<Self>) {
-        let is_waiting = || {
+        let mut first_heard = None;
+        let mut is_waiting = || {
             let (registry, heard) = (self.registry.read(), self.history_check.heard.lock());
             let unheard = || registry.states().filter(|(_, state)| !heard.contains(&state.server.addr));
-            unheard().count() > UNREPORTED_SERVERS_MAX && unheard().any(|(_, state)| !state.missing)
+            let is_early = heard.is_empty()
+                || first_heard.get_or_insert_with(runtime::now).elapsed() < self.config.heartbeat_timeout;
+            unheard().count() > UNREPORTED_SERVERS_MAX
+                && (is_early || unheard().any(|(_, state)| !state.missing))
         };
         while !self.history_check.done.initialized() && self.check_history().is_ok() && is_waiting() {
             runtime::sleep(HISTORY_CHECK_INTERVAL).await;
@@ -101,7 +139,8 @@ impl Leader {
         server: impl FnOnce(&Catalog) -> Option<Addr>,
         has_seen: Option<LogPosition>,
     ) -> Result<(), Refusal> {
-        if let Some(log_position) = has_seen.filter(|it| !self.read(|catalog| catalog.is_in_history(*it))) {
+        let unknown = has_seen.filter(|it| !self.read(|catalog| catalog.is_in_history(*it)));
+        if let Some(log_position) = unknown {
             runtime::cover("a server shows a log position that isn't in the leader's history");
             let mut alarm = self.history_alarm.lock();
             self.consensus.set_history_checked(false);
@@ -116,8 +155,10 @@ impl Leader {
         let checked = self.check_history();
         if checked.is_err() {
             let server = self.read(server);
-            if let Some(alarm) = &mut *self.history_alarm.lock() {
-                alarm.heard.extend(server);
+            if let Some((alarm, server)) = self.history_alarm.lock().as_mut().zip(server) {
+                alarm.dissenting.remove(&server);
+                alarm.dissenting.extend(unknown.map(|_| server.clone()));
+                alarm.heard.insert(server);
             }
         } else if !self.history_check.done.initialized() {
             let server = self.read(server);
@@ -126,11 +167,9 @@ impl Leader {
         checked
     }
 
-    /// The alarm lasts for as long as some server keeps raising it, and a while after.
     pub fn check_history(&self) -> Result<(), Refusal> {
         let mut alarm = self.history_alarm.lock();
-        let has_lapsed = |(_, shown): (_, Instant)| shown.elapsed() > self.config.backoff_max;
-        alarm.take_if(|alarm| !alarm.is_latched && alarm.shown.is_some_and(has_lapsed));
+        alarm.take_if(|alarm| alarm.has_lapsed(self.config.backoff_max));
         alarm.as_ref().map_or(Ok(()), |alarm| Err(alarm.refusal()))
     }
 
@@ -152,6 +191,8 @@ impl Leader {
 
     pub async fn accept_loss(self: Arc<Self>, accept: AcceptLoss) -> Result<(), Refusal> {
         self.leadership.confirm().await?;
+        // A new leader has no alarm until a server raises it again, which isn't to say that the loss has been accepted.
+        self.await_history_check().await?;
         let _accepting = self.accepting_loss.lock().await;
         let Some(raised) = self.history_alarm.lock().as_ref().map(|alarm| alarm.raised) else {
             return Ok(());
@@ -182,7 +223,10 @@ impl Leader {
         if outcome.as_ref().is_ok_and(|outcome| outcome.answer.is_err()) {
             return outcome?.answer.map(drop);
         }
-        outcome.inspect(|_| tracing::warn!("an operator has accepted the loss of history")).ok();
+        if outcome.is_ok() {
+            tracing::warn!("an operator has accepted the loss of history");
+            self.consensus.set_history_checked(true);
+        }
         self.step_down();
         std::future::pending().await
     }
