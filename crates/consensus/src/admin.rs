@@ -6,7 +6,7 @@ use protocol::messages::members::{
     self, AddMember, Condition, GetMembersRevision, ListMembers, MembersRevision, OverMembers, RemoveMember,
     Role,
 };
-use protocol::{Addr, LogIndex, Refusal, Request};
+use protocol::{Addr, LogIndex, Principal, Refusal, Request};
 use rpc::Router;
 
 use crate::leadership::Term;
@@ -22,14 +22,28 @@ use crate::{Leadership, StateMachine};
 pub const MAX_MEMBERS: usize = 9;
 
 pub fn add_routes<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
-    router.call(member, list).call(member, get_revision).call(member, add).call(member, remove);
+    router.call_as(member, list_for).call(member, get_revision).call(member, add).call(member, remove);
 }
 
-pub async fn list<M: StateMachine>(
+/// The caller's token was checked against this member's own state, which may be behind, or frozen since its removal. So a
+/// member that isn't keeping up leaves a token to the leader, if there is one.
+async fn list_for<M: StateMachine>(
     member: Arc<Member<M>>,
     _: ListMembers,
+    caller: Principal,
 ) -> Result<Vec<members::Member>, Refusal> {
-    let (statuses, membership) = newest_membership(&member).await?;
+    let listed = list(&member).await?;
+    let other_leader = listed.iter().find(|it| it.role == Role::Leader && it.addr != member.options.addr);
+    match other_leader.filter(|_| caller.token().is_some() && member.health().is_err()) {
+        Some(leader) => {
+            Err(Refusal::NotLeader { leader: Some(leader.addr.clone()), members: member.addrs() })
+        }
+        None => Ok(listed),
+    }
+}
+
+pub async fn list<M: StateMachine>(member: &Member<M>) -> Result<Vec<members::Member>, Refusal> {
+    let (statuses, membership) = newest_membership(member).await?;
     let describe = |(id, addr): (&RaftId, &Addr)| {
         let status = statuses.of(*id);
         let role = match status {
@@ -95,6 +109,7 @@ async fn add<M: StateMachine>(
     } else {
         let mut membership = current.membership.clone();
         membership.members.insert(found.id, addr.clone());
+        check_keeps_serving(&current.membership, &membership, &member.peers.gone.lock())?;
         return set_member(&member, &term, &mut revisions, addr, &current, membership).await;
     };
     Err(Refusal::Invalid(reason))
@@ -115,7 +130,7 @@ async fn remove<M: StateMachine>(
     let Some(id) = id else {
         return set_member(&member, &term, &mut revisions, addr, &current, current.membership.clone()).await;
     };
-    let (voters, mut members) = (current.membership.voters(), current.membership.members.clone());
+    let (voters, members) = (current.membership.voters(), current.membership.members.clone());
     let staying = &voters - &MemberIds::from([id]);
     if staying
         .iter()
@@ -127,18 +142,32 @@ async fn remove<M: StateMachine>(
             "without {addr}, too few coordinators would be up to make a quorum; start or add others first"
         )));
     }
+    let mut membership = Membership { voter_sets: vec![staying.clone()], members: members.clone() };
+    membership.members.remove(&id);
+    check_keeps_serving(&current.membership, &membership, &member.peers.gone.lock())?;
     if id == member.peers.me {
         member.step_down(None).await;
         return Err(member.not_leader());
     }
     if voters != staying {
-        let joint = Membership { voter_sets: vec![voters, staying.clone()], members: members.clone() };
+        let joint = Membership { voter_sets: vec![voters, staying], members };
         term.replace_membership(&current, joint).await?;
         current = member.peers.log.membership().ok_or(Refusal::InDoubt)?;
     }
-    members.remove(&id);
-    let membership = Membership { voter_sets: vec![staying], members };
     set_member(&member, &term, &mut revisions, addr, &current, membership).await
+}
+
+/// Refuses a change that would leave five or more members with too few voters to put a command on three disks, since they
+/// would confirm nothing until a learner had caught up (S18). The caller tries again for a while.
+fn check_keeps_serving(current: &Membership, new: &Membership, gone: &MemberIds) -> Result<(), Refusal> {
+    if new.has_enough_disks(gone) || !current.has_enough_disks(gone) {
+        return Ok(());
+    }
+    Err(Refusal::Unavailable(
+        "too few coordinators vote for that change, which would stop the cluster; wait until `tallyfs member list` \
+         shows that the learners have caught up, or remove those that won't"
+            .to_owned(),
+    ))
 }
 
 /// Commits an operator's change to `addr`. One that changes nothing is committed too, since it has to shut out an opposite

@@ -141,7 +141,7 @@ impl<M: StateMachine> Consensus<M> {
 
     /// Polls every member's status, as `member list` does.
     pub async fn list_members(&self) -> Result<Vec<members::Member>, Refusal> {
-        admin::list(self.member.clone(), members::ListMembers).await
+        admin::list(&self.member).await
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {

@@ -3,6 +3,7 @@
 use protocol::Refusal;
 use protocol::messages::members::{AddMember, GetMembersRevision, ListMembers, OverMembers, RemoveMember};
 use rpc::CallError;
+use sim_runtime::Hang;
 use tallyfs_consensus::{Config, StartError};
 
 use crate::cluster::{Cluster, Node, seconds};
@@ -128,6 +129,44 @@ fn no_late_request_undoes_a_later_change_under_the_same_leader_or_the_next() {
             cluster.change_members(&remove).await.unwrap();
             pass_time().await;
             expect_the_change_to_stand(cluster.call(&late).await, false).await;
+        });
+    }
+}
+
+/// Five members confirm nothing on fewer than three disks, and three voters have a quorum of two.
+#[test]
+fn a_group_that_is_changed_before_its_newcomers_have_caught_up_goes_on_serving() {
+    for (size, removed_count) in [(1, 0), (3, 0), (5, 2)] {
+        sim_runtime::run(1, move |world| async move {
+            let mut cluster = Cluster::new(&world, size).await;
+            cluster.converge().await;
+            let leader = cluster.leader().await;
+            let expect_a_commit = async |after: &str| {
+                assert!(leader.leadership().is_some(), "{after} has stopped a cluster of {size}");
+                cluster.commit_at(&leader).await.unwrap();
+            };
+            let newcomers = ["a", "b", "c", "d"].map(|name| Node::new(&world, name));
+            for node in &newcomers {
+                cluster.start(node);
+                runtime::sleep(seconds(1)).await;
+                node.machine.disk().hang(Hang::Syncs);
+            }
+            for node in &newcomers {
+                drop(cluster.change_members(&AddMember { addr: node.addr.clone() }).await);
+                expect_a_commit("an addition").await;
+            }
+            for node in cluster.nodes.iter().filter(|node| node.addr != leader.addr).take(removed_count) {
+                drop(cluster.change_members(&RemoveMember { addr: node.addr.clone() }).await);
+                expect_a_commit("a removal").await;
+            }
+
+            cluster.nodes.extend(newcomers);
+            for node in &cluster.nodes {
+                node.machine.disk().end_hang();
+                let add = AddMember { addr: node.addr.clone() };
+                cluster.until("it to be added", async || cluster.change_members(&add).await.is_ok()).await;
+            }
+            cluster.converge().await;
         });
     }
 }
