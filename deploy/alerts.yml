@@ -47,6 +47,10 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} files have used over half of their chunk indices"}
+      - alert: TallyfsRecordsBeyondSeal
+        expr: max(tallyfs_replicas_beyond_seal) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A disk has come back with records that no reader gets, and that may have been acknowledged"}
       - alert: TallyfsRepairStuck
         expr: max(tallyfs_repair_stuck_chunks) > 0
         for: 30m

@@ -19,6 +19,7 @@ A directory that is bound onto itself, as a systemd unit's `ReadWritePaths` does
 The return of a disk with more than the seal can be told. The catalog remembers each file's last 128 seals that had no live replica. A replica of such a lease that has frames beyond the seal is copied to `quarantine/late_…` before it is cut or deleted.
 No timer and no limit on the quarantine's size removes that file. Its server reports it in every heartbeat, and `status` has a notice that names the file and the `tallyfs inspect` command that prints its records, until an operator moves it away.
 It is an alarm only if none of the lease's own disks answered the seal, or if the lease was open when history was lost. Otherwise the disk may only have been mounted late, with a last batch that was never acknowledged, and promise 17 demands that the cluster then recovers by itself.
+In either case the metric `tallyfs_replicas_beyond_seal` counts the file, and the alert `TallyfsRecordsBeyondSeal` fires.
 
 ## Test
 
@@ -36,10 +37,11 @@ That takes a stop of all three servers, a disk that is missing or damaged at the
 
 ## What is left
 
-Until a real disk returns, the records are missing with no word of it, and then there is only a notice, which no alert rule watches. A commit mark that was saved with the frames would prove some of these losses, and allow an alarm for them. None was built. A disk that isn't in `/etc/fstab`, on a mount point that the server can write to, still looks replaced.
+Until a real disk returns, the records are missing with no word of it, and then there is a notice and an alert, but `status` exits 0. A commit mark that was saved with the frames would prove some of these losses, and allow an alarm for them. None was built. A disk that isn't in `/etc/fstab`, on a mount point that the server can write to, still looks replaced.
 
 The records aren't put back in their file, because that would lose records in the innocent history. There the frames were never acknowledged, and their writers have sent them again under a later lease.
 A reader that had passed the seal would meet such a resent record, look back, find the first copy that had just been put behind it, and drop the only copy that it would ever get. Promise 4 of the frozen list forbids that.
+Nor can they be appended at the file's end. Under their own writer and number they would follow that writer's later records, which breaks promise 19. Under a new writer, those that had been sent again would be read twice, which breaks promise 6.
 
 ## Review
 

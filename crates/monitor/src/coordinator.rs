@@ -118,6 +118,7 @@ fn describe_cluster(scrape: &mut Scrape, status: &ClusterStatus) {
         ),
         ("leases_open", "Leases that take appends", status.open_leases),
         ("leases_unsealed", "Leases that have ended, and whose end isn't known yet", status.unsealed_leases),
+        ("replicas_beyond_seal", "Replicas with records that their seals lack", status.late_replicas),
     ] {
         scrape.gauge(name, help, value);
     }

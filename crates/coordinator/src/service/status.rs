@@ -81,6 +81,7 @@ impl Leader {
             widest_files: widest_files(&catalog),
             files_short_of_indices: catalog.files_short_of_indices().len() as u64,
             unsealed_leases: leases.unsealed,
+            late_replicas: sum(|it| it.late_replicas.len() as u64),
             failover_count: catalog.failover_count(),
             failovers: catalog.failovers().cloned().collect(),
             lease_move_count: catalog.lease_move_count(),

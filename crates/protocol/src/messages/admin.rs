@@ -61,6 +61,8 @@ pub struct ClusterStatus {
     pub files_short_of_indices: u64,
     /// Leases that have ended, and whose end isn't known yet (S10).
     pub unsealed_leases: u64,
+    /// Replicas that disks have come back with, and that have records which their seals lack.
+    pub late_replicas: u64,
     /// How many leases have ever had to be fenced.
     pub failover_count: u64,
     /// The latest failovers, newest first.

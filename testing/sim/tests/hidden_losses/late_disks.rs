@@ -87,13 +87,14 @@ fn a_disk_that_returns_with_more_than_a_seal_from_disks_alone_is_reported_and_ke
             let said = &status.notices;
             let names_it =
                 |it: &String| it.contains(PATH) && it.contains("`tallyfs inspect /disk0/quarantine/late_");
-            assert!(said.iter().any(names_it), "{said:?}");
+            assert!(said.iter().any(names_it) && status.late_replicas > 0, "{status:?}");
             for server in back {
                 assert_eq!(String::from_iter(take_late_replicas(server).await), ALPHABET);
             }
             sleep(60 * SECOND).await;
             let status = client.call(&Status).await.unwrap();
             assert!(status.healthy && !status.notices.iter().any(names_it), "{status:?}");
+            assert_eq!(status.late_replicas, 0);
         });
     }
 }
