@@ -36,3 +36,6 @@ An independent review checked the argument, and it holds. A mark of a clean stop
 The messages named the command but not its address, and only for a destroyed disk. They now give the whole command, which `e2e/members.rs` checks, and the alert points to `member list`.
 
 A second independent review read the argument about witnesses, and found no way round it. It ran nothing.
+
+A third independent review looked at one more design, and ran nothing. A member that stops last in a clean shutdown could record that it saw the others stop, and four that all have the same record could then elect.
+That covers no power cut, in which nobody sees the others stop, so it wasn't built.

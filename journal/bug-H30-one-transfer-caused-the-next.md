@@ -29,3 +29,5 @@ Nothing is known.
 ## Review
 
 An independent review read the fix, and found no fault. It ran nothing.
+
+A second independent review ran the case with 4, 20, 60 and 300 servers on eight seeds each, with the cut never healed and about half of the servers cut off from every coordinator. Each run had exactly one transfer in a minute.

@@ -34,3 +34,8 @@ A member that is about to keep a copy may first poll the others, which takes up 
 
 The copy is still kept if, besides the slow member's leap, some member is silent in either poll or has restarted between them. That member may have been on an old image, so this is one of the needless copies that L27 lists as its cost.
 The simulator's operator removes a copy only after a coordinator's old image or rot, so a random seed that meets this case fails with the alarm's text.
+
+## Review
+
+An independent review attacked `have_all_run_since` with changes of membership. In `…those_that_were_added_after_its_restart…` the member's poll covers only itself, and the four that were added later go back to old images. It keeps its copy.
+It also ran 1,200 seeds of random additions, removals and power cuts under load, in which no run without a lost disk ended with a copy. It found no fault.

@@ -34,3 +34,5 @@ None was measured.
 ## Review
 
 An independent review read the fix for a handler that takes a lock which the panic still holds, and for an appender that closes without a panic. It found neither, and ran no new attack.
+
+A second independent review ran a follower on a runtime that has no timers. The panic reached its caller, and that is now `a_panic_in_a_followers_task…`. It read that a Python scan takes a dead task for a failure, and not for the end of the file.

@@ -38,3 +38,5 @@ An independent review found two more ways to the same fault, and fixed both. Eac
 The review agrees that this lost no data. The file comes back only in place of a replica that the coordinator had ordered removed, and it becomes a holder again only by an adoption, which verifies it.
 
 A second independent review read those two fixes, and found no fault. It ran nothing.
+
+A third independent review ran both of the store's tests of random crashes on 16,000 seeds each, which is eight times the usual number. None failed.

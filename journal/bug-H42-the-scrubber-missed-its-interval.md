@@ -31,3 +31,6 @@ Nothing.
 ## Review
 
 An independent review read the fix, and found no fault. A late request is made up for by two ticks at most, so a stall causes no burst. It ran nothing.
+
+A second independent review let a replica rot at a random time, and then cut its server's power, restarted that server three times, restarted the leader three times, or stopped another server for good.
+It ran 60 seeds of each, and the rot was always found within the interval.

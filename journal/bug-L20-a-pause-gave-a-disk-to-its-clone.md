@@ -40,3 +40,5 @@ The test is `a_clone_that_has_been_refused_stays_refused_by_a_new_leader…`.
 A second independent review read the log's record of refused clones (b90be97), and found no fault. It ran nothing.
 
 A third independent review read the argument under "What is left", ran the test of the refused original, and saw no fix.
+
+A fourth independent review read the argument again, and found no fix. The refusal is already an alarm. The records that only the original has now also raise the alert of [L29](bug-L29-a-seal-from-one-old-image.md), once it has rejoined.

@@ -28,3 +28,6 @@ One more hash for each request. That was not measured.
 An independent review ran the tests above, and read how sessions, writers, batches and shares are keyed. It found no fault, and ran no new attack.
 
 A second review read how a gateway without credentials now counts connections, by a hash of the whole token. A forger needs the real secret to get the same hash.
+
+A third independent review ran three forgeries of one token's id against a gateway with an impostor among its coordinators: before the real token was used, after it, and at the same time.
+None read the file or appended to it. Nor did a forged numbered batch make the victim's count as a repeat.

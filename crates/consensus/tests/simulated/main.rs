@@ -5,6 +5,7 @@ mod elections;
 mod late_forgets;
 mod lost_state;
 mod membership;
+mod membership_seeds;
 mod other_histories;
 mod seeds;
 mod test_machine;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use futures::future::join_all;
 use protocol::Addr;
-use protocol::messages::members::Condition;
+use protocol::messages::members::{AddMember, Condition};
 use rpc::Identity;
 use sim_runtime::DiskLatency;
 use tallyfs_consensus::{Backup, Config, StartError};
@@ -433,33 +433,63 @@ fn a_member_that_runs_on_while_the_others_go_back_to_old_images_keeps_a_copy() {
             cluster.start_all();
             cluster.converge().await;
             let [others @ .., witness] = cluster.roles::<5>().await;
-            let old = others.each_ref().map(|node| node.machine.disk().image());
-
-            // The witness is cut off once it has the command, and before that is committed.
-            let slow = DiskLatency { sync: millis(200)..=millis(200), ..Default::default() };
-            others.iter().for_each(|node| node.machine.disk().set_latency(slow.clone()));
-            let cutting_off = async {
-                runtime::sleep(millis(100)).await;
-                cluster.isolate(&witness);
-            };
-            tokio::join!(biased; cluster.commit(1), cutting_off);
-            let confirmed = others[0].state().unwrap();
-            for (node, image) in others.iter().zip(&old) {
-                node.machine.cut_power();
-                node.machine.disk().restore(image);
-                node.machine.disk().set_latency(DiskLatency::default());
-            }
-            let stale = Cluster { checker: Default::default(), ..cluster.clone() };
-            stale.start_all();
-            stale.commit(1).await;
-            // What the old leader sent into the partition would tell the witness of the commit.
-            world.network().reset_connections(&witness.machine, 1);
-            world.network().heal();
-            stale.converge().await;
-
-            let copy = copies_kept_by(&witness).pop().expect("a confirmed command was overwritten");
-            let kept = witness.machine.run(async move { Backup::<TestMachine>::read(&copy).await }).await;
-            assert!(kept.unwrap().machine == confirmed);
+            expect_a_copy_once_the_others_go_back(&cluster, witness, others).await;
         });
     }
+}
+
+/// Every member that it polled when it restarted is still running, since it was then alone.
+#[test]
+fn a_member_keeps_a_copy_if_those_that_were_added_after_its_restart_go_back_to_old_images() {
+    for seed in 0..10 {
+        sim_runtime::run(seed, move |world| async move {
+            let mut cluster =
+                Cluster::blank(&world, "m", 1, Config { old_images_tolerated: 1, ..Config::default() });
+            cluster.init().await;
+            stop_all(&cluster);
+            cluster.start_all();
+            for name in ["b", "c", "d", "e"] {
+                let node = Node::new(&world, name);
+                cluster.nodes.push(node.clone());
+                cluster.start(&node);
+                cluster.change_members(&AddMember { addr: node.addr }).await.unwrap();
+                cluster.converge().await;
+            }
+            change_leader(&cluster, 1).await;
+            let [leader, witness, third, fourth, fifth] = cluster.roles().await;
+            assert_eq!(witness.addr, cluster.nodes[0].addr);
+            expect_a_copy_once_the_others_go_back(&cluster, witness, [leader, third, fourth, fifth]).await;
+        });
+    }
+}
+
+/// The leader is the first of the `others`.
+async fn expect_a_copy_once_the_others_go_back(cluster: &Cluster, witness: Node, others: [Node; 4]) {
+    let old = others.each_ref().map(|node| node.machine.disk().image());
+
+    // The witness is cut off once it has the command, and before that is committed.
+    let slow = DiskLatency { sync: millis(200)..=millis(200), ..Default::default() };
+    others.iter().for_each(|node| node.machine.disk().set_latency(slow.clone()));
+    let cutting_off = async {
+        runtime::sleep(millis(100)).await;
+        cluster.isolate(&witness);
+    };
+    tokio::join!(biased; cluster.commit(1), cutting_off);
+    let confirmed = others[0].state().unwrap();
+    for (node, image) in others.iter().zip(&old) {
+        node.machine.cut_power();
+        node.machine.disk().restore(image);
+        node.machine.disk().set_latency(DiskLatency::default());
+    }
+    let stale = Cluster { checker: Default::default(), ..cluster.clone() };
+    stale.start_all();
+    stale.commit(1).await;
+    // What the old leader sent into the partition would tell the witness of the commit.
+    cluster.world.network().reset_connections(&witness.machine, 1);
+    cluster.world.network().heal();
+    stale.converge().await;
+
+    let copy = copies_kept_by(&witness).pop().expect("a confirmed command was overwritten");
+    let kept = witness.machine.run(async move { Backup::<TestMachine>::read(&copy).await }).await;
+    assert!(kept.unwrap().machine == confirmed);
 }

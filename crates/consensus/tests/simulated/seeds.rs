@@ -119,7 +119,7 @@ async fn hold_forgets(cluster: Cluster, late: Vec<HeldForget>, loading: Rc<Cell<
 }
 
 /// Calls whoever thinks it leads, without waiting for the answers.
-async fn load(cluster: Cluster, loading: Rc<Cell<bool>>) {
+pub async fn load(cluster: Cluster, loading: Rc<Cell<bool>>) {
     let random = cluster.world.random();
     while loading.get() {
         runtime::sleep(random.time(millis(1)..=millis(300))).await;
@@ -137,7 +137,7 @@ async fn load(cluster: Cluster, loading: Rc<Cell<bool>>) {
     }
 }
 
-async fn inject_fault(cluster: &Cluster) {
+pub async fn inject_fault(cluster: &Cluster) {
     let (random, network) = (cluster.world.random(), cluster.world.network());
     let node =
         cluster.leaders().next().filter(|_| random.one_in(2)).unwrap_or(random.pick(&cluster.nodes)).clone();
@@ -179,7 +179,7 @@ async fn stop(cluster: &Cluster, node: &Node) {
     if random.one_in(2) { node.machine.crash() } else { node.machine.cut_power() }
 }
 
-async fn lose_state(cluster: &Cluster, node: &Node, images: &mut Vec<Image>) {
+pub async fn lose_state(cluster: &Cluster, node: &Node, images: &mut Vec<Image>) {
     let (random, disk) = (cluster.world.random(), node.machine.disk());
     images.push(disk.image());
     runtime::sleep(random.time(millis(1)..=seconds(1))).await;
@@ -199,7 +199,7 @@ async fn lose_state(cluster: &Cluster, node: &Node, images: &mut Vec<Image>) {
     cluster.start(node);
 }
 
-fn heal_all(cluster: &Cluster) {
+pub fn heal_all(cluster: &Cluster) {
     tracing::info!("liveness phase");
     cluster.world.network().heal();
     for node in &cluster.nodes {
@@ -212,7 +212,7 @@ fn heal_all(cluster: &Cluster) {
 }
 
 /// Restarts the members that an injected disk failure has stopped, or is about to. Nothing else may stop one.
-async fn restart_failed(cluster: &Cluster) {
+pub async fn restart_failed(cluster: &Cluster) {
     runtime::sleep(seconds(5)).await;
     for node in &cluster.nodes {
         if let Some(failure) = node.failure.take() {

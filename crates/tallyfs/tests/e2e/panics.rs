@@ -77,3 +77,16 @@ fn a_panic_while_a_reply_is_handled_closes_the_appender_and_spares_the_client() 
     };
     tokio.block_on(runtime::timeout(TIMEOUT, appending)).expect("the caller is still waiting");
 }
+
+#[test]
+fn a_panic_in_a_followers_task_reaches_its_caller() {
+    let (cluster, tokio) = (Cluster::small(), Runtime::new().unwrap());
+    let appender = narrow_appender(&tokio, &cluster);
+    let options = client::ReadOptions { follow: true, ..Default::default() };
+    let mut reader = tokio.block_on(async {
+        appender.append("first").await.unwrap().await.unwrap();
+        cluster.client().reader("/file", options).await.unwrap()
+    });
+    let reading = async move { while reader.next().await.unwrap().is_some() {} };
+    assert_eq!(ends(&runtime_without_timers(), reading), None);
+}
