@@ -2,9 +2,9 @@
 
 ## What was run
 
-- **Everyday operations, on real processes.** A writer, a follower and two loops of `append`, `mv` and `width` ran throughout. Groups of three and of five had five members replaced at new addresses and three wiped, then a rolling restart, and then six kills of every node.
-  No command failed, and every record and name was there at the end. A third group grew from one member to five, with a rolling restart and a kill of every node at each size, and was healthy after each.
-  When its first member was then removed, restarted chunkservers that were configured with only that address couldn't find the others. The guide says to update their configuration, and that run was not taken further.
+- **Everyday operations, on real processes.** A writer, a follower and two loops of `append`, `mv` and `width` ran throughout. A group of five had five members replaced at new addresses and three wiped, then a rolling restart, and then six kills of every node.
+  No command failed, and every record and name was there at the end. The same held for a group that grew from one member to five and shrank again, with a kill of every node at each size.
+  With one member or three, the same replacements were so quick that they left the running clients behind (H67).
 - **Random changes of membership.** `consensus/tests/simulated/membership_seeds.rs` adds and removes members among seven machines, under load, with power cuts and with a minority of disks lost or rolled back. Removed members go on running. 1,200 seeds passed.
 - **Lost history.** Scripted stories stopped the servers during the alarm, started the coordinators first, and changed the leader during `accept-loss`.
 - **The fixes of H30, H36, H37, H39, H42, W21 and X6.** Each one's file says what was run.
@@ -21,4 +21,5 @@ Nonces and their eviction, compare-and-set settings, a creation's two round trip
 - [W56](bug-W56-an-alarm-that-lapsed.md): the alarm for lost history ended when the chunkservers were stopped.
 - [W57](bug-W57-a-loss-that-was-not-accepted.md): `accept-loss` could succeed without accepting anything.
 - [H66](bug-H66-a-fifth-member-stopped-the-cluster.md): adding a fifth coordinator could stop the cluster.
+- [H67](bug-H67-every-member-replaced-at-once.md), which is open: a client is left behind if every coordinator is replaced within seconds.
 - [X14](bug-X14-member-list-for-a-revoked-token.md): a removed coordinator listed the members for a revoked token.
