@@ -231,14 +231,26 @@ impl Incoming {
 
     /// Makes the copy this disk's replica, in place of any at the same version or an older one.
     pub async fn finish(self) -> Result<(), StoreError> {
+        self.install(false).await
+    }
+
+    /// Like [`finish`](Self::finish), but the bytes that the disk's replica has after the copy's end stay, unverified.
+    pub async fn finish_as_prefix(self) -> Result<(), StoreError> {
+        self.install(true).await
+    }
+
+    async fn install(self, keeps_rest: bool) -> Result<(), StoreError> {
         let Self { draft, handle, version, expected, verifier, .. } = self;
-        let draft = draft.filter(|_| verifier.digest == expected).ok_or(StoreError::BadCopy(handle))?;
+        let mut draft = draft.filter(|_| verifier.digest == expected).ok_or(StoreError::BadCopy(handle))?;
         run_to_completion(async move {
             let disk = draft.disk.clone();
             let guard = disk.lock(handle).await;
             check_not_superseded(&disk, handle, version)?;
             disk.close(handle).await;
-            draft.install(&guard, version, expected.length).await
+            let ours = disk.state().replicas.get(handle).filter(|_| keeps_rest).map_or(0, |it| it.length);
+            // A read that fails may succeed later, so the old replica isn't replaced by one that lacks those bytes.
+            draft.copy_from(handle, expected.length..ours).await?.map_or(Ok(()), Err)?;
+            draft.install(&guard, version, expected.length.max(ours)).await
         })
         .await
     }

@@ -250,7 +250,17 @@ impl Cluster {
             preserves_longer: false,
         };
         let (sources, route) = (chunk.holders.clone(), Vec::new());
-        (target.addr, MakeCopy { adopt, sources, route, spread_over: Duration::ZERO, is_urgent: false })
+        (
+            target.addr,
+            MakeCopy {
+                adopt,
+                sources,
+                route,
+                spread_over: Duration::ZERO,
+                is_urgent: false,
+                is_prefix: false,
+            },
+        )
     }
 
     pub fn coordinator_addrs(&self) -> Vec<Addr> {

@@ -227,7 +227,14 @@ fn an_urgent_copy_does_not_wait_for_those_that_are_taking_their_time() {
             let (disk, version) = (target.disk, lease.id.version);
             let adopt = Adopt { log_position, disk, handle, version, digest, preserves_longer: false };
             connection.send(
-                &MakeCopy { adopt, sources, route: Vec::new(), spread_over: Duration::ZERO, is_urgent },
+                &MakeCopy {
+                    adopt,
+                    sources,
+                    route: Vec::new(),
+                    spread_over: Duration::ZERO,
+                    is_urgent,
+                    is_prefix: false,
+                },
                 &[],
             )
         };

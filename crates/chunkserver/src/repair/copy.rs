@@ -51,7 +51,17 @@ async fn copy(server: &Server, request: &MakeCopy, urgency: &Urgency) -> Result<
     let busy = |_| Refusal::Unavailable("the server is busy with earlier copies".to_owned());
     let guard = server.repair.chunk_locks.lock(chunk.disk, chunk.handle);
     let guard = runtime::timeout_at(deadline, guard).await.map_err(busy)?;
-    match adopt_locked(server, chunk, &guard, urgency.initialized()).await {
+    let has_more = store.replica(chunk.handle).is_some_and(|it| it.length > chunk.digest.length);
+    let keeps_rest = request.is_prefix && has_more;
+    let has_chunk = if keeps_rest {
+        guard.note_adopt(chunk.log_position.index);
+        server.persist_log_position(chunk.log_position, store).await?;
+        let verified = store.examine(chunk.handle, chunk.digest.length).await;
+        verified.map(|verified| verified == chunk.digest).map_err(Refusal::from)
+    } else {
+        adopt_locked(server, chunk, &guard, urgency.initialized()).await
+    };
+    match has_chunk {
         Ok(true) => {
             runtime::cover("a copy's target had the chunk already");
             return Ok(CopyState::Done);
@@ -68,7 +78,8 @@ async fn copy(server: &Server, request: &MakeCopy, urgency: &Urgency) -> Result<
         }
     };
     let _permit = runtime::timeout_at(deadline, permit).await.map_err(busy)?.expect("it is never closed");
-    if fetch_missing_end(server, request, urgency).await.is_some()
+    if !keeps_rest
+        && fetch_missing_end(server, request, urgency).await.is_some()
         && adopt_locked(server, chunk, &guard, urgency.initialized()).await == Ok(true)
     {
         runtime::cover("a copy's target lacked only the chunk's end");
@@ -89,6 +100,7 @@ async fn copy(server: &Server, request: &MakeCopy, urgency: &Urgency) -> Result<
         next = fetched;
     }
     match next {
+        Ok(_) if keeps_rest => Ok(incoming.finish_as_prefix().await.map(|()| CopyState::Done)?),
         Ok(_) => Ok(incoming.finish().await.map(|()| CopyState::Done)?),
         Err(NoFrame::Missing) => Err(Refusal::NoReplica),
         Err(NoFrame::Late { lacking }) => Ok(CopyState::SourcesLate { lacking }),

@@ -123,8 +123,14 @@ pub async fn copy(
             (AdoptRequest::new(catalog, handle, version, to.target), sources)
         });
         let request = request.ok_or(CopyError::Gone)?;
-        let make_copy =
-            MakeCopy { adopt: request.adopt.clone(), sources, route: route.to_vec(), spread_over, is_urgent };
+        let make_copy = MakeCopy {
+            adopt: request.adopt.clone(),
+            sources,
+            route: route.to_vec(),
+            spread_over,
+            is_urgent,
+            is_prefix: false,
+        };
         if let Err(error) = await_copy(leader, &request.addr, to.target, &make_copy).await {
             runtime::cover("a copy failed");
             tracing::debug!(%handle, to = %request.addr, %error, "a copy failed");

@@ -77,20 +77,27 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
     };
     let has_bad_frame = what_follows(leader, &source_holder, next, after).await? != Follows::Nothing;
     leader.repair.wait_for_budget(leader, &transfer, bytes).await.then_some(())?;
-    for Chunk { handle, version, digest, holders, .. } in chunks {
-        let adopt =
-            Adopt { log_position, disk: holder.disk, handle, version, digest, preserves_longer: false };
-        let request =
-            MakeCopy { adopt, sources: holders, route: Vec::new(), spread_over: Duration::ZERO, is_urgent };
-        let copied = chunkserver_calls::await_copy(leader, &holder.addr, target, &request).await;
-        leader.repair.audits.lock().request_audit(target);
-        // An earlier verbatim copy of the last chunk is refused for being longer.
-        (copied.is_ok() || has_bad_frame && handle == next).then_some(())?;
-    }
     let mut is_cut_short = has_bad_frame;
     for _ in 0..VERBATIM_COPY_ATTEMPTS {
         is_cut_short = is_cut_short
             && copy_rest_verbatim(leader, &transfer, &source_holder, target, next).await.is_none();
+    }
+    // These come second, so that verified frames replace whatever a verbatim copy has in their place, from any source.
+    for Chunk { handle, version, digest, holders, .. } in chunks {
+        let adopt =
+            Adopt { log_position, disk: holder.disk, handle, version, digest, preserves_longer: false };
+        let request = MakeCopy {
+            adopt,
+            sources: holders,
+            route: Vec::new(),
+            spread_over: Duration::ZERO,
+            is_urgent,
+            is_prefix: !digest.padded,
+        };
+        let copied = chunkserver_calls::await_copy(leader, &holder.addr, target, &request).await;
+        leader.repair.audits.lock().request_audit(target);
+        // The source may have rotted since it verified the last chunk, of which the verbatim copy then has all that is left.
+        (copied.is_ok() || has_bad_frame && handle == next).then_some(())?;
     }
     runtime::cover("an unsealed lease is copied");
     let copy = LeaseCopy { disk: target, end, is_cut_short };

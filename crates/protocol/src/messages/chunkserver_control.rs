@@ -93,6 +93,8 @@ pub struct MakeCopy {
     /// The chunk has at most one good replica, so the copy doesn't wait for others that the server is making. A repeated
     /// request can set this for a copy that is under way.
     pub is_urgent: bool,
+    /// The digest is that of a part of an unsealed chunk. Whatever the disk's replica has after that part is kept (S12).
+    pub is_prefix: bool,
 }
 
 /// A run of frames that one disk has. It begins where the one before it ends.

@@ -58,6 +58,24 @@ fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_rotten_frame() {
     });
 }
 
+/// One replica has "j" rotten, and another "k". They are never up together, so only the copy can have both.
+#[test]
+fn a_verbatim_copy_of_an_unsealed_lease_is_mended_from_a_replica_that_returns_later() {
+    tell(async |cluster, client| {
+        let (chunk, replicas) = append_unreported(cluster, &client).await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        heal_and_lose_heartbeats(cluster);
+        for (replica, frame) in replicas.iter().zip([1, 2]) {
+            rot(replica, chunk.lease.handle(chunk.index + 2), frame);
+            replica.restart();
+            sleep(60 * SECOND).await;
+            replica.stop(Stop::PowerCut);
+        }
+        forget(&client, &replicas).await;
+        expect_a_healthy_file(&client, ALPHABET).await;
+    });
+}
+
 /// The bad sector is in the payload of "j".
 #[test]
 fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_bad_sector() {
