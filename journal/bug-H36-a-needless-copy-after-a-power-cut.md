@@ -12,6 +12,10 @@ has leapt again, and the first leader takes that for another restart of all the 
 
 ## Fix
 
+Members that restart together now leap to the same term. Each draws it from the random ids of the processes that answered its poll, and doesn't leap again from a term that those processes have drawn (`term_after_leap`).
+So the slow member deposes nobody. Two histories still differ in their terms, since a disk can't go back without a new process.
+
+An earlier fix remains for members whose polls differed. It wasn't enough by itself, since it kept the copy whenever a member was silent.
 A member remembers the poll that ended its restart recovery. When it is about to keep a copy, it first checks that its last change is newer than every log in that poll, and that every member answered that poll.
 It then asks them all again. If each is still the same process, no disk has gone back since the change was made, so Raft replaces the change only if it was never committed, and the member keeps no copy.
 In every other case, silence included, it keeps the copy as before (`have_all_run_since` in `consensus/src/other_histories.rs`).
@@ -24,7 +28,7 @@ It would not be enough that the member's own process took the entry. The others 
 cargo test --workspace --test simulated -- returns_slowly runs_on_while
 ```
 
-The first test failed before the fix. The second has a running member hold the only copy of a confirmed change, and fails if the processes aren't compared.
+Both tests of a slow return failed before their fixes, and in one of them a third member is silent. The last test has a running member hold the only copy of a confirmed change, and fails if the processes aren't compared.
 
 ## Cost
 
@@ -32,7 +36,7 @@ A member that is about to keep a copy may first poll the others, which takes up 
 
 ## What is left
 
-The copy is still kept if, besides the slow member's leap, some member is silent in either poll or has restarted between them. That member may have been on an old image, so this is one of the needless copies that L27 lists as its cost.
+The slow member still draws another term if some member restarted between two members' polls, or if one of five answered only some of them. If a member is then also silent or has restarted, it may have been on an old image, and the copy is kept.
 The simulator's operator removes a copy only after a coordinator's old image or rot, so a random seed that meets this case fails with the alarm's text.
 
 ## Review

@@ -31,7 +31,7 @@ The first test puts back the leader's directory, and the second a follower's, wh
 
 Those changes take a second sync at the leader: 40 ms and not 20 ms on simulated disks that sync in 20 ms, and 100 ms more while the leader's disk is hung. Failovers are as fast as before.
 A copy takes as much space as the log, and links to the snapshot's files. A member that has no room for it stops. A copy and its alarm can be needless: when the others restart and go on without the member that had the newest log, as after `member forget`,
-when a member is away for a restart of all the others and for over 16 elections, or when a member is so slow to finish restarting that its leap deposes the first leader with a change in flight, and some member is also silent or has restarted again ([H36](bug-H36-a-needless-copy-after-a-power-cut.md)).
+when a member is away for a restart of all the others and for over 16 elections, or when a member that polled other processes than the rest is so slow to finish restarting that its leap deposes the first leader with a change in flight, and some member is also silent or has restarted again ([H36](bug-H36-a-needless-copy-after-a-power-cut.md)).
 
 ## What is left
 

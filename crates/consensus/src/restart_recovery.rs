@@ -5,10 +5,9 @@
 #[cfg(test)]
 mod tests;
 
-use std::ops::Range;
 use std::time::Duration;
 
-use protocol::{Addr, ClusterId};
+use protocol::{Addr, ClusterId, Incarnation};
 
 use crate::member::Member;
 use crate::membership::{MemberIds, min_quorum_overlap};
@@ -20,13 +19,27 @@ use crate::{StartError, StateMachine};
 /// How often a member that is still recovering logs which members it is waiting for.
 pub const WARN_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Members that have all restarted skip a random number of terms in this range, so that two histories of one cluster don't
-/// give the same ids to different entries. It starts above what elections use up, so that a member can notice the leap.
-const SKIPPED_TERMS: Range<u64> = 1 << 10..1 << 24;
+/// Members that have all restarted skip a random number of terms, so that two histories of one cluster don't give the same ids
+/// to different entries. The least is above what elections use up, so that a member can notice the leap.
+const SKIPPED_TERMS_MIN: u64 = 1 << 10;
+const SKIPPED_TERMS_CHOICES: u64 = 1 << 24;
+
+/// The term that restarted members leap to, if the highest that they have is `term`.
+///
+/// It is drawn from the random ids of their processes, so the same processes agree on it, and leap only once. A member that
+/// drew its own, and was slow to save it, would depose their first leader with what looks like another restart of them all.
+fn term_after_leap(term: u64, processes: impl Iterator<Item = Incarnation>) -> u64 {
+    let drawn = processes.fold(0, |drawn, process| drawn ^ process.0);
+    let distance_from = |term: u64| drawn.wrapping_sub(term) % SKIPPED_TERMS_CHOICES;
+    if distance_from(term) == 0 {
+        return term;
+    }
+    term + SKIPPED_TERMS_MIN + distance_from(term + SKIPPED_TERMS_MIN)
+}
 
 /// Whether all the members may have restarted between two entries of one log, or between an entry and a later vote.
 pub fn has_leapt(earlier: Ballot, later: Ballot) -> bool {
-    later.term.saturating_sub(earlier.term) >= SKIPPED_TERMS.start
+    later.term.saturating_sub(earlier.term) >= SKIPPED_TERMS_MIN
 }
 
 /// An upper bound on every vote and acknowledgement from this member that a quorum may have counted.
@@ -136,9 +149,8 @@ impl<M: StateMachine> Member<M> {
         let mut bound = recovery_bound(self.peers.me, cluster, &second, &gone, expired, old_images);
         if let Some(bound) = bound.as_mut().filter(|_| !second.within(cluster).any(|member| member.active)) {
             // All may be on old images, and the history that they lack may have used the next terms (S17).
-            let skipped =
-                SKIPPED_TERMS.start + runtime::random_below(SKIPPED_TERMS.end - SKIPPED_TERMS.start);
-            let term = bound.ballot.unwrap_or_default().term + skipped;
+            let processes = second.within(cluster).map(|member| member.incarnation);
+            let term = term_after_leap(bound.ballot.unwrap_or_default().term, processes);
             bound.ballot = Some(Ballot { term, ..Ballot::default() }.end_of_term().ballot);
         }
         Ok(bound.map(|bound| (bound, second)))

@@ -1,5 +1,3 @@
-use protocol::Incarnation;
-
 use super::*;
 use crate::membership::Membership;
 use crate::raft_types::LoggedMembership;
@@ -95,4 +93,12 @@ fn a_lone_voter_asks_its_learners() {
 fn a_learners_log_sets_no_recovery_bound() {
     let statuses = [(1, 10), (2, 20), (3, 30)].map(|(id, last)| member(id, last, &[&[1, 2]]));
     assert_eq!(bound_index(&statuses, &[], false), Some(20));
+}
+
+#[test]
+fn the_same_processes_leap_once_and_to_the_same_term() {
+    let leap = |term, ids: [u64; 2]| term_after_leap(term, ids.map(Incarnation).into_iter());
+    let term = leap(7, [1 << 20, 5]);
+    assert_eq!([leap(9, [5, 1 << 20]), leap(term, [5, 1 << 20])], [term; 2]);
+    assert!(term >= 7 + SKIPPED_TERMS_MIN && leap(term, [1 << 20, 6]) >= term + SKIPPED_TERMS_MIN);
 }

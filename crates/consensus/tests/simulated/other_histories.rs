@@ -395,9 +395,18 @@ fn a_power_cut_that_takes_the_leader_first_keeps_nothing_aside() {
     }
 }
 
-/// The slow member's leap comes after the first leader's election, and so looks like another restart of all.
+/// The slow member saves its leap after the first leader's election, which mustn't look like another restart of all.
 #[test]
 fn a_power_cut_from_which_one_member_returns_slowly_keeps_nothing_aside() {
+    return_slowly(false);
+}
+
+#[test]
+fn a_power_cut_from_which_one_member_returns_slowly_keeps_nothing_aside_though_another_is_silent() {
+    return_slowly(true);
+}
+
+fn return_slowly(is_one_silent: bool) {
     for seed in 0..10 {
         sim_runtime::run(seed, move |world| async move {
             let cluster = Cluster::new(&world, 3).await;
@@ -414,6 +423,14 @@ fn a_power_cut_from_which_one_member_returns_slowly_keeps_nothing_aside() {
             slow.machine.disk().set_latency(DiskLatency::default());
             cluster.commit_at(&deposed).await.unwrap_err();
             cluster.commit(1).await;
+            if is_one_silent {
+                let leader = cluster.leader().await;
+                let is_follower = |node: &&Node| node.addr != leader.addr && node.addr != deposed.addr;
+                cluster.nodes.iter().find(is_follower).unwrap().machine.cut_power();
+                world.network().heal();
+                runtime::sleep(seconds(20)).await;
+                cluster.start_all();
+            }
             world.network().heal();
             cluster.converge().await;
             assert!(copies_kept_by(&deposed).is_empty(), "a needless copy");
