@@ -897,6 +897,9 @@ Without the change, seed 54 of those still had the dropped replica after the sto
 An independent review put the story's timing back, and kept the slower primary as a second test. With the old timing the seal kept the chunk in none of 150 seeds. In seeds 54 and 66, which aren't among the test's,
 what was left after 2 s was an empty file on a disk whose write had failed, and it was gone 0.4 s later. A second independent review read the result, and found the first test's steps the same as at be4587b.
 
+That file waited for the disk's next probe, and then for the next heartbeat, each up to a second away. A server now reports at once when a disk takes writes again. The test is unchanged.
+The replica was gone within 1.9 s in 80 seeds before that change, and within 1.2 s in 160 seeds after it.
+
 ## A lost sync now fails its disk
 
 `one_commit_group_that_does_not_return_makes_a_disk_silent…` demanded that every other call succeed until the disk was silent. Since [H9](bug-H09-one-call-that-never-returns.md) the disk is hung at that same moment, so

@@ -147,7 +147,7 @@ impl Disks {
 }
 
 /// Retries a disk until it opens, and from then on runs its driver. It tells the leader at once whenever the disk stalls,
-/// hangs or answers again.
+/// hangs, answers again or takes writes again.
 pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<OpenAttempt>) {
     let disk = &server.disks.0[nth];
     if disk.store().is_none() {
@@ -167,7 +167,7 @@ pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<O
     let _driving = disk.driver.get().map(|driver| Task::spawn(driver.clone().run(server.clone())));
     while let Some(store) = disk.store() {
         server.heartbeat.send_now();
-        store.stall_changed().await;
+        store.health_changed().await;
     }
 }
 

@@ -416,8 +416,8 @@ impl Store {
         *self.disk.liveness.borrow() >= Liveness::Silent
     }
 
-    /// Resolves when the disk next stalls, hangs or answers again.
-    pub async fn stall_changed(&self) {
+    /// Resolves when the disk next stalls, hangs, answers again or takes writes again.
+    pub async fn health_changed(&self) {
         let _ = self.disk.liveness.subscribe().changed().await;
     }
 

@@ -138,6 +138,7 @@ async fn check(disk: &Arc<Disk>) -> io::Result<()> {
         if write_error.is_some() {
             runtime::cover("a disk recovered");
             tracing::info!(dir = %disk.dir.display(), "the disk takes writes again");
+            disk.liveness.send_modify(|_| {});
         }
     }
     Ok(())
