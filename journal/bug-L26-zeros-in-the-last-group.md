@@ -25,6 +25,8 @@ We rejected three other fixes, without building them:
 - A mark that is written once the log is idle does nothing for a power cut under load, when an acknowledged group is always the last.
 - A seal that waits whenever its only replica has cut a torn group would need an operator after an ordinary power cut and two lost disks.
 
+The fix of [L33](bug-L33-two-damages-in-the-last-group.md) has since made zeros tell damage from a torn write. Parity still turns that alarm into no loss at all.
+
 ## Test
 
     cargo test --workspace --test store parity::
@@ -37,7 +39,6 @@ The drain copies no parity, but a read of neighbouring extents reads across it. 
 
 ## What is left
 
-Damage in two places of the last group still passes for a torn write, which is [L33](bug-L33-two-damages-in-the-last-group.md).
 `tallyfs inspect` writes nothing, so it shows frames that wait to be rebuilt as missing.
 
 ## Review

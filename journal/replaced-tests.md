@@ -1135,3 +1135,14 @@ The suite's run now waits up to two more minutes for the repair, and then judges
 
 The marked case `sys.settrace(…); pyarrow.table(batches)` of `test_ctrl_c_ends_a_stalled_query_once_and_its_clean_up_runs` could never have passed with a right fix for [W20](bug-W20-ctrl-c-in-a-scan.md), since that test ends by requiring that nothing is tracing.
 `test_ctrl_c_in_a_scan_is_not_swallowed_under_a_debugger_and_leaves_it_running` replaces it. It requires `KeyboardInterrupt` as well, and that the debugger is still told of the lines that follow.
+
+## Torn writes leave filler
+
+Since [L33](bug-L33-two-damages-in-the-last-group.md), a torn write leaves filler and not zeros, and a long commit group takes two syncs. No seed, limit or workload changed.
+
+| Test | Before | Now |
+|---|---|---|
+| The store's helper `tear`, and `replicas_that_lack_only_their_last_frame_keep_the_others` | Faked a torn write with zeros | Fake it with filler. Their expectations are the same |
+| `nothing_from_a_segments_earlier_use_counts_…` | All that follows the first group is zeros | It is exactly 8,192 bytes of this segment's filler, and then zeros |
+| `appends_to_many_replicas_share_one_sync_…` | 100 appends take one sync | `…_share_one_groups_syncs_…`: they take one or two. This is the fix's cost |
+| `whatever_was_confirmed_survives_and_no_change_is_half_made` | Some seed takes a table from the next group's | Its segments are too short for that now, since a segment's first group is written alone. `log_model.rs` requires that mark |

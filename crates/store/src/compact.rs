@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::Handle;
@@ -14,13 +14,10 @@ use runtime::disk::{self, Mode};
 
 use crate::disk::{Disk, remove_leftover};
 use crate::layout::{LOG, QUARANTINE, RESERVE, SegmentId};
-use crate::log::{Extent, Table};
+use crate::log::{Extent, LEAD_BYTES, Table};
 use crate::read::{Share, read_shares};
-use crate::span::PinnedSegment;
 use crate::state::{Access, Class};
 use crate::{drain, lengths, scan};
-
-const PIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Compacts segments for about one health check's time, and returns whether that freed anything, or more are left to try.
 pub async fn compact_log(disk: &Arc<Disk>) -> bool {
@@ -80,7 +77,8 @@ async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
     runtime::cover("a segment is compacted into the reserve");
     // Whoever has pinned the old file expects the segment to stay.
     let _pinned = disk.change(|state| state.handle_compacted(new, new.path(&disk.dir), length, &extents));
-    make_reserve_of(disk, old, old_path).await.map(|()| Some(true))
+    old_path.until_unpinned().await;
+    make_reserve_of(disk, old).await.map(|()| Some(true))
 }
 
 /// A segment's live frames, unless some can't be read, or quarantine has a link to its file, which must never be overwritten.
@@ -118,43 +116,29 @@ fn bytes_of(share: &Share) -> impl Iterator<Item = &u8> {
     share.pieces.iter().flat_map(|(_, piece)| piece.iter())
 }
 
-/// A whole segment and its extents: one commit group, and an empty one which shows that the first isn't torn.
+/// A whole segment and its extents: one commit group, and the filler which shows that no other follows.
 fn lay_out(id: SegmentId, shares: BTreeMap<Handle, Share>) -> (Vec<(Handle, Extent)>, Bytes) {
-    let (mut extents, mut frames) = (Vec::<(Handle, Extent)>::new(), Vec::new());
+    let (mut runs, mut frames) = (Vec::<(Handle, Range<u32>)>::new(), Vec::new());
     for (handle, share) in shares {
         for (position, piece) in share.pieces {
-            let length = piece.len() as u32;
-            match extents.last_mut().filter(|(other, last)| *other == handle && last.end() == position) {
-                Some((_, last)) => last.length += length,
-                None => extents.push((handle, Extent { position, length, segment: id.number, offset: 0 })),
+            let end = position + piece.len() as u32;
+            match runs.last_mut().filter(|(other, last)| *other == handle && last.end == position) {
+                Some((_, last)) => last.end = end,
+                None => runs.push((handle, position..end)),
             }
             frames.push(piece);
         }
     }
-    let table_bytes = Table::encoded_bytes(extents.len());
-    let mut offset = table_bytes as u32;
-    for (_, extent) in &mut extents {
-        extent.offset = offset;
-        offset += extent.length;
-    }
-    let end = Table::group_bytes(table_bytes, offset as usize - table_bytes) as u32;
-    let first = Table { end, extents: extents.clone(), ..Table::default() };
-    let last = Table {
-        offset: end,
-        end: end + Table::group_bytes(table_bytes, 0) as u32,
-        previous_extents: extents.clone(),
-        follows_confirmed: true,
-        ..Table::default()
-    };
-    (extents, [first.encode_group(id, frames), last.encode_group(id, Vec::new())].concat().concat().into())
+    let table = Table::default().next(id.number, runs, false);
+    let mut pieces = table.encode_group(id, frames);
+    pieces.push(id.filler(LEAD_BYTES));
+    (table.extents, pieces.concat().into())
 }
 
-async fn make_reserve_of(disk: &Disk, id: SegmentId, path: PinnedSegment) -> io::Result<()> {
-    while Arc::strong_count(&path) > 1 {
-        runtime::sleep(PIN_POLL_INTERVAL).await;
-    }
+/// Nobody may still be reading the segment.
+pub async fn make_reserve_of(disk: &Disk, id: SegmentId) -> io::Result<()> {
     let reserve_path = disk.dir.join(RESERVE);
-    disk::rename(&path, &reserve_path).await?;
+    disk::rename(&id.path(&disk.dir), &reserve_path).await?;
     if let Err(error) = sync_names(disk).await {
         // A power cut could still make it a segment again, so it must not be overwritten.
         disk::remove(&reserve_path).await?;
@@ -162,12 +146,6 @@ async fn make_reserve_of(disk: &Disk, id: SegmentId, path: PinnedSegment) -> io:
     }
     remove_leftover(&id.index_path(&disk.dir)).await;
     Ok(())
-}
-
-/// A crash between a compaction's two renames leaves the copy beside its segment, and no reserve. Removing the copy would
-/// leave its room to another program.
-pub async fn restore_reserve(disk: &Disk, copy: SegmentId) -> io::Result<()> {
-    make_reserve_of(disk, copy, copy.path(&disk.dir).into()).await
 }
 
 async fn sync_names(disk: &Disk) -> io::Result<()> {

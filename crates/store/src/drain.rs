@@ -24,7 +24,7 @@ use crate::read::{Share, read_shares};
 use crate::receive::Draft;
 use crate::state::{Access, Class, DrainOrder, Replica, Stage};
 use crate::verifier::Verifier;
-use crate::{StoreError, lengths, scan, write};
+use crate::{Config, StoreError, lengths, scan, write};
 
 /// How many replicas' files may be being written at once, so that their syncs overlap.
 const CONCURRENT_REPLICAS: usize = 8;
@@ -60,26 +60,28 @@ pub async fn run(disk: Arc<Disk>) {
         } else if runtime::timeout(disk.config.idle_timeout, disk.until_log_work(poll)).await.is_ok() {
             continue;
         }
-        // Appends that are held for a forced drain would have to wait for this too.
         let is_forced = order.is_some_and(|order| order.is_forced);
-        drain_short_runs(&disk, (!is_forced).then(|| last_round.elapsed() / ROUND_DIVISOR)).await;
+        let due = due_short_runs(&mut disk.state(), &disk.config, is_forced);
+        drain_short_runs(&disk, due, last_round.elapsed() / ROUND_DIVISOR).await;
         last_round = runtime::now();
         rename_drained_replicas(&disk).await;
     }
 }
 
+/// The replicas whose short runs are to be drained now. It also drops the runs that have stopped growing.
+fn due_short_runs(state: &mut State, config: &Config, is_drain_forced: bool) -> Vec<Handle> {
+    // This frees no segment, so it must leave the room that draining one takes.
+    let has_room = state.check_writable().is_ok() && state.space.free_bytes > 2 * state.log.segment_bytes;
+    // Appends that are held for a forced drain would have to wait for this too.
+    let may_drain = has_room && !is_drain_forced;
+    state.replicas.poll_short_runs(may_drain.then_some(config.run_extents), runtime::now())
+}
+
 /// Drains the short runs that are due, one at a time, for as long as is allowed. Unlike segments, they are drained even while
 /// appends are queueing, since that is when they would stay in the log for longest.
-async fn drain_short_runs(disk: &Arc<Disk>, time_allowed: Option<Duration>) {
+async fn drain_short_runs(disk: &Arc<Disk>, due: Vec<Handle>, time_allowed: Duration) {
     let began = runtime::now();
-    let due = {
-        let mut state = disk.state();
-        // This frees no segment, so it must leave the room that draining one takes.
-        let has_room = state.check_writable().is_ok() && state.space.free_bytes > 2 * state.log.segment_bytes;
-        let may_drain = has_room && time_allowed.is_some();
-        state.replicas.poll_short_runs(may_drain.then_some(disk.config.run_extents), began)
-    };
-    for handle in due.into_iter().take_while(|_| Some(began.elapsed()) <= time_allowed) {
+    for handle in due.into_iter().take_while(|_| began.elapsed() <= time_allowed) {
         let share = disk
             .state()
             .replicas

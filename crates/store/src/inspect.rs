@@ -2,7 +2,6 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use protocol::frame::{BadFrame, Header};
 use protocol::{ChunkDigest, ClusterId, DiskId, Handle, LogPosition, Version};
@@ -58,7 +57,7 @@ pub struct ReplicaLayout {
     pub name: ReplicaName,
     pub path: PathBuf,
     pub length: u32,
-    pub extents: Vec<(Extent, Arc<PathBuf>)>,
+    pub extents: Vec<(Extent, PathBuf)>,
     spans: Vec<Span>,
 }
 
@@ -113,7 +112,8 @@ pub async fn inspect_frames(
 pub async fn inspect_layout(dir: &Path) -> Result<Vec<ReplicaLayout>, InspectError> {
     let contents =
         read_contents(dir).await.map_err(|error| InspectError::Io { path: dir.to_owned(), error })?;
-    let segment_of = |extent: &Extent| contents.log.get(extent.segment).expect("it is live").path.clone();
+    let segment_of =
+        |extent: &Extent| contents.log.get(extent.segment).expect("it is live").path.to_path_buf();
     let layouts = contents.replicas.all().map(|replica| ReplicaLayout {
         name: replica.name,
         path: replica.name.path(dir),

@@ -110,7 +110,8 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     }
     let mut has_reserve = has(RESERVE);
     for copy in compacted_copies {
-        has_reserve = has_reserve || compact::restore_reserve(&disk, copy).await.is_ok();
+        // A crash between a compaction's two renames leaves no reserve. Removing the copy would leave its room to another program.
+        has_reserve = has_reserve || compact::make_reserve_of(&disk, copy).await.is_ok();
         remove_leftover(&copy.path(dir)).await;
     }
     // A full disk must still open, to be read and deleted from.

@@ -2,18 +2,48 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::path::PathBuf;
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use protocol::Handle;
 use runtime::disk::{self, BLOCK_BYTES, File, Mode};
+use tokio::sync::watch;
 
 /// Reading across a gap of this size costs about what another read does.
 const GAP_BYTES_MAX: usize = 32 << 10;
 
-/// A segment's file, which isn't removed while anyone else holds this.
-pub type PinnedSegment = Arc<PathBuf>;
+/// A segment's file, which isn't removed or overwritten while anyone else holds this.
+pub type PinnedSegment = Arc<SegmentPath>;
+
+#[derive(Debug)]
+pub struct SegmentPath {
+    path: PathBuf,
+    /// Nothing is sent. It is dropped with the last pin.
+    pins: watch::Sender<()>,
+}
+
+impl SegmentPath {
+    pub fn pin(path: PathBuf) -> PinnedSegment {
+        Arc::new(Self { path, pins: watch::Sender::default() })
+    }
+
+    /// Gives up this pin, and waits until every other has gone too.
+    pub async fn until_unpinned(self: Arc<Self>) {
+        let mut pins = self.pins.subscribe();
+        drop(self);
+        let _ = pins.changed().await;
+    }
+}
+
+impl Deref for SegmentPath {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        &self.path
+    }
+}
 
 /// Consecutive bytes of a replica that are all in one place.
 #[derive(Clone, Debug)]
@@ -175,7 +205,7 @@ pub async fn read_spans(
 }
 
 /// The kernel's readahead would put reads on the drive that the queue knows nothing of.
-pub async fn open_for_reading(path: &std::path::Path, mode: Mode) -> io::Result<Arc<dyn File>> {
+pub async fn open_for_reading(path: &Path, mode: Mode) -> io::Result<Arc<dyn File>> {
     let file = disk::open(path, mode).await?;
     file.disable_readahead().await?;
     Ok(file)

@@ -1,13 +1,14 @@
 //! Writing commit groups, and making the files that they need: segments of the log, their indexes, and replicas' names.
 
-use std::io;
 use std::sync::Arc;
+use std::{io, mem};
 
+use bytes::Bytes;
 use runtime::disk::{self, Mode};
 
 use crate::disk::{Disk, State, remove_leftover};
 use crate::layout::{LOG, ReplicaName, SegmentId};
-use crate::log::Table;
+use crate::log::{LEAD_BYTES, Table};
 use crate::state::{Access, GroupId, GroupWrite, Segment, Stage};
 use crate::{StoreError, lengths};
 
@@ -24,7 +25,7 @@ pub fn submit(disk: &Arc<Disk>) {
 async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
     let mut next = Some(first);
     while let Some((id, call, write)) = next {
-        let result = write_group(write).await.map_err(|error| disk.write_failed(&error));
+        let result = write_group(&disk, write).await;
         let now = runtime::now();
         let evicted;
         (next, evicted) = disk.step(|state| {
@@ -53,15 +54,50 @@ fn submit_later(disk: &Arc<Disk>) {
     }
 }
 
-async fn write_group(write: GroupWrite) -> io::Result<()> {
-    if let Some(bytes) = write.allocate_bytes {
-        // Not every file system can. If there is really no room, the write says so.
-        let _ = write.file.allocate(bytes).await;
+/// The write that completes a group goes only over durable filler, and only once the group before it is complete. So a
+/// group is whole if it has no filler in it, and filler follows the last whole one.
+async fn write_group(disk: &Disk, write: GroupWrite) -> Result<(), StoreError> {
+    let GroupWrite { segment, file, table, frames, previous, outcome, .. } = write;
+    let offset = u64::from(table.offset);
+    let writing = async {
+        if offset == 0 {
+            disk.write(file.write_at(0, vec![segment.filler(LEAD_BYTES)])).await?;
+        }
+        if let Some(bytes) = write.allocate_bytes {
+            // Not every file system can. If there is really no room, the write says so.
+            let _ = file.allocate(bytes).await;
+        }
+        let mut pieces = table.encode_group(segment, frames);
+        if !write.is_within_filler {
+            pieces.push(segment.filler(write.filler_bytes));
+            let rest = split_off(&mut pieces, LEAD_BYTES);
+            if !rest.is_empty() {
+                disk.write(file.write_at(offset + LEAD_BYTES as u64, rest)).await?;
+            }
+        }
+        if let Some(previous) = previous.filter(|_| !table.follows_confirmed) {
+            runtime::cover("a commit group waits for the one before it");
+            previous
+                .await
+                .unwrap_or_else(|_| Err(StoreError::Failed("the server is stopping".to_owned())))?;
+        }
+        disk.write(file.write_at(offset, pieces)).await
+    };
+    let result = writing.await;
+    let _ = outcome.send(result.clone());
+    result
+}
+
+/// Leaves the first `bytes` in `pieces`, and returns the rest.
+fn split_off(pieces: &mut Vec<Bytes>, mut bytes: usize) -> Vec<Bytes> {
+    let mut rest = mem::take(pieces);
+    for piece in &mut rest {
+        let front = piece.split_to(bytes.min(piece.len()));
+        bytes -= front.len();
+        pieces.extend(Some(front).filter(|it| !it.is_empty()));
     }
-    let offset = write.table.offset;
-    let mut pieces = write.table.encode_group(write.segment, write.frames);
-    pieces.push(write.zeros);
-    write.file.write_at(offset.into(), pieces).await
+    rest.retain(|piece| !piece.is_empty());
+    rest
 }
 
 /// Creates the empty files of new replicas, and removes those that were created ahead and never used.

@@ -166,13 +166,13 @@ fn replicas_that_lack_only_their_last_frame_keep_the_others() {
     };
     tell_on(settings, async |cluster, client| {
         let (lease, servers) = append(cluster, &client, "abcdef").await;
-        // In the log's last group, zeros in a sector and in its parity are a torn write.
+        // In the log's last group, filler in a sector and in its parity is a torn write.
         while_down(&servers, || {
             for server in &servers[1..] {
                 let (segment, offset) = replica(server, &lease).places(5 * FRAME_BYTES + 600).remove(0);
-                assert!(
-                    [offset, offset + BLOCK_BYTES].iter().all(|at| disk(server).zero_sector(&segment, *at))
-                );
+                let filler = store::SegmentId::at(&segment).unwrap().filler(BLOCK_BYTES);
+                let miss = |at: &usize| disk(server).set_sector(&segment, *at, &filler);
+                assert!([offset, offset + BLOCK_BYTES].iter().all(miss));
             }
         });
         assert!(is_sealed_within(&client, 10 * SECOND).await);

@@ -16,7 +16,8 @@ const HEADER_BYTES: usize = 40;
 const EXTENT_BYTES: usize = 28;
 pub const CHECKSUM: Range<usize> = 8..12;
 const COUNTS: Range<usize> = 24..32;
-const FOLLOWS_CONFIRMED: u32 = 1;
+const FOLLOWS_CONFIRMED: u64 = 1;
+const IS_LAST: u64 = 2;
 static PADDING: [u8; BLOCK_BYTES + SECTOR_BYTES] = [0; _];
 
 /// A run of one replica's frames in one segment.
@@ -58,8 +59,8 @@ pub struct Table {
     pub previous_extents: Vec<(Handle, Extent)>,
     /// The group before it had been confirmed when this one began, and so can't be torn.
     pub follows_confirmed: bool,
-    /// How many of the sectors that hold its frames were written as nothing but zeros. A torn write leaves more.
-    pub zero_sectors: u32,
+    /// No group will follow it in its segment, so no filler does.
+    pub is_last: bool,
 }
 
 impl Table {
@@ -71,6 +72,21 @@ impl Table {
     pub fn group_bytes(table_bytes: usize, frame_bytes: usize) -> usize {
         let copy_bytes = table_bytes.next_multiple_of(SECTOR_BYTES);
         (table_bytes + frame_bytes + PARITY_BYTES + copy_bytes).next_multiple_of(BLOCK_BYTES)
+    }
+
+    /// The table of the group that follows this one in segment `number`, and has these positions of these chunks.
+    pub fn next(self, number: u32, runs: Vec<(Handle, Range<u32>)>, follows_confirmed: bool) -> Self {
+        let (offset, table_bytes) = (self.end, Self::encoded_bytes(runs.len() + self.extents.len()));
+        let (mut extents, mut frame_bytes) = (Vec::with_capacity(runs.len()), 0);
+        for (handle, positions) in runs {
+            let (position, length) = (positions.start, positions.end - positions.start);
+            let offset = offset + (table_bytes + frame_bytes) as u32;
+            extents.push((handle, Extent { position, length, segment: number, offset }));
+            frame_bytes += length as usize;
+        }
+        let end = offset + Self::group_bytes(table_bytes, frame_bytes) as u32;
+        let (previous_offset, previous_extents) = (self.offset, self.extents);
+        Self { offset, end, extents, previous_offset, previous_extents, follows_confirmed, is_last: false }
     }
 
     fn bytes(&self) -> usize {
@@ -90,9 +106,8 @@ impl Table {
     }
 
     /// The whole commit group that has these frames.
-    pub fn encode_group(mut self, segment: SegmentId, frames: Vec<Bytes>) -> Vec<Bytes> {
+    pub fn encode_group(&self, segment: SegmentId, frames: Vec<Bytes>) -> Vec<Bytes> {
         let ([_, copy], frame_offsets) = (self.places(), self.frame_offsets());
-        self.zero_sectors = count_zero_sectors(frame_offsets.start, frames.iter().map(|it| &it[..]));
         let table = Bytes::from(self.encode(segment));
         let padding = |offsets: Range<usize>| Bytes::from_static(&PADDING[..offsets.len()]);
         let parity = parity_of(frames.iter().map(|it| &it[..])).into();
@@ -114,8 +129,8 @@ impl Table {
         out.put_u32_le(self.previous_offset);
         out.put_u32_le(self.extents.len() as u32);
         out.put_u32_le(self.previous_extents.len() as u32);
-        out.put_u32_le(if self.follows_confirmed { FOLLOWS_CONFIRMED } else { 0 });
-        out.put_u32_le(self.zero_sectors);
+        let flag = |is_set, flag| if is_set { flag } else { 0 };
+        out.put_u64_le(flag(self.follows_confirmed, FOLLOWS_CONFIRMED) | flag(self.is_last, IS_LAST));
         for (handle, extent) in self.extents.iter().chain(&self.previous_extents) {
             out.put_u64_le(handle.lease.file.0);
             out.put_u32_le(handle.lease.version.0);
@@ -144,7 +159,7 @@ impl Table {
         }
         let (offset, end, previous_offset) = (bytes.get_u32_le(), bytes.get_u32_le(), bytes.get_u32_le());
         let (count, previous_count) = (bytes.get_u32_le(), bytes.get_u32_le());
-        let (flags, zero_sectors) = (bytes.get_u32_le(), bytes.get_u32_le());
+        let flags = bytes.get_u64_le();
         let mut take = |count| (0..count).map(|_| decode_extent(&mut bytes, segment)).collect::<Option<_>>();
         Some(Self {
             offset,
@@ -153,26 +168,9 @@ impl Table {
             previous_offset,
             previous_extents: take(previous_count)?,
             follows_confirmed: flags & FOLLOWS_CONFIRMED != 0,
-            zero_sectors,
+            is_last: flags & IS_LAST != 0,
         })
     }
-}
-
-/// In how many sectors these pieces have nothing but zeros. They follow one another from `offset` on.
-pub fn count_zero_sectors<'a>(offset: usize, pieces: impl IntoIterator<Item = &'a [u8]>) -> u32 {
-    let (mut offset, mut count, mut is_zero) = (offset, 0, None);
-    for mut piece in pieces {
-        while !piece.is_empty() {
-            let part;
-            (part, piece) = piece.split_at(piece.len().min(SECTOR_BYTES - offset % SECTOR_BYTES));
-            is_zero = Some(is_zero != Some(false) && part.iter().all(|byte| *byte == 0));
-            offset += part.len();
-            if offset.is_multiple_of(SECTOR_BYTES) {
-                count += u32::from(is_zero.take() == Some(true));
-            }
-        }
-    }
-    count + u32::from(is_zero == Some(true))
 }
 
 fn decode_extent(bytes: &mut &[u8], segment: SegmentId) -> Option<(Handle, Extent)> {

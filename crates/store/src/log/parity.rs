@@ -1,7 +1,7 @@
 //! The parity that follows a commit group's frames, and rebuilding lost frames from it.
 //!
-//! A confirmed sector that has turned to zeros looks exactly like one that a torn write missed. With parity a start needn't
-//! tell them apart, since it gets the frames back in both cases.
+//! It rebuilds a stretch that reads as zeros or as filler. A confirmed sector whose write the drive has forgotten looks exactly
+//! like one that a torn write missed, and a start needn't tell them apart, since it gets the frames back in both cases.
 
 use std::ops::Range;
 
@@ -9,6 +9,7 @@ use protocol::frame::{self, HEADER_BYTES, Header};
 use runtime::disk::BLOCK_BYTES;
 
 use super::format::{SECTOR_BYTES, Table};
+use crate::layout::SegmentId;
 
 /// The most that can be rebuilt. Most drives lose a whole block at a time.
 pub const PARITY_BYTES: usize = BLOCK_BYTES;
@@ -44,12 +45,11 @@ pub struct Patch {
 }
 
 impl Patch {
-    /// Whether the damage begins as a failed write of this very patch could have left it: with zeros to the end of a sector.
-    pub fn is_half_written(&self, segment: &[u8]) -> bool {
+    /// Whether the damage begins with zeros or filler to the end of a sector, as it does after a failed write of this very patch.
+    pub fn fills_a_blank(&self, id: SegmentId, segment: &[u8]) -> bool {
         let present = &segment[self.offset..][..self.blocks.len()];
-        let first = present.iter().zip(&self.blocks).take_while(|(old, new)| old == new).count();
-        present[first..first.next_multiple_of(SECTOR_BYTES)].iter().all(|byte| *byte == 0)
-            && !first.is_multiple_of(SECTOR_BYTES)
+        let first = present.iter().zip(&self.blocks).position(|(old, new)| old != new);
+        first.is_some_and(|first| id.is_blank(&present[first..(first + 1).next_multiple_of(SECTOR_BYTES)]))
     }
 }
 

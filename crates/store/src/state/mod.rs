@@ -31,7 +31,7 @@ pub use self::watchdog::{Access, Liveness, TICK_INTERVAL};
 use crate::identity::Identity;
 use crate::layout::{ReplicaName, SegmentId};
 use crate::log::{Extent, Recovered};
-use crate::span::PinnedSegment;
+use crate::span::{PinnedSegment, SegmentPath};
 use crate::{Config, StoreError};
 
 /// For how long a seal takes the digest of what was appended on trust, and doesn't read the replica.
@@ -329,10 +329,10 @@ impl<W> State<W> {
         let grant = self.queue.start_group(bytes, limit_bytes, now);
         self.started_group_count += 1;
         let (id, segment, is_exclusive) =
-            (self.started_group_count, write.segment.number, !write.zeros.is_empty());
+            (self.started_group_count, write.segment.number, write.is_exclusive());
         self.groups.push_back(Group { id, segment, extents, grant, is_exclusive, result: None });
         self.is_active = true;
-        Some((id, self.watchdog.begin(Access::Write), write))
+        Some((id, self.watchdog.begin_steps(Access::Write, write.step_count()), write))
     }
 
     /// A commit group's write has returned. Groups are confirmed in the order of the log.
@@ -436,7 +436,7 @@ impl<W> State<W> {
         self.log.revision += 1;
         let segment = self.log.get_mut(id.number);
         segment.id = id;
-        segment.path = path.into();
+        segment.path = SegmentPath::pin(path);
         segment.stage = Stage::Closed;
         segment.bytes = bytes;
         segment.removed_bytes = 0;

@@ -1,6 +1,7 @@
 //! The log's segments: where the next commit group goes, how much of each is live, and which to index, drain or free.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,19 +10,20 @@ use bytes::Bytes;
 use protocol::Handle;
 use runtime::Instant;
 use runtime::disk::{BLOCK_BYTES, File};
+use tokio::sync::oneshot;
 
 use super::Backoff;
 use super::appends::Run;
-use crate::Config;
 use crate::layout::SegmentId;
-use crate::log::{Extent, PARITY_BYTES, Table};
-use crate::span::PinnedSegment;
+use crate::log::{Extent, LEAD_BYTES, PARITY_BYTES, Table};
+use crate::span::{PinnedSegment, SegmentPath};
+use crate::{Config, StoreError};
 
 /// A commit group this short shows that the disk has time to spare.
 const SHORT_GROUP_BYTES: usize = (16 << 10) + PARITY_BYTES;
 /// A full disk waits this long before it spends its reserve on freeing padding. Whatever filled it may still be writing.
 const PADDING_DRAIN_DELAY: Duration = Duration::from_secs(30);
-static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
+const FILLER_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -59,7 +61,7 @@ impl Segment {
     pub fn new(dir: &Path, id: SegmentId, stage: Stage, bytes: u64, now: Instant) -> Self {
         Self {
             id,
-            path: Arc::new(id.path(dir)),
+            path: SegmentPath::pin(id.path(dir)),
             stage,
             bytes,
             written_bytes: 0,
@@ -82,8 +84,7 @@ impl Segment {
     /// The most that a compacted copy of it takes.
     fn compacted_bytes(&self) -> u64 {
         let table_bytes = Table::encoded_bytes(self.live_extents);
-        (Table::group_bytes(table_bytes, self.live_bytes as usize) + Table::group_bytes(table_bytes, 0))
-            as u64
+        (Table::group_bytes(table_bytes, self.live_bytes as usize) + LEAD_BYTES) as u64
     }
 
     fn is_settled(&self) -> bool {
@@ -101,9 +102,10 @@ struct Writable {
     file: Arc<dyn File>,
     /// The table of its last commit group.
     last: Table,
+    last_outcome: Option<oneshot::Receiver<Result<(), StoreError>>>,
 }
 
-/// One durable write to the log.
+/// One commit group, and how it is to be written.
 pub struct GroupWrite {
     pub segment: SegmentId,
     pub file: Arc<dyn File>,
@@ -111,8 +113,25 @@ pub struct GroupWrite {
     pub allocate_bytes: Option<u64>,
     pub table: Table,
     pub frames: Vec<Bytes>,
-    /// It also writes these where the next group will go. If there are any, that one has to wait for it.
-    pub zeros: Bytes,
+    /// The group and the lead of the next lie within durable filler, so one write will do.
+    pub is_within_filler: bool,
+    /// How much filler is to be written after it.
+    pub filler_bytes: usize,
+    /// How the writing of the segment's previous group ends, and where to tell the next group the same.
+    pub previous: Option<oneshot::Receiver<Result<(), StoreError>>>,
+    pub outcome: oneshot::Sender<Result<(), StoreError>>,
+}
+
+impl GroupWrite {
+    /// How many durable writes it makes, one after another.
+    pub fn step_count(&self) -> u32 {
+        1 + u32::from(!self.is_within_filler) + u32::from(self.table.offset == 0)
+    }
+
+    /// Whether the next group can't even begin until this one has been written.
+    pub fn is_exclusive(&self) -> bool {
+        self.filler_bytes > LEAD_BYTES || self.table.offset == 0
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -184,7 +203,8 @@ impl Log {
     }
 
     pub fn set_spare(&mut self, segment: Segment, file: Arc<dyn File>) {
-        self.spare = Some(Writable { number: segment.id.number, file, last: Table::default() });
+        self.spare =
+            Some(Writable { number: segment.id.number, file, last: Table::default(), last_outcome: None });
         self.insert(segment);
     }
 
@@ -226,11 +246,16 @@ impl Log {
         self.removed.contains_key(&handle)
     }
 
-    /// Moves on to the spare if the head is full, and returns the number of the head, if there is one. A full head is written
-    /// on for a while if the spare is late.
+    /// A full head is written on for a while if the spare is late.
+    fn head_bytes_max(&self) -> u64 {
+        self.segment_bytes * if self.spare.is_some() { 1 } else { 2 }
+    }
+
+    /// Moves on to the spare if the head is full, and returns the number of the head, if there is one.
     pub fn prepare_head(&mut self, now: Instant) -> Option<u32> {
-        let limit_bytes = self.segment_bytes * if self.spare.is_some() { 1 } else { 2 };
-        if self.head.as_ref().is_some_and(|head| u64::from(head.last.end) >= limit_bytes) {
+        let limit_bytes = self.head_bytes_max();
+        if self.head.as_ref().is_some_and(|head| head.last.is_last || u64::from(head.last.end) >= limit_bytes)
+        {
             self.close_head(now);
         }
         if self.head.is_none() {
@@ -262,37 +287,27 @@ impl Log {
         runs: BTreeMap<Handle, Run>,
         now: Instant,
     ) -> (GroupWrite, Vec<(Handle, Extent)>) {
+        let limit_bytes = self.head_bytes_max();
         let head = self.head.as_mut().expect("a head has been prepared");
         let segment = self.segments.get_mut(&head.number).expect("the head is listed");
-        let Table { offset: previous_offset, end: offset, extents: previous_extents, .. } =
-            std::mem::take(&mut head.last);
+        let positions = runs.iter().map(|(handle, it)| (*handle, it.position..it.position + it.length));
+        let follows_confirmed = segment.groups_in_flight == 0;
+        head.last = mem::take(&mut head.last).next(head.number, positions.collect(), follows_confirmed);
+        let Table { offset, end, .. } = head.last;
+        // The first group has only just taken the spare, so the next spare isn't late.
+        head.last.is_last = u64::from(end) >= if offset == 0 { self.segment_bytes } else { limit_bytes };
 
-        let table_bytes = Table::encoded_bytes(runs.len() + previous_extents.len());
-        let mut end = offset + table_bytes as u32;
-        let (mut extents, mut pieces) = (Vec::with_capacity(runs.len()), Vec::new());
-        for (handle, Run { position, length, frames }) in runs {
-            extents.push((handle, Extent { position, length, segment: head.number, offset: end }));
-            pieces.extend(frames);
-            end += length;
-        }
-        let next_offset =
-            offset + Table::group_bytes(table_bytes, (end - offset) as usize - table_bytes) as u32;
-        head.last = Table {
-            offset,
-            end: next_offset,
-            extents,
-            previous_offset,
-            previous_extents,
-            follows_confirmed: segment.groups_in_flight == 0,
-            zero_sectors: 0,
+        // A group that lies within filler takes one write and not two, and that write changes no metadata.
+        let is_within_filler = u64::from(end) + LEAD_BYTES as u64 <= segment.written_bytes;
+        let filler_bytes = if is_within_filler || head.last.is_last {
+            0
+        } else if (end - offset) as usize <= SHORT_GROUP_BYTES {
+            (self.segment_bytes as usize / 256).clamp(LEAD_BYTES, FILLER_BYTES_MAX) / BLOCK_BYTES
+                * BLOCK_BYTES
+        } else {
+            LEAD_BYTES
         };
-
-        // A write over blocks that have been written before changes no metadata, which saves the drive a request.
-        let zero_bytes = (self.segment_bytes as usize / 256).min(ZEROS.len()) / BLOCK_BYTES * BLOCK_BYTES;
-        let is_short = (next_offset - offset) as usize <= SHORT_GROUP_BYTES;
-        let writes_ahead = is_short && u64::from(next_offset) > segment.written_bytes;
-        let zeros = Bytes::from_static(&ZEROS[..if writes_ahead { zero_bytes } else { 0 }]);
-        let write_end = u64::from(next_offset) + zeros.len() as u64;
+        let write_end = u64::from(end) + filler_bytes as u64;
         // A start has to search all that follows the last group, so not much is allocated ahead.
         let allocated_end = write_end + write_end.min(self.segment_bytes / 8);
         let allocate_bytes =
@@ -302,13 +317,17 @@ impl Log {
         segment.groups_in_flight += 1;
         self.last_group = now;
         let file = head.file.clone();
+        let (outcome, for_next) = oneshot::channel();
         let write = GroupWrite {
             segment: segment.id,
             file,
             allocate_bytes,
             table: head.last.clone(),
-            frames: pieces,
-            zeros,
+            frames: runs.into_values().flat_map(|run| run.frames).collect(),
+            is_within_filler,
+            filler_bytes,
+            previous: head.last_outcome.replace(for_next),
+            outcome,
         };
         (write, head.last.extents.clone())
     }

@@ -71,6 +71,7 @@ impl Watchdog {
         Self { calls: [calls(), calls()], begun_count: 0, scattered_read_bytes_max: 0 }
     }
 
+    #[cfg(test)]
     pub fn begin(&mut self, access: Access) -> u64 {
         self.begin_steps(access, 1)
     }

@@ -316,7 +316,6 @@ fn whatever_was_confirmed_survives_and_no_change_is_half_made() {
         "a disk recovered",
         "no room to quarantine a tail",
         "a commit group failed",
-        "a table of the log is taken from the next",
         "a table of the log is taken from its copy",
         "a start found a gap in a replica",
         "a drain failed",

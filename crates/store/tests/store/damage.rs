@@ -480,3 +480,25 @@ fn a_scan_that_a_passing_error_cut_short_is_not_kept() {
         assert_eq!(store.examine_for_seal(sample.handle, u32::MAX).await, Ok(sample.whole()));
     });
 }
+
+#[test]
+fn a_segment_that_is_cut_short_denies_no_frame() {
+    for is_indexed in [true, false] {
+        for length in (usize::from(!is_indexed) * BLOCK_BYTES..=LAST_GROUP).step_by(BLOCK_BYTES) {
+            sim_runtime::run(length as u64, async move |world| {
+                let machine = world.machine("a");
+                let logged = Logged::write(&machine, is_indexed).await;
+                let segment = logged.segment.clone();
+                machine.run(async move { set_length(&segment, length as u32).await }).await;
+                check_twice_across_a_drain(&machine, async move |store: &Store| {
+                    for (sample, _) in &logged.replicas {
+                        let found = store.examine_for_seal(sample.handle, u32::MAX).await.unwrap();
+                        let rest = store.examine_rest(sample.handle, found, u32::MAX).await;
+                        assert!(found == sample.whole() || rest.is_err(), "it denies a confirmed frame");
+                    }
+                })
+                .await;
+            });
+        }
+    }
+}

@@ -21,7 +21,7 @@ pub async fn all_is_there(_: Volume) {
 }
 
 #[test]
-fn appends_to_many_replicas_share_one_sync_and_outlast_a_power_cut() {
+fn appends_to_many_replicas_share_one_groups_syncs_and_outlast_a_power_cut() {
     across_a_power_cut(
         async |disk| {
             let (store, samples) = (open().await, (0..100).map(Sample::small).collect::<Vec<_>>());
@@ -29,7 +29,7 @@ fn appends_to_many_replicas_share_one_sync_and_outlast_a_power_cut() {
                 let before = disk.syncs();
                 let queued: Vec<_> = samples.iter().map(|it| it.queue(&store, frame..frame + 1)).collect();
                 assert!(join_all(queued).await.iter().all(Result::is_ok));
-                assert!(frame == 0 || disk.syncs() - before == 1);
+                assert!(frame == 0 || (1..=2).contains(&(disk.syncs() - before)));
                 let_upkeep_finish().await;
             }
             assert_eq!(disk.read(partial_path(&samples[0])).unwrap(), []);
@@ -345,11 +345,10 @@ fn nothing_from_a_segments_earlier_use_counts_or_can_be_read_wherever_a_write_is
                 filler.append(&store, 1).await.unwrap();
                 let_upkeep_finish().await;
                 victim().append(&store, 0).await.unwrap();
-                let head = disk.read(segments(&disk).last().unwrap().path(Path::new(DIR))).unwrap();
-                assert!(
-                    head[GROUP_BYTES..].iter().all(|byte| *byte == 0),
-                    "it holds bytes of an earlier use"
-                );
+                let id = segments(&disk).pop().unwrap();
+                let head = disk.read(id.path(Path::new(DIR))).unwrap();
+                let rest = head[GROUP_BYTES..].strip_prefix(&id.filler(GROUP_BYTES)[..]).unwrap();
+                assert!(rest.iter().all(|byte| *byte == 0), "it holds bytes of an earlier use");
                 store
             })
             .await;

@@ -1,4 +1,4 @@
-//! Confirmed sectors of the log's last commit group that turn to zeros, which are the very bytes that a torn write leaves.
+//! Confirmed sectors of the log's last commit group that turn to zeros.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -102,13 +102,13 @@ fn a_replica_waits_for_a_rebuilt_sector_that_cannot_be_written_yet() {
     });
 }
 
-/// These are the very bytes that a power cut leaves if it comes before the group is confirmed, and parity rebuilds only one.
 #[test]
-#[should_panic(expected = "denies a confirmed frame")] // Known bug L33
 fn two_confirmed_sectors_of_the_last_group_that_turn_to_zeros_are_not_taken_for_a_torn_write() {
     with_a_machine(async |machine| {
         let segment = confirm_and_cut_power(&machine).await;
-        tear(&machine.disk(), &segment, LAST_GROUP + 5000);
+        for offset in [LAST_GROUP + 5000, LAST_GROUP + 5000 + BLOCK_BYTES] {
+            assert!(machine.disk().zero_sector(&segment, offset));
+        }
         on(&machine, async |_| {
             let (store, [sample, ..]) = (open().await, samples());
             let rest = store.examine_rest(sample.handle, sample.prefixes[3], u32::MAX).await;

@@ -104,9 +104,12 @@ pub fn hide_tables(disk: &Volume, segment: &Path, group_offset: usize) {
     assert!(disk.make_bad_sector(segment, group_offset) && disk.make_bad_sector(segment, copy_offset));
 }
 
-/// Makes it seem that a write missed a sector of a short commit group, and the parity that would rebuild it.
+/// Makes it seem that a write missed a sector of a short commit group, and spoils the parity that would rebuild it.
 pub fn tear(disk: &Volume, segment: &Path, offset: usize) {
-    assert!(disk.zero_sector(segment, offset) && disk.zero_sector(segment, offset + disk::BLOCK_BYTES));
+    let filler = SegmentId::at(segment).unwrap().filler(sim_runtime::SECTOR_BYTES);
+    assert!(
+        disk.set_sector(segment, offset, &filler) && disk.zero_sector(segment, offset + disk::BLOCK_BYTES)
+    );
 }
 
 pub async fn overwrite(path: &Path, offset: usize, bytes: Vec<u8>) {

@@ -305,10 +305,15 @@ impl Volume {
 
     /// Leaves the sector that has this byte as if no write had ever reached it. Returns whether the disk has the byte.
     pub fn zero_sector(&self, path: impl AsRef<Path>, position: usize) -> bool {
+        self.set_sector(path, position, &[0; SECTOR_BYTES])
+    }
+
+    /// Like [`zero_sector`](Self::zero_sector), but it leaves these bytes there.
+    pub fn set_sector(&self, path: impl AsRef<Path>, position: usize, bytes: &[u8]) -> bool {
         let Ok(inode) = self.0.lock().directories.file(&key(path.as_ref())) else { return false };
         let mut contents = inode.lock();
         let sector = contents.durable.chunks_mut(SECTOR_BYTES).nth(position / SECTOR_BYTES);
-        let is_there = sector.map(|sector| sector.fill(0)).is_some();
+        let is_there = sector.map(|sector| sector.copy_from_slice(&bytes[..sector.len()])).is_some();
         contents.evict();
         is_there
     }

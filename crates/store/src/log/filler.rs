@@ -1,0 +1,36 @@
+//! The filler that a segment has where a commit group is about to be written.
+//!
+//! The write that completes a group goes only over filler that is durable. So a group that is incomplete has filler in it,
+//! and whatever else is wrong with a group is damage, even if it reads as zeros.
+
+use bytes::Bytes;
+use runtime::disk::BLOCK_BYTES;
+
+use crate::layout::SegmentId;
+
+/// This much of a group's beginning is always written over filler. It is two blocks, so that one bad sector can't hide
+/// that the log ends there.
+pub const LEAD_BYTES: usize = 2 * BLOCK_BYTES;
+const WORD_BYTES: usize = 8;
+
+impl SegmentId {
+    /// No writer knows the salt, so no record can pass for filler.
+    fn filler_word(self) -> [u8; WORD_BYTES] {
+        (!self.salt).to_le_bytes()
+    }
+
+    pub fn filler(self, bytes: usize) -> Bytes {
+        self.filler_word().repeat(bytes / WORD_BYTES).into()
+    }
+
+    /// Whether there is any filler in these bytes, which begin a sector.
+    pub(super) fn has_filler(self, bytes: &[u8]) -> bool {
+        bytes.as_chunks().0.contains(&self.filler_word())
+    }
+
+    /// Whether these bytes, which end a sector, are all zeros or all filler.
+    pub(super) fn is_blank(self, bytes: &[u8]) -> bool {
+        let filler = self.filler_word().into_iter().rev().cycle();
+        bytes.iter().all(|byte| *byte == 0) || bytes.iter().rev().zip(filler).all(|(byte, it)| *byte == it)
+    }
+}

@@ -1,0 +1,170 @@
+//! A model of the log: the power is cut at any step of a start, of appends of any size and of the drain, while writes fail.
+//! Sectors of the log are damaged once, or twice if the damage can't be a write that the drive has forgotten.
+//!
+//! The promise: no confirmed frame is denied or replaced, and without damage no frame is in doubt.
+//! `STORE_SEEDS=100000` runs more seeds.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use runtime::disk::BLOCK_BYTES;
+use sim_runtime::{Machine, Random, SECTOR_BYTES, World};
+use tallyfs_store::{Config, extents_in_segment};
+
+use crate::sample::{Sample, TestStore};
+use crate::simulated::*;
+
+const FRAMES: usize = 6;
+const RECORD_BYTES_MAX: usize = 256 << 10;
+
+/// Each chunk, with how many of its frames have been confirmed.
+type Model = Rc<RefCell<Vec<Rc<(Sample, Cell<usize>)>>>>;
+
+fn sample(file: usize, bytes_max: usize, random: &Random) -> Sample {
+    let payload = |_| {
+        let bytes = *random.pick(&[1, random.spread(1..=bytes_max), random.spread(1..=bytes_max), bytes_max]);
+        let mut payload = vec![*random.pick(&[0, 0xff, 7]); bytes];
+        payload.iter_mut().step_by(random.between(200..=3000)).for_each(|it| *it = random.below(256) as u8);
+        payload
+    };
+    Sample::of(Sample::in_file(file as u64 + 1, 0, []).handle, (0..FRAMES).map(payload))
+}
+
+async fn run_process(model: Model, random: Random) {
+    let delay = *random.pick(&[Duration::from_millis(5), Duration::from_secs(3600)]);
+    let config = Config {
+        segment_bytes: *random.pick(&[30_000, 8 << 20]),
+        drain_delay: delay,
+        idle_timeout: delay,
+        transfer_bytes: random.spread(1000..=256_000),
+        check_interval: Duration::from_millis(5),
+        reserve_bytes: 100,
+        ..Config::default()
+    };
+    let Ok(store) = TestStore::open(Path::new(DIR), config).await else { return };
+    let bytes_max = *random.pick(&[100, 3000, 3000, 20_000, 20_000, RECORD_BYTES_MAX]);
+    let appending = async |_| {
+        let chunk = Rc::new((sample(model.borrow().len(), bytes_max, &random), Cell::new(0)));
+        model.borrow_mut().push(chunk.clone());
+        let (sample, confirmed) = &*chunk;
+        join_all((0..FRAMES).map(async |frame| {
+            runtime::sleep(Duration::from_millis(3 * frame as u64)).await;
+            if sample.append(&store, frame).await.is_ok() {
+                confirmed.set(confirmed.get().max(frame + 1));
+            }
+        }))
+        .await
+    };
+    join_all((0..random.between(1..=3)).map(appending)).await;
+    runtime::sleep(Duration::from_millis(30)).await;
+}
+
+/// Damages the newest segment, mostly in or just after its last frames.
+async fn damage(machine: &Machine, random: &Random) {
+    let disk = machine.disk();
+    let Some(id) = segments(&disk).pop() else { return };
+    let path = id.path(Path::new(DIR));
+    let bytes = disk.read(&path).unwrap();
+    let Some((_, last)) = extents_in_segment(id, &bytes).pop() else { return };
+    let near = (last.offset as usize / BLOCK_BYTES * BLOCK_BYTES, last.offsets().end + 4 * BLOCK_BYTES);
+    let place = || random.between(if random.one_in(4) { 0 } else { near.0 }..=near.1.min(bytes.len() - 1));
+    let sectors = |bytes: usize| {
+        let start = place() / bytes * bytes;
+        (start..start + bytes).step_by(SECTOR_BYTES)
+    };
+    match random.below(8) {
+        0 => {
+            // Without an index, nothing tells a segment that is cut this short from one that was never written.
+            let is_indexed = disk.read(id.index_path(Path::new(DIR))).is_some_and(|it| !it.is_empty());
+            let length = place().max(if is_indexed { 0 } else { SECTOR_BYTES });
+            machine.run(async move { set_length(&path, length as u32).await }).await;
+        }
+        1 => sectors(BLOCK_BYTES).for_each(|at| _ = disk.set_sector(&path, at, &id.filler(SECTOR_BYTES))),
+        _ => {
+            for _ in 0..random.between(1..=2) {
+                let kind = random.below(5);
+                for at in sectors(*random.pick(&[SECTOR_BYTES, BLOCK_BYTES])) {
+                    let _ = match kind {
+                        0 => disk.make_bad_sector(&path, at),
+                        1 => disk.rot(&path, at + random.below(SECTOR_BYTES)),
+                        2 => disk.set_sector(&path, at, &[0x55; SECTOR_BYTES]),
+                        _ => disk.zero_sector(&path, at),
+                    };
+                }
+            }
+        }
+    }
+    machine.cut_power();
+}
+
+async fn check(model: Model, is_damaged: bool) {
+    let (store, chunks) = (open().await, model.borrow().clone());
+    for (sample, confirmed) in chunks.iter().map(|it| &**it) {
+        for (frames, prefix) in sample.prefixes.iter().enumerate() {
+            match store.examine_rest(sample.handle, *prefix, u32::MAX).await {
+                Ok(rest) if rest == *prefix => {
+                    assert!(frames >= confirmed.get(), "{} denies confirmed frame {frames}", sample.handle)
+                }
+                Ok(rest) => assert!(sample.prefixes.contains(&rest), "{} has wrong bytes", sample.handle),
+                Err(error) => assert!(is_damaged, "a power cut needs an operator: {error}"),
+            }
+        }
+    }
+}
+
+async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
+    let (machine, random, model) = (world.machine("a"), world.random().clone(), Model::default());
+    let (disk, damaged_life) = (machine.disk(), random.below(4));
+    for life in 0..3 {
+        let _process = machine.spawn(run_process(model.clone(), random.clone()));
+        for _ in 0..2 {
+            let _ =
+                runtime::timeout(Duration::from_secs(1), machine.steps(random.spread(20..=400) as u64)).await;
+            match random.below(12) {
+                0 => disk.fail_syncs(1),
+                1 => disk.fail_writes(1),
+                2 => disk.set_capacity(Some(disk.used_bytes() + random.spread(1..=300_000) as u64)),
+                _ => {}
+            }
+        }
+        if life != damaged_life && random.one_in(4) {
+            machine.crash()
+        } else {
+            machine.cut_power()
+        }
+        disk.fail_syncs(0);
+        disk.fail_writes(0);
+        disk.set_capacity(None);
+        if life == damaged_life {
+            damage(&machine, &random).await;
+        }
+        if random.one_in(2) {
+            run_for(&machine, random.spread(1..=200) as u64, check(model.clone(), life >= damaged_life))
+                .await;
+            machine.cut_power();
+        }
+    }
+    machine.run(check(model, damaged_life < 3)).await;
+    world.coverage().into_keys().collect()
+}
+
+#[test]
+fn no_confirmed_frame_is_denied_and_no_power_cut_needs_an_operator() {
+    let seeds = std::env::var("STORE_SEEDS").map_or(500, |seeds| seeds.parse().unwrap());
+    let run = |seed: u64| sim_runtime::run(8_400_000 + seed, run_with_crashes);
+    let reached: BTreeSet<_> = (0..seeds).flat_map(run).collect();
+    for mark in [
+        "a commit group was torn",
+        "a table of the log is taken from the next",
+        "a commit group waits for the one before it",
+        "frames of the log are rebuilt from parity",
+        "a replica waits for an unreadable part of the log",
+        "a seal meets a rotten frame",
+    ] {
+        assert!(reached.contains(mark), "no seed reached {mark:?}");
+    }
+}
