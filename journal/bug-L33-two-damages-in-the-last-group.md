@@ -24,7 +24,16 @@ That last write waits for the group before it, so whatever follows a torn group 
 ## Cost
 
 The disk format changes. A group that doesn't fit in earlier filler takes two syncs where it took one, and writes 8 KiB more. That is nearly every group of over 20 KiB, and one short group in about 30. A segment's first group takes three syncs, so an append does too
-if its disk has been idle for 3 s. MEASURED
+if its disk has been idle for 3 s.
+
+Three servers shared one real disk of a very busy machine, and took 20 MB/s of records of 1 to 256 KiB. The runs alternated, with development builds. The highest rate wasn't measured.
+
+| | Before | After |
+|---|---|---|
+| p50, ms | 5.3, 5.4, 5.2 | 8.6, 8.0, 7.2 |
+| p99, ms | 180, 11, 13 | 34, 51, 17 |
+
+On slow disks beside scans, the second sync breaks a scenario's limit on latency. That is [H60](bug-H60-a-second-sync-beside-scans.md).
 
 ## What is left
 
