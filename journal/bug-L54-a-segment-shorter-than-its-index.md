@@ -11,7 +11,8 @@ A start believes no extent beyond its segment's end, so that a bad index can't m
 
 ## Fix
 
-The fix of [L40](bug-L40-a-last-chunk-cut-between-frames.md) records each replica's length before a segment is indexed, so the missing frames now count as damage. A first fix, which had those replicas wait for the segment, was dropped for that one.
+The segment is now *incomplete*, like one with a bad sector. It keeps its index and isn't drained, and only the replicas that had frames beyond its end refuse to say where they end. A seal then goes on from another replica, or waits with an alarm.
+The recorded lengths of [L40](bug-L40-a-last-chunk-cut-between-frames.md) aren't enough, since they may lag a second behind an index.
 A segment that has no index shows the same loss by the [filler](bug-L33-two-damages-in-the-last-group.md) that its end lacks.
 
 ## Test
@@ -20,4 +21,4 @@ A segment that has no index shows the same loss by the [filler](bug-L33-two-dama
 
 ## Cost
 
-There is none beyond that of those two fixes.
+There is none on a sound disk.

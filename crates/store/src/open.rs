@@ -268,19 +268,21 @@ impl Contents {
         let mut indexes = stream::iter(segments.into_values()).map(read_index).buffered(CONCURRENT_CALLS);
         let mut last_lacking_table = None;
         while let Some(((id, bytes), index)) = indexes.next().await {
-            let (stage, recovered) = match index {
-                Some(extents) => (Stage::Indexed, Recovered { extents, ..Recovered::default() }),
+            let (complete_stage, recovered) = match index {
+                Some(extents) => (Stage::Indexed, Recovered::from_index(extents, bytes)),
                 None => {
                     if entries.iter().any(|entry| id.index_path(dir).ends_with(&entry.name)) {
                         self.damaged_indexes.push(id.index_path(dir));
                     }
-                    let recovered = log::read_segment(dir, id).await?;
-                    (if recovered.is_incomplete() { Stage::Incomplete } else { Stage::Closed }, recovered)
+                    (Stage::Closed, log::read_segment(dir, id).await?)
                 }
             };
+            let stage = if recovered.is_incomplete() { Stage::Incomplete } else { complete_stage };
+            let mut segment = Segment::new(dir, id, stage, bytes, runtime::now());
+            segment.is_shorter_than_index = complete_stage == Stage::Indexed && recovered.is_incomplete();
             self.has_rot |= recovered.has_rot || recovered.is_incomplete();
             last_lacking_table = recovered.lacks_table.then_some(id.number).or(last_lacking_table);
-            self.log.insert(Segment::new(dir, id, stage, bytes, runtime::now()));
+            self.log.insert(segment);
             self.torn.extend(recovered.torn.map(|(offset, bytes)| (id, offset, bytes)));
             self.patches.push((id, recovered.patches));
             for (handle, extent) in recovered.extents {

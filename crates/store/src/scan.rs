@@ -241,7 +241,8 @@ async fn reread_incomplete_segments(disk: Arc<Disk>) -> Result<(), StoreError> {
     }
     let incomplete: Vec<_> = {
         let log = &disk.state().log;
-        log.all().filter(|it| it.stage == Stage::Incomplete).map(|it| (it.id, it.path.clone())).collect()
+        let incomplete = log.all().filter(|it| it.stage == Stage::Incomplete && !it.is_shorter_than_index);
+        incomplete.map(|it| (it.id, it.path.clone())).collect()
     };
     for (id, _pinned) in incomplete {
         let read = || disk.watch(Access::Read, log::read_segment(&disk.dir, id));

@@ -37,6 +37,16 @@ pub struct Recovered {
 }
 
 impl Recovered {
+    /// What an index says of a segment that is this long. If the segment has lost its end, the extents there are unverifiable.
+    pub fn from_index(extents: Vec<(Handle, Extent)>, segment_bytes: u64) -> Self {
+        let is_cut_off = |(_, extent): &(Handle, Extent)| extent.offsets().end as u64 > segment_bytes;
+        Self {
+            unverifiable: extents.iter().copied().filter(is_cut_off).collect(),
+            extents,
+            ..Self::default()
+        }
+    }
+
     pub fn is_incomplete(&self) -> bool {
         self.lacks_table || !self.unverifiable.is_empty()
     }

@@ -31,7 +31,7 @@ pub enum Stage {
     Open,
     Closed,
     Indexed,
-    /// It may have extents that a bad sector hides, so it is neither indexed nor drained (S10).
+    /// It may have extents that a bad sector hides, or that have been cut off, so it is neither indexed nor drained (S10).
     Incomplete,
 }
 
@@ -52,6 +52,8 @@ pub struct Segment {
     pub runs: Vec<(Handle, u32)>,
     pub closed: Instant,
     pub has_read_error: bool,
+    /// It has lost its end, so reading it again would tell less than its index does.
+    pub is_shorter_than_index: bool,
     /// After a drain that left something behind, the next waits.
     pub backoff: Backoff,
     groups_in_flight: usize,
@@ -72,6 +74,7 @@ impl Segment {
             runs: Vec::new(),
             closed: now,
             has_read_error: false,
+            is_shorter_than_index: false,
             backoff: Backoff::new(now),
             groups_in_flight: 0,
         }
