@@ -6,7 +6,7 @@ An independent review looked for lost data and wrong answers in the store's chan
 
 `log_model.rs` is new. Each seed has three processes that append records of 1 byte to 256 KiB, with two groups in flight, and drain. Each is stopped at a random step, and so is the start that follows. Writes and syncs fail, and the disk fills.
 Three seeds in four then damage the newest segment: one or two sectors or blocks rot, turn to zeros or garbage or can't be read, or one block goes back to filler, or the file is cut short. No confirmed frame may be denied or replaced, and without damage no replica may be in doubt.
-It passed 20,000 seeds, after the fixes below. The steps are drawn at random, so it doesn't try every one. Power cuts in a compaction are left to `log_crashes.rs`, which passed its 500 seeds.
+It passed 20,000 seeds, after the fixes below. The steps are drawn at random, so it doesn't try every one. Power cuts in a compaction are left to `log_crashes.rs`, which passed 6,000 seeds.
 
 ## What was only read
 

@@ -1146,4 +1146,5 @@ Since [L33](bug-L33-two-damages-in-the-last-group.md), a torn write leaves fille
 | `nothing_from_a_segments_earlier_use_counts_…` | All that follows the first group is zeros | It is exactly 8,192 bytes of this segment's filler, and then zeros |
 | `appends_to_many_replicas_share_one_sync_…` | 100 appends take one sync | `…_share_one_groups_syncs_…`: they take one or two. This is the fix's cost |
 | `whatever_was_confirmed_survives_and_no_change_is_half_made` | Some seed takes a table from the next group's | Its segments are too short for that now, since a segment's first group is written alone. `log_model.rs` requires that mark |
+| `every_confirmed_frame_outlasts_power_cuts_…` | Some seed crashes between a compaction's two renames | None of its 500 seeds does now, though one of 6,000 does, and all of those pass. `compacting_a_full_disks_log_loses_nothing_…` cuts the power at each step, and requires that mark |
 | `scans_get_half_of_the_spare_bandwidth_and_appends_stay_within_50_ms` | Both limits in one test | A test for each limit, with the same seeds. That of appends fails, as [H60](bug-H60-a-second-sync-beside-scans.md) |

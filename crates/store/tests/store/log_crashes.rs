@@ -230,7 +230,6 @@ fn every_confirmed_frame_outlasts_power_cuts_a_full_disk_and_one_damaged_sector(
         "frames of the log are rebuilt from parity",
         "a replica waits for an unreadable part of the log",
         "a segment is compacted into the reserve",
-        "a crash left a segment beside its compacted copy",
     ] {
         assert!(reached.contains(mark), "no seed reached {mark:?}");
     }
