@@ -27,7 +27,7 @@ async fn rot_everywhere(cluster: &Cluster) {
         for layout in layouts.iter().filter(|layout| layout.length > 5000) {
             let in_log = layout.extents.iter().find(|(it, _)| (it.position..it.end()).contains(&position));
             let (path, offset) = in_log
-                .map_or((&layout.path, position), |(it, path)| (&**path, it.offset + position - it.position));
+                .map_or((&layout.path, position), |(it, path)| (path, it.offset + position - it.position));
             assert!(replica.disk().rot(path, offset as usize));
             rotten_count += 1;
         }
