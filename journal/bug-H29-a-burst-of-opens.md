@@ -1,4 +1,4 @@
-# H29: Recovery from a burst of opens had become several times slower (partly open)
+# H29: Recovery from a burst of opens had become several times slower
 
 ## How it showed
 
@@ -22,9 +22,9 @@ Both causes came with [the leader's fair queues](sharing-the-leader.md), in `14c
 - **The log's queue.** Every writer that found the new file missing proposed its creation. The queue lets only a few milliseconds of clients' commands through at a time, so each file's first creation waited behind
   the repeats of others', and gathered more repeats meanwhile. We inferred this from the table, and didn't count the commands.
 
-## Fix
+## The first fix
 
-Clients get 16 turns for each thread, within 1 ms (`rpc/src/scheduler.rs`). Unauthenticated connections get what they got before.
+Clients got 16 turns for each thread, within 1 ms (`rpc/src/scheduler.rs`). Unauthenticated connections get what they got before.
 
 Only one creation of a path is proposed at a time for each token, and one that finds its file is answered as a read (`coordinator/src/service/namespace.rs`). It needs no log entry, since a late copy of it is
 refused if the name has been removed since its caller looked ([L3](bug-L03-late-changes.md)).
@@ -36,25 +36,39 @@ refused if the name has been removed since its caller looked ([L3](bug-L03-late-
 
 The load generator was a limit in all six of those runs, and `c92d183` wasn't run on that machine.
 
+## What the first fix left
+
+On a busy machine the longest stalls were still 3 to 29 s. A profile of the leader showed no costly handler and no storm of connections. Its time went to polling tasks and passing turns between them. We found three causes by reading, and mended them together, so we don't know the share of each.
+
+- **A task was polled twice for each step.** When it was woken, it was polled only to ask for a turn, and then again once it had one. So the longer the line was, the more each request cost.
+- **Every millisecond, all turns were kept back** until one thread had run out of other work. If the kernel preempted that thread, the other had nothing to do.
+- **[L3's fix](bug-L03-late-changes.md) made each creation three calls**, where it had been two.
+
+## The second fix
+
+Waking a client's task now only puts it in line, and the runtime hears of it when it has its turn (`rpc/src/scheduler.rs`). Only a poll that took 100 µs or more has its turn kept back. There are eight turns for each thread.
+
+An `Open` that finds nothing is refused with `NoFile`, which has the log's position, and the creation is bound to that look. It needs no `GetRevision`.
+
+| Longest stall in s, on 12 cores of a machine with a load of 60 to 90 | Before | With a draft of the second fix, which had 16 turns |
+|---|---|---|
+| After the start | 6.8, 2.7, 14.1 | 1.3, 0.7, 1.0 |
+| After the rotation | 11.7, 10.7, 12.6 | 2.7, 0.5, 4.1 |
+
 ## Test
 
-`cargo test --workspace --test leader a_crowd_that_creates` counts the log's entries. No test judges the number of turns, which changes only speed.
+`cargo test --workspace --test leader a_crowd_that_creates` counts the log's entries, and `cargo test --workspace --test retry_storms a_burst_of_opens` compares the leader's work with that of two calls for each open.
+No test judges the cost of a turn, which changes only speed.
 
 ## Cost
 
-A light user waits longer beside a flood. When the queue was built, this setting gave a new file's first append a median of 21 ms under a flood of `Stat`, and 40 ms under `List`, against 12 and 29 ms with one turn.
-The floods of `tallyfs-lab tenants` haven't been run again at full size. No format changed.
+A light user may wait longer beside a flood than it did with one turn for each thread. The floods of `tallyfs-lab tenants` haven't been run again at full size. `Refusal` has a new variant, and any token that may open a path learns the log's position.
 
 ## What is left
 
-**On the busy machine the fix was not enough.** In two runs there, with a load of about 80 and a test of floods running too, the longest stalls were 3.0 and 29 s after the start, and 12 and 18 s after the rotation.
-Nothing was lost. With no turns at all, that machine had given 1.0 and 1.3 s, so some of the queues' cost is still unexplained, and the repeated creations were not the whole cause of the stall at a rotation.
-Those two runs also had [L3's fix](bug-L03-late-changes.md), which adds a round trip to each creation, and the first table's runs didn't.
+A leader that is short of CPU still falls behind this crowd, which makes 20,000 calls a second at the best of times. `c92d183` wasn't run beside the second fix.
 
-`cargo test --workspace --test retry_storms a_burst_of_opens` is expected to fail, and shows that round trip. A simulated leader that has a fixed budget of steps takes 8.9 s over 4,000 opens of missing files,
-and 6.3 s with the two calls that `c92d183` made for each. No deterministic test can show the queues' cost, since they charge for the time that a poll takes, and in the simulator that is zero.
-
-To see all of it, give `tallyfs-lab run` this scenario:
+To measure it, give `tallyfs-lab run` this scenario:
 
 ```toml
 name = "opens"
@@ -78,7 +92,7 @@ sizes = [{ w = 1, dist = "fixed", kib = 1 }]
 
 ## Review
 
-An independent review attacked the creation that isn't logged, and found no wrong answer (`cargo test --workspace --test leader creations`). A deposed leader doesn't answer it with a file that has been removed, and that test
+These reviews were of the first fix. An independent review attacked the creation that isn't logged, and found no wrong answer (`cargo test --workspace --test leader creations`). A deposed leader doesn't answer it with a file that has been removed, and that test
 fails if the leader doesn't confirm. A late copy doesn't undo a removal, even at a new leader. No creation is exclusive, so a retry may rightly get the file that has the name by then. The number of turns wasn't measured again.
 
 By reading only: writers that have a token each still log a creation each. In an open cluster all clients share the lock on a path, so one may wait for a flooder's creation of the same path, which gives up its wait for the log after 10 s.

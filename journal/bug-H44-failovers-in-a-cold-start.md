@@ -1,4 +1,4 @@
-# H44: A crowd's cold start causes failovers (open)
+# H44: A crowd's cold start causes failovers
 
 ## How it showed
 
@@ -13,18 +13,33 @@ The simulator shows the same symptom. 100 new clients each append a record to 12
 
 ## Cause
 
-In the simulator the server's peers report it as late or silent. The likely reason is that a chunkserver runs its tasks in the order in which they become ready, so its answer to a keepalive waits behind all of its
-clients' work. A burst from clients that were connected already also caused failovers, at 100 and 150 steps. We haven't shown that the virtual machines had the same cause.
+A chunkserver ran every task as soon as it was woken, so its answer to a keepalive waited behind all of its clients' work. In an open cluster it couldn't even tell a peer's keepalive from a client's ping.
+And a peer's first keepalive needs a new connection, which waits to be accepted behind those of the clients that heard of the same lease. We haven't shown that the virtual machines had the same causes.
 
 ## Fix
 
-None has been tried. Clients could take turns on a chunkserver's threads, as they do on [a coordinator's](sharing-the-leader.md). That would be on the path of every append, and has
-[slowed the coordinators](bug-H29-a-burst-of-opens.md), so it needs measuring on many machines.
+- Clients take turns on a chunkserver's threads, as they do on [a coordinator's](sharing-the-leader.md). A task that is waiting for its turn [isn't polled at all](bug-H29-a-burst-of-opens.md), so a peer waits behind a few polls, however many clients there are.
+- A node of an open cluster says what it is in its first bytes, and takes no turns.
+- Other tasks run after every 16 accepted connections, and a ping is answered on its connection's task.
+- A peer whose machine has accepted a new connection has 700 ms for its first answer on it, where it had 400.
+
+| That server's steps in each 50 ms | Seeds with a failover before | Now |
+|---|---|---|
+| 25 | 6 of 6 | 12 of 40 |
+| 35 | 6 of 6 | 1 of 40 |
+| 50 | 6 of 6 | 0 of 30, without the last change |
+
+In the one seed at 35 steps, it was the starved server that reported a healthy peer.
 
 ## Test
 
-`cargo test --workspace --test retry_storms a_crowd_that_starts_at_once`, which is expected to fail. It first checks that the same clients cause no failover when they start over 10 s.
+`cargo test --workspace --test retry_storms a_crowd_that_starts_at_once`. It first checks that the same clients cause no failover when they start over 10 s. The 700 ms have no test of their own.
+
+## Cost
+
+Each poll of a client's task on a chunkserver takes the queue's lock twice. The effect on the greatest rate of appends wasn't measured. A server that is paused or cut off between accepting a peer's connection and first answering on it
+is reported 300 ms later than before. No other timeout changed.
 
 ## What is left
 
-All of it.
+A server that is starved badly enough still falls silent, as it must: its peers can't tell that from a pause. The 56 virtual machines haven't been run again.

@@ -49,7 +49,7 @@ Another holds back trims, modes and `server forget`s (`late_first_copies.rs`), a
 A change to a setting, a rename and an undelete each take one more round trip, as does `rm`, and a trim one more round trip and one more log entry. The time was not measured. Of two callers that set one setting to different values at once, one now gets an error.
 The requests' layouts changed, and a snapshot has a new kind of part, with one entry for each setting that has been set and two for each server. Each file and directory takes 8 more bytes of memory.
 
-A `mkdir`, a create and a `member forget` each take one more round trip. `server forget`, `member forget` and `accept-loss` have to be typed again if an election falls between the look and the change.
+A `mkdir` and a `member forget` each take one more round trip. `server forget`, `member forget` and `accept-loss` have to be typed again if an election falls between the look and the change.
 A token that may append to a path can now ask for its revision, and so learns the log's position. The vacated names take up to 65,536 parts of a snapshot.
 
 ## What is left

@@ -20,6 +20,7 @@ Until its handshake ends, a node's connection can't be told from a stranger's, s
 
 The credentials of coordinators, chunkservers and operators now include a secret that they share, the node key. Before TLS, such a caller asks for a random challenge, and answers it with a keyed hash.
 Checking that takes microseconds, and has a queue of its own. The handshake of a caller that answers rightly waits for no turn, and its connection is never evicted. The key grants nothing else, and the certificate is checked as before.
+[X10](bug-X10-a-flood-of-challenges.md) later replaced the challenge by a proof in the caller's first bytes, which takes no round trip.
 
 ## Test
 
@@ -47,4 +48,4 @@ A client has no secret that a chunkserver could check, so its new connection sti
 ## Review
 
 An independent review ran nodes and an operator without the node key beside others that have it, which is now a test, and all worked. It found no way to pass for a node, and strangers that sent their answers a byte at a time delayed an append by about a second.
-A flood that never stops opening connections still keeps nodes waiting ([X10](bug-X10-a-flood-of-challenges.md)).
+A flood that opens connections faster than they are accepted still keeps nodes waiting ([X10](bug-X10-a-flood-of-challenges.md)).

@@ -1,4 +1,4 @@
-# X10: A sustained flood of new connections still delays nodes' and operators' own (open)
+# X10: A sustained flood of new connections still delays nodes' and operators' own (partly open)
 
 ## How it showed
 
@@ -16,21 +16,39 @@ There was no failover in that run. An earlier one, on cores that were shared wit
 
 ## Cause
 
-Until it has answered its challenge, a node's connection is still a stranger's. It waits in the kernel's accept queue, which overflowed hundreds of thousands of times in each of those floods.
-It then waits behind its address's other connections for each step of the challenge, and is evicted once 8,192 newer ones have come. Which of these costs most wasn't traced.
+Each step of the challenge waited for a turn behind the other connections of its address, and that cost most. Under the flood of requests for a challenge, an operator's `ls` took 0.7 s at the median
+and up to 4 s, while a bare TCP connection opened at once. The kernel's accept queue was the lesser cause. It overflowed now and then, and TCP waits a second before it repeats an attempt that was dropped.
 
 ## Fix
 
-None was built. Whatever a node does to tell callers apart costs it something for each connection, so a flood can always outrun it. Nodes would need a port of their own, which a firewall can close to others.
+There is no challenge now. A caller that has the node key sends a proof in its first bytes (`rpc/src/node_proof.rs`), and reading those takes no turn. The proof is a keyed hash of the time and a random number.
+It travels in the clear, so a node takes each only once. It remembers the newest 16,384, and refuses any that is older than those, or over an hour from its own clock.
+
+Such a caller also tries to connect again every 100 ms, beside its first attempt.
+
+| `ls` under that flood, for 15 s on eight cores of a busy machine | Median | Longest | Over 1 s |
+|---|---|---|---|
+| Before, release build | 0.69 s | 3.97 s | 5 of 14 |
+| With the proof, release build | 0.17 s | 1.22 s | 1 of 68 |
+| With the retries too, debug build | 0.22 s | 0.55 s | 0 of 52 |
 
 ## Test
 
 ```sh
-python -m pytest testing/interop -k asking_for_challenges
+cargo test --workspace --test strangers
+cargo test --workspace --lib a_proof_is_accepted
 ```
 
-It is marked as expected to fail.
+`strangers_that_connect_faster…` first checks that a node gets in beside a flood that is accepted in time. It then shows what is left, and is expected to fail. It [replaces](replaced-tests.md#a-flood-of-new-connections) a test of real processes.
 
 ## Cost
 
-Connections that are already open carry on, and nothing is lost. A firewall has to limit the rate of new connections from outside the cluster.
+[The wire format](../docs/reference/wire-format.md#hello) changed, and a node's connection takes one round trip fewer. A node whose clock is an hour out has no priority over strangers.
+Someone who can read the network can use each proof that it sees once at each other node, and again after a restart. That gains it one handshake out of turn, and no right.
+
+## What is left
+
+The kernel's accept queue is first come, first served, and a node has to accept a connection and read from it to learn whose it is. So strangers that connect faster than it can do that still keep others waiting.
+A second port wouldn't help by itself, since strangers could flood that too. Only a filter ahead of the queue would, which is a firewall's job. Connections that are open carry on, and nothing is lost.
+
+[SECURITY.md](../SECURITY.md) counts denying service with no credential as a vulnerability, and makes no exception for this. [The security guide](../docs/security.md) lists it as not covered.

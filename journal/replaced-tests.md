@@ -1148,3 +1148,11 @@ Since [L33](bug-L33-two-damages-in-the-last-group.md), a torn write leaves fille
 | `whatever_was_confirmed_survives_and_no_change_is_half_made` | Some seed takes a table from the next group's | Its segments are too short for that now, since a segment's first group is written alone. `log_model.rs` requires that mark |
 | `every_confirmed_frame_outlasts_power_cuts_…` | Some seed crashes between a compaction's two renames | None of its 500 seeds does now, though one of 6,000 does, and all of those pass. `compacting_a_full_disks_log_loses_nothing_…` cuts the power at each step, and requires that mark |
 | `scans_get_half_of_the_spare_bandwidth_and_appends_stay_within_50_ms` | Both limits in one test | A test for each limit, with the same seeds. That of appends fails, as [H60](bug-H60-a-second-sync-beside-scans.md) |
+
+## A flood of new connections
+
+`test_strangers_that_keep_asking_for_challenges_keep_no_operator_out` was the marked test of [X10](bug-X10-a-flood-of-challenges.md). It raced two flooding processes against a coordinator for two minutes. Now that the flood has to outrun
+the coordinator's accepting, the machine decides the outcome, so the test could neither be expected to fail nor to pass. `strangers_that_connect_faster_than_a_node_accepts_keep_no_node_out` makes the same demand in the simulator:
+a caller with the node key connects from the flood's address, and is answered within a second. It is still expected to fail.
+
+`strangers_that_replay_a_nodes_answer_are_overtaken_too` now replays a valid proof, since there is no challenge to answer. Its limit is the same.

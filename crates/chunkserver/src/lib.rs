@@ -106,7 +106,7 @@ impl Chunkserver {
         if options.disks.is_empty() || options.coordinators.is_empty() {
             return Err(StartError::Incomplete);
         }
-        let identity = Identity::default().with(options.credentials.clone());
+        let identity = Identity::node().with(options.credentials.clone());
         let incarnation = Incarnation(runtime::random());
         let (disks, openings) = Disks::open(&options, incarnation, &identity).await?;
         let listening = runtime::net::listen(&options.listen).await;
@@ -161,10 +161,11 @@ fn routes(server: &Arc<Server>) -> Router {
     router
         .authorizer(server.authorizer.clone())
         .limits(server.config.connections)
+        .share_threads()
         .in_order::<Append>(server)
         .transfer_as(server, |server, request, _, call| tail::tail(server, request, call))
         .transfer(server, |server, request, _| server.read(request))
-        .call(server, |server, Ping| async move { Ok(server.incarnation) })
+        .in_order::<Ping>(server)
         .in_order::<Replicate>(server)
         .call(server, appends::confirm)
         .call(server, appends::probe)

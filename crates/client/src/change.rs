@@ -14,7 +14,7 @@ use protocol::messages::quotas::SetQuota;
 use protocol::messages::recovery::AcceptLoss;
 use protocol::messages::tokens::{CreateToken, RevokeToken, RotateSigningKey};
 use protocol::messages::width::SetWidth;
-use protocol::{FilePath, Nonce, Request};
+use protocol::{FilePath, LogIndex, Nonce, Request};
 
 use crate::{Client, Error};
 
@@ -123,15 +123,19 @@ impl Client {
         self.call(&GetRevision { path: path.cloned() }).await
     }
 
-    /// Looks at `path`, and has `send` create it. If it is removed in between, this caller still wants it made, and so
-    /// looks again. A copy of the request that arrives late has nobody to do that for it.
+    /// Looks at `path`, unless the caller has just `looked`, and has `send` create it. If it is removed in between, this
+    /// caller still wants it made, and so looks again. A copy of the request that arrives late has nobody to do that for it.
     pub(crate) async fn create<T, F: Future<Output = Result<T, Error>>>(
         &self,
         path: &FilePath,
+        mut looked: Option<LogIndex>,
         send: impl Fn(Creation) -> F,
     ) -> Result<T, Error> {
         for _ in 0..CREATION_TRIES_MAX {
-            let seen = self.revision(Some(path)).await?.position.index;
+            let seen = match looked.take() {
+                Some(seen) => seen,
+                None => self.revision(Some(path)).await?.position.index,
+            };
             match send(Creation { nonce: Nonce(runtime::random()), seen }).await {
                 Err(Error::Replaced(_)) => {}
                 outcome => return outcome,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use coordinator_client::{CoordinatorClient, FileTokenCache, Purpose};
 use protocol::messages::changes::Revision;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Remove, Rename, Stat};
-use protocol::{Access, Addr, FileId, FilePath, Incarnation, Nonce, Request, Token};
+use protocol::{Access, Addr, FileId, FilePath, Incarnation, Nonce, Refusal, Request, Token};
 use rpc::{CallError, Credentials, Identity, Pool, WeakMap};
 
 use crate::append::{FileSenders, PrimaryCheck};
@@ -133,12 +133,17 @@ impl Client {
     /// If it fails, it may still have made the empty file. Calling it again is safe.
     pub async fn open(&self, path: &str, create: bool) -> Result<Opened, Error> {
         let path: FilePath = path.parse()?;
-        match self.call(&Open { path: path.clone(), create: None }).await {
-            Err(Error::NotFound(_)) if create => {
-                let open = |creation| Open { path: path.clone(), create: Some(creation) };
-                self.create(&path, |creation| async move { self.call(&open(creation)).await }).await
+        let open = |create| Open { path: path.clone(), create };
+        match self.shared.coordinators.call(&open(None), self.config().timeout).await {
+            Err(CallError::Refused(Refusal::NoFile { seen, .. })) if create => {
+                self.create(
+                    &path,
+                    Some(seen),
+                    |creation| async move { self.call(&open(Some(creation))).await },
+                )
+                .await
             }
-            found => found,
+            found => Ok(found?),
         }
     }
 
@@ -174,7 +179,7 @@ impl Client {
     pub async fn make_directory(&self, path: &str) -> Result<(), Error> {
         let path: FilePath = path.parse()?;
         let make = |creation| MakeDirectory { creation, path: path.clone() };
-        self.create(&path, |creation| async move { self.change(&make(creation)).await }).await
+        self.create(&path, None, |creation| async move { self.change(&make(creation)).await }).await
     }
 
     /// Moves a file or directory atomically. Appenders and readers follow a file to its new name. With `replace`, a

@@ -206,7 +206,7 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::Invalid(reason) => Self::Invalid(reason),
-            Refusal::NotFound(path) => Self::NotFound(path),
+            Refusal::NotFound(path) | Refusal::NoFile { path, .. } => Self::NotFound(path),
             Refusal::Exists(path) => Self::Exists(path),
             Refusal::NotADirectory(path) => Self::NotADirectory(path),
             Refusal::IsADirectory(path) => Self::IsADirectory(path),

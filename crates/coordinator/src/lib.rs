@@ -90,7 +90,7 @@ impl Coordinator {
         let listening = runtime::net::listen(&listen).await;
         let listener = listening.map_err(|error| StartError::Listen { addr: listen, error })?;
         let addr = advertise.unwrap_or_else(|| listener.addr().into());
-        let (identity, mut router) = (Identity::default().with(credentials), Router::default());
+        let (identity, mut router) = (Identity::node().with(credentials), Router::default());
         let member = consensus::StartOptions {
             addr: addr.clone(),
             dir,

@@ -160,12 +160,12 @@ impl NodeKey {
         Some(Self(Secret(BASE64_URL_SAFE_NO_PAD.decode(encoded.trim()).ok()?.try_into().ok()?)))
     }
 
-    pub fn answer(&self, challenge: &[u8; 16]) -> [u8; 32] {
-        blake3::keyed_hash(&self.0.0, challenge).into()
+    pub fn sign(&self, stamp: &[u8; 16]) -> [u8; 32] {
+        blake3::keyed_hash(&self.0.0, stamp).into()
     }
 
-    pub fn accepts(&self, challenge: &[u8; 16], answer: [u8; 32]) -> bool {
-        Secret(self.answer(challenge)) == Secret(answer)
+    pub fn has_signed(&self, stamp: &[u8; 16], signature: [u8; 32]) -> bool {
+        Secret(self.sign(stamp)) == Secret(signature)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, FileId, FilePath, Offset};
+use crate::{Addr, FileId, FilePath, LogIndex, Offset};
 
 /// Unless it is [`InDoubt`](Self::InDoubt), a refusal means that this send of the request changed nothing.
 ///
@@ -64,4 +64,7 @@ pub enum Refusal {
     /// The request named a file or directory by its path and its id, and the path now leads to another (S20).
     #[error("{0} has been replaced since it was looked up, and what is there now was left alone")]
     Replaced(FilePath),
+    /// An `Open` found nothing at its path when the log was at `seen`. A creation can be bound to that look (S22).
+    #[error("{path}: no such file or directory")]
+    NoFile { path: FilePath, seen: LogIndex },
 }

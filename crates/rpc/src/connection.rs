@@ -14,6 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::wire::{BadWire, Envelope, decode_message};
 use protocol::{Addr, Refusal, Request};
+use runtime::net::Stream;
 use rustc_hash::FxHashMap;
 use tokio::sync::{SetOnce, oneshot};
 
@@ -21,6 +22,9 @@ use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::inbox::Inbox;
 use crate::outbox::{Outbox, Payload};
 use crate::{CallError, Identity};
+
+/// How often a caller that has the node key tries to connect, beside its first attempt.
+const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One TCP connection, which is never reopened: what arrives is a prefix of what was sent, in that order.
 ///
@@ -221,7 +225,7 @@ impl Connection {
 impl Shared {
     async fn drive(&self) -> io::Result<Infallible> {
         let opening = runtime::timeout(HANDSHAKE_TIMEOUT, async {
-            let stream = runtime::net::connect(&self.addr).await?;
+            let stream = self.connect().await?;
             self.calls.lock().connected = true;
             self.identity.handshake_as_caller(stream).await
         });
@@ -236,6 +240,26 @@ impl Shared {
             biased;
             error = self.outbox.drain_into(stream.writer, |_| false) => Err(error),
             broken = self.receive(Inbox::new(stream.reader)) => broken,
+        }
+    }
+
+    /// A kernel whose accept queue is full of strangers drops further attempts, and TCP waits a second before it repeats
+    /// one. Nodes and operators can't afford that. Clients are too many to be so eager.
+    async fn connect(&self) -> io::Result<Stream> {
+        let retrying = async {
+            runtime::sleep(CONNECT_RETRY_INTERVAL).await;
+            loop {
+                if let Ok(outcome) =
+                    runtime::timeout(CONNECT_RETRY_INTERVAL, runtime::net::connect(&self.addr)).await
+                {
+                    return outcome;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = runtime::net::connect(&self.addr) => outcome,
+            Ok(stream) = retrying, if self.identity.has_node_key() => Ok(stream),
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Each piece of work waits for a turn, and is then charged the time that it really took. The next turn goes to the
 //! waiting principal that has been charged least. No turn is left unused while anyone waits, so a principal that is
-//! alone gets them all.
+//! alone gets them all. Nobody is passed over for long, however much it has been charged.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,6 +13,8 @@ use protocol::Principal;
 use runtime::Instant;
 use tokio::sync::oneshot;
 
+use crate::scheduler::ClientTask;
+
 /// The least that a turn is charged, so that principals whose work is too quick to time still alternate.
 const COST_MIN: Duration = Duration::from_micros(1);
 /// How much a principal may save up by asking for less than its share. A charge is mostly noise when a thread is preempted
@@ -22,6 +24,9 @@ const CREDIT_MAX: Duration = Duration::from_millis(20);
 const ESTIMATE_TURNS: u32 = 16;
 /// A principal that has had no turn for this long may be forgotten, with its debt and its estimate.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A principal goes next once it has been passed over this many times, and twice more for each principal in line. In a
+/// crowd of thousands, a charge of a few milliseconds would otherwise cost it seconds.
+const PASSED_OVER_MAX: u64 = 256;
 
 pub struct FairQueue(Mutex<State>);
 
@@ -37,6 +42,9 @@ struct State {
     accounts: BTreeMap<Principal, Account>,
     /// The principals that have waiters, by what they have been charged.
     line: BTreeSet<(Duration, Principal)>,
+    /// The same principals, by [`Account::waiting_since`].
+    by_wait: BTreeSet<(u64, Principal)>,
+    turns_begun: u64,
     /// Idle accounts are dropped when there are this many accounts.
     prune_at: usize,
 }
@@ -47,7 +55,14 @@ struct Account {
     estimate: Duration,
     turns: usize,
     last_turn: Instant,
-    waiters: VecDeque<oneshot::Sender<Turn>>,
+    waiters: VecDeque<Waiter>,
+    /// [`State::turns_begun`] when it joined the line, or at its last turn if that was later.
+    waiting_since: u64,
+}
+
+enum Waiter {
+    Future(oneshot::Sender<Turn>),
+    Task(Arc<ClientTask>),
 }
 
 /// The right to do one piece of work, until this is dropped. It should be kept by whatever does the work, which may
@@ -77,21 +92,40 @@ impl FairQueue {
             virtual_time: Duration::ZERO,
             accounts: BTreeMap::new(),
             line: BTreeSet::new(),
+            by_wait: BTreeSet::new(),
+            turns_begun: 0,
             prune_at: 0,
         })))
     }
 
     /// Waits for a turn. One principal's turns come in the order in which it asked for them.
     pub async fn turn(self: &Arc<Self>, principal: Principal) -> Turn {
-        let granted = {
-            let mut state = self.0.lock();
-            state.open_account(principal);
-            if state.has_room_for(principal) {
-                return state.begin_turn(self, principal);
-            }
-            state.enqueue(principal)
-        };
+        let (waiter, granted) = oneshot::channel();
+        if let Some(turn) = self.begin_or_enqueue(principal, || Waiter::Future(waiter)) {
+            return turn;
+        }
         granted.await.expect("a waiter is dropped only once it has given up")
+    }
+
+    /// Gives `task` a turn, now or later. Wakers call this from outside any task, so it doesn't read the clock.
+    pub(crate) fn turn_for(self: &Arc<Self>, principal: Principal, task: &Arc<ClientTask>) {
+        if let Some(turn) = self.begin_or_enqueue(principal, || Waiter::Task(task.clone())) {
+            task.grant(turn);
+        }
+    }
+
+    fn begin_or_enqueue(
+        self: &Arc<Self>,
+        principal: Principal,
+        waiter: impl FnOnce() -> Waiter,
+    ) -> Option<Turn> {
+        let mut state = self.0.lock();
+        state.open_account(principal);
+        if state.has_room_for(principal) {
+            return Some(state.begin_turn(self, principal));
+        }
+        state.enqueue(principal, waiter());
+        None
     }
 
     /// Turns that are under way run to their end.
@@ -114,7 +148,19 @@ impl FairQueue {
         };
         // This is outside the lock, since a turn is dropped here if its waiter has only just given up.
         for (waiter, turn) in grants {
-            drop(waiter.send(turn));
+            match waiter {
+                Waiter::Future(waiter) => drop(waiter.send(turn)),
+                Waiter::Task(task) => task.grant(turn),
+            }
+        }
+    }
+}
+
+impl Waiter {
+    fn is_closed(&self) -> bool {
+        match self {
+            Self::Future(waiter) => waiter.is_closed(),
+            Self::Task(task) => task.has_left(),
         }
     }
 }
@@ -126,22 +172,27 @@ impl State {
         self.turns < self.turns_max + spare_turns && self.backlog < self.backlog_max
     }
 
-    fn open_account(&mut self, principal: Principal) {
+    fn prune(&mut self) {
         if self.accounts.len() >= self.prune_at {
             self.accounts.retain(|_, it| {
                 it.turns > 0 || !it.waiters.is_empty() || it.last_turn.elapsed() < IDLE_TIMEOUT
             });
             self.prune_at = 2 * self.accounts.len() + 1;
         }
+    }
+
+    fn open_account(&mut self, principal: Principal) {
         let account = self.accounts.entry(principal).or_insert_with(|| Account {
             charged: Duration::ZERO,
             estimate: COST_MIN,
             turns: 0,
-            last_turn: runtime::now(),
+            last_turn: Instant::BOOT,
             waiters: VecDeque::new(),
+            waiting_since: 0,
         });
         if account.waiters.is_empty() {
             account.charged = account.charged.max(self.virtual_time.saturating_sub(CREDIT_MAX));
+            account.waiting_since = self.turns_begun;
         }
     }
 
@@ -149,25 +200,31 @@ impl State {
     fn update<T>(&mut self, principal: Principal, update: impl FnOnce(&mut Account) -> T) -> T {
         let account = self.accounts.get_mut(&principal).expect("an account in use is kept");
         self.line.remove(&(account.charged, principal));
+        self.by_wait.remove(&(account.waiting_since, principal));
         let updated = update(account);
         if !account.waiters.is_empty() {
             self.line.insert((account.charged, principal));
+            self.by_wait.insert((account.waiting_since, principal));
         }
         updated
     }
 
-    fn enqueue(&mut self, principal: Principal) -> oneshot::Receiver<Turn> {
-        let (waiter, granted) = oneshot::channel();
+    fn enqueue(&mut self, principal: Principal, waiter: Waiter) {
         self.update(principal, |account| {
             while account.waiters.pop_front_if(|waiter| waiter.is_closed()).is_some() {}
             account.waiters.push_back(waiter);
         });
-        granted
     }
 
-    fn next_in_line(&mut self, queue: &Arc<FairQueue>) -> Option<(oneshot::Sender<Turn>, Turn)> {
+    fn next_in_line(&mut self, queue: &Arc<FairQueue>) -> Option<(Waiter, Turn)> {
         loop {
-            let (_, principal) = *self.line.first().filter(|(_, it)| self.has_room_for(*it))?;
+            let (&(since, longest_waiting), &(_, least_charged)) =
+                self.by_wait.first().zip(self.line.first())?;
+            let is_overdue = self.turns_begun - since > PASSED_OVER_MAX + 2 * self.line.len() as u64;
+            let principal = if is_overdue { longest_waiting } else { least_charged };
+            if !self.has_room_for(principal) {
+                return None;
+            }
             let waiter = self.update(principal, |account| account.waiters.pop_front())?;
             if !waiter.is_closed() {
                 return Some((waiter, self.begin_turn(queue, principal)));
@@ -176,7 +233,10 @@ impl State {
     }
 
     fn begin_turn(&mut self, queue: &Arc<FairQueue>, principal: Principal) -> Turn {
+        self.turns_begun += 1;
+        let turns_begun = self.turns_begun;
         let (start, estimate) = self.update(principal, |account| {
+            account.waiting_since = turns_begun;
             let start = account.charged;
             account.charged += account.estimate;
             account.turns += 1;
@@ -198,6 +258,7 @@ impl State {
             account.turns -= 1;
             account.last_turn = runtime::now();
         });
+        self.prune();
     }
 }
 

@@ -7,19 +7,23 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use protocol::wire::{Hello, MAGIC};
-use protocol::{Authorization, ClusterId, NodeKey, Refusal, Request, Role};
+use protocol::{Authorization, ClusterId, Refusal, Request, Role};
 use runtime::net::{ReadHalf, Stream};
 use serde::{Serialize, Serializer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 
+use crate::node_proof::{NodeProof, SeenProofs};
 use crate::peer::PeerAuth;
 use crate::{AuthorizationSource, Credentials};
 
 /// How long a connection may take to open.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const TLS_FIRST_BYTE: u8 = 22;
-/// What a caller that has a [`NodeKey`] sends before TLS. A node without credentials takes it for TLS, and hangs up.
-const CHALLENGE_ME: [u8; MAGIC.len()] = [TLS_FIRST_BYTE, b'K', b'E', b'Y'];
+/// What a caller that has the node key sends before TLS, followed by a [`NodeProof`]. A node without credentials takes it
+/// for TLS, and hangs up.
+const HAS_NODE_KEY: [u8; MAGIC.len()] = [TLS_FIRST_BYTE, b'K', b'E', b'Y'];
+/// What a node without credentials sends before its hello. An open cluster takes its word.
+const IS_OPEN_NODE: [u8; MAGIC.len()] = [TLS_FIRST_BYTE, b'N', b'O', b'D'];
 
 /// Who a node or client is. Clones share it, so all of its connections learn of a change.
 ///
@@ -28,6 +32,7 @@ const CHALLENGE_ME: [u8; MAGIC.len()] = [TLS_FIRST_BYTE, b'K', b'E', b'Y'];
 pub struct Identity {
     cluster: Arc<OnceLock<ClusterId>>,
     learns_cluster: bool,
+    is_node: bool,
     credentials: Option<Credentials>,
     calls_coordinators: bool,
     authorization_source: Option<Arc<dyn AuthorizationSource>>,
@@ -45,14 +50,19 @@ pub(crate) enum Protocol {
 pub(crate) struct Opened {
     stream: Stream,
     first: [u8; MAGIC.len()],
-    /// Whether the caller has shown that it has the cluster's [`NodeKey`].
-    pub has_node_key: bool,
+    /// Whether the caller has shown that it is a node or an operator, and so needn't wait behind strangers.
+    pub is_from_node: bool,
 }
 
 impl Identity {
     /// A client belongs to the first cluster that it meets. A node, by contrast, has to [`join`](Self::join).
     pub fn client() -> Self {
         Self { learns_cluster: true, ..Self::default() }
+    }
+
+    /// A coordinator or a chunkserver, whose calls don't wait behind clients' even in an open cluster.
+    pub fn node() -> Self {
+        Self { is_node: true, ..Self::default() }
     }
 
     pub fn with(self, credentials: Option<Credentials>) -> Self {
@@ -71,6 +81,10 @@ impl Identity {
         self.credentials.clone()
     }
 
+    pub(crate) fn has_node_key(&self) -> bool {
+        self.credentials.as_ref().is_some_and(|credentials| credentials.transport.node_key().is_some())
+    }
+
     pub fn cluster(&self) -> Option<ClusterId> {
         self.cluster.get().copied()
     }
@@ -87,29 +101,31 @@ impl Identity {
         if let Some(credentials) = &self.credentials {
             let callee = if self.calls_coordinators { Role::Coordinator } else { Role::Chunkserver };
             if let Some(key) = credentials.transport.node_key() {
-                show_node_key(&mut stream, key).await?;
+                let proof = NodeProof::new(key, runtime::wall_time(), runtime::random());
+                send(&mut stream, &[&HAS_NODE_KEY[..], &proof.encode()].concat()).await?;
             }
             stream = credentials.transport.connect(stream, callee).await?;
         }
-        send(&mut stream, &Hello { cluster: self.cluster() }.encode()).await?;
+        let preamble = if self.is_node && self.credentials.is_none() { &IS_OPEN_NODE[..] } else { &[] };
+        send(&mut stream, &[preamble, &Hello { cluster: self.cluster() }.encode()].concat()).await?;
         let theirs = receive(&mut stream).await?;
         self.check_hello(&theirs, stream)
     }
 
     /// Reads a connection's first bytes, and finds out whether a node sent them. That takes only microseconds.
-    pub(crate) async fn open_as_server(&self, mut stream: Stream) -> io::Result<Opened> {
-        let (mut first, mut has_node_key) = (receive(&mut stream).await?, false);
-        if let (CHALLENGE_ME, Some(credentials)) = (first, &self.credentials) {
-            let challenge =
-                (u128::from(runtime::random()) << 64 | u128::from(runtime::random())).to_le_bytes();
-            send(&mut stream, &challenge).await?;
-            let answer = receive(&mut stream).await?;
-            // A wrong answer is left to TLS, which tells the caller that it has another cluster's credentials.
-            has_node_key =
-                credentials.transport.node_key().is_some_and(|key| key.accepts(&challenge, answer));
-            first = receive(&mut stream).await?;
-        }
-        Ok(Opened { stream, first, has_node_key })
+    pub(crate) async fn open_as_server(&self, mut stream: Stream, seen: &SeenProofs) -> io::Result<Opened> {
+        let is_from_node = match (receive(&mut stream).await?, &self.credentials) {
+            (IS_OPEN_NODE, credentials) => credentials.is_none(),
+            // A wrong proof is left to TLS, which tells the caller that it has another cluster's credentials.
+            (HAS_NODE_KEY, Some(credentials)) => {
+                let (proof, key) =
+                    (NodeProof::decode(receive(&mut stream).await?), credentials.transport.node_key());
+                key.is_some_and(|key| seen.accept(&proof, key, runtime::wall_time()))
+            }
+            (first, _) => return Ok(Opened { stream, first, is_from_node: false }),
+        };
+        let first = receive(&mut stream).await?;
+        Ok(Opened { stream, first, is_from_node })
     }
 
     /// Answers a handshake. The caller speaks first, so one port can serve TLS, plain calls and HTTP.
@@ -204,20 +220,6 @@ impl<R: Serialize> Serialize for AuthorizedRequest<'_, R> {
             None => self.0.serialize(serializer),
         }
     }
-}
-
-async fn show_node_key(stream: &mut Stream, key: NodeKey) -> io::Result<()> {
-    let showing = async {
-        send(stream, &CHALLENGE_ME).await?;
-        let challenge = receive(stream).await?;
-        send(stream, &key.answer(&challenge)).await
-    };
-    showing.await.map_err(|error| {
-        let reason = format!(
-            "it hung up on TLS ({error}), so it is starting, or runs without credentials, or is of an older version"
-        );
-        io::Error::new(error.kind(), reason)
-    })
 }
 
 async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {

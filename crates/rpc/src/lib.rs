@@ -9,6 +9,7 @@ mod incoming;
 mod keepalive;
 mod limiter;
 mod memory_budget;
+mod node_proof;
 mod outbox;
 mod peer;
 mod pool;

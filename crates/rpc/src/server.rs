@@ -14,6 +14,7 @@ use crate::handshake::{HANDSHAKE_TIMEOUT, Protocol};
 use crate::incoming::IncomingConnection;
 use crate::limiter::{ConnectionLimiter, ConnectionPermit};
 use crate::memory_budget::MemoryBudget;
+use crate::node_proof::SeenProofs;
 use crate::peer::PeerAuth;
 use crate::replies::Replies;
 use crate::{HttpConnection, Identity, Peer, Principal, Router, Scheduler};
@@ -23,14 +24,15 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A connection whose requests never run out lets other tasks run after this many.
 const REQUESTS_PER_YIELD: usize = 128;
+/// A new connection's task takes no turn until its first bytes are read, so other tasks run after this many have begun.
+const ACCEPTS_PER_YIELD: u64 = 16;
 
 /// What all of a node's connections share.
 struct Server {
     identity: Identity,
     router: Router,
     scheduler: Scheduler,
-    /// For reading new connections' first bytes, which mustn't wait behind strangers' handshakes: they may be a node's.
-    openings: Scheduler,
+    seen_proofs: SeenProofs,
     payloads: Arc<MemoryBudget>,
     replies: Arc<MemoryBudget>,
 }
@@ -46,12 +48,15 @@ pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, router: 
             true => Scheduler::for_clients_too(),
             false => Scheduler::for_unauthenticated(),
         },
-        openings: Scheduler::for_unauthenticated(),
+        seen_proofs: SeenProofs::default(),
         identity,
         router,
     });
     let serving = tokio::sync::watch::Sender::new(());
-    loop {
+    for count in 1u64.. {
+        if count % ACCEPTS_PER_YIELD == 0 {
+            runtime::yield_now().await;
+        }
         match listener.accept().await {
             Ok((stream, ip)) => {
                 let (server, mut stopped) = (server.clone(), serving.subscribe());
@@ -106,12 +111,13 @@ async fn serve_connection(
     mut permit: ConnectionPermit,
     server: &Server,
 ) -> io::Result<Infallible> {
-    let Server { identity, router, scheduler, openings, .. } = server;
+    let Server { identity, router, scheduler, seen_proofs, .. } = server;
     let share = permit.watch_share();
     // Boxed, so that a connection doesn't carry the handshake's state for life.
     let handshake = Box::pin(async {
-        let opened = openings.run(&share, pin!(identity.open_as_server(stream))).await?;
-        if opened.has_node_key {
+        // This takes no turn, since the first bytes may be a node's.
+        let opened = identity.open_as_server(stream, seen_proofs).await?;
+        if opened.is_from_node {
             permit.stop_counting();
         }
         scheduler.run(&share, pin!(identity.handshake_as_server(opened))).await
@@ -119,7 +125,7 @@ async fn serve_connection(
     let handshake = runtime::timeout(HANDSHAKE_TIMEOUT, handshake);
     let (stream, auth, protocol) = handshake.await.map_err(|_| io::ErrorKind::TimedOut)??;
     let peer = Peer { auth, ip, authorizer: router.authorizer.clone() };
-    if permit.principal().is_none() && !peer.is_trusted() {
+    if permit.principal().is_none() && peer.is_limited() {
         return Err(io::Error::other("the caller has the node key, but no node's certificate"));
     }
     if protocol == Protocol::Http {

@@ -7,10 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::BytesMut;
 use parking_lot::Mutex;
+use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::Cause;
 use protocol::{Incarnation, LeaseId, ReplicaSlot};
-use rpc::{Connection, Identity, Keepalive, Pool};
+use rpc::{Connection, Identity, InOrder, Keepalive, Pool, Responder};
 use runtime::{FailureDetector, Task};
 use tokio::sync::watch;
 
@@ -25,6 +27,10 @@ const LANES: usize = 4;
 
 /// An unanswered keepalive is repeated this many times before the peer is late.
 const TICKS_PER_TIMEOUT: u32 = 6;
+
+/// How long a peer whose machine has accepted a new connection has to answer the first keepalive on it. That connection
+/// waits to be accepted behind those of clients, who hear of a new lease when we do.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
 
 pub(crate) struct Peers {
     identity: Identity,
@@ -64,6 +70,17 @@ struct Link {
     schedule: KeepaliveSchedule,
     /// The peer's batches and its replies to ours, which show as well as a keepalive does that it is alive.
     messages: Arc<AtomicU64>,
+}
+
+/// A ping is answered on its connection's task. A task of its own would have to wait for a thread a second time.
+impl InOrder<Ping> for Server {
+    type Admission = ();
+
+    async fn admit(&self, _: &Ping, _: usize) {}
+
+    fn take(&self, _: Ping, _: BytesMut, (): (), responder: Responder<Ping>) {
+        responder.reply(Ok(self.incarnation));
+    }
 }
 
 impl Peers {
@@ -137,12 +154,14 @@ impl Link {
     /// Waits for a keepalive's answer, however long that takes. Returns `false` if the process has gone.
     async fn ping(&self, detector: &mut FailureDetector) -> bool {
         let other_messages = || self.messages.load(Ordering::Relaxed);
+        let (is_first, began) = (!self.control.get(&self.peer.addr).is_established(), runtime::now());
         let mut keepalive =
             Keepalive::send(&self.control, &self.peer, detector).with_other_messages(&other_messages);
         loop {
             match keepalive.next().await {
                 Ok(()) => return true,
                 Err(Cause::Gone) => return false,
+                Err(_) if is_first && keepalive.was_accepted() && began.elapsed() < FIRST_ANSWER_TIMEOUT => {}
                 // Only a busy lease is in a hurry, since its backlog grows meanwhile.
                 Err(Cause::Late) if !self.schedule.is_busy() => {}
                 Err(cause) => self.notify_failure(cause),

@@ -22,7 +22,12 @@ impl Leader {
             Some(creation) => self.create(creation, path, token).await?,
             None => {
                 self.confirm_for_reader().await?;
-                self.read(|catalog| catalog.resolve_file(&path))?
+                self.read(|catalog| match catalog.resolve_file(&path) {
+                    Err(Refusal::NotFound(path)) => {
+                        Err(Refusal::NoFile { path, seen: catalog.log_position().index })
+                    }
+                    found => found,
+                })?
             }
         };
         let cluster = self.cluster();

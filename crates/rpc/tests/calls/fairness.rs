@@ -60,6 +60,18 @@ fn a_principal_saves_only_a_little_up_while_it_is_idle() {
 }
 
 #[test]
+fn one_slow_turn_does_not_leave_a_principal_behind_all_the_work_of_a_crowd() {
+    simulated(async {
+        let queue = FairQueue::new(1);
+        turns_of(&queue, [(0, 4 * MILLISECOND)]).await;
+        let crowd = (0..10_000).map(|nth| (1 + nth % 200, MILLISECOND / 100));
+        let order = turns_of(&queue, crowd.chain([(0, MILLISECOND / 100)])).await;
+        let place = order.iter().position(|id| *id == 0).unwrap();
+        assert!(place < 1000, "it waited for {place} turns");
+    });
+}
+
+#[test]
 fn a_principal_that_is_alone_gets_every_turn_until_their_cost_fills_the_backlog() {
     simulated(async {
         let queue = FairQueue::new(100);
