@@ -6,6 +6,7 @@ It followed the fixes for [W33](bug-W33-a-retry-at-another-gateway.md) and [W20]
 
 On real processes, six shippers sent numbered batches of up to 17,000 records or 1.4 MB to three gateways at random, with timeouts as short as 5 ms, and sent some again after a 200. A follower, a follower in offset order and a poller each resumed from its cursor at any gateway.
 Gateways were killed and paused, servers and coordinators were killed, servers were paused, and the file was widened and narrowed. Every reader had to get each shipper's records once and in order, and sampled offsets from the replies had to hold their records.
+Three runs of a minute passed, with a million records each. So did two runs of 100 s in which one consumer trimmed to its own cursor, with a resend window of 10 s.
 
 ## What was only read
 

@@ -18,7 +18,7 @@ _DELAY = 0.5
 _OWN_HANDLER_DELAY = 5.0
 
 
-class _Raiser(functools.partial):  # type: ignore[type-arg]
+class _Raiser(functools.partial[Any]):
     """A frame's trace function, which puts back what it replaced when Python drops it.
 
     It is a `partial`, so that it has no frame of its own, through which the exception's traceback would keep it.
@@ -27,7 +27,8 @@ class _Raiser(functools.partial):  # type: ignore[type-arg]
     replaced: tuple[FrameType, Any, Any]
 
     def __del__(self) -> None:
-        frame, frame.f_trace, tracer = self.replaced
+        frame, frame_tracer, tracer = self.replaced
+        frame.f_trace = frame_tracer
         sys.settrace(tracer)
 
 
