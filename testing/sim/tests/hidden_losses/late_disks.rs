@@ -132,10 +132,7 @@ fn a_disk_that_returns_with_more_than_a_seal_from_copies_alone_raises_an_alarm()
             let (_, replicas, old) = append_after_an_image(cluster, &client).await;
             replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
             replicas[0].restore(&old);
-            heal_and_lose_heartbeats(cluster);
-            replicas[0].restart();
-            sleep(60 * SECOND).await;
-            replicas[0].stop(Stop::PowerCut);
+            return_to_be_copied(cluster, &replicas[0]).await;
             forget(&client, &replicas).await;
             sleep(60 * SECOND).await;
             replicas[1].restart();

@@ -86,10 +86,7 @@ fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_bad_sector() {
         for (path, position) in replica.places(FRAME_BYTES + 520) {
             assert!(replicas[0].disks[0].1.make_bad_sector(path, position));
         }
-        heal_and_lose_heartbeats(cluster);
-        replicas[0].restart();
-        sleep(60 * SECOND).await;
-        replicas[0].stop(Stop::PowerCut);
+        return_to_be_copied(cluster, &replicas[0]).await;
         forget(&client, &replicas).await;
         sleep(60 * SECOND).await;
         give_up_as_the_alarm_says(&client).await;
@@ -117,10 +114,7 @@ fn a_copy_past_a_bad_sector_makes_up_no_frame_and_spoils_none() {
             for (path, position) in replicas[0].stored_replica(chunk).unwrap().places(position) {
                 assert!(replicas[0].disks[0].1.make_bad_sector(path, position));
             }
-            heal_and_lose_heartbeats(cluster);
-            replicas[0].restart();
-            sleep(60 * SECOND).await;
-            replicas[0].stop(Stop::PowerCut);
+            return_to_be_copied(cluster, &replicas[0]).await;
             let mut others =
                 cluster.servers.iter().filter(|it| !replicas.iter().any(|own| Rc::ptr_eq(own, it)));
             let copied = others.find_map(|it| Some(it.stored_replica(chunk)?.length));

@@ -154,3 +154,11 @@ pub async fn forget(client: &Client, servers: &[Rc<Node>]) {
         client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
     }
 }
+
+/// Brings one of a lease's servers back for a minute, which is long enough for its replicas to be copied.
+pub async fn return_to_be_copied(cluster: &Cluster, server: &Rc<Node>) {
+    heal_and_lose_heartbeats(cluster);
+    server.restart();
+    sleep(60 * SECOND).await;
+    server.stop(Stop::PowerCut);
+}
