@@ -113,7 +113,7 @@ impl FileScanner {
         self.has_passed_void
     }
 
-    /// The end of the highest void that it has passed, or trimmed stretch that it has skipped.
+    /// The end of the highest stretch that it has found to be void, trimmed or lost.
     pub fn holes_end(&self) -> Offset {
         self.holes_end
     }
@@ -163,7 +163,7 @@ impl FileScanner {
         let frames = skip_trim(scanned, head, self.may_skip_below)?;
         self.first_version = head.locator.first_version;
         self.position.version = head.locator.history.map(|history| history.version);
-        self.holes_end = self.holes_end.max(head.holes_end);
+        self.holes_end = self.holes_end.max(head.locator.gone.end());
         let (at, finality, lease_floor) = (head.at(), head.finality(), head.lease_floor);
         Ok(frames.map(|frames| self.advance(at, FrameBatch { frames, lease: None, finality, lease_floor })))
     }
@@ -287,7 +287,7 @@ impl FileScanner {
         self.has_passed_void |= scan.scanner.has_passed_void;
         let (version, finality) = (scan.version, scan.scanner.finality());
         let scanned = skip_trim(scanned, &mut scan.scanner, self.may_skip_below);
-        self.holes_end = self.holes_end.max(scan.scanner.holes_end);
+        self.holes_end = self.holes_end.max(scan.scanner.locator.gone.end());
         let lease_floor = scan.scanner.lease_floor;
         let Some(scanned) = scanned.transpose() else {
             // A lease that was read only to a commit mark, or to the reader's bound, keeps its position (W4).

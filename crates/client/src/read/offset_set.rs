@@ -27,6 +27,11 @@ impl OffsetSet {
         self.0.iter().any(|range| range.contains(&offset))
     }
 
+    /// The end of its last range, or 0 if it has none.
+    pub fn end(&self) -> Offset {
+        self.0.last().map_or(Offset(0), |range| range.end)
+    }
+
     /// The end of the set's part below `offset`, or 0 if it has none.
     pub fn end_below(&self, offset: Offset) -> Offset {
         // This runs for each record, whose offset is nearly always above the last range.

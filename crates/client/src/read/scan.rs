@@ -36,8 +36,6 @@ pub struct FrameScanner {
     finality: Finality,
     /// It has passed a frame that an operator gave up on.
     pub has_passed_void: bool,
-    /// The end of the last void that it has passed, or of the last stretch that it has skipped.
-    pub holes_end: Offset,
     /// The lease of the frames that were returned last has none below this.
     pub lease_floor: Offset,
     /// The lease that it last decoded bytes of, and where those frames end.
@@ -68,7 +66,6 @@ impl FrameScanner {
             refetches_frame: false,
             finality: Finality::Final,
             has_passed_void: false,
-            holes_end: Offset(0),
             lease_floor: Offset(0),
             last_decoded: None,
         }
@@ -86,7 +83,6 @@ impl FrameScanner {
     /// Moves on to a later frame boundary, over frames that are gone.
     pub fn skip_to(&mut self, offset: Offset) {
         self.at = self.at.max(offset);
-        self.holes_end = self.at;
         self.drop_plan();
     }
 
@@ -205,13 +201,7 @@ impl FrameScanner {
         }
         for void in mem::take(&mut decoder.voids) {
             self.has_passed_void = true;
-            self.holes_end = void.end;
-            // A finalized chunk gets no new void, so no split has had what a void there stands for.
-            if self.locator.mode != ReadMode::OtherSplits
-                || self.locator.source.open_when_split.contains(void.start)
-            {
-                self.locator.gone.insert(void);
-            }
+            self.locator.gone.insert(void);
         }
         if decoder.is_padded() {
             while self.fetches.pop_front_if(|(extent, _)| extent.replicas.handle == handle).is_some() {}

@@ -5,12 +5,13 @@
 //!
 //! On a wide file, offsets don't come in order. But each writer's frames do (W2, W3), and that is all that this needs.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use protocol::frame::{Header, Kind};
 use protocol::{ChunkSize, Offset, Sequence, WriterId};
 
+use super::holes::{HoleSearch, Holes};
+use super::lateness::{Lateness, LaterRecords, Provenance, Repeats};
 use super::provisional::ProvisionalDeliveries;
 use super::recent_writers::RecentWriters;
 use super::sequence_set::SequenceSet;
@@ -52,10 +53,7 @@ pub struct DuplicateFilter {
     delivered_from: Option<Offset>,
     /// Where the first of those readers began.
     start: Offset,
-    /// The end of the highest offsets whose frames the reader or a look-back couldn't read, and never will.
-    holes_end: Offset,
-    /// The highest end of a look-back that found no frame there. A seal may have cut the frames before it.
-    cuts_end: Offset,
+    holes: Holes,
     /// Where the frames that are being classified are from.
     provenance: Provenance,
     /// What they delivered from provisional chunks, which a look-back may not find.
@@ -64,8 +62,6 @@ pub struct DuplicateFilter {
     recent_writers: RecentWriters,
     /// Every frame that the reader has passed is accounted for in `writers`, unless it is at one of these offsets.
     uncovered: OffsetSet,
-    /// The offsets that records may have been delivered from, and that a look-back has found trimmed or lost.
-    gone: OffsetSet,
     /// Above this many writers, the half that were seen longest ago are evicted.
     writers_limit: usize,
     /// What a look-back that finds many writers may raise `writers_limit` to.
@@ -73,22 +69,11 @@ pub struct DuplicateFilter {
     /// The extra runs that the table has gained since it was last emptied.
     extra_runs: usize,
     has_evicted: bool,
-    allows_repeats: bool,
-    /// The reader began near the file's end, and has missed nothing since. It keeps order although it allows repeats.
-    pub(super) are_repeats_implied: bool,
+    repeats: Repeats,
     /// The budget for look-backs once the table is full, if repeats are allowed. A full table can't keep what a look-back finds, so every
     /// resent record could ask for the same one again. Those look-backs spend credit, reading forward earns it, and
     /// while it is negative there are no look-backs.
     credit_bytes: i64,
-}
-
-/// What is known of the lease that a frame is in.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Provenance {
-    /// The lease has no frame below this.
-    lease_floor: Offset,
-    /// The frame's chunk wasn't finalized, so a seal may since have cut the frame, and others before it.
-    may_be_cut: bool,
 }
 
 /// What the filter has seen of one writer.
@@ -106,11 +91,6 @@ pub(super) struct WriterHistory {
 impl WriterHistory {
     pub fn heap_bytes(&self) -> usize {
         self.seen.heap_bytes()
-    }
-
-    /// Where a delivered record is from that is later than this one, if there is any.
-    fn delivered_after(&self, sequence: Sequence) -> Option<Provenance> {
-        self.newest_delivered.filter(|(newest, _)| *newest > sequence).map(|(_, provenance)| provenance)
     }
 
     fn extend_coverage(&mut self, from: Offset) -> Offset {
@@ -143,16 +123,10 @@ pub struct LookBack {
     wanted: OffsetSet,
     /// The writer whose resent record caused the look-back. It is kept even if the table is full.
     resender: WriterId,
-    /// The [last offsets](ProvisionalDeliveries::last_offsets) of deliveries, at which no frame has been seen yet.
-    unconfirmed: BTreeSet<Offset>,
     delivered_from: Option<Offset>,
-    gone: OffsetSet,
-    /// The end of the last hole that the scan has passed. For a split, a void is not among what is `gone`.
-    pub(super) holes_end: Offset,
+    pub(super) holes: HoleSearch,
     /// The lease of the frames that are being observed has none below this.
     pub(super) lease_floor: Offset,
-    /// The last offsets of the ranges that are wanted, at which no frame has been seen yet.
-    unreached: BTreeSet<Offset>,
     writers: Writers,
     capacity: usize,
     extra_runs: usize,
@@ -176,20 +150,7 @@ impl LookBack {
 
     /// Leaves out offsets at which the resender can have no frame.
     pub(in crate::read) fn without(self, offsets: &OffsetSet) -> Self {
-        let wanted = self.wanted.without(offsets);
-        let unreached = wanted.ranges().iter().map(|range| Offset(range.end.0 - 1)).collect();
-        Self { wanted, unreached, ..self }
-    }
-
-    /// Adds offsets up to which records were delivered, so that whatever has no frame at one counts as gone.
-    pub(super) fn expect_frames_at(&mut self, offsets: &BTreeSet<Offset>) {
-        self.unconfirmed.extend(offsets);
-    }
-
-    /// Notes that frames still fill these offsets.
-    pub(super) fn confirm(&mut self, offsets: Range<Offset>) {
-        self.unconfirmed.retain(|offset| !offsets.contains(offset));
-        self.unreached.retain(|offset| !offsets.contains(offset));
+        Self { wanted: self.wanted.without(offsets), ..self }
     }
 
     /// Notes the next frame of the scan.
@@ -218,11 +179,6 @@ impl LookBack {
             self.overflowed = true;
         }
     }
-
-    /// Notes offsets whose frames can't be read, and never will be.
-    pub(in crate::read) fn observe_gone(&mut self, offsets: Range<Offset>) {
-        self.gone.insert(offsets);
-    }
 }
 
 impl DuplicateFilter {
@@ -243,19 +199,16 @@ impl DuplicateFilter {
             writers: Writers::default(),
             delivered_from,
             start: Offset(0),
-            holes_end: Offset(0),
-            cuts_end: Offset(0),
+            holes: Holes::default(),
             provenance: Provenance::default(),
             provisional_deliveries,
             recent_writers: RecentWriters::default(),
             uncovered: passed,
-            gone: OffsetSet::default(),
             writers_limit,
             writers_limit_max: writers_limit,
             extra_runs: 0,
             has_evicted: false,
-            allows_repeats: false,
-            are_repeats_implied: false,
+            repeats: Repeats::Forbidden,
             credit_bytes: LOOK_BACK_CREDIT_BYTES,
         }
     }
@@ -272,18 +225,20 @@ impl DuplicateFilter {
     /// Says where the next frames are from, and where the holes end that the reader has passed so far.
     pub(super) fn begin_batch(&mut self, lease_floor: Offset, may_be_cut: bool, holes_end: Offset) {
         self.provenance = Provenance { lease_floor, may_be_cut };
-        self.holes_end = self.holes_end.max(holes_end);
+        self.holes.handle_passed(holes_end);
     }
 
     /// Has a record count as a first copy where it would be unknown or late, or take too long to tell.
     pub(crate) fn with_repeats_allowed(self, allows_repeats: bool) -> Self {
-        Self { allows_repeats, ..self }
+        Self { repeats: if allows_repeats { Repeats::Allowed } else { Repeats::Forbidden }, ..self }
     }
 
-    /// Undoes [`with_repeats_allowed`](Self::with_repeats_allowed).
-    pub(super) fn forbid_repeats(&mut self) {
-        self.allows_repeats = false;
-        self.are_repeats_implied = false;
+    pub(super) fn repeats(&self) -> Repeats {
+        self.repeats
+    }
+
+    pub(super) fn set_repeats(&mut self, repeats: Repeats) {
+        self.repeats = repeats;
         self.credit_bytes = LOOK_BACK_CREDIT_BYTES;
     }
 
@@ -303,21 +258,6 @@ impl DuplicateFilter {
         let uncovered_to = self.uncovered.end_below(offset);
         let covered_from = history.extend_coverage(uncovered_to);
         let was_delivered = || self.recent_writers.was_delivered(header.writer, header.sequence);
-        let later = history.delivered_after(header.sequence);
-        let newest_provisional = || self.provisional_deliveries.newest(header.writer);
-        // The lease that held the later record held this one too, before it (S8). So an honest writer's record is late only
-        // if that part of that lease is gone. Elsewhere, a writer that numbers its records backwards stops nobody.
-        let is_first_copy_gone = |look_back_to: Offset| {
-            let is_before_start = look_back_to < self.start;
-            let is_in_hole = later.is_some_and(|Provenance { lease_floor, may_be_cut }| {
-                let from = lease_floor.max(look_back_to);
-                from < self.holes_end || (may_be_cut && is_before_start && from < self.cuts_end)
-            });
-            // A provisional record that no look-back has found has been cut or trimmed itself.
-            let newest_found = history.newest_delivered.map(|(sequence, _)| sequence);
-            let is_later_gone = newest_provisional() > newest_found.max(Some(header.sequence));
-            is_in_hole || (is_later_gone && (is_before_start || look_back_to < self.holes_end))
-        };
         let classification = match header.kind {
             Kind::Resent { .. } if history.seen.contains(header.sequence) => Classification::Duplicate,
             Kind::Resent { .. } if self.provisional_deliveries.contains(header.writer, header.sequence) => {
@@ -329,32 +269,27 @@ impl DuplicateFilter {
             Kind::Resent { .. } if was_delivered() == Some(true) => Classification::Duplicate,
             // What this reader has delivered itself is in its table, unless it has evicted writers.
             Kind::Resent { look_back_to }
-                if !self.allows_repeats
-                    && self.gone.end_below(offset) > look_back_to
+                if self.repeats == Repeats::Forbidden
+                    && self.holes.hide_delivery_in(look_back_to..offset)
                     && (was_delivered().is_none() || self.has_evicted) =>
             {
                 return Classification::Unknown;
             }
-            Kind::Resent { look_back_to } if !self.allows_repeats && is_first_copy_gone(look_back_to) => {
-                return Classification::Late;
-            }
-            // That copy was before the reader's start. The reader isn't owed it, unless a second seal may yet cut it.
-            Kind::Resent { .. }
-                if self.are_repeats_implied
-                    && later.is_some_and(|later| later.lease_floor < self.start.max(self.holes_end)) =>
-            {
-                if newest_provisional() > Some(header.sequence) {
-                    return Classification::Late;
+            Kind::Resent { look_back_to } => {
+                let provisional = self.provisional_deliveries.newest(header.writer);
+                let later = LaterRecords::new(header.sequence, history.newest_delivered, provisional);
+                match later.judge(look_back_to, self.start, &self.holes, self.repeats) {
+                    Lateness::InOrder => Classification::First,
+                    Lateness::NotOwed => Classification::Duplicate,
+                    Lateness::Late => return Classification::Late,
                 }
-                Classification::Duplicate
             }
             // Only a record's first send isn't marked as resent, so an unmarked frame is always a first copy.
-            _ => {
-                history.newest_delivered =
-                    history.newest_delivered.max(Some((header.sequence, self.provenance)));
-                Classification::First
-            }
+            _ => Classification::First,
         };
+        if classification == Classification::First {
+            history.newest_delivered = history.newest_delivered.max(Some((header.sequence, self.provenance)));
+        }
         self.extra_runs += history.add(header.sequence, offset);
         self.credit_bytes = LOOK_BACK_CREDIT_BYTES.min(self.credit_bytes + header.frame_bytes() as i64);
         if self.extra_runs > EXTRA_RUNS_MAX {
@@ -365,18 +300,19 @@ impl DuplicateFilter {
         classification
     }
 
-    /// Whether the reader keeps order, and has delivered a later record of this one's writer, or may have forgotten one
-    /// that no look-back has yet searched for, or that is gone.
-    pub(super) fn may_be_late(&self, offset: Offset, header: &Header) -> bool {
-        if self.allows_repeats && !self.are_repeats_implied {
-            return false;
-        }
+    /// Whether a record can be delivered unchecked: the reader keeps no order, or has delivered no later record of its
+    /// writer. If it has evicted writers, it knows that only after a look-back that met no hole.
+    pub(super) fn is_surely_in_order(&self, offset: Offset, header: &Header) -> bool {
         let history = self.writers.get(&header.writer);
         let covered_from = history.and_then(|history| history.covered_from).unwrap_or(Offset(u64::MAX));
-        let unknown_to = covered_from.min(self.uncovered.end_below(offset)).max(self.gone.end_below(offset));
-        let is_forgotten = |from| self.has_evicted && from < unknown_to;
-        history.is_some_and(|history| history.delivered_after(header.sequence).is_some())
-            || matches!(header.kind, Kind::Resent { look_back_to } if is_forgotten(look_back_to))
+        let is_unsearched = |from| {
+            from < covered_from.min(self.uncovered.end_below(offset))
+                || self.holes.hide_delivery_in(from..offset)
+        };
+        let is_forgotten = self.has_evicted
+            && matches!(header.kind, Kind::Resent { look_back_to } if is_unsearched(look_back_to));
+        let later = LaterRecords::new(header.sequence, history.and_then(|it| it.newest_delivered), None);
+        self.repeats == Repeats::Allowed || !(later.is_any_seen() || is_forgotten)
     }
 
     /// Notes a record that was delivered. Evicting a writer relies on a look-back to find its records again, so
@@ -389,16 +325,15 @@ impl DuplicateFilter {
     /// Starts a look-back over `range`, for a record that `resender` has resent.
     pub fn begin_look_back(&self, range: Range<Offset>, resender: WriterId) -> LookBack {
         let capacity = self.writers_limit_max.saturating_sub(self.writers.len());
+        let mut holes = HoleSearch::default();
+        holes.expect_frames_at(self.provisional_deliveries.last_offsets());
         LookBack {
             from: range.start,
             wanted: self.uncovered.within(range),
             resender,
-            unconfirmed: self.provisional_deliveries.last_offsets().clone(),
             delivered_from: self.delivered_from,
-            gone: OffsetSet::default(),
-            holes_end: Offset(0),
+            holes,
             lease_floor: Offset(0),
-            unreached: BTreeSet::new(),
             writers: Writers::default(),
             capacity,
             extra_runs: 0,
@@ -410,9 +345,7 @@ impl DuplicateFilter {
     /// Merges what a look-back found. Even one that overflowed missed nothing of the writers that it kept.
     pub fn handle_look_back(&mut self, mut found: LookBack) {
         found.writers.entry(found.resender).or_default();
-        let gone_end = found.gone.intersection(&found.wanted).end_below(Offset(u64::MAX));
-        self.holes_end = self.holes_end.max(found.holes_end).max(gone_end);
-        self.cuts_end = self.cuts_end.max(found.unreached.last().map_or(Offset(0), |last| *last + 1));
+        self.holes.handle_search(found.holes, &found.wanted, self.delivered_from);
         // Another writer may have frames in a lease that was left out, or is above the resender's (W6).
         let suits_every_writer = self.uncovered.within(found.from..Offset(u64::MAX)) == found.wanted;
         for (writer, history) in found.writers {
@@ -422,18 +355,11 @@ impl DuplicateFilter {
                 known.extend_coverage(found.from);
             }
         }
-        for truncated in found.unconfirmed.into_iter().filter(|offset| found.wanted.contains(*offset)) {
-            found.gone.insert(truncated..truncated + 1);
-        }
-        let delivered = self.delivered_from.unwrap_or(Offset(u64::MAX))..Offset(u64::MAX);
-        for range in found.gone.intersection(&found.wanted).within(delivered).ranges() {
-            self.gone.insert(range.clone());
-        }
         if !found.overflowed {
             self.uncovered = self.uncovered.without(&found.wanted);
         }
         self.writers_limit = (2 * self.writers.len()).clamp(self.writers_limit, self.writers_limit_max);
-        if self.allows_repeats && self.writers_limit == self.writers_limit_max {
+        if self.repeats != Repeats::Forbidden && self.writers_limit == self.writers_limit_max {
             self.credit_bytes -= found.scanned_bytes;
         }
         if self.credit_bytes < 0 {
@@ -451,7 +377,7 @@ impl DuplicateFilter {
         self.evict_to(*offsets.select_nth_unstable(middle).1);
     }
 
-    fn evict_all(&mut self) {
+    pub(super) fn evict_all(&mut self) {
         self.extra_runs = 0;
         self.evict_to(self.writers.values().map(|history| history.last_offset).max().unwrap_or_default());
     }

@@ -128,8 +128,10 @@ impl LookBacks {
             }
             Err(error) => return Err(error),
         };
-        found.expect_frames_at(&self.last_offsets.lock());
-        let parts = self.parts(found.wanted());
+        let wanted = found.wanted().clone();
+        found.holes.expect_to_reach(&wanted);
+        found.holes.expect_frames_at(&self.last_offsets.lock());
+        let parts = self.parts(&wanted);
         let mut charge = TableCharge::new(self.source.client.config().reader_memory.clone());
         for (mode, part) in &parts {
             runtime::cover("a reader looks back");
@@ -175,7 +177,7 @@ impl LookBacks {
         if resend.version >= Some(Version(LOST_VERSIONS_MIN)) && self.delivered_mode != ReadMode::OtherSplits
         {
             let lost = Box::pin(self.source.lost_stretches(start, resend.offset)).await?;
-            lost.into_iter().for_each(|stretch| found.observe_gone(stretch));
+            lost.into_iter().for_each(|stretch| found.holes.observe(stretch, true));
         }
         Ok(Some(found))
     }
@@ -282,13 +284,16 @@ impl LookBacks {
                             Kind::Pad => source.chunk_end(last.offset),
                             _ => last.offset + last.header.frame_bytes() as u64,
                         };
-                        found.confirm(first.offset..end);
+                        found.holes.confirm(first.offset..end);
                     }
                     charge.cover(found.writers(), frames.len())?;
                 }
                 Ok(None) => {
-                    found.holes_end = found.holes_end.max(scan.holes_end.min(range.end));
-                    scan.locator.gone.ranges().iter().for_each(|range| found.observe_gone(range.clone()));
+                    for hole in scan.locator.gone.ranges() {
+                        // Only a void lets a split's look-back get here, and a finalized chunk gets no new void.
+                        let was_open = !source.open_when_split.within(hole.clone()).is_empty();
+                        found.holes.observe(hole.clone(), mode != ReadMode::OtherSplits || was_open);
+                    }
                     return Ok(());
                 }
                 Err(error) if mode == ReadMode::OtherSplits => return Err(error),
@@ -300,7 +305,7 @@ impl LookBacks {
                     self.check_is_beyond_repair(offset).await?;
                     runtime::cover("a look-back passes over a damaged chunk");
                     tracing::warn!(%error, "can't look for a record's earlier copy");
-                    found.observe_gone(scan.at()..source.chunk_end(scan.at()));
+                    found.holes.observe(scan.at()..source.chunk_end(scan.at()), true);
                     scan.skip_to(source.chunk_end(scan.at()));
                 }
                 Err(error) if self.follows && error.is_transient() => {

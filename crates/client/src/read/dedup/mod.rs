@@ -2,10 +2,13 @@
 //!
 //! [`filter`] classifies each frame. When it can't without seeing earlier frames, [`look_back`] scans those for it.
 //! [`provisional`] covers the delivered records that a look-back might not find, and [`recent_writers`] what it
-//! can't read any more.
+//! can't read any more. [`holes`] keeps track of those parts of the file, and [`lateness`] decides whether one of them
+//! has put a record out of its writer's order.
 
 pub mod filter;
 mod first_lease;
+mod holes;
+mod lateness;
 mod look_back;
 pub(crate) mod memory;
 pub(super) mod provisional;
@@ -18,6 +21,7 @@ use protocol::frame::{Header, Kind};
 use protocol::{Offset, Version};
 
 use self::filter::{Classification, DuplicateFilter};
+use self::lateness::Repeats;
 use self::look_back::{LookBacks, Resend};
 use self::memory::TableCharge;
 use self::provisional::ProvisionalDeliveries;
@@ -101,7 +105,7 @@ impl DedupReader {
     /// Says that repeats are allowed only because the reader starts near the end, and continues from no other. That excuses
     /// no disorder and none of its own records, so it ends once the filter forgets a writer, or the scan passes a void.
     pub fn imply_repeats(&mut self) {
-        self.filter.are_repeats_implied = true;
+        self.filter.set_repeats(Repeats::Implied);
     }
 
     /// The next batch of records. `None` is the end. After an error, it can be called again.
@@ -121,15 +125,19 @@ impl DedupReader {
         self.filter_charge.cover(self.filter.writers(), self.unclassified.len())?;
         let (mut records, mut resent) = (Vec::with_capacity(self.unclassified.len()), Vec::new());
         while let Some(Frame { offset, header, .. }) = self.unclassified.front() {
-            if self.filter.are_repeats_implied && (self.filter.has_evicted() || self.scan.has_passed_void()) {
-                self.filter.forbid_repeats();
+            if self.filter.repeats() == Repeats::Implied
+                && (self.filter.has_evicted() || self.scan.has_passed_void())
+            {
+                self.filter.set_repeats(Repeats::Forbidden);
                 self.look_backs.forbid_repeats();
             }
             let id = (header.writer, header.sequence);
             let is_resent = matches!(header.kind, Kind::Resent { .. });
             let kind = match header.kind {
                 Kind::Pad => RecordKind::Pad,
-                _ if self.expected.resent.contains(&id) && !self.filter.may_be_late(*offset, header) => {
+                _ if self.expected.resent.contains(&id)
+                    && self.filter.is_surely_in_order(*offset, header) =>
+                {
                     self.filter.classify(*offset, &Header { kind: Kind::Record, ..*header });
                     RecordKind::Record
                 }
