@@ -54,3 +54,5 @@ One draft of the alarm read the directory once more at each start, and so sent t
 higher deposed the lower just after it had won, which cost a second election. That has nothing to do with this fix, and was [H56](bug-H56-two-candidates-in-one-term.md). The alarm now uses the listing that a start already makes, so the test takes its old paths.
 
 A second independent review read how those changes decide to keep a copy, write it and report it, and found no fault. It ran nothing.
+
+A third independent review ran 736 forks with random lengths, elections, restarts and returning members. None overwrote the newer directory, but three broke the check in another way: [L60](bug-L60-a-vote-from-the-other-history.md).

@@ -15,9 +15,9 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use super::apply::SnapshotSource;
 use super::{Types, snapshot_transfer};
 use crate::StateMachine;
-use crate::messages::{AppendEntries, RequestVote, TransferLeader};
+use crate::messages::{AppendEntries, AppendEntriesReply, RequestVote, TransferLeader, VoteReply};
 use crate::peers::{Channel, PeerAddress, Peers};
-use crate::raft_types::{RaftId, SnapshotMeta};
+use crate::raft_types::{RaftId, SnapshotMeta, Vote};
 
 pub struct Network<M> {
     peers: Arc<Peers>,
@@ -61,12 +61,19 @@ impl<M: StateMachine> RaftNetworkFactory<Types> for Network<M> {
 
 impl<M> PeerClient<M> {
     async fn request_vote(&self, vote_request: RequestVote) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self
-            .peers
-            .request_vote(&self.target, vote_request)
-            .await
-            .map_err(Unreachable::from_string)?
-            .into())
+        let reply =
+            self.peers.request_vote(&self.target, vote_request).await.map_err(Unreachable::from_string)?;
+        let vote = if reply.granted { reply.vote } else { self.without_false_win(reply.vote) };
+        Ok(VoteReply { vote, ..reply }.into())
+    }
+
+    /// A peer's vote, as Raft may take it up. A vote for this member that it never cast is from another history (S17),
+    /// and Raft would lead with it, and give new entries the ids of that history's. So it stands for the end of its term.
+    fn without_false_win(&self, theirs: Vote) -> Vote {
+        if theirs.ballot.candidate == self.peers.me && Some(theirs) > self.peers.log.vote() {
+            return theirs.ballot.end_of_term();
+        }
+        theirs
     }
 }
 
@@ -79,7 +86,13 @@ impl<M: StateMachine> RaftNetworkV2<Types> for PeerClient<M> {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let appended = self.peers.append_entries(&self.target, self.channel, request.into()).await;
-        Ok(appended.map_err(Unreachable::from_string)?.into())
+        Ok(match appended.map_err(Unreachable::from_string)? {
+            AppendEntriesReply::HigherVote(vote) => {
+                AppendEntriesReply::HigherVote(self.without_false_win(vote))
+            }
+            reply => reply,
+        }
+        .into())
     }
 
     async fn vote(
@@ -130,7 +143,10 @@ impl<M: StateMachine> RaftNetworkV2<Types> for PeerClient<M> {
         tokio::select! {
             biased;
             closed = cancelled => Err(closed.into()),
-            theirs = sending => Ok(SnapshotResponse { vote: theirs.map_err(Unreachable::from_string)?.into() }),
+            theirs = sending => {
+                let vote = self.without_false_win(theirs.map_err(Unreachable::from_string)?);
+                Ok(SnapshotResponse { vote: vote.into() })
+            }
         }
     }
 }

@@ -117,9 +117,14 @@ impl Contents {
         let ours = |index| self.entries.get(&index).map(|entry| entry.id);
         let is_replaced =
             ours(committed.index) == Some(committed) && ours(theirs.index).is_some_and(|id| id != theirs);
-        // Ballots never fall along a log.
-        (theirs.index <= committed.index && (theirs.ballot > committed.ballot || is_replaced))
-            || (theirs.index >= committed.index && theirs.ballot < committed.ballot)
+        // Ballots never fall along a log. Raft compares nothing below its commit index, and a snapshot keeps no entry
+        // there, so the earlier commits count too.
+        let is_out_of_line = |known: &EntryId| {
+            (theirs.index <= known.index && theirs.ballot > known.ballot)
+                || (theirs.index >= known.index && theirs.ballot < known.ballot)
+        };
+        (theirs.index <= committed.index && is_replaced)
+            || self.commit_history.0.iter().chain([&committed]).any(is_out_of_line)
     }
 
     /// What `commit_history` has yet to be told: the newest committed entry, and the two sides of each change of ballot on

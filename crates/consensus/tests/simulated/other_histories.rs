@@ -306,6 +306,22 @@ fn a_follower_that_has_saved_no_commit_since_an_election_is_not_overwritten_whic
     assert!(!fates.contains(&Fate::Overwritten), "{fates:?}");
 }
 
+/// The follower has only a snapshot, and a vote that is higher than any of the stale group's, and may name its leader.
+#[test]
+fn a_newer_directory_with_only_a_snapshot_is_not_taken_for_a_follower_of_a_shorter_or_longer_history() {
+    for stale_commands in [0, 300] {
+        let fork = Fork {
+            newer_commands: 300,
+            stale_commands,
+            is_follower: true,
+            is_follower_late: true,
+            ..Fork::default()
+        };
+        let fates = Vec::from_iter((0..20).map(|seed| fate_of_a_newer_directory(seed, fork)));
+        assert!(!fates.contains(&Fate::Overwritten), "{fates:?}");
+    }
+}
+
 const LONG_FORK: Fork = Fork {
     newer_commands: 3,
     seconds_later: 2,
