@@ -34,7 +34,7 @@ pub struct Exemptions {
 
 impl Exemptions {
     /// Whether an operator has given up on a frame between where this record was first sent and its resent copy at `offset`.
-    pub fn may_have_voided_copy(&self, id: AppendId, offset: Offset) -> bool {
+    fn may_have_voided_copy(&self, id: AppendId, offset: Offset) -> bool {
         let Some(&first_sent) = self.look_backs.get(&id) else { return false };
         self.voids.iter().any(|void| first_sent < void.end && void.start < offset)
     }

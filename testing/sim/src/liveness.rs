@@ -18,6 +18,7 @@ use store::SegmentId;
 
 use crate::history::RecordId;
 use crate::node::Role;
+use crate::promises::stops::Hole;
 use crate::promises::{Contents, one_history, read_once, saved_on_three};
 use crate::wire_state::FileWireState;
 use crate::workload::readers::FileReader;
@@ -283,20 +284,14 @@ impl LivenessPhase<'_> {
         let reader = FileReader::new(self.cluster, &self.client, file.clone());
         let has_late_record = Cell::new(false);
         // A reader stops at a resent record whose first copy was given up on or trimmed, and goes on only if told to.
-        let unless_past_hole = |from, outcome| match outcome {
-            Err(Error::MayRepeat { offset } | Error::OutOfOrder { offset })
-                if read_once::is_resent_past_void(self.cluster, file.id, contents, offset) =>
-            {
-                runtime::cover("a reader stops at a record that was resent past a void");
-                Ok(())
+        let at_rest = read_once::file_at_rest(self.cluster, file.id, contents);
+        let unless_past_hole = |from, outcome: Result<(), Error>| {
+            match outcome.as_ref().err().and_then(|error| at_rest.cause_of(error, from)) {
+                Some(Hole::Void) => runtime::cover("a reader stops at a record that was resent past a void"),
+                Some(Hole::Trim) => has_late_record.set(true),
+                None => return outcome,
             }
-            Err(Error::OutOfOrder { offset })
-                if read_once::is_late_after_trim(self.cluster, file.id, contents, from, offset) =>
-            {
-                has_late_record.set(true);
-                Ok(())
-            }
-            other => other,
+            Ok(())
         };
         unless_past_hole(Offset(0), reader.scan(Start::Beginning, None).await)?;
         unless_past_hole(Offset(0), reader.scan_splits().await)?;

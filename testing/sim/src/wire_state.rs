@@ -44,6 +44,8 @@ pub(crate) struct FileWireState {
     /// For a record that was acknowledged as resent, or is stored as resent and was never acknowledged, how far back an
     /// earlier copy may be (S9).
     pub look_backs: BTreeMap<RecordId, Offset>,
+    /// The same for each frame on the disks that is marked as resent. It can excuse a reader's stop, but never a miss.
+    pub stored_resends: BTreeMap<Offset, Offset>,
     /// For each lease, how far its acknowledgements had got, and when.
     progress: BTreeMap<Version, Vec<(Duration, Offset)>>,
     /// Its concurrent leases. Any other that a server has been told of is exclusive.
@@ -75,7 +77,8 @@ impl FileWireState {
 
     /// A seal can keep a resend that no primary acknowledged, and it can be late like any other. An acknowledged
     /// record is left alone, since a look-back can also excuse a reader for missing it.
-    pub fn note_stored_resend(&mut self, record: RecordId, look_back_to: Offset) {
+    pub fn note_stored_resend(&mut self, offset: Offset, record: RecordId, look_back_to: Offset) {
+        self.stored_resends.insert(offset, look_back_to);
         if !self.look_backs.contains_key(&record) && !self.acknowledged.values().any(|it| *it == record) {
             self.look_backs.insert(record, look_back_to);
         }

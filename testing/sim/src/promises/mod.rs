@@ -26,6 +26,7 @@ mod one_primary;
 pub(crate) mod read_once;
 mod same_bytes;
 pub(crate) mod saved_on_three;
+pub(crate) mod stops;
 
 use std::collections::BTreeMap;
 

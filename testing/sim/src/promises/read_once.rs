@@ -11,6 +11,7 @@ use checker::{Anomaly, Checker, Delivery, Exemptions, Payload, ReadCheck};
 use client::Record;
 use protocol::{FileId, Offset};
 
+use super::stops::FileAtRest;
 use super::{Contents, same_bytes};
 use crate::Cluster;
 use crate::history::{History, RecordId, RecordedRead};
@@ -181,35 +182,10 @@ pub(crate) fn on_read_to_cursor(cluster: &Cluster, giver: usize, read: usize) {
     );
 }
 
-/// Whether the record at `offset` was resent, and has a void between there and where it was first sent.
-pub(crate) fn is_resent_past_void(
-    cluster: &Cluster,
-    file: FileId,
-    contents: &Contents,
-    offset: Offset,
-) -> bool {
-    let id = contents.get(&offset).and_then(|record| cluster.history.borrow().id_of(file, *record));
-    id.is_some_and(|id| exemptions(cluster, file, contents).may_have_voided_copy(id, offset))
-}
-
-/// Whether a reader that began at `from` has had a later record of this one's writer, and a trim may have taken this
-/// one's first copy.
-pub(crate) fn is_late_after_trim(
-    cluster: &Cluster,
-    file: FileId,
-    contents: &Contents,
-    from: Offset,
-    offset: Offset,
-) -> bool {
-    let Some(record) = contents.get(&offset) else { return false };
-    let earlier = || contents.range(..offset).filter(|(_, other)| other.writer == record.writer);
-    // A trim that was only asked for leaves no hole.
-    let is_gone = |first_sent: &Offset| contents.range(..=*first_sent).next().is_none();
-    let mut wire_state = cluster.wire_state.borrow_mut();
-    let wire_state = wire_state.file(file);
-    wire_state.look_backs.get(record).is_some_and(|at| *at < wire_state.released_below && is_gone(at))
-        && earlier().all(|(_, other)| other != record)
-        && earlier().any(|(at, other)| *at >= from && other.sequence > record.sequence)
+pub(crate) fn file_at_rest<'a>(cluster: &Cluster, file: FileId, contents: &'a Contents) -> FileAtRest<'a> {
+    let Exemptions { voids, trimmed_below, .. } = exemptions(cluster, file, contents);
+    let bounds = cluster.wire_state.borrow_mut().file(file).stored_resends.clone();
+    FileAtRest { contents, bounds, voids, released_below: trimmed_below }
 }
 
 fn exemptions(cluster: &Cluster, file: FileId, contents: &Contents) -> Exemptions {

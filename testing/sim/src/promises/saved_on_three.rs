@@ -62,7 +62,11 @@ pub(crate) fn read_from_disks(cluster: &Cluster, chunks: &[Chunk]) -> Result<Con
                 Kind::Resent { look_back_to } => {
                     let record = (&header).into();
                     contents.insert(offset, record);
-                    cluster.wire_state.borrow_mut().file(file).note_stored_resend(record, look_back_to);
+                    cluster.wire_state.borrow_mut().file(file).note_stored_resend(
+                        offset,
+                        record,
+                        look_back_to,
+                    );
                 }
                 Kind::Void => require!(
                     follows_void || cluster.wire_state.borrow_mut().file(file).given_up.contains(&offset),

@@ -223,17 +223,22 @@ fn a_batch_that_arrives_after_a_second_seal_is_not_acknowledged() {
     });
 }
 
-/// Leaves these frames of one writer on the primary alone, unacknowledged, and stops all three replicas.
-async fn strand_frames(cluster: &Cluster, lease: &Lease, frames: &[(u64, Kind)]) {
-    let replicas = cluster.replicas(lease);
-    replicas[1..].iter().for_each(|it| cluster.world.network().cut(&replicas[0].machine, &it.machine));
+/// Sends frames of one writer, which takes no notice of any acknowledgement.
+fn send_frames(writer: &Connection, lease: &Lease, frames: &[(u64, Kind)]) -> impl Future + use<> {
     let encode = |&(sequence, kind): &(u64, Kind)| {
         let header = Header { kind, ..Header::record(WriterId(1), Sequence(sequence), b"late") };
         [&header.encode()[..], b"late"].concat()
     };
-    let writer = Connection::open(lease.primary().addr.clone(), Identity::client());
     let append = Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
-    let _appended = writer.send(&append, &[frames.iter().flat_map(encode).collect::<Vec<_>>().into()]);
+    writer.send(&append, &[frames.iter().flat_map(encode).collect::<Vec<_>>().into()])
+}
+
+/// Leaves these frames of one writer on the primary alone, unacknowledged, and stops all three replicas.
+async fn strand_frames(cluster: &Cluster, lease: &Lease, frames: &[(u64, Kind)]) {
+    let replicas = cluster.replicas(lease);
+    replicas[1..].iter().for_each(|it| cluster.world.network().cut(&replicas[0].machine, &it.machine));
+    let writer = Connection::open(lease.primary().addr.clone(), Identity::client());
+    let _appended = send_frames(&writer, lease, frames);
     sleep(SECOND / 10).await;
     replicas.iter().for_each(|it| it.stop(Stop::PowerCut));
     cluster.world.network().heal();
@@ -259,6 +264,39 @@ fn a_resend_that_was_never_acknowledged_is_late_after_a_void() {
         sleep(20 * SECOND).await;
         let mut reader = client.reader(&cluster.files()[0].path, Default::default()).await.unwrap();
         assert_eq!(reader.next().await.unwrap().unwrap().sequence, Sequence(1));
+        assert!(matches!(reader.next().await, Err(client::Error::OutOfOrder { .. })));
+    });
+}
+
+/// The same where the wiretap has seen an acknowledgement of the first copy, which the writer never got.
+#[test]
+fn a_resend_that_was_never_acknowledged_is_late_after_a_trim_of_its_acknowledged_copy() {
+    set_trap(async |cluster| {
+        let (old, client) = (lease_after(cluster, Version(0)).await, cluster.operator_client());
+        let file = &cluster.files()[0];
+        (0..2).for_each(|nth| cluster.note_append(file.id, WriterId(1), Sequence(nth), "late".into()));
+        let writer = Connection::open(old.primary().addr.clone(), Identity::client());
+        send_frames(&writer, &old, &[(0, Kind::Record)]).await;
+        let filler = cluster.client().appender(&file.path).await.unwrap();
+        for nth in 0..4 {
+            cluster.append(&filler, vec![nth; 256 << 10].into()).await.unwrap().await.unwrap();
+        }
+        send_frames(&writer, &old, &[(1, Kind::Record)]).await;
+        cluster.replicas(&old)[0].stop(Stop::PowerCut);
+        cluster.replicas(&old)[0].restart();
+        sleep(20 * SECOND).await;
+        let [first_sent, start] = [old.first, old.first + 1].map(|it| cluster.chunk_size().start_of(it));
+        cluster.release(file, start);
+        assert_eq!(client.trim(&file.path, &client::Stop::Seek(start)).await, Ok(start));
+
+        let new = lease_after(cluster, old.id.version).await;
+        strand_frames(cluster, &new, &[(0, Kind::Resent { look_back_to: first_sent })]).await;
+        cluster.replicas(&new).iter().for_each(|it| it.restart());
+        sleep(20 * SECOND).await;
+        let mut reader = client.reader(&file.path, Default::default()).await.unwrap();
+        for sequence in [3, 1] {
+            assert_eq!(reader.next().await.unwrap().unwrap().sequence, Sequence(sequence));
+        }
         assert!(matches!(reader.next().await, Err(client::Error::OutOfOrder { .. })));
     });
 }
