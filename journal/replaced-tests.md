@@ -1156,3 +1156,17 @@ the coordinator's accepting, the machine decides the outcome, so the test could 
 a caller with the node key connects from the flood's address, and is answered within a second. It is still expected to fail.
 
 `strangers_that_replay_a_nodes_answer_are_overtaken_too` now replays a valid proof, since there is no challenge to answer. Its limit is the same.
+
+## Why the simulator's last reads may stop
+
+The simulator excused `OutOfOrder` and `MayRepeat` at any resent record with a void after its bound. It now asks as much as it does after a trim (`testing/sim/src/promises/stops.rs`). No earlier copy of the record may be left. `OutOfOrder` needs a later record
+of the writer between the reader's start and the resend, and the void before that record. `MayRepeat` needs the void after the reader's start. A unit test has a case for each condition.
+
+One excuse is wider. The bound now comes from the frame on the disks, so a resend that was never acknowledged can be late after a trim of its acknowledged first copy. The simulator called that true error false, as the trap
+`a_resend_that_was_never_acknowledged_is_late_after_a_trim_of_its_acknowledged_copy` showed before the change. That bound excuses a stop only, and never a missing record. The change has had no independent review.
+
+## A reader of the last records and a provisional first copy (H64)
+
+Two scripted tests expected `OutOfOrder` from such a reader while the first copy was intact, in a chunk that was still provisional. That error was [the bug](bug-H64-a-follower-stopped-at-a-slow-seal.md). Both still forbid a record out of order.
+`the_last_records_are_not_reordered_in_silence_though_a_resend_was_counted` now expects `Unfinalized`. The provisional half of `a_reader_of_the_last_records_does_not_reorder_a_record_from_before_its_start` became
+`a_follower_from_the_last_records_waits_for_a_slow_seal_and_stops_only_if_that_cuts_a_record`, which expects `OutOfOrder` once the seal has cut the copy. The change has had no independent review.

@@ -1,6 +1,7 @@
 //! A reader gives each writer's records in order, or fails, whatever has become of a resent record's first copy.
 
 use protocol::frame::Kind;
+use tallyfs_client::Reader;
 
 use super::fake_wide_file::{Stage, WideFile, given, name, on_wide_cluster};
 use super::repeats::{frame, give_up_on, poll, read_past_late_record, trim_first_chunk};
@@ -44,26 +45,60 @@ fn a_follower_from_the_end_does_not_reorder_in_silence_after_a_void_that_it_has_
     });
 }
 
-/// The reader starts between records 2 and 3, and can't look back to the first copy of record 2.
+/// Follows from the last record, which is 3. The first copy of record 2 is just before it.
+async fn follow_from_record_3(cluster: &FakeCluster, is_provisional: bool) -> Reader {
+    cluster.add_chunk(0, (0..3).map(first));
+    cluster.add_chunk(1, [first(3)]);
+    cluster.script().layout.chunks.iter_mut().for_each(|chunk| chunk.provisional = is_provisional);
+    let options = ReadOptions { from: Start::Last(1), follow: true, ..Default::default() };
+    let mut follower = cluster.client.reader("/file", options).await.unwrap();
+    assert_eq!(follower.next().await.unwrap().unwrap().sequence.0, 3);
+    follower
+}
+
 #[test]
 fn a_reader_of_the_last_records_does_not_reorder_a_record_from_before_its_start() {
-    for is_provisional in [false, true] {
+    on_fake_cluster(async |cluster| {
+        let mut follower = follow_from_record_3(&cluster, false).await;
+        trim_first_chunk(&cluster);
+        cluster.add_chunk(2, (2..5).map(resent));
+        assert_eq!(follower.next().await.unwrap().unwrap().sequence.0, 4);
+    });
+}
+
+/// Only the seal can say whether record 2 is a duplicate, or is late.
+#[test]
+fn a_follower_from_the_last_records_waits_for_a_slow_seal_and_stops_only_if_that_cuts_a_record() {
+    for is_cut in [false, true] {
         on_fake_cluster(async move |cluster| {
-            cluster.add_chunk(0, (0..3).map(first));
-            cluster.add_chunk(1, [first(3)]);
-            cluster.script().layout.chunks.iter_mut().for_each(|chunk| chunk.provisional = is_provisional);
-            let options = ReadOptions { from: Start::Last(1), follow: true, ..Default::default() };
-            let mut follower = cluster.client.reader("/file", options).await.unwrap();
-            let mut next = async || follower.next().await.map(|record| record.unwrap().sequence.0);
-            assert_eq!(next().await, Ok(3));
-            if !is_provisional {
-                trim_first_chunk(&cluster);
-            }
+            let mut follower = follow_from_record_3(&cluster, true).await;
             cluster.add_chunk(2, (2..5).map(resent));
-            let out_of_order = Err(Error::OutOfOrder { offset: offset_of(2, 0) });
-            assert_eq!(next().await, if is_provisional { out_of_order } else { Ok(4) });
+            cluster.later(100 * SECOND, move |script| {
+                script.layout.chunks.iter_mut().for_each(|chunk| chunk.provisional = false);
+                if is_cut {
+                    script.layout.chunks[0].digest.length = 2 * FRAME_BYTES as u32;
+                    script.layout.chunks.remove(1);
+                }
+            });
+            let expected = if is_cut { Err(Error::OutOfOrder { offset: offset_of(2, 0) }) } else { Ok(4) };
+            assert_eq!(follower.next().await.map(|record| record.unwrap().sequence.0), expected);
         });
     }
+}
+
+/// Record 2 is counted by its second copy, as below. By the time that it is read, its first copy is finalized.
+#[test]
+fn the_last_records_are_not_short_in_silence_if_a_counted_resend_proves_to_be_a_duplicate() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_frames(0, |_| vec![frame(1, first(2)), frame(2, first(9)), frame(1, first(3))]);
+        cluster.script().layout.chunks[0].provisional = true;
+        cluster.add_chunk(1, (2..4).map(resent));
+        let mut reader = cluster.reader(Start::Last(3)).await;
+        cluster.script().layout.chunks[0].provisional = false;
+        let (given, end) = drain(&mut reader).await;
+        assert!(given == [2, 9, 3] || end.is_err_and(|error| error.is_transient()), "{given:?}");
+        assert_eq!(cluster.read(Start::Last(3)).await, [2, 9, 3]);
+    });
 }
 
 /// Record 2 is counted among the last three by its second copy, which comes after the first copy of record 3.
@@ -73,8 +108,8 @@ fn the_last_records_are_not_reordered_in_silence_though_a_resend_was_counted() {
         cluster.add_frames(0, |_| vec![frame(1, first(2)), frame(2, first(9)), frame(1, first(3))]);
         cluster.script().layout.chunks[0].provisional = true;
         cluster.add_chunk(1, (2..4).map(resent));
-        let out_of_order = Err(Error::OutOfOrder { offset: offset_of(1, 0) });
-        assert_eq!(drain(&mut cluster.reader(Start::Last(3)).await).await, (vec![9, 3], out_of_order));
+        let unfinalized = Err(Error::Unfinalized { offset: Offset(0) });
+        assert_eq!(drain(&mut cluster.reader(Start::Last(3)).await).await, (vec![9, 3], unfinalized));
     });
 }
 
@@ -124,6 +159,29 @@ fn the_last_records_are_not_reordered_in_silence_after_a_trim_of_a_forgotten_wri
         }
         trim_first_chunk(&cluster);
         assert_eq!(drain(&mut reader).await, (vec![], Err(Error::MayRepeat { offset: offset_of(2, 1) })));
+    });
+}
+
+/// Record 2 is counted by its second copy. The reader gives record 3 and forgets it, and a second seal then cuts it.
+#[test]
+fn the_last_records_are_not_reordered_in_silence_after_a_cut_of_a_forgotten_writers_record() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_frames(0, |_| {
+            vec![frame(1, first(2)), frame(1, first(3)), frame(2, first(8)), frame(3, first(9))]
+        });
+        cluster.script().layout.chunks[0].provisional = true;
+        cluster.add_chunk(1, [resent(2)]);
+        let config = Config { remembered_writers: 1, ..Config::default() };
+        let options = ReadOptions { from: Start::Last(4), ..Default::default() };
+        let mut reader =
+            Client::new(["coordinator:1".into()], config).reader("/file", options).await.unwrap();
+        for expected in [3, 8, 9] {
+            assert_eq!(reader.next().await.unwrap().unwrap().sequence.0, expected);
+        }
+        cluster.script().layout.chunks[0].digest.length = FRAME_BYTES as u32;
+        cluster.script().layout.chunks[0].provisional = false;
+        let (given, end) = drain(&mut reader).await;
+        assert!(given.is_empty() && end.is_err_and(|error| error.is_transient()), "{given:?}");
     });
 }
 

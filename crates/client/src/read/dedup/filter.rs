@@ -311,8 +311,10 @@ impl DuplicateFilter {
         };
         let is_forgotten = self.has_evicted
             && matches!(header.kind, Kind::Resent { look_back_to } if is_unsearched(look_back_to));
-        let later = LaterRecords::new(header.sequence, history.and_then(|it| it.newest_delivered), None);
-        self.repeats == Repeats::Allowed || !(later.is_any_seen() || is_forgotten)
+        let provisional = self.provisional_deliveries.newest(header.writer);
+        let later =
+            LaterRecords::new(header.sequence, history.and_then(|it| it.newest_delivered), provisional);
+        self.repeats == Repeats::Allowed || !(later.has_any() || is_forgotten)
     }
 
     /// Notes a record that was delivered. Evicting a writer relies on a look-back to find its records again, so

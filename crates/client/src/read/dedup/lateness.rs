@@ -60,8 +60,8 @@ impl LaterRecords {
         }
     }
 
-    pub fn is_any_seen(&self) -> bool {
-        self.seen.is_some()
+    pub fn has_any(&self) -> bool {
+        self.seen.is_some() || self.has_provisional
     }
 
     /// Judges a record that was first sent at `bound` or above, for readers of which the first began at `start`.

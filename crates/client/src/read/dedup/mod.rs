@@ -148,6 +148,12 @@ impl DedupReader {
                         Classification::Duplicate => RecordKind::Duplicate,
                         // What is ready goes out first, since a look-back can be slow, or fail.
                         _ if !records.is_empty() => break,
+                        // Its look-back may have skipped a provisional chunk, whose seal decides. Once the filter has
+                        // forgotten what it found, repeats are forbidden, and the next look-back waits for that seal.
+                        Classification::Late if self.filter.repeats() == Repeats::Implied => {
+                            self.filter.evict_all();
+                            continue;
+                        }
                         Classification::Late => {
                             runtime::cover("a reader stops at a late record");
                             return Err(Error::OutOfOrder { offset: *offset });
@@ -166,8 +172,8 @@ impl DedupReader {
                     }
                 }
             };
-            let was_counted = self.expected.resent.remove(&id);
-            if was_counted || kind == RecordKind::Record {
+            self.expected.resent.remove(&id);
+            if kind == RecordKind::Record {
                 self.expected.records = self.expected.records.saturating_sub(1);
             }
             let frame = self.unclassified.pop_front().expect("it was just classified");
@@ -188,15 +194,16 @@ impl DedupReader {
         Ok(Some(RecordBatch { records, resent, lease: self.lease, end, finality: self.finality }))
     }
 
-    /// Fails if records that `Start::Last` counted have since been truncated (S13), so that a short answer isn't
-    /// taken for the whole.
+    /// Fails if records that `Start::Last` counted have since been truncated (S13), or have proved to be duplicates, so
+    /// that a short answer isn't taken for the whole.
     async fn check_expected_were_delivered(&mut self) -> Result<(), Error> {
         if self.expected.records == 0
             || self.source.locate(Default::default(), 1).await?.start > self.expected.start
         {
             return Ok(());
         }
-        let reason = "a failover dropped some of the last records, which were never acknowledged; read again";
+        let reason =
+            "a failover was settled during the read, and changed which records are the last; read again";
         Err(Error::Unavailable(reason.to_owned()))
     }
 }

@@ -1,0 +1,26 @@
+# W49: A read of the last records gave too few, with no error
+
+## How it showed
+
+An independent review scripted it. `tail -n 3` counted a resent record, since the chunk with its first copy was provisional. That chunk was finalized before the records were read. The reader then dropped the resend as a duplicate, and ended after two records.
+That breaks promise 32 of [the frozen list](../testing/promises/PROMISES.md).
+
+## Cause
+
+The check that all the counted records had been given took a dropped one for given.
+
+## Fix
+
+Only a delivered record counts. The read ends with `Unavailable`, and says to read again, as it does when a second seal has cut a counted record.
+
+## Test
+
+```sh
+cargo test --workspace --test scripted not_short_in_silence
+```
+
+It failed before the fix.
+
+## Cost
+
+Such a read has to be made again. A follower makes no such check, so in this case `tail -f -n 3` still begins with two records, and misses none that follows.
