@@ -41,3 +41,12 @@ Set `--resend-window` above the longest time that the file's writers retry.
 
 An independent review ran the scripted tests with the shipped list of 32 writers, and the probe `cursors`, which forges each number of a cursor with a good checksum. It found no fault.
 By reading, a run holds only records that were delivered, so a listed writer can't hide the only copy of one, and 32 writers add about 1 KB to a cursor, where the gateway takes a request of 64 KiB. It didn't try to fix what is left.
+
+A second independent review confirms the argument, for any cursor, trim or server that keeps a bounded amount. Only a store that grows with every writer that the file has ever had could be exact. It considered these, and built none:
+
+- A primary could stamp a resend as a first or a second copy. It knows only its own lease (S8), so it would have to look back, into the same trimmed chunks.
+- A writer could say when it has finished, so that cursors forget it. One that crashes never does, and looks the same as one that is cut off.
+- A primary could refuse a resend whose bound has been trimmed. That gives the writer an unknown outcome for a record that may never have been stored, and its program can then only lose the record or append a duplicate that no reader can detect.
+  It would do so in every trimmed file, to spare one kind of consumer an error that loses nothing.
+
+Default settings can reach this bug. A gateway resends a numbered batch that is in doubt for up to ten minutes ([W34](bug-W34-a-batch-held-after-its-503.md)), which is longer than the default window.

@@ -34,3 +34,6 @@ Nothing.
 An independent review read the fix and ran its test again, and found no fault. It made no attack of its own.
 
 A second independent review did the same. It read how a split treats a provisional chunk, which `open_before` leaves out, and found that safe because no split begins above one. It made no attack either.
+
+A third independent review attacked it with [a test against a model](hunt-readers.md), which gives voids and cuts to closed leases between a job's splits, and found no fault. That is weak evidence: with the check of cuts taken out the test failed in one seed of 51,
+and with the check of voids taken out in none. The case needs a commit mark from a lease that is already closed, which W9 rules out, so the model has to allow those.

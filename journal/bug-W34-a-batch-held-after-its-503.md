@@ -33,3 +33,6 @@ Records that are in doubt may still be stored after the 503. If the retry went t
 ## Review
 
 An independent review read the two deadlines and what a retry appends, and found no fault. It ran nothing.
+
+A second independent review ran appenders with the two deadlines under random pauses and one-way cuts, in 40 seeds. No refused record was stored, none outlived its later deadline, and no batch had a gap or was out of order.
+That was the client's part alone, with no gateway, and before the fix for W33 replaced those deadlines.

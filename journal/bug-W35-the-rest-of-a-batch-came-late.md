@@ -27,3 +27,6 @@ A batch that takes several timeouts to append needs a retry for each.
 ## Review
 
 An independent review read the fix, and found no way for a record to be queued after its request's timeout, or for a retry to skip one that wasn't acknowledged. It ran nothing.
+
+A second independent review ran appenders with the two deadlines under random pauses and one-way cuts, in 40 seeds. No refused record was stored, none outlived its later deadline, and no batch had a gap or was out of order.
+That was the client's part alone, with no gateway, and before the fix for W33 replaced those deadlines.

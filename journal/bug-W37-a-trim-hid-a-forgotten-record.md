@@ -28,3 +28,5 @@ Such a read now fails, and has to be made again. No format or message changed.
 ## Review
 
 An independent review read the fix, and found no way past it to a record out of order. It errs towards `MayRepeat`, even for a writer that the reader never saw. The review also read the simulator's narrower excuse for a late record after a trim, and found that it only adds conditions. It made no attack on either.
+
+A second independent review attacked it with [a test against a model](hunt-readers.md), and found no way past it. With the fix taken out, that test failed in one seed of about a hundred.

@@ -42,3 +42,10 @@ It stops. Revoke the writer's token, and read with repeats allowed, which never 
 ## Review
 
 An independent review read the fix, and ran its scripted tests again. It found no honest writer's record that the narrower rule lets out of order, and made no attack of its own.
+
+A second independent review ran honest writers against [a model](hunt-readers.md) with trims, voids and cuts. The narrower rule let no record out of order. That review also confirms the argument above: the two writers send the same bytes, so no stamp or check can tell them apart.
+It considered three ways to keep the honest case from arising, and built none of them:
+
+- A primary could refuse a resend whose bound has been trimmed. The hostile writer would then resend first, and wait for the trim.
+- A trim could keep whatever a stored resend points back to. A writer that resends in every lease would then stop every trim, which breaks promise 89 more badly.
+- A trim could keep the rest of a lease out of sight, for look-backs alone. Readers would then drop the resend, and a reader of the trimmed file would miss a record that was acknowledged above its start, against promise 35.

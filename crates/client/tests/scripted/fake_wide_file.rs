@@ -53,6 +53,8 @@ pub struct FakeLease {
     pub is_silent: bool,
     /// Its primary answers only the leader.
     pub is_cut_off: bool,
+    /// Its successor has been granted early, so it takes nothing more, and no later lease overlaps it.
+    pub is_closed: bool,
     /// It was given back empty, so no layout describes it.
     is_forgotten: bool,
 }
@@ -65,6 +67,8 @@ pub struct WideFile {
     pub frontier: ChunkIndex,
     /// The chunks before this have been trimmed.
     pub start: ChunkIndex,
+    /// A closed lease gives its commit mark, as if it had been asked just before its hand-over began (W9).
+    pub has_late_marks: bool,
     pub chunks_read: Vec<ChunkIndex>,
     pub longest_read: u32,
     pub layouts_served: usize,
@@ -84,6 +88,25 @@ impl FakeLease {
         self.first..self.first + RANGE_CHUNKS
     }
 
+    /// The first frame that isn't in a recorded chunk, unless the lease is finalized.
+    pub fn first_unrecorded(&self) -> usize {
+        self.committed - self.committed % FRAMES_PER_CHUNK
+    }
+
+    /// Leaves a void in place of a frame, as `repair give-up` does.
+    pub fn give_up_on(&mut self, frame: usize) {
+        self.frames[frame] =
+            Header { kind: Kind::Void, ..Header::record(WriterId(0), Sequence(0), &PAYLOAD) };
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.stage == Stage::Open && !self.is_closed
+    }
+
+    pub fn is_concurrent(&self) -> bool {
+        self.overlaps.is_some()
+    }
+
     pub fn is_full(&self) -> bool {
         self.frames.len() == RANGE_CHUNKS as usize * FRAMES_PER_CHUNK
     }
@@ -92,7 +115,7 @@ impl FakeLease {
         matches!(self.stage, Stage::Provisional | Stage::Finalized)
     }
 
-    fn chunk_of(&self, frame: usize) -> ChunkIndex {
+    pub fn chunk_of(&self, frame: usize) -> ChunkIndex {
         self.first + (frame / FRAMES_PER_CHUNK) as u32
     }
 
@@ -133,7 +156,7 @@ impl FakeLease {
 
 impl WideFile {
     pub fn grant(&mut self) -> usize {
-        let open = self.leases.iter().filter(|lease| lease.stage == Stage::Open);
+        let open = self.leases.iter().filter(|lease| lease.is_current());
         self.add_lease(Some(open.map(|lease| lease.version).collect()))
     }
 
@@ -161,6 +184,7 @@ impl WideFile {
             committed: 0,
             is_silent: false,
             is_cut_off: false,
+            is_closed: false,
             is_forgotten: false,
         });
         self.leases.len() - 1
@@ -356,7 +380,8 @@ async fn tail(file: &Mutex<WideFile>, Tail { lease, from, wait, .. }: Tail) -> R
     if lease.is_silent {
         std::future::pending::<()>().await;
     }
-    (lease.stage == Stage::Open).then(|| CommitMark(lease.mark())).ok_or(Refusal::NoLease)
+    let gives_mark = lease.is_current() || (lease.stage == Stage::Open && file.lock().has_late_marks);
+    gives_mark.then(|| CommitMark(lease.mark())).ok_or(Refusal::NoLease)
 }
 
 fn router(file: &Arc<Mutex<WideFile>>) -> Router {

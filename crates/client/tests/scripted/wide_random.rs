@@ -33,16 +33,16 @@ struct Writer {
 #[derive(Default)]
 struct Writers([Writer; WRITERS]);
 
-fn draw(count: usize) -> usize {
+pub fn draw(count: usize) -> usize {
     random_below(count as u64) as usize
 }
 
-fn pick(file: &WideFile, suits: impl Fn(usize) -> bool) -> Option<usize> {
+pub fn pick(file: &WideFile, suits: impl Fn(usize) -> bool) -> Option<usize> {
     let suitable: Vec<_> = (0..file.leases.len()).filter(|lease| suits(*lease)).collect();
     suitable.get(draw(suitable.len().max(1))).copied()
 }
 
-fn change_a_lease(file: &mut WideFile) {
+pub fn change_a_lease(file: &mut WideFile) {
     let Some(lease) = pick(file, |lease| file.leases[lease].stage != Stage::Finalized) else { return };
     match (file.leases[lease].stage, draw(4)) {
         (Stage::Open, 0) => file.end(lease, Stage::Skipped),
@@ -53,12 +53,14 @@ fn change_a_lease(file: &mut WideFile) {
 }
 
 /// Finds a lease for a writer that comes from `past` (W2).
-fn lease_after(file: &mut WideFile, past: Option<usize>) -> usize {
-    let is_open = |file: &WideFile, lease: usize| file.leases[lease].stage == Stage::Open;
+pub fn lease_after(file: &mut WideFile, past: Option<usize>) -> usize {
+    let is_open = |file: &WideFile, lease: usize| file.leases[lease].is_current();
     let lawful = pick(file, |lease| is_open(file, lease) && past.is_none_or(|it| file.precedes(it, lease)));
     lawful.unwrap_or_else(|| match pick(file, |lease| is_open(file, lease)) {
         Some(_) => file.grant(),
-        None if draw(3) == 0 => file.grant_exclusive(),
+        None if draw(3) == 0 && file.leases.iter().all(|it| it.stage != Stage::Open) => {
+            file.grant_exclusive()
+        }
         None => (0..2 + draw(WIDTH_MAX - 1)).map(|_| file.grant()).last().unwrap(),
     })
 }

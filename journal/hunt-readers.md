@@ -1,0 +1,27 @@
+# A hunt in the client's readers and appenders
+
+## What was run
+
+**Readers against a model** (`crates/client/tests/scripted/model`). One to twelve honest writers lose sends, pause and give up on records. Their file is widened, narrowed, handed over, trimmed, sealed twice, given voids, and cut below its commit marks.
+Some fifty chains of readers start from the beginning, an offset, the end or the last records. They follow or read in rounds, are cancelled, go through a cursor's text as often as at every record, and remember as few as one writer. Splits and incremental scans run beside them.
+The model forbids a silent repeat, a silent gap, disorder, and a stop that no hole explains. At rest, it compares the last records with a whole read, and `read_at` with each frame.
+
+Over 2,000 seeds were run as the model grew. The suite keeps 16. With rules of the filter taken out, it noticed six of eight. It missed the two for voids under a split and for cuts before a reader's start, which scripted tests cover.
+
+**Appenders' outcomes** (`crates/client/tests/cluster/outcomes.rs`), in 40 seeds of pauses and one-way cuts, found nothing. **Forks of the coordinators' history** were drawn at random: 736 before the fix below, and 1,124 after it.
+
+## What was found
+
+- [L60](bug-L60-a-vote-from-the-other-history.md): a newer coordinator directory passed for a follower of a stale history.
+- [W49](bug-W49-the-last-records-fell-short.md), [W50](bug-W50-a-cut-hid-a-forgotten-record.md) and [H64](bug-H64-a-follower-stopped-at-a-slow-seal.md): readers of the last records, around a slow seal.
+- [The simulator](replaced-tests.md#why-the-simulators-last-reads-may-stop) excused too many stops at voids, and one too few after trims.
+
+The model allows two things that the reader does. It may stop with `OutOfOrder` behind a later record that it only passed over, if a hole is in the way too. And a reader from the end skips a record that was committed before its start, even if that copy is then lost.
+
+## What was changed
+
+`read/dedup/holes.rs` now owns all that a reader knows of holes, and `read/dedup/lateness.rs` alone decides whether a record is late. A scan keeps one set of what is gone, and no longer knows about splits.
+
+## What was not run
+
+The model has no lost or damaged chunks, no accepted loss of history, and no trim to a cursor, whose horizon the coordinator works out. The commands `cat`, `tail` and `trim` were not run, and of those only `tail` was read.
