@@ -14,6 +14,7 @@ Over 2,000 seeds were run as the model grew. The suite keeps 16. With rules of t
 
 - [L60](bug-L60-a-vote-from-the-other-history.md): a newer coordinator directory passed for a follower of a stale history.
 - [W49](bug-W49-the-last-records-fell-short.md), [W50](bug-W50-a-cut-hid-a-forgotten-record.md) and [H64](bug-H64-a-follower-stopped-at-a-slow-seal.md): readers of the last records, around a slow seal.
+- [W51](bug-W51-a-cut-behind-a-forgotten-writer.md): a reader that had forgotten a writer missed the cut of an open lease. It and W50 each took about a thousand seeds to find, so more seeds may find more.
 - [The simulator](replaced-tests.md#why-the-simulators-last-reads-may-stop) excused too many stops at voids, and one too few after trims.
 
 The model allows two things that the reader does. It may stop with `OutOfOrder` behind a later record that it only passed over, if a hole is in the way too. And a reader from the end skips a record that was committed before its start, even if that copy is then lost.

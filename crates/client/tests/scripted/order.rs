@@ -329,3 +329,25 @@ fn a_writer_that_numbers_its_records_backwards_stops_no_reader_of_a_trimmed_file
         assert_eq!(cluster.read(Start::Beginning).await, [5, 2, 9]);
     });
 }
+
+/// The reader forgets writer x, but not the writer of the lease's last record. All three disks then lose both records.
+#[test]
+fn a_reader_that_has_forgotten_a_writer_notices_that_its_open_lease_was_cut() {
+    on_wide_cluster(async |cluster| {
+        let cluster = cluster.with_config(Config { remembered_writers: 1, ..Config::default() });
+        let [lease] = cluster.grant();
+        let [first_sent, _] = ["x0", "y0"].map(|it| cluster.file().append(lease, it));
+        let mut follower = cluster.follower(Start::Beginning).await;
+        assert_eq!(given(&mut follower).await, "x0 y0");
+        let offset = {
+            let mut file = cluster.file();
+            file.leases[lease].committed = 0;
+            file.end(lease, Stage::Provisional);
+            file.seal_without_tail(lease);
+            let next = file.grant();
+            file.resend(next, "x0", first_sent);
+            file.leases[next].offset_of(0)
+        };
+        assert_eq!(follower.next().await, Err(Error::MayRepeat { offset }));
+    });
+}

@@ -5,6 +5,7 @@
 //!
 //! On a wide file, offsets don't come in order. But each writer's frames do (W2, W3), and that is all that this needs.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use protocol::frame::{Header, Kind};
@@ -69,6 +70,9 @@ pub struct DuplicateFilter {
     /// The extra runs that the table has gained since it was last emptied.
     extra_runs: usize,
     has_evicted: bool,
+    /// The frames at which evictions ended. The last offset of an open lease's deliveries may be beyond what a look-back
+    /// scans, so it expects these instead, and notices if that lease has been cut.
+    eviction_ends: BTreeSet<Offset>,
     repeats: Repeats,
     /// The budget for look-backs once the table is full, if repeats are allowed. A full table can't keep what a look-back finds, so every
     /// resent record could ask for the same one again. Those look-backs spend credit, reading forward earns it, and
@@ -208,6 +212,7 @@ impl DuplicateFilter {
             writers_limit_max: writers_limit,
             extra_runs: 0,
             has_evicted: false,
+            eviction_ends: BTreeSet::new(),
             repeats: Repeats::Forbidden,
             credit_bytes: LOOK_BACK_CREDIT_BYTES,
         }
@@ -329,6 +334,7 @@ impl DuplicateFilter {
         let capacity = self.writers_limit_max.saturating_sub(self.writers.len());
         let mut holes = HoleSearch::default();
         holes.expect_frames_at(self.provisional_deliveries.last_offsets());
+        holes.expect_frames_at(&self.eviction_ends);
         LookBack {
             from: range.start,
             wanted: self.uncovered.within(range),
@@ -388,6 +394,14 @@ impl DuplicateFilter {
     fn evict_to(&mut self, evicted_to: Offset) {
         runtime::cover("a reader forgets writers");
         self.has_evicted = true;
+        // An ordinary seal may cut a provisional frame, and what was delivered before that has its own last offset.
+        let ends_at_committed_frame = self.writers.iter().any(|(writer, history)| {
+            history.last_offset == evicted_to
+                && history.seen.has_any()
+                && self.provisional_deliveries.newest(*writer).is_none()
+        });
+        self.eviction_ends.retain(|end| *end > evicted_to);
+        self.eviction_ends.extend(ends_at_committed_frame.then_some(evicted_to));
         self.writers.retain(|_, history| history.last_offset > evicted_to);
         self.uncovered.insert(Offset(0)..evicted_to + 1);
     }
