@@ -84,8 +84,11 @@ fn a_copy_to_a_disk_that_turns_slow_once_it_has_begun_is_made_elsewhere() {
         let [_, dead, _] = cluster.holders().await;
         let nth = cluster.servers.iter().position(|it| it.name() == dead.name()).unwrap();
         let slow = cluster.servers[(nth + 3) % 6].disk();
+        let (lease, _) = cluster.lease().await;
         dead.crash();
         let deadline = runtime::now() + 12 * SECOND;
+        // The seal's own copies come first, and would give the slow disk away.
+        cluster.until_catalog(|it| it.lease(lease.id).is_none() && it.provisional(lease.id).is_none()).await;
         let copy_begins = async {
             while !slow.files().iter().any(|(path, _)| path.to_string_lossy().contains(store::INCOMING)) {
                 runtime::sleep(SECOND / 10_000).await;
