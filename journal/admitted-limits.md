@@ -26,8 +26,8 @@ Each limit counted as a bug until it was shown otherwise. This file judges them.
 | Clock rates may differ by 10% | The simulator and the consensus seeds now let each clock be 5% fast or slow, where they had 1%. 1,200 new seeds of the simulator passed |
 | No bytes stop a node, even Raft's messages in sequence | **Still untested**, as promise 48 says. Only a coordinator may send those, and the threat model trusts coordinators. The consensus seeds do give honest messages delays, losses and restarts |
 | An old member that starts after a restore does no harm | `a_directory_from_before_a_restore_is_left_alone…` and the tests beside it ([L10](bug-L10-restore-over-running-coordinators.md), [L16](bug-L16-newer-directories-put-back.md)) |
-| A chunk with no good holder has every excess replica verified (seed 2058020) | `an_excess_replica_that_looks_short_is_asked…` |
-| A copy to a disk that turns out to be slow is made elsewhere | `a_copy_to_a_disk_that_turns_slow_once_it_has_begun…`. The older test passed without the fix, since its disk had stalled before any copy was placed |
+| A chunk with no good holder has every excess replica verified (seed 2058020) | `an_excess_replica_in_an_unreadable_log_saves…` scripts that seed's faults, and demands every record. **It passes without that fix too**, and we didn't find out what else saves the chunk. So the outcome has a test, and the fix still has none |
+| A copy to a disk that turns out to be slow is made elsewhere | `a_copy_to_a_disk_that_turns_slow_once_it_has_begun…`, which fails without the fix. The older test passed without it, since its disk had stalled before any copy was placed |
 
 ## The false statements
 

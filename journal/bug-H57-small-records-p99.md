@@ -8,18 +8,24 @@ The runs were on 12 cores at a high priority, while the machine had a load avera
 
 ## Cause
 
-It wasn't traced, and the busy machine may be a part of it. The likely cause is the fix for [H6](bug-H06-small-records-on-spinning-disks.md), which drains small records within seconds: the disks wrote 3.3 times the three copies' bytes, and were busy for three quarters of the run.
+The fix for [H6](bug-H06-small-records-on-spinning-disks.md) drains small records from memory within seconds, and appends wait behind those writes and syncs. With `cache_mib = 0`, which switches that off, the limit is met.
+The busy machine isn't the cause, since a lighter load misses the limit too.
+
+| p99 after the fault, in ms | A quarter of the rate | Half |
+|---|---|---|
+| As shipped | 31, 31, 30 | 36, 36 |
+| With no cache | 15, 14 | 16 |
 
 ## Fix
 
-None was tried. Nothing is lost, and no promise gives this figure.
+None was tried. It is a cost of that fix, which is kept. Nothing is lost, and no promise gives this figure.
 
 ## Test
 
-    tallyfs-lab run testing/lab/scenarios/placement/one-slow-small-records.toml
+    cargo test --workspace --test e2e small_records_stay_within
 
-The suite has no test that is expected to fail. It builds the servers without full optimisation, so there this limit would be missed whether or not the bug was fixed.
+It runs the scenario at half of its rate, with the same limit, and is expected to fail.
 
 ## What is left
 
-All of it.
+All of it. `--cache-size 0MiB` avoids it, but brings H6 back, and makes readers at a tail read the disk.

@@ -45,9 +45,9 @@ fn bad_sectors_that_nobody_reads_are_repaired_within_twelve_seconds_of_their_com
     });
 }
 
-/// Seed 2058020 found this. The replica is listed as short, and only a request has its disk read the log again.
+/// These are the faults of seed 2058020.
 #[test]
-fn an_excess_replica_that_looks_short_is_asked_for_a_chunk_that_has_no_holder_left() {
+fn an_excess_replica_in_an_unreadable_log_saves_a_chunk_that_has_no_good_holder_left() {
     let mut settings = Settings::plain(4096);
     settings.cluster.repair_delay = SECOND;
     settings.chunkserver.store.idle_timeout = 20 * SECOND;
