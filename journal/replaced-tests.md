@@ -1170,3 +1170,7 @@ One excuse is wider. The bound now comes from the frame on the disks, so a resen
 Two scripted tests expected `OutOfOrder` from such a reader while the first copy was intact, in a chunk that was still provisional. That error was [the bug](bug-H64-a-follower-stopped-at-a-slow-seal.md). Both still forbid a record out of order.
 `the_last_records_are_not_reordered_in_silence_though_a_resend_was_counted` now expects `Unfinalized`. The provisional half of `a_reader_of_the_last_records_does_not_reorder_a_record_from_before_its_start` became
 `a_follower_from_the_last_records_waits_for_a_slow_seal_and_stops_only_if_that_cuts_a_record`, which expects `OutOfOrder` once the seal has cut the copy. The change has had no independent review.
+
+## The check's fault `rot` skips a log's filler
+
+Since [L33](bug-L33-two-damages-in-the-last-group.md), filler follows a log's last group where zeros did. The fault would have taken that filler for the last bytes in use, so it now skips it as it skips zeros, and reaches the same frames as before.
