@@ -19,7 +19,7 @@ A look-back also expects a frame where the eviction ended. If there is none, the
 cargo test --workspace --test scripted its_open_lease_was_cut
 ```
 
-The seed failed before the fix. The scripted test was written with the fix, and was not run without it.
+It fails without the fix, with the record repeated, and so did the seed.
 
 ## Cost
 
