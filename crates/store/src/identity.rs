@@ -14,7 +14,7 @@ use crate::layout::IDENTITY;
 
 const MAGIC: [u8; 8] = *b"TLFSDISK";
 /// The version of everything in the directory, replicas included.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 pub const RECORD_BYTES: usize = 52;
 /// Where the two copies are. A page apart, so that no one bad sector has both.
 const POSITIONS: [usize; 2] = [0, 4096];

@@ -18,7 +18,7 @@ use crate::StartError;
 use crate::raft_types::{Generation, RaftId};
 
 /// The format version, which covers every file in the directory.
-pub const FORMAT_VERSION: u16 = 6;
+pub const FORMAT_VERSION: u16 = 7;
 const MAGIC: [u8; 8] = *b"TLFSRAFT";
 
 const LOCK: &str = "lock";

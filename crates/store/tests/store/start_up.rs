@@ -56,7 +56,7 @@ async fn a_disk_keeps_its_id_its_cluster_and_its_newest_log_position() {
 #[tokio::test]
 async fn the_identity_file_is_as_documented() {
     let dir = tempdir().unwrap();
-    let mut record = b"TLFSDISK\x04\0\0\0\x03\0\0\0".to_vec();
+    let mut record = b"TLFSDISK\x05\0\0\0\x03\0\0\0".to_vec();
     record.extend([0x11_u64, 0x22, 0x33, 9].map(u64::to_le_bytes).as_flattened());
     record.extend(crc(&record).to_le_bytes());
     fs::create_dir(dir.path().join("chunks")).unwrap();
