@@ -50,10 +50,10 @@ Waking a client's task now only puts it in line, and the runtime hears of it whe
 
 An `Open` that finds nothing is refused with `NoFile`, which has the log's position, and the creation is bound to that look. It needs no `GetRevision`.
 
-| Longest stall in s, on 12 cores of a machine with a load of 60 to 90 | Before | With a draft of the second fix, which had 16 turns |
-|---|---|---|
-| After the start | 6.8, 2.7, 14.1 | 1.3, 0.7, 1.0 |
-| After the rotation | 11.7, 10.7, 12.6 | 2.7, 0.5, 4.1 |
+| Longest stall in s, on 12 cores of a machine with a load of 60 to 90 | Before | With a draft of the second fix, which had 16 turns | With the second fix |
+|---|---|---|---|
+| After the start | 6.8, 2.7, 14.1 | 1.3, 0.7, 1.0 | 1.5, 2.3 |
+| After the rotation | 11.7, 10.7, 12.6 | 2.7, 0.5, 4.1 | 3.5, 1.8 |
 
 ## Test
 
@@ -66,7 +66,8 @@ A light user may wait longer beside a flood than it did with one turn for each t
 
 ## What is left
 
-A leader that is short of CPU still falls behind this crowd, which makes 20,000 calls a second at the best of times. `c92d183` wasn't run beside the second fix.
+On that busy machine the stalls are still 1.5 to 3.5 s. The crowd makes about 20,000 calls a second at the best of times, and the leader used only 0.8 of a core while it was behind. We think that the machine gave it no more, but didn't
+show that. The second fix wasn't run on an idle machine, or beside `c92d183`, so we haven't shown that the 1 s of that commit is back.
 
 To measure it, give `tallyfs-lab run` this scenario:
 

@@ -37,7 +37,8 @@ In the one seed at 35 steps, it was the starved server that reported a healthy p
 
 ## Cost
 
-Each poll of a client's task on a chunkserver takes the queue's lock twice. The effect on the greatest rate of appends wasn't measured. A server that is paused or cut off between accepting a peer's connection and first answering on it
+Each poll of a client's task on a chunkserver takes the queue's lock twice. In three alternating runs of `tallyfs bench` for 3 s, in memory on a busy machine, records of 1 KiB gave 202 to 219 MB/s, against 215 to 225 before.
+The default mix gave 1,241 to 1,390 MB/s, against 1,286 to 1,434. That is 3 to 4% less on average, which is within the noise. A server that is paused or cut off between accepting a peer's connection and first answering on it
 is reported 300 ms later than before. No other timeout changed.
 
 ## What is left
