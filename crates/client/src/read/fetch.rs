@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use protocol::frame::{self, BadFrame, Header};
 use protocol::messages::data::{Ping, Read, ReportDamage};
@@ -154,7 +154,8 @@ impl Client {
             .await
             .map_err(FetchFailure::Call)?;
         let mut state = self.shared.replica_selector.0.lock();
-        state.average_latency = (state.average_latency * 7 + began.elapsed()) / 8;
+        let average = if state.average_latency.is_zero() { began.elapsed() } else { state.average_latency };
+        state.average_latency = (average * 7 + began.elapsed()) / 8;
         bytes.truncate(length as usize);
         Ok(bytes)
     }
@@ -172,23 +173,33 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = Result<T, FetchFailure>> + Send + 'static,
     {
-        let (holders, hedge_delay) = self.rank(&replicas.holders, preference);
+        let holders = self.rank(&replicas.holders, preference);
+        let began = runtime::now();
         let mut untried = holders.iter().enumerate();
         let (mut running, mut failures) = (FuturesUnordered::new(), Vec::new());
         loop {
             if let Some((rank, holder)) = untried.next() {
                 running.push(attempt(holder.clone()).map(move |outcome| (rank, outcome)));
             }
-            let timeout = if untried.len() > 0 { hedge_delay } else { self.config().read_timeout };
-            match runtime::timeout(timeout, running.next()).await {
-                Err(_) => runtime::cover("a reader hedges a slow read"),
-                Ok(None) => return Err(all_replicas_failed(replicas, position, failures)),
-                Ok(Some((rank, Err(failure)))) => failures.push((rank, failure)),
-                Ok(Some((winner, Ok(found)))) => {
+            let outcome = tokio::select! {
+                biased;
+                outcome = running.next() => outcome,
+                () = self.until_read_is_slow(), if untried.len() > 0 => {
+                    runtime::cover("a reader hedges a slow read");
+                    continue;
+                }
+            };
+            match outcome {
+                None => return Err(all_replicas_failed(replicas, position, failures)),
+                Some((rank, Err(failure))) => failures.push((rank, failure)),
+                Some((winner, Ok(found))) => {
                     self.penalize_replicas(replicas.handle, &holders, winner, &failures);
                     if !running.is_empty() {
-                        // The other reads run on, because their timeouts are what closes a dead connection.
-                        runtime::spawn(running.for_each(|_| async {}));
+                        runtime::spawn(self.clone().finish_losers(
+                            running,
+                            holders[..winner].to_vec(),
+                            began,
+                        ));
                     }
                     return Ok(found);
                 }
@@ -196,9 +207,39 @@ impl Client {
         }
     }
 
-    /// Sorts the holders by `preference`, with deprioritized servers last, and returns the delay before a read is hedged.
-    fn rank(&self, holders: &[Holder], preference: Preference) -> (Vec<Holder>, Duration) {
-        let (now, config) = (runtime::now(), self.config());
+    /// Waits until a read that begins now is to be hedged. The average may rise meanwhile. If it does, the disks are busy, and a
+    /// second read would take their time from other readers.
+    async fn until_read_is_slow(&self) {
+        let began = runtime::now();
+        while began.elapsed() < self.hedge_delay() {
+            runtime::sleep_until(began + self.hedge_delay()).await;
+        }
+    }
+
+    fn hedge_delay(&self) -> Duration {
+        let (average, config) = (self.shared.replica_selector.0.lock().average_latency, self.config());
+        (average * HEDGE_FACTOR).min(config.read_timeout / 4).max(config.hedge_delay)
+    }
+
+    /// Lets the reads that lost run on, because their timeouts are what closes a dead connection. A server that turns out to
+    /// have been no slower than is usual by now stops being tried last, or readers would crowd onto the others.
+    async fn finish_losers<T>(
+        self,
+        mut losers: impl Stream<Item = (usize, Result<T, FetchFailure>)> + Unpin,
+        passed_over: Vec<Holder>,
+        began: Instant,
+    ) {
+        while let Some((rank, outcome)) = losers.next().await {
+            let is_usual = outcome.is_ok() && began.elapsed() < self.hedge_delay();
+            if let Some(holder) = passed_over.get(rank).filter(|_| is_usual) {
+                self.shared.replica_selector.0.lock().deprioritized_until.remove(&holder.addr);
+            }
+        }
+    }
+
+    /// Sorts the holders by `preference`, with deprioritized servers last.
+    fn rank(&self, holders: &[Holder], preference: Preference) -> Vec<Holder> {
+        let now = runtime::now();
         let state = self.shared.replica_selector.0.lock();
         let mut holders = holders.to_vec();
         holders.sort_by_key(|holder| {
@@ -207,7 +248,7 @@ impl Client {
                 state.reads_in_flight.get(&holder.addr).filter(|_| preference == Preference::LeastBusy);
             (until.is_some(), reads, until)
         });
-        (holders, (state.average_latency * HEDGE_FACTOR).min(config.read_timeout / 4).max(config.hedge_delay))
+        holders
     }
 
     /// Reports the replicas that gave bad bytes, and deprioritizes the servers that were tried before the winner.
