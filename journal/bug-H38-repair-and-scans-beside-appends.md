@@ -58,7 +58,7 @@ The third run was slow before its fault too, and that wasn't traced. The p99 bef
 
 The scenario on real processes still misses now and then. With the fix of hedging, on a busy machine, scans got **331**, 337 and 350 MB/s against the limit of 332. The rest of that gap wasn't traced.
 
-All the figures for hedging are from before the fix of L33, which gives most of these commit groups a second sync. With that sync the simulated test misses its limit again, so it is still marked as expected to fail.
+All the figures for hedging are from before the fix of L33, which gives most of these commit groups a second sync. With that sync the simulated test misses its limit again, with 41% in its first seed, so it is still marked as expected to fail.
 
 Repair takes about 2.1 times its least possible time, against the test's limit of 2.5. A trace shows its busiest disks at work for over 90% of that time. The appends' syncs take about a third of each drive, and the least possible time allows nothing for them.
 Twice as many copies at once gained nothing, and a window of 768 KiB gained 2% and lengthened appends, so neither was kept.
