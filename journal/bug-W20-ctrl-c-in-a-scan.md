@@ -46,3 +46,5 @@ Nothing that is left gives a wrong answer.
 ## Review
 
 An independent review interrupted 24 stalled DuckDB queries. 22 raised `KeyboardInterrupt`, and two DuckDB's own error. It narrowed [the test's allowance](replaced-tests.md#ctrl-c-in-a-scan) for that error, and added a case under a debugger, which is now a test of its own.
+
+A second independent review ran the tests of Ctrl-C, and [put that case back](replaced-tests.md#ctrl-c-in-a-scan-under-a-debugger), since its replacement asked for less. It found that looking at the wake-up descriptor could cost asyncio a signal, which is [H48](bug-H48-a-scan-lost-a-signal.md).

@@ -241,6 +241,7 @@ DUCKDB_INTERRUPTED = "RuntimeError('Query interrupted')"
         "pyarrow.dataset.Scanner.from_batches(pyarrow.RecordBatchReader.from_stream(batches)).to_table()",
         "duckdb.sql('SELECT count(*) FROM batches').fetchall()",
         "duckdb.connect(config=dict(threads=1)).sql('SELECT count(*) FROM batches').fetchall()",
+        "sys.settrace(tracer := lambda *_: None); pyarrow.table(batches)",
     ],
 )
 def test_ctrl_c_ends_a_stalled_query_once_and_its_clean_up_runs(doomed, query):
@@ -251,7 +252,7 @@ def test_ctrl_c_ends_a_stalled_query_once_and_its_clean_up_runs(doomed, query):
     script = f"""
 import os, signal, sys, threading, duckdb, polars, pyarrow.dataset, tallyfs
 signal.signal(signal.SIGINT, signal.default_int_handler)
-batches, events = tallyfs.connect(timeout=float("inf")).scan("/file"), []
+batches, events, tracer = tallyfs.connect(timeout=float("inf")).scan("/file"), [], None
 note = lambda event: events.append(event)
 {query}  # An engine imports more at its first query.
 input("ready\\n")
@@ -268,7 +269,7 @@ for _ in range(6):
             note("cleaned up")
     except KeyboardInterrupt:
         note("interrupted")
-assert (events, sys.gettrace()) == (["cleaned up", "interrupted"] * 6, None), events
+assert (events, sys.gettrace()) == (["cleaned up", "interrupted"] * 6, tracer), events
 """
     doomed.run("append", "/file", input=b"record\n")
     options = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, env={"TALLYFS_CLUSTER": doomed.addrs})
@@ -334,6 +335,28 @@ assert query() is debugger and events[-1] == 6, events
 def test_a_programs_own_handler_gets_ctrl_c_in_a_stalled_scan(doomed, wake_up):
     handler = "signal.signal(signal.SIGINT, lambda *_: os._exit(42))"
     assert run_while_stalled(doomed, f"{handler}\n{wake_up}", "on_engine_threads()") == 42
+
+
+def test_asyncio_gets_a_signal_that_comes_while_a_scan_looks_for_its_wake_up_descriptor(doomed):
+    script = """
+import asyncio, signal, sys, pyarrow, tallyfs
+def send_signal(_frame, event, function):
+    if event == "c_return" and function is signal.set_wakeup_fd:
+        sys.setprofile(None)
+        signal.raise_signal(signal.SIGTERM)
+async def main():
+    stopped = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopped.set)
+    sys.setprofile(send_signal)
+    pyarrow.table(tallyfs.connect().scan("/file"))
+    assert sys.getprofile() is None, "no signal was sent"
+    await asyncio.wait_for(stopped.wait(), 10)
+signal.signal(signal.SIGINT, signal.default_int_handler)
+asyncio.run(main())
+"""
+    doomed.run("append", "/file", input=b"record\n")
+    environment = {**os.environ, "TALLYFS_CLUSTER": doomed.addrs}
+    subprocess.run([sys.executable, "-c", script], env=environment, timeout=TIMEOUT, check=True)
 
 
 def test_a_stalled_scan_on_the_main_thread_goes_on_after_a_ctrl_c_that_the_program_has_dealt_with(doomed):

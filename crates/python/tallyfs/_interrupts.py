@@ -63,12 +63,24 @@ def watch() -> float | None:
     if not (is_default or (callable(handler) and is_main_thread())):
         return None
     with contextlib.suppress(ValueError):  # Only the main thread may ask.
-        ours = _native.wakeup_fd()
-        other = signal.set_wakeup_fd(ours, warn_on_full_buffer=False)
-        if other != -1 and other not in _wakeup_fds:
-            signal.set_wakeup_fd(other, warn_on_full_buffer=False)
-        _wakeup_fds.add(ours)
+        _take_wakeup_fd_if_free()
     return _DELAY if is_default else _OWN_HANDLER_DELAY
+
+
+def _take_wakeup_fd_if_free() -> None:
+    """Python tells of its descriptor only when it is replaced. So a spare one catches the signals that come meanwhile."""
+    ours, (caught, spare) = _native.wakeup_fd(), _spare_pipe(os.getpid())
+    _wakeup_fds.update((ours, spare))
+    other = signal.set_wakeup_fd(spare, warn_on_full_buffer=False)
+    chosen = ours if other == -1 or other in _wakeup_fds else other
+    signal.set_wakeup_fd(chosen, warn_on_full_buffer=False)
+    with contextlib.suppress(BlockingIOError):
+        os.write(chosen, os.read(caught, 256))
+
+
+@functools.cache
+def _spare_pipe(_pid: int) -> tuple[int, int]:
+    return os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
 
 def _stop_telling_the_parent() -> None:
