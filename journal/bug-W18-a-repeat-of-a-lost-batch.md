@@ -15,7 +15,7 @@ While the lease is skipped and some disk may yet return, the retry gets 503.
 
 Two losses leave no trace in the chunk table: a frame that an operator gives up on, and a lost chunk or lease that is then trimmed away. Each raises the file's `loss_count`, which `Open` gives and `CheckStored` compares. The leader commits that before it lets a disk give up on a frame.
 
-Since [W33](bug-W33-a-retry-at-another-gateway.md), the coordinators keep the offsets themselves, and make this check when a batch is claimed. `CheckStored` is gone.
+Since [W33](bug-W33-a-retry-at-another-gateway.md), the coordinators keep the offsets themselves, and make this check when a batch is claimed. `CheckStored` is gone, and `Open` no longer gives the count.
 
 ## Test
 

@@ -19,7 +19,7 @@ The coordinators now give each numbered batch its writer (S23). The gateway's ow
 - **A writer is used again** only if the reply to that report says that nobody else was told to send under it. So a steady shipper keeps one writer, and no sequence number ever has two records.
 - **A part's id depends on the claim of the part before it.** Without that, a batch whose first part had been lost or forgotten got that part appended after the rest.
 - **Order** comes from the shipper's bucket, as before ([W17](bug-W17-two-gateways.md)). A gateway also appends one producer's batches one at a time, so that none overtakes a part that is in doubt ([W35](bug-W35-the-rest-of-a-batch-came-late.md)).
-- **Claims are kept by token,** and a writer's id is bound to its token, so no token can answer for another's batch. There are at most 500,000, and the token that has most gives way.
+- **Claims are kept by token,** and a writer's id is bound to its token, so no token can answer for another's batch. Their number is limited by [pacing](bug-W40-a-batch-forgotten-early.md).
 
 While the coordinators have no leader, a numbered batch waits, and gets 503 at its timeout. Every request to a gateway already did, since it looks its file's name up. Promise 22 is about the client's appenders, which are unchanged.
 
@@ -57,11 +57,20 @@ Each part, of up to 1 MiB or 16,384 records, costs two log entries and a request
 | 8 workers under one name, in batches a second | 1,307, 1,069 and 871 | 174, 140 and 207 |
 | One batch of 8 MB | 53, 49 and 51 ms | 124, 108 and 94 ms |
 
-The first row is mostly noise, but the best runs suggest 1.5 ms more. Batches without a number take the same path as before. A full table of claims takes each coordinator an estimated 250 MB.
+The first row is mostly noise, but the best runs suggest 1.5 ms more. Batches without a number take the same path as before. [W40](bug-W40-a-batch-forgotten-early.md) gives the size of the table of claims, and the limit on their rate.
 A primary keeps the offsets of each writer's last request, and a file now has a writer for each batch under way. With 64 shippers whose batches had 10,000 records, that filled its table and moved the lease about every 30 batches, at 84% and 94% of the old rate.
-The limit of 500,000 is for the cluster, where each gateway used to keep up to 250,000 batches. So above 830 numbered batches a second, the busiest token's are remembered for less than ten minutes.
 
 ## What is left
 
 A retry that takes a part over in a later lease is a resend. If it comes more than two minutes late, a consumer that trims to its cursor may get `MayRepeat`, as for any resend ([W16](bug-W16-a-resend-after-the-window.md)), where it used to get a duplicate in silence.
 A part that is claimed while its lease is being failed over is stored as a resend, even if that lease never got it. A reader that starts after that lease then waits for its seal, as it does for a part that was in doubt there.
+
+## Review
+
+An independent review found that a busy cluster forgot claims early, which is [W40](bug-W40-a-batch-forgotten-early.md). It added two readers to the simulated story: one that keeps starting from the end, and a consumer that trims to a cursor which lists no writers, with a window of 20 s.
+In 75 seeds neither was stopped, repeated a record or saw one out of order, and the consumer missed none.
+
+It looked for a batch that is acknowledged and not read only by reading. A writer is used again only by the process that proposed it, and only after its part was acknowledged, so a late or doubled claim can't give a number to other records.
+A claim's id has the token, the file's id, its last accepted loss and the records, which separates the other cases. The file's frontier never falls, so no copy is below a claim's bound.
+
+The wait between one producer's batches stays. A gateway can't always tell a parallel worker from a shipper that has given up on a batch and gone on, and the second must not be overtaken by its own earlier batch.

@@ -1136,6 +1136,9 @@ The suite's run now waits up to two more minutes for the repair, and then judges
 The marked case `sys.settrace(…); pyarrow.table(batches)` of `test_ctrl_c_ends_a_stalled_query_once_and_its_clean_up_runs` could never have passed with a right fix for [W20](bug-W20-ctrl-c-in-a-scan.md), since that test ends by requiring that nothing is tracing.
 `test_ctrl_c_in_a_scan_is_not_swallowed_under_a_debugger_and_leaves_it_running` replaces it. It requires `KeyboardInterrupt` as well, and that the debugger is still told of the lines that follow.
 
+An independent review agreed that the old case couldn't pass. But the new test was less strict: it didn't require the `finally` block to run, or each of six interrupts to arrive exactly once.
+So the old case is back beside it, unmarked. It now ends by requiring that the program's own trace function is still set, and the other cases still require that none is.
+
 ## Torn writes leave filler
 
 Since [L33](bug-L33-two-damages-in-the-last-group.md), a torn write leaves filler and not zeros, and a long commit group takes two syncs. No seed, limit or workload changed.
@@ -1174,3 +1177,11 @@ Two scripted tests expected `OutOfOrder` from such a reader while the first copy
 ## The check's fault `rot` skips a log's filler
 
 Since [L33](bug-L33-two-damages-in-the-last-group.md), filler follows a log's last group where zeros did. The fault would have taken that filler for the last bytes in use, so it now skips it as it skips zeros, and reaches the same frames as before.
+
+## The limit on numbered batches
+
+`a_busy_token_pushes_out_only_its_own_batches` required that a busy token's batch be forgotten early, which is [W40](bug-W40-a-batch-forgotten-early.md).
+`a_flood_of_claims_is_paced_and_has_no_batch_forgotten_or_kept_waiting` replaces it. It still requires a bounded table, and that a flood pushes out no other client's batch, now even in an open cluster.
+
+`a_replica_that_is_given_up_on_is_kept_whole…` read a file's count of losses from the reply to `Open`, which nothing else read, and which no longer has it. It now requires what the count is for: a stored batch is in doubt after the frame is given up on, and not after a refused second request.
+Both changes were made by the review that found W40, and nobody else has checked them.

@@ -37,6 +37,8 @@ pub struct Config {
     pub reserve_bytes: u64,
     pub entries_per_page: usize,
     pub chunks_per_layout: u32,
+    /// While the catalog has this many numbered batches, only as many more are claimed in ten minutes (S23).
+    pub unpaced_batches: u32,
 
     /// How long a file token is valid. That is how long clients can work without a leader, and also how long they keep
     /// access to a file that has left their scope.
@@ -65,6 +67,7 @@ impl Default for Config {
             reserve_bytes: 2 << 30,
             entries_per_page: 1000,
             chunks_per_layout: 1024,
+            unpaced_batches: 500_000,
             file_token_lifetime: Duration::from_secs(60),
             connections: rpc::Limits::default(),
             balance: crate::balance::Config::default(),

@@ -1,22 +1,25 @@
 //! Shippers that send each numbered batch to one gateway after another, while gateways and nodes fail (S23).
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{AppendOptions, Appender, Bucket, Bytes, Client, Offset, ReadOptions, WidthLimits};
+use client::{AppendOptions, Appender, Bucket, Bytes, Client, Offset, ReadOptions, Start, WidthLimits};
 use futures::future::{join, join_all, join4};
-use protocol::Fingerprint;
 use protocol::messages::admin::FailOver;
+use protocol::messages::batches::{BatchId, ClaimBatch, FirstRecord, RETRY_WINDOW};
+use protocol::messages::housekeeping::Keep;
 use protocol::messages::layout::ListLeases;
+use protocol::{Fingerprint, Sequence, WriterId};
 use sim_runtime::Machine;
-use tallyfs_sim::{Cluster, Settings, Stop};
+use tallyfs_sim::{Cluster, QueueFile, Settings, Stop};
 
 const SECOND: Duration = Duration::from_secs(1);
 const PATH: &str = "/logs/numbered";
 const SHIPPERS: u8 = 4;
 const BATCHES: u8 = 40;
+const UNPACED_BATCHES: u32 = 1000;
 
 /// A process that keeps an appender for each shipper, as a gateway does for each bucket.
 struct Gateway {
@@ -64,7 +67,12 @@ impl Gateway {
 }
 
 /// Sends each batch until it is answered, and now and then again, or an older one. It gives every offset that it was told.
-async fn ship(cluster: &Rc<Cluster>, gateways: &[Rc<Gateway>], shipper: u8) -> Vec<(Offset, Bytes)> {
+async fn ship(
+    cluster: &Rc<Cluster>,
+    gateways: &[Rc<Gateway>],
+    shipper: u8,
+    pause_max: Duration,
+) -> Vec<(Offset, Bytes)> {
     let (random, mut answers) = (cluster.random(), Vec::new());
     let post = async |number| {
         let gateway = random.pick(gateways);
@@ -83,7 +91,7 @@ async fn ship(cluster: &Rc<Cluster>, gateways: &[Rc<Gateway>], shipper: u8) -> V
         if random.one_in(2) {
             answers.extend(post(number.saturating_sub(random.below(3) as u8)).await.into_iter().flatten());
         }
-        runtime::sleep(random.time(SECOND / 100..=SECOND)).await;
+        runtime::sleep(random.time(SECOND / 100..=pause_max)).await;
     }
     answers
 }
@@ -113,46 +121,110 @@ async fn disturb_cluster(cluster: &Cluster, operator: &Client) {
     runtime::sleep(2 * SECOND).await;
 }
 
+/// What has yet to be read of each shipper.
+struct Expected(Vec<VecDeque<Bytes>>);
+
+impl Expected {
+    fn all() -> Self {
+        let all = |shipper| (0..BATCHES).flat_map(move |number| batch(shipper, number)).collect();
+        Self((0..SHIPPERS).map(all).collect())
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.iter().all(VecDeque::is_empty)
+    }
+
+    fn take(&mut self, data: &[u8]) {
+        let next = self.0[usize::from(data[0])].pop_front();
+        let next = next.as_ref().map(|it| &it[..3]);
+        assert_eq!(Some(&data[..3]), next, "a record is repeated or out of order");
+    }
+}
+
 async fn expect_each_once_in_order(client: &Client, follow: bool) {
-    let all = |shipper| (0..BATCHES).flat_map(move |number| batch(shipper, number)).peekable();
-    let mut expected: Vec<_> = (0..SHIPPERS).map(all).collect();
+    let mut expected = Expected::all();
     let mut reader = client.reader(PATH, ReadOptions { follow, ..ReadOptions::default() }).await.unwrap();
-    while expected.iter_mut().any(|rest| rest.peek().is_some()) {
-        let data = reader.next().await.unwrap().expect("a record is missing").data;
-        let next = expected[usize::from(data[0])].next();
-        assert_eq!(
-            Some(&data[..3]),
-            next.as_ref().map(|it| &it[..3]),
-            "a record is repeated or out of order"
-        );
+    while !expected.is_empty() {
+        expected.take(&reader.next().await.unwrap().expect("a record is missing").data);
     }
     assert!(follow || reader.next().await.unwrap().is_none(), "a record is repeated");
 }
 
-async fn tell(cluster: Rc<Cluster>) {
+/// Reads a few records with each reader, and trims to its cursor. That lists no writers, as if many others had appended.
+async fn consume(cluster: &Cluster) {
+    let config = client::Config { cursor_writers: 0, resend_window: 20 * SECOND, ..Default::default() };
+    let client = Client::with_credentials(cluster.coordinator_addrs(), config, None);
+    let (mut expected, mut from, mut start) = (Expected::all(), Start::Beginning, Offset(0));
+    while !expected.is_empty() {
+        let options = ReadOptions { from, follow: true, ..ReadOptions::default() };
+        let mut reader = client.reader(PATH, options).await.unwrap();
+        for _ in 0..cluster.random().between(1..=8) {
+            if !expected.is_empty() {
+                expected.take(&reader.next().await.unwrap().unwrap().data);
+            }
+        }
+        let trim = client.prepare_trim(PATH, &client::Stop::Cursor(reader.cursor())).await.unwrap();
+        let Keep::From(offset) = trim.keep else { panic!("{trim:?}") };
+        cluster.release(&QueueFile { path: PATH.to_owned(), id: trim.file }, offset);
+        start = client.change(&trim).await.unwrap();
+        from = Start::Cursor(reader.cursor());
+    }
+    assert!(start > Offset(0), "nothing was trimmed");
+}
+
+/// Follows from the end, again and again.
+async fn look_at_the_end(client: &Client, is_done: &Cell<bool>) {
+    while !is_done.get() {
+        let options = ReadOptions { from: Start::End, follow: true, ..ReadOptions::default() };
+        let mut reader = client.reader(PATH, options).await.unwrap();
+        let (mut newest, until) = (BTreeMap::new(), runtime::now() + SECOND);
+        while let Ok(record) = runtime::timeout_at(until, reader.next()).await {
+            let data = record.unwrap().unwrap().data;
+            let place = (data[1], data[2]);
+            assert!(newest.insert(data[0], place) < Some(place), "a record is repeated or out of order");
+        }
+    }
+}
+
+/// Ships every batch while `read` runs, and gives the offsets that the shippers were told.
+async fn ship_through_faults(
+    cluster: &Rc<Cluster>,
+    pause_max: Duration,
+    read: impl AsyncFnOnce(),
+) -> Vec<(Offset, Bytes)> {
     let (operator, is_done) = (cluster.operator_client(), Cell::new(false));
     operator.open(PATH, true).await.unwrap();
     let gateway =
         |name| Rc::new(Gateway { machine: cluster.world.machine(name), appenders: RefCell::default() });
     let gateways = ["gateway1", "gateway2", "gateway3"].map(gateway);
     let shipping = async {
-        let answers = join_all((0..SHIPPERS).map(|shipper| ship(&cluster, &gateways, shipper))).await;
+        let answers =
+            join_all((0..SHIPPERS).map(|shipper| ship(cluster, &gateways, shipper, pause_max))).await;
         is_done.set(true);
         answers.concat()
     };
     let failing_gateways = join_all(gateways[1..].iter().map(async |gateway| {
         while !is_done.get() {
-            gateway.fail(&cluster).await;
+            gateway.fail(cluster).await;
             runtime::sleep(SECOND / 2).await;
         }
     }));
     let failing_nodes = async {
         while !is_done.get() {
-            disturb_cluster(&cluster, &operator).await;
+            disturb_cluster(cluster, &operator).await;
         }
     };
-    let following = expect_each_once_in_order(&operator, true);
-    let (answers, ..) = join4(shipping, failing_gateways, failing_nodes, following).await;
+    let reading = join(read(), look_at_the_end(&operator, &is_done));
+    let (answers, ..) = join4(shipping, failing_gateways, failing_nodes, reading).await;
+    gateways.iter().for_each(|gateway| std::mem::forget(gateway.appenders.take()));
+    answers
+}
+
+async fn tell(cluster: Rc<Cluster>) {
+    let operator = cluster.operator_client();
+    let answers =
+        ship_through_faults(&cluster, SECOND, async || expect_each_once_in_order(&operator, true).await)
+            .await;
     runtime::sleep(30 * SECOND).await;
     let at_offsets = async {
         for (offset, data) in answers {
@@ -160,12 +232,12 @@ async fn tell(cluster: Rc<Cluster>) {
         }
     };
     join(at_offsets, expect_each_once_in_order(&operator, false)).await;
-    gateways.iter().for_each(|gateway| std::mem::forget(gateway.appenders.take()));
 }
 
 /// Runs a story on a cluster whose leases move often, and gives how many parts were taken over by a second sender.
 fn play<F: Future<Output = ()> + 'static>(seed: u64, story: fn(Rc<Cluster>) -> F) -> u64 {
     let mut settings = Settings::plain(16 << 10);
+    settings.coordinator.unpaced_batches = UNPACED_BATCHES;
     settings.coordinator.rotation_interval = 5 * SECOND;
     sim_runtime::run(seed, move |world| async move {
         let cluster = Cluster::start(&world, settings).await;
@@ -178,6 +250,13 @@ fn play<F: Future<Output = ()> + 'static>(seed: u64, story: fn(Rc<Cluster>) -> F
 #[test]
 fn a_numbered_batch_is_read_once_and_in_order_whichever_gateways_send_it() {
     assert!((8_100_000..8_100_004).map(|seed| play(seed, tell)).sum::<u64>() > 10);
+}
+
+#[test]
+fn a_consumer_that_trims_to_its_cursor_is_stopped_by_no_numbered_batch() {
+    play(8_150_000, |cluster| async move {
+        ship_through_faults(&cluster, 8 * SECOND, async || consume(&cluster).await).await;
+    });
 }
 
 /// The first part of the batch is claimed five minutes before the rest, and so is forgotten first.
@@ -198,5 +277,44 @@ fn a_batch_whose_first_part_is_forgotten_is_appended_again_whole() {
         runtime::sleep(310 * SECOND).await;
         let again = post(8).await;
         assert!(!again.is_repeat && [whole.offsets, again.offsets].concat().is_sorted(), "out of order");
+    });
+}
+
+#[test]
+fn a_flood_of_claims_is_paced_and_has_no_batch_forgotten_or_kept_waiting() {
+    play(8_150_000, |cluster| async move {
+        let options = AppendOptions { bucket: Some(Bucket::of(b"")), ..AppendOptions::default() };
+        let appender = cluster.client().appender_with(PATH, options).await.unwrap();
+        let is_repeat = async |number| {
+            let (digest, deadline) = (Fingerprint::of(&[number]), runtime::now() + 3 * SECOND);
+            appender.append_numbered(b"", digest, &batch(0, 0), deadline).await.unwrap().is_repeat
+        };
+        assert!(!is_repeat(0).await);
+        let (file, duration) = (appender.file(), RETRY_WINDOW - 10 * SECOND);
+        let flooding = cluster.world.machine("flood").spawn({
+            let cluster = cluster.clone();
+            async move {
+                let (client, claims) = (cluster.client(), Cell::new(0));
+                let flood = async |_| {
+                    while claims.get() < 3 * UNPACED_BATCHES {
+                        let number: u64 = runtime::random();
+                        let batch = BatchId { file, digest: Fingerprint::of(&number.to_le_bytes()) };
+                        let proposed = FirstRecord { writer: WriterId(number), sequence: Sequence(0) };
+                        let claim =
+                            client.call(&ClaimBatch { batch, bucket: Bucket::of(b""), proposed }).await;
+                        claims.set(claims.get() + u32::from(claim.is_ok()));
+                    }
+                };
+                _ = runtime::timeout(duration, join_all((0..32).map(flood))).await;
+                claims.get()
+            }
+        });
+        for number in 1..10 {
+            runtime::sleep(60 * SECOND).await;
+            assert!(!is_repeat(number).await);
+        }
+        let claims = flooding.await.unwrap();
+        assert!(claims.abs_diff(2 * UNPACED_BATCHES) < 50, "{claims} claims were taken");
+        assert!(is_repeat(0).await, "a batch was forgotten within ten minutes");
     });
 }

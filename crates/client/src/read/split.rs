@@ -103,7 +103,6 @@ impl Client {
                 file: split.file,
                 chunk_size: split.chunk_size,
                 lost_through: Default::default(),
-                loss_count: 0,
             },
             options.give_up_after,
         );

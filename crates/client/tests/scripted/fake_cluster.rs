@@ -170,7 +170,6 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
                 file: FILE,
                 chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap(),
                 lost_through: Version(0),
-                loss_count: 0,
             })
         })
         .call(script, |script, Locate { from, limit, .. }| async move {

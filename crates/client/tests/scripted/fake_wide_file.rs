@@ -393,7 +393,6 @@ fn router(file: &Arc<Mutex<WideFile>>) -> Router {
                 file: FILE,
                 chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap(),
                 lost_through: Version(0),
-                loss_count: 0,
             })
         })
         .call(file, |file, locate: Locate| async move {

@@ -1,16 +1,15 @@
 //! The numbered batches of the last ten minutes: the writer of each, and where it was stored (S23).
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use protocol::messages::batches::{
     BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
 };
 use protocol::{LogIndex, Offset, Refusal};
 use serde::{Deserialize, Serialize};
 
-use super::quotas::{Ledger, Owner};
+use super::quotas::Owner;
 use super::{Catalog, Uptime};
 
-const BATCHES_KEPT: u64 = if cfg!(test) { 10 } else { 500_000 };
 /// How many expired batches one command forgets.
 const EXPIRIES_MAX: usize = 1024;
 
@@ -35,8 +34,6 @@ pub(super) struct Batches {
     /// By the entry that claimed each, and so oldest first.
     pub by_claim: OrdMap<LogIndex, Batch>,
     by_id: OrdMap<(Owner, BatchId), LogIndex>,
-    by_owner: OrdSet<(Owner, LogIndex)>,
-    counts: Ledger<()>,
 }
 
 impl Batches {
@@ -49,16 +46,12 @@ impl Batches {
 
     fn insert(&mut self, index: LogIndex, batch: Batch) {
         self.by_id.insert((batch.owner, batch.id), index);
-        self.by_owner.insert((batch.owner, index));
-        self.counts.resize(batch.owner, 0, 1);
         self.by_claim.insert(index, batch);
     }
 
     fn remove(&mut self, index: LogIndex) {
         let Some(batch) = self.by_claim.remove(&index) else { return };
         self.by_id.remove(&(batch.owner, batch.id));
-        self.by_owner.remove(&(batch.owner, index));
-        self.counts.resize(batch.owner, 1, 0);
     }
 
     fn find(&self, owner: Owner, id: BatchId) -> Option<(LogIndex, &Batch)> {
@@ -66,23 +59,20 @@ impl Batches {
         Some((index, &self.by_claim[&index]))
     }
 
-    /// Forgets some that have expired. If there are still too many, the token that has most loses its oldest, so that one
-    /// token's flood can't have another's retry stored twice.
+    /// Forgets some that have expired. None goes sooner: the leader limits their number by pacing the claims.
     pub fn evict(&mut self, now: Uptime) {
         for _ in 0..EXPIRIES_MAX {
             let Some(&(index, _)) = self.by_claim.get_min().filter(|(_, it)| it.expiry <= now) else { break };
-            self.remove(index);
-        }
-        while self.counts.total() > BATCHES_KEPT
-            && let Some(owner) = self.counts.largest_owner()
-            && let Some(&(_, index)) = self.by_owner.get_next(&(owner, LogIndex(0)))
-        {
             self.remove(index);
         }
     }
 }
 
 impl Catalog {
+    pub fn batch_count(&self) -> usize {
+        self.batches.by_claim.len()
+    }
+
     /// Where a batch is, if it was acknowledged and the file still has it. That is unknown while its lease is skipped.
     pub fn stored_batch(&self, owner: Owner, id: BatchId, now: Uptime) -> Result<Option<Claim>, Refusal> {
         let Some((_, batch)) = self.batches.find(owner, id).filter(|(_, it)| now < it.expiry) else {
@@ -142,25 +132,4 @@ impl Catalog {
         }
         !is_shared
     }
-}
-
-#[test]
-fn a_busy_token_pushes_out_only_its_own_batches() {
-    use protocol::{Fingerprint, Sequence, TokenId, WriterId};
-
-    let mut catalog = Catalog::with_other_files(0);
-    let file = catalog.create(&"/file".parse().unwrap()).unwrap();
-    let mut is_new = |token, batch: u8| {
-        catalog.head.applied = catalog.head.applied + 1;
-        catalog.caller = Some(TokenId(token));
-        let proposed = FirstRecord { writer: WriterId(catalog.head.applied.0), sequence: Sequence(0) };
-        let batch = BatchId { file, digest: Fingerprint::of(&[batch]) };
-        let bucket = protocol::messages::width::Bucket::of(b"");
-        let claim = catalog.claim_batch(ClaimBatch { batch, bucket, proposed }).unwrap();
-        assert!(catalog.batches.by_claim.len() as u64 <= BATCHES_KEPT);
-        matches!(claim, Claim::Send { first, .. } if first == proposed)
-    };
-    assert!(is_new(1, 0));
-    assert!((0..100).all(|batch| is_new(2, batch)));
-    assert_eq!([is_new(1, 0), is_new(2, 99), is_new(2, 0)], [false, false, true]);
 }

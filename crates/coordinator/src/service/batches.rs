@@ -1,14 +1,64 @@
 //! The requests that give a numbered batch one writer, whoever sends it (S23).
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use protocol::messages::batches::{Claim, ClaimBatch, FinishBatch};
-use protocol::{Refusal, TokenId};
+use parking_lot::Mutex;
+use protocol::messages::batches::{Claim, ClaimBatch, FinishBatch, RETRY_WINDOW};
+use protocol::{Principal, Refusal, TokenId};
+use rpc::FairQueue;
+use runtime::{Instant, Task};
 
 use super::Leader;
-use crate::catalog::{Answer, Command};
+use crate::catalog::{Answer, Catalog, Command};
+
+/// A claim that has waited this long for its turn is refused.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Timers are coarser than the pace, so the claims that follow a late one may make up this much.
+const CATCH_UP_MAX: Duration = Duration::from_millis(10);
+
+/// Lets claims through one at a time, in equal shares between the clients that are waiting.
+pub struct ClaimPacer {
+    queue: Arc<FairQueue>,
+    /// When the latest claim's interval ends.
+    busy_until: Mutex<Instant>,
+}
+
+impl Default for ClaimPacer {
+    fn default() -> Self {
+        Self { queue: FairQueue::new(1), busy_until: Mutex::new(Instant::BOOT) }
+    }
+}
+
+impl ClaimPacer {
+    async fn wait(&self, caller: Principal, interval: Duration) {
+        let mut turn = self.queue.turn(caller).await;
+        turn.charge(interval);
+        let busy_until = *self.busy_until.lock();
+        runtime::sleep_until(busy_until).await;
+        let overslept = busy_until.elapsed().saturating_sub(CATCH_UP_MAX);
+        *self.busy_until.lock() = busy_until + overslept + interval;
+    }
+}
 
 impl Leader {
+    /// Keeps the catalog to about twice `unpaced_batches`, though it forgets no batch within its ten minutes.
+    async fn pace_claim(self: &Arc<Self>) -> Result<(), Refusal> {
+        let limit = self.config.unpaced_batches;
+        if self.read(Catalog::batch_count) < limit as usize {
+            return Ok(());
+        }
+        let (leader, caller) = (self.clone(), Self::caller());
+        // The request's own task may be waiting for a thread, and mustn't hold a turn meanwhile.
+        let waiting = Task::spawn(async move { leader.claim_pacer.wait(caller, RETRY_WINDOW / limit).await });
+        runtime::timeout(QUEUE_TIMEOUT, waiting).await.map_err(|_| {
+            Refusal::Unavailable(format!(
+                "the cluster has had {limit} numbered batches in ten minutes, and takes no more than that; \
+                 send larger batches"
+            ))
+        })
+    }
+
     /// A batch that is stored needs no entry in the log.
     pub async fn claim_batch(
         self: Arc<Self>,
@@ -22,6 +72,7 @@ impl Leader {
                 return Ok(claim);
             }
         }
+        self.pace_claim().await?;
         match self.propose(Command::ClaimBatch(request).by(token)).await? {
             Answer::Claim(claim) => Ok(claim),
             other => unreachable!("a claim was answered with {other:?}"),

@@ -82,6 +82,7 @@ pub(crate) struct Leader {
 
     proposal_queue: Arc<FairQueue>,
     query_queue: Arc<FairQueue>,
+    claim_pacer: batches::ClaimPacer,
     /// Locked for writing while a file's creation is proposed. Each token has its own, so that none waits in another's share.
     creations: WeakMap<(Option<TokenId>, FilePath), tokio::sync::RwLock<()>>,
     file_watchers: FileWatchers,
@@ -136,6 +137,7 @@ impl Leader {
             backup: Default::default(),
             proposal_queue: proposals::new_queue(),
             query_queue: FairQueue::new(1),
+            claim_pacer: Default::default(),
             creations: Default::default(),
             file_watchers: FileWatchers::default(),
             balancer: Default::default(),

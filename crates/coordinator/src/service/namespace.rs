@@ -32,9 +32,8 @@ impl Leader {
         };
         let cluster = self.cluster();
         self.read(|catalog| {
-            let (lost_through, loss_count) =
-                catalog.file(file).map(|file| (file.lost_through, file.loss_count)).unwrap_or_default();
-            Ok(Opened { cluster, file, chunk_size: catalog.chunk_size(), lost_through, loss_count })
+            let lost_through = catalog.file(file).map(|file| file.lost_through).unwrap_or_default();
+            Ok(Opened { cluster, file, chunk_size: catalog.chunk_size(), lost_through })
         })
     }
 

@@ -51,8 +51,6 @@ pub struct Opened {
     pub chunk_size: ChunkSize,
     /// It rises each time that the coordinators accept a loss of history (S19), which may drop acknowledged records.
     pub lost_through: Version,
-    /// It rises each time that a frame of the file is given up on, or that a chunk which can't be read is trimmed away.
-    pub loss_count: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

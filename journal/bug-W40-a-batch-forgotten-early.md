@@ -1,0 +1,35 @@
+# W40: A busy cluster forgot numbered batches within their ten minutes
+
+## How it showed
+
+An independent review of [W33](bug-W33-a-retry-at-another-gateway.md) found it. Above 830 numbered batches a second in the whole cluster, a retry within ten minutes could be stored twice, with no warning.
+In an open cluster, or under one token, a flood through one gateway pushed out the batches of every other. Each gateway used to have a memory of its own, so promise 58 had become weaker.
+
+## Cause
+
+The catalog kept 500,000 claims, and then forgot the oldest of the token that had most. A unit test expected exactly that.
+
+## Fix
+
+A claim is forgotten only when it has expired. While the catalog has 500,000, the leader lets one new claim through every 1.2 ms, in equal shares between tokens, or between addresses in an open cluster.
+So the table stays within about a million, and a flood costs a quiet shipper a few turns. A repeat of a stored batch doesn't wait.
+
+Refusing claims at a limit would have been simpler, but after a burst it would stop every numbered batch for minutes, until the burst began to expire.
+
+## Test
+
+```sh
+cargo test --workspace --test numbered_batches a_flood_of_claims
+```
+
+It lowers the limit to 1,000, which the old code had no setting for, so it wasn't run against that code. It [replaces](replaced-tests.md#the-limit-on-numbered-batches) the unit test that showed the early forgetting.
+
+## Cost
+
+A cluster can be held to 830 numbered batches a second, where it used to take over 2,000 and remember them for four minutes. Batches without a number aren't limited.
+
+In a development build, 500,000 claims took 210 MB of memory and 40 MB of a snapshot. Encoding them all took 0.3 s, and restoring them 1.4 s. A full table has twice as many. A snapshot's layer has only the claims that have changed.
+
+## What is left
+
+The pace was run only in simulated time, at the lower limit.
