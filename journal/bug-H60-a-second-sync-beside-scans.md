@@ -12,7 +12,20 @@ A group that doesn't fit in earlier filler takes two durable writes, and each qu
 ## Fix
 
 None has worked. The window was made to give no turn until a group's last write had begun, which gave 91 ms and 35%. Giving none until that write had ended gave 78 ms and 30%. Both were removed.
-Filler ahead of every group would save the second sync, but would write the whole log twice, and wasn't built.
+
+An independent review built filler ahead of every group whose bytes take less time than a sync. It was measured on seeds 0 and 1, and removed:
+
+| Form | p99, ms | The scans' share |
+|---|---|---|
+| No such filler, and a window that allows for only half of a group's measured sync time | 101, 101 | 42%, 38% |
+| A group's own write tops the filler up to three groups' worth | 118, 113 | 24%, 27% |
+| The same, in segments so long that none filled during the run | 53, 52 | 31%, 33% |
+| Eight groups' worth whenever the filler has run out, in those long segments | 94, 95 | 41%, 40% |
+
+The third form is the best that filling the spare segment in advance could give. It still misses the limit, takes a fifth of the scans' share, and writes the log two to three times over.
+
+One sync can do only where filler is already under the whole group. A write that is cut off may miss any of its sectors, so over zeros it can leave exactly what zeroed sectors leave in a confirmed group, whatever is in any fixed place.
+Sharing a sync between one group's lead and the next group's body wasn't built. An append would still wait for three windows, which is about 75 ms here.
 
 The fix of L33 stays, since lost data is worse than a slow append.
 

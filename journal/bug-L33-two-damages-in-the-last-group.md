@@ -47,3 +47,6 @@ An independent review found both halves true, and the conclusion false. The argu
 - A closing group at a clean shutdown, or when the log is idle, does nothing for a power cut under load.
 - A mark after the group, written over zeros, is defeated when it turns to zeros with the group.
 - Filling all of each segment in advance would need no second sync, but would write every byte of the log twice.
+
+A second independent review attacked the fix. It ran the lab's three scenarios of power cuts on ext4 and the store's mutants, which include the three that were ported. It found one power cut that passed for damage, which is [H61](bug-H61-a-power-cut-in-a-long-table.md).
+It only read `write_group` for two groups in flight, beyond what `log_model.rs` runs. No frozen promise names a number of syncs for a write, or an append's latency on a sound cluster.

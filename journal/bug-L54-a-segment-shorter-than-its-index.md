@@ -22,3 +22,7 @@ A segment that has no index shows the same loss by the [filler](bug-L33-two-dama
 ## Cost
 
 There is none on a sound disk.
+
+## Review
+
+An independent review read the fix, and ran its test and the model of the log, which cuts segments short. It found nothing.

@@ -1152,6 +1152,10 @@ Since [L33](bug-L33-two-damages-in-the-last-group.md), a torn write leaves fille
 | `every_confirmed_frame_outlasts_power_cuts_…` | Some seed crashes between a compaction's two renames | None of its 500 seeds does now, though one of 6,000 does, and all of those pass. `compacting_a_full_disks_log_loses_nothing_…` cuts the power at each step, and requires that mark |
 | `scans_get_half_of_the_spare_bandwidth_and_appends_stay_within_50_ms` | Both limits in one test | A test for each limit, with the same seeds. That of appends fails, as [H60](bug-H60-a-second-sync-beside-scans.md) |
 
+An independent review checked each of these. The faked tears are what a torn write now leaves, and the zeros that they used to leave are tested as damage. The test of earlier use is stricter than it was.
+Both marks are still required by another test. The two tests of scans have the same seeds and limits, and neither limit can now hide the other. The test of shared syncs is weaker by the fix's cost, so
+`a_short_group_takes_one_sync` has been added to require one sync wherever that is still true.
+
 ## A flood of new connections
 
 `test_strangers_that_keep_asking_for_challenges_keep_no_operator_out` was the marked test of [X10](bug-X10-a-flood-of-challenges.md). It raced two flooding processes against a coordinator for two minutes. Now that the flood has to outrun
@@ -1176,7 +1180,7 @@ Two scripted tests expected `OutOfOrder` from such a reader while the first copy
 
 ## The check's fault `rot` skips a log's filler
 
-Since [L33](bug-L33-two-damages-in-the-last-group.md), filler follows a log's last group where zeros did. The fault would have taken that filler for the last bytes in use, so it now skips it as it skips zeros, and reaches the same frames as before.
+Since [L33](bug-L33-two-damages-in-the-last-group.md), filler follows a log's last group where zeros did. The fault would have taken that filler for the last bytes in use, so it now skips it as it skips zeros, and reaches the same frames as before. An independent review read the change, and agrees.
 
 ## The limit on numbered batches
 

@@ -300,6 +300,12 @@ async fn rename_drained_replicas(disk: &Arc<Disk>) {
         state.replicas.get(handle).filter(|it| state.is_drained(it)).map(|it| it.name)
     };
     for guard in handles.into_iter().filter_map(|handle| disk.try_lock(handle)) {
+        // A power cut could bring back a shorter copy under the new name, so the length has not been recorded yet.
+        if disk.state().replaced_files.iter().any(|name| name.handle == guard.handle)
+            && (disk.remove_replaced_files(&guard).await.is_err() || lengths::raise_all(disk).await.is_err())
+        {
+            return;
+        }
         let name = drained(&disk.state(), guard.handle);
         if let Some(name) = name
             && disk.rename(&guard, ReplicaName { is_whole: true, ..name }).await.is_err()

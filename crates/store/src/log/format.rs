@@ -89,7 +89,7 @@ impl Table {
         Self { offset, end, extents, previous_offset, previous_extents, follows_confirmed, is_last: false }
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         Self::encoded_bytes(self.extents.len() + self.previous_extents.len())
     }
 

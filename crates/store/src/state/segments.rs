@@ -301,7 +301,9 @@ impl Log {
         head.last.is_last = u64::from(end) >= if offset == 0 { self.segment_bytes } else { limit_bytes };
 
         // A group that lies within filler takes one write and not two, and that write changes no metadata.
-        let is_within_filler = u64::from(end) + LEAD_BYTES as u64 <= segment.written_bytes;
+        // Where a table is torn, a start looks for filler only in the lead. So a longer table needs two writes.
+        let is_within_filler =
+            u64::from(end) + LEAD_BYTES as u64 <= segment.written_bytes && head.last.bytes() <= LEAD_BYTES;
         let filler_bytes = if is_within_filler || head.last.is_last {
             0
         } else if (end - offset) as usize <= SHORT_GROUP_BYTES {

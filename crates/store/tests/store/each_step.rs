@@ -274,33 +274,43 @@ fn a_drain_may_race_with_any_change_and_be_cut_off_at_any_step() {
     }
 }
 
+fn fail_a_sync_at_each_step(rounds: u64, change: Change, drained_frames: usize) {
+    for_each_step(rounds, async move |world, steps| {
+        let (machine, is_retried) = (world.machine("a"), world.random().one_in(2));
+        let store = machine.run(change.prepare(drained_frames)).await;
+        let changing = machine.spawn(async move {
+            if change.make(&store).await.is_ok() {
+                return true;
+            }
+            until_health_is(&store, DiskHealth::Healthy).await;
+            let _ = store.drain().await;
+            let_upkeep_finish().await;
+            is_retried && change.make(&store).await.map(|()| true).unwrap()
+        });
+        let Either::Right(((), changing)) = select(changing, std::pin::pin!(machine.steps(steps))).await
+        else {
+            return true;
+        };
+        machine.disk().fail_syncs(1);
+        let is_confirmed = changing.await.unwrap();
+        machine.disk().fail_syncs(0);
+        machine.cut_power();
+        on(&machine, async move |disk| change.check(&disk, is_confirmed).await).await;
+        false
+    });
+}
+
 #[test]
 fn a_change_whose_sync_fails_at_any_step_is_harmless_and_can_be_made_again() {
-    for_each_case(|change, drained_frames| {
-        for_each_step(4, async move |world, steps| {
-            let (machine, is_retried) = (world.machine("a"), world.random().one_in(2));
-            let store = machine.run(change.prepare(drained_frames)).await;
-            let changing = machine.spawn(async move {
-                if change.make(&store).await.is_ok() {
-                    return true;
-                }
-                until_health_is(&store, DiskHealth::Healthy).await;
-                let _ = store.drain().await;
-                let_upkeep_finish().await;
-                is_retried && change.make(&store).await.map(|()| true).unwrap()
-            });
-            let Either::Right(((), changing)) = select(changing, std::pin::pin!(machine.steps(steps))).await
-            else {
-                return true;
-            };
-            machine.disk().fail_syncs(1);
-            let is_confirmed = changing.await.unwrap();
-            machine.disk().fail_syncs(0);
-            machine.cut_power();
-            on(&machine, async move |disk| change.check(&disk, is_confirmed).await).await;
-            false
-        });
-    });
+    for_each_case(|change, drained_frames| fail_a_sync_at_each_step(4, change, drained_frames));
+}
+
+/// The drain gives the old replica the very name that the copy had, and the power cut has to undo that. That takes many tries.
+#[test]
+fn a_failed_copy_that_a_power_cut_brings_back_is_not_held_to_the_old_replicas_length() {
+    for drained_frames in [0, 2] {
+        fail_a_sync_at_each_step(48, Change::Copy(LEASED), drained_frames);
+    }
 }
 
 #[test]

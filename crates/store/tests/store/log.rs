@@ -21,6 +21,20 @@ pub async fn all_is_there(_: Volume) {
 }
 
 #[test]
+fn a_short_group_takes_one_sync() {
+    in_a_process(async |disk| {
+        let (store, sample) = (open().await, Sample::small(0));
+        sample.append(&store, 0).await.unwrap();
+        for frame in 1..5 {
+            let_upkeep_finish().await;
+            let before = disk.syncs();
+            sample.append(&store, frame).await.unwrap();
+            assert_eq!(disk.syncs() - before, 1);
+        }
+    });
+}
+
+#[test]
 fn appends_to_many_replicas_share_one_groups_syncs_and_outlast_a_power_cut() {
     across_a_power_cut(
         async |disk| {

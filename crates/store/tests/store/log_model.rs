@@ -7,10 +7,11 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use runtime::disk::BLOCK_BYTES;
 use sim_runtime::{Machine, Random, SECTOR_BYTES, World};
 use tallyfs_store::{Config, extents_in_segment};
@@ -167,4 +168,55 @@ fn no_confirmed_frame_is_denied_and_no_power_cut_needs_an_operator() {
     ] {
         assert!(reached.contains(mark), "no seed reached {mark:?}");
     }
+}
+
+/// With this many replicas, a group's table is longer than its lead. The drive writes the group's blocks in order.
+#[test]
+fn a_power_cut_in_the_middle_of_a_long_table_needs_no_operator() {
+    let samples = || (0..400).map(|index| Sample::new(index, [1; 2])).collect::<Vec<_>>();
+    sim_runtime::run(0, async move |world| {
+        let machine = world.machine("a");
+        let (disk, images) = (machine.disk(), RefCell::new(Vec::new()));
+        let appending = machine.spawn(async move {
+            let store = open_with(never_draining()).await;
+            // A short group is followed by filler, in which the long one would fit.
+            Sample::in_file(1, 0, [1]).append(&store, 0).await.unwrap();
+            for frame in 0..2 {
+                join_all(samples().iter().map(|it| it.queue(&store, frame..frame + 1))).await;
+            }
+        });
+        let watching = async {
+            loop {
+                machine.steps(1).await;
+                let Some(path) = segments(&disk).pop().map(|id| id.path(Path::new(DIR))) else { continue };
+                let image = (disk.with_durable(&path, <[u8]>::to_vec).unwrap(), path);
+                if images.borrow().last() != Some(&image) {
+                    images.borrow_mut().push(image);
+                }
+            }
+        };
+        select(appending, pin!(watching)).await;
+        machine.cut_power();
+        let whole_disk = disk.image();
+        for [(before, path), (after, _)] in images.take().array_windows() {
+            let Some(start) = before.iter().zip(after).position(|(old, new)| old != new) else { continue };
+            let end = start / BLOCK_BYTES * BLOCK_BYTES + 2 * BLOCK_BYTES;
+            let (torn, path) =
+                ([&after[..end], before.get(end..).unwrap_or_default()].concat(), path.clone());
+            disk.restore(&whole_disk);
+            on(&machine, async move |_| {
+                set_length(&path, 0).await;
+                overwrite(&path, 0, torn).await;
+                let (store, sample) = (open().await, Sample::in_file(1, 0, [1]));
+                let rest = store.examine_rest(sample.handle, sample.prefixes[0], u32::MAX).await;
+                let found = rest.expect("a power cut needs an operator");
+                store
+                    .examine_rest(sample.handle, found, u32::MAX)
+                    .await
+                    .expect("a power cut needs an operator");
+            })
+            .await;
+            machine.cut_power();
+        }
+    });
 }
