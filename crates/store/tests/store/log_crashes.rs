@@ -17,7 +17,7 @@ use sim_runtime::{Machine, Random, SECTOR_BYTES, Volume, World};
 use tallyfs_store::{Config, LOG, extents_in_segment};
 
 use crate::sample::{SEALED, Sample, TestStore};
-use crate::simulated::{DIR, files_in, open, segments};
+use crate::simulated::{DIR, files_in, open, segments, stop_and_end_faults};
 
 const FRAMES: usize = 12;
 const SEGMENT_BYTES: u64 = 40_000;
@@ -149,14 +149,7 @@ async fn run_and_stop(world: &World, machine: &Machine, known: &Rc<RefCell<Chunk
         runtime::sleep(random.time(Duration::ZERO..=time_max)).await;
     };
     select(pin!(filling), pin!(waiting)).await;
-    if random.one_in(4) {
-        machine.crash()
-    } else {
-        machine.cut_power()
-    }
-    disk.fail_syncs(0);
-    disk.fail_writes(0);
-    disk.set_capacity(None);
+    stop_and_end_faults(machine, random.one_in(4));
 }
 
 /// Damages a sector of a file of the log, which half of the time has the last frames of the newest segment in it.

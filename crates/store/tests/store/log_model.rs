@@ -132,14 +132,7 @@ async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
                 _ => {}
             }
         }
-        if life != damaged_life && random.one_in(4) {
-            machine.crash()
-        } else {
-            machine.cut_power()
-        }
-        disk.fail_syncs(0);
-        disk.fail_writes(0);
-        disk.set_capacity(None);
+        stop_and_end_faults(&machine, life != damaged_life && random.one_in(4));
         if life == damaged_life {
             damage(&machine, &random).await;
         }

@@ -61,6 +61,19 @@ pub async fn run_for(machine: &Machine, steps: u64, work: impl Future<Output = (
     matches!(select(job, pin!(machine.steps(steps))).await, Either::Left(_))
 }
 
+/// Kills the process or cuts the power, and has the disk's writes succeed again.
+pub fn stop_and_end_faults(machine: &Machine, keeps_power: bool) {
+    if keeps_power {
+        machine.crash()
+    } else {
+        machine.cut_power()
+    }
+    let disk = machine.disk();
+    disk.fail_syncs(0);
+    disk.fail_writes(0);
+    disk.set_capacity(None);
+}
+
 pub async fn until_health_is(store: &Store, health: DiskHealth) {
     until(&format!("the disk is {health:?}"), || store.report().health == health).await;
 }
