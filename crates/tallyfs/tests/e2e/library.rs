@@ -1,0 +1,60 @@
+//! The Rust library's promises, on real processes that are killed and paused.
+
+use std::time::Duration;
+
+use client::{Client, ReadOptions};
+use local::{Role, Shape};
+
+use crate::harness::{Cluster, TIMEOUT};
+
+const PATH: &str = "/queue";
+const RECORDS_PER_ROUND: u32 = 200;
+
+fn record(number: u32) -> Vec<u8> {
+    number.to_le_bytes().repeat(1 + number as usize % 7 * 500)
+}
+
+/// Reads the first `count` records, and gives up on each call of `next` that isn't ready at once.
+async fn follow_impatiently(client: &Client, count: u32) {
+    let options = ReadOptions { follow: true, ..ReadOptions::default() };
+    let (mut reader, mut cancelled) = (client.reader(PATH, options).await.unwrap(), 0);
+    for number in 0..count {
+        let given = loop {
+            match futures::FutureExt::now_or_never(reader.next()) {
+                Some(given) => break given.unwrap().unwrap(),
+                None => cancelled += 1,
+            }
+            runtime::sleep(Duration::from_millis(2)).await;
+        };
+        assert!(given.data == record(number), "record {number} was skipped, or another was repeated");
+    }
+    assert!(cancelled > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flush_waits_for_records_whose_acks_were_dropped_and_a_cancelled_next_loses_none() {
+    let mut cluster = Cluster::new(Shape { servers: 4, chunk_bytes: 1 << 20, ..Shape::default() });
+    let (client, roles) = (cluster.client(), Vec::from_iter(cluster.plan().nodes.iter().map(|it| it.role)));
+    let victims = Vec::from_iter((0..roles.len()).filter(|&nth| roles[nth] != Role::Gateway));
+    let (appender, count) = (client.appender(PATH).await.unwrap(), victims.len() as u32 * RECORDS_PER_ROUND);
+    let appending = async {
+        for (&victim, first) in victims.iter().zip((0..).step_by(RECORDS_PER_ROUND as usize)) {
+            cluster.pause(victim);
+            for number in first..first + RECORDS_PER_ROUND {
+                drop(appender.append(record(number)).await.unwrap());
+            }
+            runtime::sleep(Duration::from_millis(50)).await;
+            cluster.kill_together(&[victim]);
+            appender.flush().await.unwrap();
+            let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+            for number in 0..first + RECORDS_PER_ROUND {
+                assert!(reader.next().await.unwrap().is_some_and(|it| it.data == record(number)), "{number}");
+            }
+            assert!(reader.next().await.unwrap().is_none());
+            cluster.restart(victim).unwrap();
+            cluster.await_ready(TIMEOUT).unwrap();
+        }
+    };
+    let both = futures::future::join(appending, follow_impatiently(&client, count));
+    runtime::timeout(2 * TIMEOUT, both).await.unwrap();
+}
