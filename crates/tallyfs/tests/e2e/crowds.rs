@@ -10,14 +10,14 @@ use local::{Manifest, Role};
 use protocol::messages::admin::{ClusterStatus, Reason, Status};
 use protocol::messages::heartbeat::Cause;
 
-use crate::freezes::FreezeCounter;
+use crate::freezes::FreezeWatch;
 use crate::harness::{Cluster, TIMEOUT, tallyfs};
 use crate::replicas;
 use crate::trial::{MB, Trial, acknowledged};
 
 async fn everything_is_kept_through_a_stop_and_a_start(chunk_mib: u32, writers: usize, files: usize) {
     let mut trial = Trial::new(chunk_mib, writers, files).await;
-    let (began, freezes) = (runtime::now(), FreezeCounter::start(&trial.cluster.manifest()));
+    let (began, freezes) = (runtime::now(), FreezeWatch::start(&trial.cluster));
     let starved = time_starved(trial.rush(2, async |_, window| acknowledged(window, 100 * MB).await)).await;
     let status = trial.cluster.client().call(&Status).await.unwrap();
     assert_few_false_failovers(&status, files, starved, freezes.stop(), began.elapsed());
@@ -57,12 +57,12 @@ async fn time_starved(work: impl Future<Output = ()>) -> Duration {
 /// With no faults, only a timeout may end a lease, and only a machine that is short of CPU excuses many. Each half
 /// second for which it was seen to be, which is the least time between a file's moves, excuses one for each file.
 /// However starved it is, the crowd has one address, which may move only 100 leases and then two a second.
-/// Beyond that, a server that the kernel froze is rightly suspected, and may have a replica in every file's lease.
+/// Beyond that, the failovers `of_frozen` blamed a server that the kernel had just frozen, and so were right.
 fn assert_few_false_failovers(
     status: &ClusterStatus,
     files: usize,
     starved: Duration,
-    freezes: usize,
+    of_frozen: usize,
     lasted: Duration,
 ) {
     for failover in &status.failovers {
@@ -78,9 +78,9 @@ fn assert_few_false_failovers(
     }
     let half_seconds = |time: Duration| time.as_millis().div_ceil(500) as usize;
     let allowed =
-        2 + files / 10 + (files * half_seconds(starved)).min(100 + half_seconds(lasted)) + files * freezes;
+        2 + files / 10 + (files * half_seconds(starved)).min(100 + half_seconds(lasted)) + of_frozen;
     let found = format!(
-        "{} failovers of {allowed} allowed, when starved for {starved:?} with {freezes} freezes",
+        "{} failovers of {allowed} allowed, when starved for {starved:?}, and {of_frozen} blamed a frozen server",
         status.failover_count
     );
     println!("{found}");
