@@ -5,6 +5,7 @@ use runtime::disk::BLOCK_BYTES;
 use super::*;
 
 /// The last fault of the lab's `bad-sectors.toml`, with the 12 s that it allows. Here no busy machine can use them up.
+/// The drain would meet a sector in a log, so another server has one in a chunk that was drained long ago.
 #[test]
 fn bad_sectors_that_nobody_reads_are_repaired_within_twelve_seconds_of_their_coming() {
     set_trap_on(Settings::plain(4096), async |cluster| {
@@ -17,6 +18,8 @@ fn bad_sectors_that_nobody_reads_are_repaired_within_twelve_seconds_of_their_com
             }
         };
         append_for(3).await;
+        sleep(90 * SECOND).await;
+        append_for(3).await;
         let leader = cluster.leader().clone();
         leader.stop(Stop::Crash);
         append_for(1).await;
@@ -24,9 +27,11 @@ fn bad_sectors_that_nobody_reads_are_repaired_within_twelve_seconds_of_their_com
         append_for(1).await;
 
         let chunks = client.locate(path).await.unwrap();
-        let chunks = Vec::from_iter(chunks.iter().rev().filter(|it| it.length > 600).take(4));
-        let server = cluster.servers.iter().find(|it| it.addr == chunks[0].holders[0].addr).unwrap();
-        for chunk in &chunks {
+        let newest = Vec::from_iter(chunks.iter().rev().filter(|it| it.length > 600).take(4));
+        let busy = &newest[0].holders[0].addr;
+        let other = &chunks[0].holders.iter().find(|it| it.addr != *busy).unwrap().addr;
+        for (chunk, addr) in newest.iter().map(|it| (*it, busy)).chain([(&chunks[0], other)]) {
+            let server = cluster.servers.iter().find(|it| it.addr == *addr).unwrap();
             let stored = server.stored_replica(chunk.handle).unwrap();
             let (file, offset) = stored.places(600).remove(0);
             assert!(stored.disk.make_bad_sector(file, offset));
