@@ -22,9 +22,10 @@ None was tried. It is a cost of that fix, which is kept. Nothing is lost, and no
 
 ## Test
 
-    cargo test --workspace --test e2e small_records_stay_within
+    cargo test --workspace --test cluster small_records_stay_within
 
-It runs the scenario at half of its rate, with the same limit, and is expected to fail.
+It puts half of the scenario's load on each server in simulated time, with the same limit, and is expected to fail. Its p99 is 54 ms, and was 10 to 11 ms on four seeds with the cache switched off by hand.
+The suite also runs the scenario at half of its rate, for safety.
 
 ## What is left
 

@@ -1120,7 +1120,7 @@ So it is **weaker than promise 35 read alone**, and no reader that streams can k
 
 ## Two tests that a busy machine failed now and then
 
-Neither change has had an independent reading yet.
+An independent review has since [tightened both](#a-review-of-the-mended-tests).
 
 **The crowds' cap on failovers was wrong.** It was the number of leases that one *client* may move, about 140. But a server that the kernel keeps off its cores for 150 ms must be suspected (promise 42), and each of the six is in about 150 leases.
 The test measured only its own starvation. It now also reads from `/proc` how long each of the servers' threads was ready and had no core. Each freeze of 100 ms, counted at most once a second for each server, excuses one failover for each file.
@@ -1189,3 +1189,23 @@ Since [L33](bug-L33-two-damages-in-the-last-group.md), filler follows a log's la
 
 `a_replica_that_is_given_up_on_is_kept_whole…` read a file's count of losses from the reply to `Open`, which nothing else read, and which no longer has it. It now requires what the count is for: a stored batch is in doubt after the frame is given up on, and not after a refused second request.
 Both changes were made by the review that found W40, and nobody else has checked them.
+
+## A review of the mended tests
+
+This is an independent reading of 8d3360a1, 87bfef84, 63c4f05d, 4b9d6df3, 98fff807 and 0c9c32c5. Three of the tests were too loose, and have been changed by the reviewer. Those changes have had no second reading.
+
+| Test | Verdict |
+|---|---|
+| The crowds' cap on failovers | **It was looser than it had to be, and is tightened.** Any freeze excused 300 failovers, whichever server they blamed and whenever they came. A file moves at most twice a second, so two freezes a second excused everything. The test now reads each failover from the coordinators' logs. A freeze excuses one only if it blames the frozen server, during the freeze or within 2 s of it, and only one for each file. All others count against the old cap. Confined to one or two busy cores, four runs had 2, 0, 83 and 10 failovers, of which 0, 0, 83 and 10 were excused. The second was allowed 146, and the third 236 |
+| `bad-sectors`, and its 12 s in simulated time | **The simulated test didn't test the scrubber, and now does.** It passed with the scrubber slowed to a byte a second, presumably because its sectors were in logs, which the drain reads. It now also spoils a long-drained chunk on another server, and then fails with that setting. The pair is **still looser than the old test on one point:** the simulator has some 100 KB, so the suite no longer notices if scrubbing hundreds of megabytes takes 100 s where it took 10. No promise gives that time, the interval that is promised has its own tests in `known_faults.rs`, and every rule of safety is judged as before |
+| H57's marked test | **It was wrong, and is replaced.** It ran in real time, so a fast machine could pass it, which fails the suite. It also took a missing figure for the bug. The client's `small_records_stay_within_their_p99` has the same limit and load for each server in simulated time. It gives 54 ms, and 10 to 11 with no cache. The scenario is still run at that rate for safety |
+| The restored scenarios | **Right.** `git diff` shows no difference between `kill-busiest` and `pause-busiest` and their forms before 4fe8922, or between the four `sustained-*` and theirs before ed0cc87. The four `undrained-*` differ from the later forms only in name. The suite judges none of their limits on time, and runs only one of the four. 4fe8922 also changed `loss-everywhere`, from loss on every link to loss between racks and into servers, and that wasn't restored |
+| `overload` and `one-slow-small-records` | **Stricter.** Each gained a limit, and lost none |
+| The heavy scenarios | **Stricter,** since the suite didn't run them before. They judge safety only, and a machine with under 16 cores skips them |
+| The clocks' drift, from 1% each way to 5% | **Stricter,** and what is promised |
+| `every_append_completes_once_and_in_order…` | **As strict** in its three demands, and it reads the bytes back. Its frames go up to 20 KB where the old test's appends went up to 2 MiB, and it sees a write after a failure only if that is confirmed |
+| The other tests of 8d3360a1 | They are additions, and were only read |
+| The check's fault `rot` | **As strict.** For seven records of 100 bytes to 256 KiB, the end that it aims at is the same distance from the last record as on 9aaa8ef, to the byte. Without the change it would have been 9 to 82 KB further on, in filler |
+
+**H54 and H55 still have no marked test, and should have.** A test in real time that fails in half of its runs, or in one of seven, can't carry the mark. H54 needs its scenario in simulated time at full size, on a cluster without the simulator's checks of each acknowledgement, as H57's test has.
+That is about 4 GB of simulated writes, and wasn't built. H55 depends on when the allocator returns memory, which the simulator doesn't model. It needs a real process that is given a fixed sequence of allocations, and that wasn't built either.

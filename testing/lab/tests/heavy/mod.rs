@@ -5,9 +5,7 @@
 
 use std::path::Path;
 
-use tallyfs_lab::scenario::{Metric, Scenario};
-
-use super::{AWAIT_REPAIR, ClusterPermit, is_safe_with, lab, say_skipped, scenario, verdict};
+use super::{AWAIT_REPAIR, is_safe_with, say_skipped, scenario};
 
 const CORES_MIN: usize = 16;
 
@@ -41,6 +39,7 @@ heavy_scenarios! {
     repair_on_slow_disks: "large/repair-on-slow-disks" at "1",
     restart_with_a_gigabyte_open: "large/restart-with-a-gigabyte-open" at "1",
     kill_busiest: "placement/kill-busiest" at "0.25",
+    one_slow_small_records: "placement/one-slow-small-records" at "0.5",
     pause_busiest: "placement/pause-busiest" at "0.25",
     flood: "speed/flood" at "0.25",
     flood_slow_disks: "speed/flood-slow-disks" at "0.25",
@@ -49,19 +48,6 @@ heavy_scenarios! {
     pause: "speed/pause" at "0.25",
     swamped_disk: "speed/swamped-disk" at "1",
     by_open_load: "wide/by-open-load" at "1",
-}
-
-/// At half of its rate, the wait is for the modelled disks and not for a core. A busy machine can only lengthen it.
-#[test]
-#[should_panic(expected = "small records wait too long")] // Known bug H57
-fn small_records_stay_within_their_p99_at_half_of_the_rate() {
-    let (_permit, path) = (ClusterPermit::take(), scenario("placement/one-slow-small-records"));
-    let verdict = verdict(lab().arg("run").arg(&path).args(["--scale", "0.5"]).args(AWAIT_REPAIR));
-    assert!(verdict["passed"] == true, "it broke a rule of safety");
-    let expects = Scenario::read(&path).unwrap().expects;
-    let nth = expects.iter().position(|it| it.metric == Metric::P99Ms && it.max.is_some()).unwrap();
-    let p99_ms = verdict["expects"][nth]["value"].as_f64().unwrap_or(f64::INFINITY);
-    assert!(expects[nth].is_met_by(p99_ms), "small records wait too long: {p99_ms} ms");
 }
 
 /// The scenarios that a promise cites and the suite doesn't run, each with the reason.
