@@ -24,3 +24,7 @@ It failed before the fix.
 ## Cost
 
 Such a follower gives nothing until the seal is finalized, and waits for later seals too. A bounded read fails with `Unfinalized` if that takes longer than its timeout. No format or message changed.
+
+## Review
+
+An independent review read the fix, and ran [the model](hunt-readers.md#review) on new seeds. It found no fault. The retry can't loop, since forgetting writers ends the mode that asks for it.

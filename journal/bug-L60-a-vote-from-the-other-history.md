@@ -25,8 +25,13 @@ Raft also compares no entry below a member's commit index. Our own check did, bu
 cargo test --workspace --test simulated with_only_a_snapshot
 ```
 
-It failed before the fix, with the member that never agreed. Of forks of that shape, 10 of 345 failed before the fix, and none of 524 after it. The two parts were not tested apart.
+It failed before the fix, with the member that never agreed. Of forks of that shape, 10 of 345 failed before the fix, and none of 524 after it.
 
 ## Cost
 
 A follower makes up to 64 more comparisons for each entry. Speed was not measured. No format or message changed.
+
+## Review
+
+An independent review took out each part in turn, after H36 had changed the leap. Without the first, the test still fails, at an assertion in openraft. Without the second it passes, and so did 245 new forks of its shape, as they did with both parts.
+So the second part now has a test of its own, `a_member_with_no_entries_checks_a_leader_against_the_commits_of_its_earlier_terms`. By reading, it can't stop a member of a healthy group, since it compares only committed ids, and only with a leader that the member would follow.

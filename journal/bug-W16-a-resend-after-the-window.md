@@ -49,4 +49,5 @@ A second independent review confirms the argument, for any cursor, trim or serve
 - A primary could refuse a resend whose bound has been trimmed. That gives the writer an unknown outcome for a record that may never have been stored, and its program can then only lose the record or append a duplicate that no reader can detect.
   It would do so in every trimmed file, to spare one kind of consumer an error that loses nothing.
 
-Default settings can reach this bug. A gateway resends a numbered batch that is in doubt for up to ten minutes ([W34](bug-W34-a-batch-held-after-its-503.md)), which is longer than the default window.
+Default settings can reach this bug. A gateway resends a numbered batch that is in doubt for up to ten minutes after its 503 ([W34](bug-W34-a-batch-held-after-its-503.md)). A shipper's retry within ten minutes of the first attempt is a resend too, at any gateway
+([W33](bug-W33-a-retry-at-another-gateway.md)), and may be in doubt for ten more. So the last copy can come twenty minutes and one request's timeout after the first, where the default window is two minutes.

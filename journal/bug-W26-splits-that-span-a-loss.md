@@ -37,3 +37,5 @@ A second independent review did the same. It read how a split treats a provision
 
 A third independent review attacked it with [a test against a model](hunt-readers.md), which gives voids and cuts to closed leases between a job's splits, and found no fault. That is weak evidence: with the check of cuts taken out the test failed in one seed of 51,
 and with the check of voids taken out in none. The case needs a commit mark from a lease that is already closed, which W9 rules out, so the model has to allow those.
+
+A fourth independent review had the model put a void in each closed lease just before the split that follows it. With the check of voids taken out, 2 seeds of 150 then failed with a silent repeat.

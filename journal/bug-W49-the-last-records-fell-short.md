@@ -23,4 +23,8 @@ It failed before the fix.
 
 ## Cost
 
-Such a read has to be made again. A follower makes no such check, so in this case `tail -f -n 3` still begins with two records, and misses none that follows.
+None, since the fix for [W52](bug-W52-the-last-records-counted-a-late-resend.md) has the count leave such a resend out.
+
+## Review
+
+An independent review found that this fix turned an ordinary failover into an error, left a follower short, and could fail for good on a file at rest. That is [W52](bug-W52-the-last-records-counted-a-late-resend.md). The check remains, for records that a second seal cuts.

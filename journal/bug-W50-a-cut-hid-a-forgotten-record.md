@@ -23,4 +23,8 @@ It failed before the fix, with the record out of order.
 
 ## Cost
 
-A bounded read then fails, and has to be made again. No format or message changed.
+No format or message changed.
+
+## Review
+
+Since [W52](bug-W52-the-last-records-counted-a-late-resend.md), such a resend is counted only if the later record appears after the count. An independent review changed the test to that case, and saw it fail without this fix. It also ran [the model](hunt-readers.md#review) on new seeds.

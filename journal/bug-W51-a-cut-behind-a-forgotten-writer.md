@@ -24,3 +24,7 @@ It fails without the fix, with the record repeated, and so did the seed.
 ## Cost
 
 If an eviction ends at a duplicate in a provisional chunk, and a second seal cuts that, the reader may stop with `MayRepeat` needlessly. No format or message changed.
+
+## Review
+
+An independent review saw the scripted test fail without the fix, and ran [the model](hunt-readers.md#review) on new seeds.

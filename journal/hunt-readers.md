@@ -25,4 +25,9 @@ The model allows two things that the reader does. It may stop with `OutOfOrder` 
 
 ## What was not run
 
-The model has no lost or damaged chunks, no accepted loss of history, and no trim to a cursor, whose horizon the coordinator works out. The commands `cat`, `tail` and `trim` were not run, and of those only `tail` was read.
+The model has no damaged chunks and no accepted loss of history. Its trims to a cursor keep nothing for resends, so it doesn't test the horizon that the coordinator works out. The commands `cat`, `tail` and `trim` were not run, and of those only `tail` was read.
+
+## Review
+
+An independent review added lost chunks, consumers that trim to their cursors, a count of the last records in order, and voids in the closed leases that a job of splits has read. With those, over 2,400 new seeds of all the readers passed, and over 200 of splits alone.
+It found [W52](bug-W52-the-last-records-counted-a-late-resend.md) by reading. The model had missed that, since it let any read of the last records ask to be made again, which it still does while the file changes.

@@ -1170,13 +1170,27 @@ The simulator excused `OutOfOrder` and `MayRepeat` at any resent record with a v
 of the writer between the reader's start and the resend, and the void before that record. `MayRepeat` needs the void after the reader's start. A unit test has a case for each condition.
 
 One excuse is wider. The bound now comes from the frame on the disks, so a resend that was never acknowledged can be late after a trim of its acknowledged first copy. The simulator called that true error false, as the trap
-`a_resend_that_was_never_acknowledged_is_late_after_a_trim_of_its_acknowledged_copy` showed before the change. That bound excuses a stop only, and never a missing record. The change has had no independent review.
+`a_resend_that_was_never_acknowledged_is_late_after_a_trim_of_its_acknowledged_copy` showed before the change. That bound excuses a stop only, and never a missing record.
+
+An independent review read the old and new conditions side by side, and finds the change sound. Each stop at a void that is excused now was excused before, apart from the source of the bound. The wider excuse still needs a real trim, no earlier copy, and a later record after the
+reader's start. It takes the bound from the frame that the reader saw, so it relies on the simulator's writers being honest about their bounds.
 
 ## A reader of the last records and a provisional first copy (H64)
 
 Two scripted tests expected `OutOfOrder` from such a reader while the first copy was intact, in a chunk that was still provisional. That error was [the bug](bug-H64-a-follower-stopped-at-a-slow-seal.md). Both still forbid a record out of order.
 `the_last_records_are_not_reordered_in_silence_though_a_resend_was_counted` now expects `Unfinalized`. The provisional half of `a_reader_of_the_last_records_does_not_reorder_a_record_from_before_its_start` became
-`a_follower_from_the_last_records_waits_for_a_slow_seal_and_stops_only_if_that_cuts_a_record`, which expects `OutOfOrder` once the seal has cut the copy. The change has had no independent review.
+`a_follower_from_the_last_records_waits_for_a_slow_seal_and_stops_only_if_that_cuts_a_record`, which expects `OutOfOrder` once the seal has cut the copy.
+
+An independent review finds the second change stricter than the old test, since it has an exact outcome for both ends of the seal. The first was as strict about order, but it expected an error where an answer could be given.
+
+## The count of the last records (W52)
+
+The [fix](bug-W52-the-last-records-counted-a-late-resend.md) no longer counts a resend that comes after a later record of its writer, so four scripted tests changed. These changes have had no independent review.
+
+- `…though_a_resend_was_counted` now expects the right three records. It still expects `Unfinalized` from a reader that begins between the first copies.
+- `…if_a_counted_resend_proves_to_be_a_duplicate` no longer accepts an error.
+- `…in_silence_past_a_void` asks for three records, and not four, to begin at the same record. It expects the same records and error.
+- `…after_a_cut_of_a_forgotten_writers_record` has the later record appear after the count, so that the resend is still counted. It expects a clean end in place of an error, and still fails without the fix for W50.
 
 ## The check's fault `rot` skips a log's filler
 

@@ -9,7 +9,7 @@ use super::file_scan::{FileScanner, Order};
 use super::offset_set::OffsetSet;
 use super::position::{Place, Position};
 use super::source_file::SourceFile;
-use crate::Error;
+use crate::{Error, Record};
 
 /// A file's last records, as they were when counted. A seal may be finalized, or made again, before they are read.
 #[derive(Default)]
@@ -20,9 +20,23 @@ pub struct LastRecords {
     pub resent: BTreeSet<(WriterId, Sequence)>,
 }
 
+impl LastRecords {
+    /// Stops counting the resent records that come after this later record of their writer. A reader that keeps order
+    /// won't give those: each is a duplicate whose first copy is provisional or gone, or it stops the reader.
+    fn uncount_resends_below(&mut self, (writer, sequence): (WriterId, Sequence)) {
+        let overtaken = self.resent.extract_if((writer, Sequence(0))..(writer, sequence), |_| true);
+        self.records -= overtaken.count() as u64;
+    }
+}
+
 impl SourceFile {
     /// Where the `count` newest records before `end` start. It reads a chunk at a time, backwards.
-    pub async fn find_last(&self, count: u64, end: &Position) -> Result<LastRecords, Error> {
+    pub async fn find_last(
+        &self,
+        count: u64,
+        end: &Position,
+        keeps_order: bool,
+    ) -> Result<LastRecords, Error> {
         let (mut found, passed) =
             (LastRecords { start: end.head.offset, ..Default::default() }, end.passed());
         let mut until = end.head.offset;
@@ -34,8 +48,10 @@ impl SourceFile {
             let to = end.clone().intersection(Position::before(until));
             let scan = FileScanner::new(self, Order::Bounded, Position::new(Place::boundary(from)), Some(to));
             let mut dedup = DedupReader::new(self, scan, None, Default::default(), Default::default());
-            // Each has its offset, and its writer and sequence too if it was resent.
+            // Each has its offset, its id, and whether it was resent. There are enough to make up for every counted resend,
+            // which may be met again here, and may then be uncounted.
             let mut last = VecDeque::new();
+            let needed = (count - found.records).saturating_add(2 * found.resent.len() as u64);
             loop {
                 let RecordBatch { records, resent, .. } = match dedup.next().await {
                     Ok(Some(batch)) => batch,
@@ -43,19 +59,27 @@ impl SourceFile {
                     Err(Error::Trimmed { .. }) => return Ok(found),
                     Err(error) => return Err(error),
                 };
-                let with_ids = records.iter().map(|record| (record.offset, (record.writer, record.sequence)));
-                for (offset, id) in with_ids.filter(|(_, id)| !found.resent.contains(id)) {
-                    last.push_back((offset, resent.binary_search(&offset).is_ok().then_some(id)));
+                for Record { offset, writer, sequence, .. } in records {
+                    last.push_back((offset, (writer, sequence), resent.binary_search(&offset).is_ok()));
                 }
-                last.drain(..(last.len() as u64).saturating_sub(count - found.records) as usize);
+                last.drain(..(last.len() as u64).saturating_sub(needed) as usize);
             }
-            if !last.is_empty() {
-                leases.push((from, lease));
-                leases.dedup_by_key(|(_, lease)| *lease);
+            let mut resent = Vec::new();
+            while found.records < count
+                && let Some((offset, id, is_resent)) = last.pop_back()
+            {
+                if keeps_order {
+                    found.uncount_resends_below(id);
+                }
+                if !found.resent.contains(&id) {
+                    leases.push((from, lease));
+                    leases.dedup_by_key(|(_, lease)| *lease);
+                    (found.start, found.records) = (offset, found.records + 1);
+                    resent.extend(is_resent.then_some(id));
+                }
             }
-            found.records += last.len() as u64;
-            (found.start, until) = (last.front().map_or(found.start, |(offset, _)| *offset), from);
-            found.resent.extend(last.into_iter().filter_map(|(_, id)| id));
+            found.resent.extend(resent);
+            until = from;
         }
         if found.records == count {
             self.check_is_newest(found.start, &leases, &passed).await?;

@@ -144,7 +144,7 @@ impl Client {
                 let end = source.find_end().await?;
                 may_skip_below = end.lowest();
                 let count = if let Start::Last(count) = options.from { count } else { 0 };
-                last = source.find_last(count, &end).await?;
+                last = source.find_last(count, &end, !options.allow_repeats).await?;
                 if options.follow || to.is_some() {
                     last.records = 0;
                 }

@@ -55,6 +55,8 @@ pub struct FakeLease {
     pub is_cut_off: bool,
     /// Its successor has been granted early, so it takes nothing more, and no later lease overlaps it.
     pub is_closed: bool,
+    /// These of its chunks have no holder left.
+    pub lost: Vec<ChunkIndex>,
     /// It was given back empty, so no layout describes it.
     is_forgotten: bool,
 }
@@ -148,7 +150,8 @@ impl FakeLease {
                 bytes.extend(header.encode().iter().chain(&PAYLOAD[..header.payload_bytes as usize]));
             }
             let provisional = self.stage != Stage::Finalized && handle.index >= lease.unrecorded;
-            let holders = lease.replicas.iter().map(ReplicaSlot::holder).collect();
+            let holders = lease.replicas.iter().filter(|_| !self.lost.contains(&handle.index));
+            let holders = holders.map(ReplicaSlot::holder).collect();
             (Chunk { handle, version: self.version, digest, holders, provisional }, bytes)
         })
     }
@@ -185,6 +188,7 @@ impl WideFile {
             is_silent: false,
             is_cut_off: false,
             is_closed: false,
+            lost: Vec::new(),
             is_forgotten: false,
         });
         self.leases.len() - 1
@@ -423,7 +427,9 @@ fn router(file: &Arc<Mutex<WideFile>>) -> Router {
             let stored = lease.and_then(|it| it.stored().find(|(chunk, _)| chunk.handle == read.handle));
             // A replica that a seal has shortened has a new version, and refuses reads at the old one.
             let end = (read.position + read.length) as usize;
-            let is_current = |(chunk, bytes): &(Chunk, Vec<u8>)| chunk.digest.padded || end <= bytes.len();
+            let is_current = |(chunk, bytes): &(Chunk, Vec<u8>)| {
+                !chunk.holders.is_empty() && (chunk.digest.padded || end <= bytes.len())
+            };
             let (_, bytes) = stored.filter(is_current).ok_or(Refusal::NoReplica)?;
             Ok(((), bytes.into_iter().take(end).skip(read.position as usize).collect::<Bytes>()))
         });

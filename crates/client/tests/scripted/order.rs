@@ -86,7 +86,7 @@ fn a_follower_from_the_last_records_waits_for_a_slow_seal_and_stops_only_if_that
     }
 }
 
-/// Record 2 is counted by its second copy, as below. By the time that it is read, its first copy is finalized.
+/// The first copies are provisional when the records are counted, and finalized by the time that they are read.
 #[test]
 fn the_last_records_are_not_short_in_silence_if_a_counted_resend_proves_to_be_a_duplicate() {
     on_fake_cluster(async |cluster| {
@@ -95,21 +95,55 @@ fn the_last_records_are_not_short_in_silence_if_a_counted_resend_proves_to_be_a_
         cluster.add_chunk(1, (2..4).map(resent));
         let mut reader = cluster.reader(Start::Last(3)).await;
         cluster.script().layout.chunks[0].provisional = false;
-        let (given, end) = drain(&mut reader).await;
-        assert!(given == [2, 9, 3] || end.is_err_and(|error| error.is_transient()), "{given:?}");
+        assert_eq!(drain(&mut reader).await, (vec![2, 9, 3], Ok(())));
         assert_eq!(cluster.read(Start::Last(3)).await, [2, 9, 3]);
     });
 }
 
-/// Record 2 is counted among the last three by its second copy, which comes after the first copy of record 3.
+/// Record 2 is late, and its first copy was before the reader's start, so the reader leaves it out.
+#[test]
+fn the_last_records_of_a_file_at_rest_make_up_for_a_resend_that_is_left_out() {
+    on_fake_cluster(async |cluster| {
+        cluster.add_chunk(0, [first(2)]);
+        cluster.add_frames(1, |_| vec![frame(2, first(8)), frame(2, first(9)), frame(1, first(3))]);
+        trim_first_chunk(&cluster);
+        cluster.add_chunk(2, [resent(2)]);
+        assert_eq!(cluster.read(Start::Last(2)).await, [9, 3]);
+    });
+}
+
+/// An ordinary failover: the writer resends a record, and the seal of its first copy is finalized late.
+#[test]
+fn a_slow_seal_neither_fails_nor_shortens_the_last_records() {
+    for follow in [true, false] {
+        on_fake_cluster(async move |cluster| {
+            cluster.add_frames(0, |_| vec![frame(1, first(2)), frame(2, first(9)), frame(1, first(3))]);
+            cluster.script().layout.chunks[0].provisional = true;
+            cluster.add_chunk(1, [resent(2)]);
+            let options = ReadOptions { from: Start::Last(2), follow, ..Default::default() };
+            let mut reader = cluster.client.reader("/file", options).await.unwrap();
+            cluster.script().layout.chunks[0].provisional = false;
+            for sequence in [9, 3] {
+                assert_eq!(reader.next().await.unwrap().unwrap().sequence.0, sequence);
+            }
+            assert!(follow || reader.next().await == Ok(None));
+        });
+    }
+}
+
+/// The second copy of record 2 comes after the first of record 3. A reader that begins between the first copies needs the seal.
 #[test]
 fn the_last_records_are_not_reordered_in_silence_though_a_resend_was_counted() {
     on_fake_cluster(async |cluster| {
         cluster.add_frames(0, |_| vec![frame(1, first(2)), frame(2, first(9)), frame(1, first(3))]);
         cluster.script().layout.chunks[0].provisional = true;
         cluster.add_chunk(1, (2..4).map(resent));
+        assert_eq!(cluster.read(Start::Last(3)).await, [2, 9, 3]);
+
+        cluster.script().layout.chunks.pop();
+        cluster.add_chunk(1, [resent(2)]);
         let unfinalized = Err(Error::Unfinalized { offset: Offset(0) });
-        assert_eq!(drain(&mut cluster.reader(Start::Last(3)).await).await, (vec![9, 3], unfinalized));
+        assert_eq!(drain(&mut cluster.reader(Start::Last(2)).await).await, (vec![9, 3], unfinalized));
     });
 }
 
@@ -118,7 +152,7 @@ fn the_last_records_are_not_reordered_in_silence_past_a_void() {
     on_fake_cluster(async |cluster| {
         add_void_and_resend(&cluster);
         let out_of_order = Err(Error::OutOfOrder { offset: offset_of(1, 1) });
-        assert_eq!(drain(&mut cluster.reader(Start::Last(4)).await).await, (vec![1, 3], out_of_order));
+        assert_eq!(drain(&mut cluster.reader(Start::Last(3)).await).await, (vec![1, 3], out_of_order));
         let options = ReadOptions { from: Start::Last(4), allow_repeats: true, ..Default::default() };
         let mut reader = cluster.client.reader("/file", options).await.unwrap();
         assert_eq!(drain(&mut reader).await, (vec![1, 3, 2, 4], Ok(())));
@@ -162,26 +196,29 @@ fn the_last_records_are_not_reordered_in_silence_after_a_trim_of_a_forgotten_wri
     });
 }
 
-/// Record 2 is counted by its second copy. The reader gives record 3 and forgets it, and a second seal then cuts it.
+/// Record 2 is counted by its second copy, before record 3 can be seen. The reader gives record 3 and forgets it, and a
+/// later seal then cuts it.
 #[test]
 fn the_last_records_are_not_reordered_in_silence_after_a_cut_of_a_forgotten_writers_record() {
     on_fake_cluster(async |cluster| {
-        cluster.add_frames(0, |_| {
-            vec![frame(1, first(2)), frame(1, first(3)), frame(2, first(8)), frame(3, first(9))]
-        });
-        cluster.script().layout.chunks[0].provisional = true;
+        let frames = [(1, 2), (4, 7), (1, 3), (2, 8), (3, 9)];
+        cluster.add_frames(0, |_| frames.map(|(writer, sequence)| frame(writer, first(sequence))).into());
         cluster.add_chunk(1, [resent(2)]);
+        let seal = |frames: u32, is_provisional| {
+            let chunk = &mut cluster.script().layout.chunks[0];
+            (chunk.digest.length, chunk.provisional) = (frames * FRAME_BYTES as u32, is_provisional);
+        };
+        seal(2, true);
         let config = Config { remembered_writers: 1, ..Config::default() };
-        let options = ReadOptions { from: Start::Last(4), ..Default::default() };
+        let options = ReadOptions { from: Start::Last(2), ..Default::default() };
         let mut reader =
             Client::new(["coordinator:1".into()], config).reader("/file", options).await.unwrap();
-        for expected in [3, 8, 9] {
+        seal(5, true);
+        for expected in [7, 3, 8, 9] {
             assert_eq!(reader.next().await.unwrap().unwrap().sequence.0, expected);
         }
-        cluster.script().layout.chunks[0].digest.length = FRAME_BYTES as u32;
-        cluster.script().layout.chunks[0].provisional = false;
-        let (given, end) = drain(&mut reader).await;
-        assert!(given.is_empty() && end.is_err_and(|error| error.is_transient()), "{given:?}");
+        seal(2, false);
+        assert_eq!(drain(&mut reader).await, (vec![], Ok(())));
     });
 }
 

@@ -105,6 +105,19 @@ fn a_member_that_has_lost_its_log_knows_the_term_from_its_snapshot() {
     });
 }
 
+/// The newest committed id has a higher ballot and index than any of the leader's, so it alone shows nothing.
+#[test]
+fn a_member_with_no_entries_checks_a_leader_against_the_commits_of_its_earlier_terms() {
+    on_a_disk(async |_| {
+        let at = |term, index| EntryId { ballot: Ballot { term, ..VOTE.ballot }, index };
+        let Storage { log, .. } = &with_entries(0).await;
+        log.adopt_commit_history(&[at(3, 1), at(3, 10), at(5, 11), at(5, 15), at(7, 16), at(7, 20)]).await;
+        let is_lacked = |theirs| log.is_lacked_by(Vote { won: true, ..VOTE }, [theirs]);
+        assert!(is_lacked(at(4, 5)) && is_lacked(at(3, 12)));
+        assert!(!is_lacked(at(3, 5)) && !is_lacked(at(5, 12)));
+    });
+}
+
 #[test]
 fn appends_that_pile_up_share_a_sync() {
     on_a_disk(async |disk| {

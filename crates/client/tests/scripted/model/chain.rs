@@ -54,7 +54,9 @@ impl Chain {
         let Copy { id, bound, .. } = *copies.iter().find(|copy| copy.offset == offset).unwrap();
         let bound = bound.unwrap_or(offset);
         let has_hole_from = |from| {
-            let lost = run.copies(|copy, file| (from..offset).contains(&copy.offset) && !copy.is_kept(file));
+            let lost = run.copies(|copy, file| {
+                (from..offset).contains(&copy.offset) && (!copy.is_kept(file) || copy.is_lost(file))
+            });
             from < run.start() || !lost.is_empty()
         };
         // A look-back can't tell a later record that was delivered from one that was passed over.

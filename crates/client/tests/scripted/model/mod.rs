@@ -1,4 +1,5 @@
-//! Readers of every kind against a model, on a file that is widened, narrowed, trimmed, sealed twice and given voids.
+//! Readers of every kind against a model, on a file that is widened, narrowed, trimmed and sealed twice, and has voids and
+//! lost chunks.
 //!
 //! [`world`] writes the file, and [`chain`] judges what each reader gives and why it stops.
 
@@ -9,11 +10,12 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::future::join_all;
+use protocol::ChunkIndex;
 use runtime::random_below;
 use tallyfs_client::{Config, Error, Offset, ReadOptions, Reader, Start, Stop};
 
 use self::chain::Chain;
-use self::world::{Copy, World, trim_a_chunk};
+use self::world::{Copy, World, lose_a_chunk, seal_with_losses, trim_a_chunk};
 use crate::fake_wide_file::{FakeLease, Stage, WideCluster, WideFile, name, on_wide_cluster_with, saved};
 use crate::offset_of;
 use crate::wide_random::draw;
@@ -43,6 +45,19 @@ impl Run {
         self.world.borrow().copies.iter().filter(|copy| suits(copy, &file)).copied().collect()
     }
 
+    /// Whether a lost chunk ends after this offset.
+    fn has_loss_after(&self, offset: Offset) -> bool {
+        let is_after = |chunk: &ChunkIndex| offset < offset_of(u64::from(chunk.0) + 1, 0);
+        self.cluster.file().leases.iter().any(|lease| lease.lost.iter().any(is_after))
+    }
+
+    /// Whether this is the error of a reader that has reached a lost chunk.
+    fn is_at_loss(&self, error: &Error) -> bool {
+        let is_named =
+            |chunk: &ChunkIndex| error.to_string().contains(&format!("of chunk {chunk} can be read"));
+        self.cluster.file().leases.iter().any(|lease| lease.lost.iter().any(is_named))
+    }
+
     fn describe(&self) -> String {
         let mut copies = self.copies(|_, _| true);
         copies.sort_by_key(|copy| copy.offset);
@@ -57,10 +72,14 @@ impl Run {
 
     async fn write(&self) {
         let trim_odds = [4, 30, usize::MAX][draw(3)];
+        let loss_odds = [40, usize::MAX, usize::MAX][draw(3)];
         while !self.world.borrow().is_written() {
             self.world.borrow_mut().step(&mut self.cluster.file());
             if draw(trim_odds) == 0 {
                 trim_a_chunk(&mut self.cluster.file());
+            }
+            if draw(loss_odds) == 0 {
+                lose_a_chunk(&mut self.cluster.file());
             }
             pause(8).await;
         }
@@ -115,6 +134,7 @@ impl Run {
         }
         let (mut allow_repeats, mut is_last) = (false, false);
         let (began, is_slow) = (runtime::now(), draw(3) == 0);
+        let trims = draw(100) == 0;
         loop {
             if began.elapsed() > lifetime {
                 return;
@@ -138,6 +158,9 @@ impl Run {
                     pause([100, 1000][draw(2)]).await;
                     true
                 }
+                // A follower waits at a lost chunk, and any other reader fails there.
+                Err(_) if was_over && self.has_loss_after(reader.cursor().offset()) => return,
+                Ok(Err(error)) if self.is_at_loss(&error) => return,
                 Err(_) if was_over => break,
                 Err(_) => draw(resume_odds.max(20)) == 0,
                 // A bounded read of the last records may have to be made again.
@@ -156,6 +179,9 @@ impl Run {
             if resumes {
                 chain.log.push("|".to_owned());
                 is_last = self.is_over.get();
+                if trims && !is_last {
+                    self.trim_to(reader.cursor().offset());
+                }
                 let options = ReadOptions { from: saved(&reader), allow_repeats, ..options.clone() };
                 reader = cluster.open(options).await.unwrap();
             }
@@ -168,6 +194,18 @@ impl Run {
         chain.end(self, &self.copies(Copy::is_kept));
     }
 
+    /// Trims all that it can below a consumer's cursor, and keeps nothing for resends.
+    fn trim_to(&self, cursor: Offset) {
+        loop {
+            let mut trimmed = self.cluster.file().clone();
+            trim_a_chunk(&mut trimmed);
+            if !(self.start() + 1..=cursor).contains(&offset_of(trimmed.start.0.into(), 0)) {
+                return;
+            }
+            self.cluster.file().start = trimmed.start;
+        }
+    }
+
     /// Gives a chain all of a bounded reader's records. Returns whether that reached its end.
     async fn drain(&self, chain: &mut Chain, mut reader: Reader) -> bool {
         chain.log.push("|".to_owned());
@@ -175,6 +213,7 @@ impl Run {
             match reader.next().await {
                 Ok(Some(record)) => chain.give(self, &record, false),
                 Ok(None) => return true,
+                Err(error) if self.is_at_loss(&error) => return false,
                 Err(error) if error.is_transient() => {}
                 Err(error) => {
                     chain.stop(self, &error);
@@ -193,14 +232,16 @@ impl Run {
         self.mark_before(&mut chain, |copy, _| copy.offset < start);
         chain.lowest = splits.first().map_or(start, |first| first.from);
         for split in splits {
-            // No look-back may meet a late mark.
+            // No look-back may meet a late mark. Such a lease loses frames, which an earlier split may have given.
             let is_draining = |lease: &FakeLease| {
                 lease.is_closed
                     && lease.stage == Stage::Open
                     && offset_of(lease.chunks().end.0.into(), 0) < split.to
             };
-            while self.cluster.file().leases.iter().any(is_draining) {
-                pause(20).await;
+            loop {
+                let mut file = self.cluster.file();
+                let Some(draining) = file.leases.iter().position(is_draining) else { break };
+                seal_with_losses(&mut file, draining, 1, 4);
             }
             if !self.drain(&mut chain, cluster.client.read_split(&split).await.unwrap()).await {
                 return;
@@ -234,21 +275,33 @@ impl Run {
     /// Once the file is at rest, its last records are those that a whole read ends with, and each offset has its copy.
     async fn check_at_rest(&self) {
         let (cluster, _) = self.client().await;
-        let read = async |from| {
-            let mut reader =
-                cluster.open(ReadOptions { from, allow_repeats: true, ..Default::default() }).await?;
+        if !self.copies(Copy::is_lost).is_empty() {
+            return;
+        }
+        let read = async |from, allow_repeats| {
+            let mut reader = cluster.open(ReadOptions { from, allow_repeats, ..Default::default() }).await?;
             let mut offsets = Vec::new();
             while let Some(record) = reader.next().await? {
                 offsets.push(record.offset);
             }
             Ok(offsets)
         };
-        let all = read(Start::Beginning).await.unwrap();
+        let all = read(Start::Beginning, true).await.unwrap();
         for count in [1, 2, 5, 20] {
             let (last, expected) =
-                (read(Start::Last(count as u64)).await, &all[all.len().saturating_sub(count)..]);
+                (read(Start::Last(count as u64), true).await, &all[all.len().saturating_sub(count)..]);
             let is_right = last == Err(Error::AmbiguousLast) || last.as_deref() == Ok(expected);
             assert!(is_right, "the last {count} are {last:?}, not {expected:?}\n\n{}", self.describe());
+
+            // A reader that keeps order may leave out a late record, and then begins one record sooner.
+            let last = read(Start::Last(count as u64), false).await;
+            let is_right = match &last {
+                Ok(last) => last.len() == count || (last.len() < count && last.first() == all.first()),
+                Err(error) => {
+                    matches!(error, Error::AmbiguousLast | Error::OutOfOrder { .. } | Error::MayRepeat { .. })
+                }
+            };
+            assert!(is_right, "in order, the last {count} are {last:?} of {all:?}\n\n{}", self.describe());
         }
         for copy @ Copy { id, offset, .. } in self.copies(|_, _| draw(8) == 0) {
             let expected = match self.start() {

@@ -29,6 +29,12 @@ impl Copy {
         file.leases[self.lease].frames.get(self.frame).is_some_and(|frame| frame.kind != Kind::Void)
     }
 
+    /// Its chunk has no holder left.
+    pub fn is_lost(&self, file: &WideFile) -> bool {
+        let lease = &file.leases[self.lease];
+        lease.lost.contains(&lease.chunk_of(self.frame))
+    }
+
     pub fn is_committed(&self, file: &WideFile) -> bool {
         self.frame < file.leases[self.lease].committed
     }
@@ -88,7 +94,11 @@ impl World {
         };
         match draw(40) {
             0..=2 => change_a_lease(file),
-            3 | 4 => seal_with_losses(file, self.void_odds, self.cut_odds),
+            3 | 4 => {
+                if let Some(nth) = pick(file, |lease| file.leases[lease].stage != Stage::Finalized) {
+                    seal_with_losses(file, nth, self.void_odds, self.cut_odds);
+                }
+            }
             17 if file.leases[lease].is_concurrent() => hand_over(file),
             5 => writer.is_cut_off = true,
             6 => writer.pause = draw(30),
@@ -125,9 +135,8 @@ fn hand_over(file: &mut WideFile) {
     file.grant();
 }
 
-/// Finalizes some lease, perhaps with a void, and perhaps after a loss on all three of its disks.
-fn seal_with_losses(file: &mut WideFile, void_odds: usize, cut_odds: usize) {
-    let Some(nth) = pick(file, |lease| file.leases[lease].stage != Stage::Finalized) else { return };
+/// Finalizes a lease, perhaps with a void, and perhaps after a loss on all three of its disks.
+pub fn seal_with_losses(file: &mut WideFile, nth: usize, void_odds: usize, cut_odds: usize) {
     let lease = &mut file.leases[nth];
     let unrecorded = lease.first_unrecorded()..lease.frames.len();
     if !unrecorded.is_empty() {
@@ -140,6 +149,14 @@ fn seal_with_losses(file: &mut WideFile, void_odds: usize, cut_odds: usize) {
         }
     }
     file.end(nth, Stage::Finalized);
+}
+
+/// Takes every holder from one of the latest chunks, if that is finalized.
+pub fn lose_a_chunk(file: &mut WideFile) {
+    let lease = file.leases.iter_mut().rev().filter(|lease| !lease.frames.is_empty()).nth(draw(4));
+    if let Some(lease) = lease.filter(|lease| lease.stage == Stage::Finalized) {
+        lease.lost.push(lease.chunk_of(draw(lease.frames.len())));
+    }
 }
 
 /// Trims one chunk, if the first is recorded and finalized.
