@@ -26,3 +26,7 @@ Such a command has to be given again once the learners have caught up.
 ## What is left
 
 Nothing is known.
+
+## Review
+
+An independent review ran the test, and read which orders of additions and removals are refused. None is refused for good. The command didn't in fact try again, which is fixed as [H68](bug-H68-clients-that-started-first.md).

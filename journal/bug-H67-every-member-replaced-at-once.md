@@ -1,4 +1,4 @@
-# H67: A client is left behind if every coordinator is replaced within seconds (open)
+# H67: A client was left behind if every coordinator was replaced within seconds
 
 ## How it showed
 
@@ -6,12 +6,24 @@ A script moved all three coordinators to new addresses in a few seconds, and sto
 
 ## Cause
 
-A client asks for the members about every 5 s, and can ask only those that it knows. Chunkservers learn them from every heartbeat, and one of those was left behind too when a lone coordinator was replaced within half a second.
+A client asks for the members about every 5 s, and could ask only those that it knew. Chunkservers learn them from every heartbeat, and one of those was left behind too when a lone coordinator was replaced within half a second.
 
 ## Fix
 
-None was built. The guide now says to wait. `member remove` could wait until some staying member is old enough for clients to know it, or a client that reaches no coordinator could ask its chunkservers for their addresses. Only the second would help a client that was paused.
+A caller that has found no leader for 3 s asks chunkservers for the members, one every 2 s (`coordinator-client/src/servers.rs`). A client remembers the last eight that it has appended to or read from, and a chunkserver its last eight peers.
+That helps a caller that was paused or cut off, but not one that has met no chunkserver. So `member remove` also waits while the member is the only running one that didn't join in the last 15 s.
 
 ## Test
 
-    python -m pytest testing/interop -k between_two_of_its_looks    # expected to fail
+    python -m pytest testing/interop/test_procedures.py -k every_member_is
+
+Both tests failed before the fix.
+
+## Cost
+
+Such a removal takes up to 15 s longer. While there is no leader, each caller opens a connection to a chunkserver every 2 s. A member's status has one more field.
+
+## What is left
+
+A caller has to be restarted with the new addresses if it was out of touch for the whole replacement and knows no running chunkserver, since then it knows nobody who is left.
+The wait is the command's, so a program that sends `RemoveMember` itself doesn't get it.

@@ -26,4 +26,9 @@ A provisional seal has one more field in a snapshot. A seal that waits for a fra
 
 ## What is left
 
-A copy whose server is down isn't waited for, and the alarm doesn't name it.
+Nothing is known.
+
+## Review
+
+An independent review had the frame rot after the seal and before it was final, with and without other rot in the copies. Every record was read (`a_provisional_seal_takes_a_frame_from_a_copy_of_its_lease`).
+It stopped the copy's server, and found [L64](bug-L64-giving-up-beside-a-silent-copy.md).

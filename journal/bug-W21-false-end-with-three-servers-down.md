@@ -26,7 +26,7 @@ cargo test --workspace --test known_faults though_only_its_servers_knew    # exp
 ## Cost
 
 A heartbeat's reply and the catalog each have one more field. While leases are being granted, a disk that takes part in none makes two syncs every 30 s.
-After every coordinator has restarted, `ls`, `stat`, `locate` and `fsck` fail until a chunkserver is up. With more than two down, reads wait up to a second longer than before.
+After every coordinator has restarted, `ls`, `stat`, `locate` and `fsck` wait for a chunkserver to be up, and fail at their timeout. With more than two down, reads wait up to a second longer than before.
 
 ## What is left
 
@@ -41,3 +41,6 @@ An independent review ran both tests, and read how the remembered grant is check
 A second independent review attacked the fix, and found that the likeliest case was still open. If the coordinators were started before any chunkserver, they waited 6 s and then answered readers from images of any age, which no promise demands, since no record can be read then.
 That is fixed, with a test that failed before. It also found [W56](bug-W56-an-alarm-that-lapsed.md) and [W57](bug-W57-a-loss-that-was-not-accepted.md).
 What is left can't be closed by more witnesses. With six servers, promise 12 demands a grant while only three are up, and later demands reads while only the other three are.
+
+A third review attacked that narrowing. It failed clients that started before the chunkservers ([H68](bug-H68-clients-that-started-first.md)), and left previews out ([W58](bug-W58-a-preview-from-an-unchecked-catalog.md)).
+If every chunkserver is lost, `server forget` works, and names can then be listed. A catalog with fewer than three servers waits for none, as a new cluster's has to, so an image from before the third registered is not held up.

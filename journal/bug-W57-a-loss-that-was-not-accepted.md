@@ -25,3 +25,7 @@ None was measured.
 ## What is left
 
 If the command is begun in the second before any server has reported, it says that the coordinators know of no lost history, and that nothing was changed.
+
+## Review
+
+The test's set-up was changed after the fix. An independent review took the fix out again, and saw the test fail because the request succeeded while the alarm stayed.

@@ -25,3 +25,7 @@ A token that can reach only such a member gets no list while the others have a l
 ## What is left
 
 A member that finds no leader judges the token by its own catalog, since the list is what an operator needs then. A healthy follower does so too, and is behind by no more than the log that it has yet to apply.
+
+## Review
+
+An independent review read the change and ran its test. It found nothing beyond what is left.

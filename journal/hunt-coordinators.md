@@ -10,9 +10,11 @@
 - **The fixes of H30, H36, H37, H39, H42, W21 and X6.** Each one's file says what was run.
 - 200 seeds of the whole simulator.
 
+- **Late and repeated changes**, in a later review. `sim/tests/late_changes.rs` holds up and resends creations, renames, removals and changes of retention, through snapshots, elections and power cuts. 100 seeds passed.
+
 ## What was only read
 
-Nonces and their eviction, compare-and-set settings, a creation's two round trips, `member forget`, the previews of a drop, backups, and cluster identity. No fault was seen. Repair's budgets weren't looked at.
+The eviction of nonces, `member forget`, the counting in a preview of a drop, backups, and cluster identity. No fault was seen. Repair's budgets weren't looked at.
 
 ## What was found
 
@@ -21,5 +23,5 @@ Nonces and their eviction, compare-and-set settings, a creation's two round trip
 - [W56](bug-W56-an-alarm-that-lapsed.md): the alarm for lost history ended when the chunkservers were stopped.
 - [W57](bug-W57-a-loss-that-was-not-accepted.md): `accept-loss` could succeed without accepting anything.
 - [H66](bug-H66-a-fifth-member-stopped-the-cluster.md): adding a fifth coordinator could stop the cluster.
-- [H67](bug-H67-every-member-replaced-at-once.md), which is open: a client is left behind if every coordinator is replaced within seconds.
+- [H67](bug-H67-every-member-replaced-at-once.md): a client was left behind if every coordinator was replaced within seconds.
 - [X14](bug-X14-member-list-for-a-revoked-token.md): a removed coordinator listed the members for a revoked token.

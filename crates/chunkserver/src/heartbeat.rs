@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use protocol::messages::chunkserver_control::NotifyLease;
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Heartbeat, HeartbeatReply, Register, RegisterPartial, Registered};
-use protocol::{ChunkSize, LeaderEpoch, Refusal};
+use protocol::{Addr, ChunkSize, LeaderEpoch, Refusal};
 use replication::Renewal;
 use replication::lease_reports::Reported;
 use rpc::{CallError, Connection, Identity};
@@ -35,6 +35,8 @@ pub(crate) struct HeartbeatState {
     reply_applied: Notify,
     leaving: AtomicBool,
     last_reply: Mutex<Option<Instant>>,
+    /// The coordinators that the last reply named.
+    members: Mutex<Vec<Addr>>,
     /// The leader epoch of the last heartbeat reply. That leader has checked that its log includes our newest log
     /// position (S19).
     trusted: Mutex<Option<LeaderEpoch>>,
@@ -61,6 +63,10 @@ impl HeartbeatState {
             Some(at) if at.elapsed() > UNHEALTHY_TIMEOUT => Err("it is out of touch with the coordinator"),
             Some(_) => Ok(()),
         }
+    }
+
+    pub fn members(&self) -> Vec<Addr> {
+        self.members.lock().clone()
     }
 
     pub fn trusts(&self, epoch: LeaderEpoch) -> bool {
@@ -193,6 +199,11 @@ fn apply_reply(
     chunk_size: ChunkSize,
 ) {
     server.coordinators.learn_members(&reply.members);
+    *server.heartbeat.members.lock() = std::mem::take(&mut reply.members);
+    let replicas = reply.assignments.iter().flat_map(|assignment| &assignment.lease.replicas);
+    replicas
+        .filter(|it| it.addr != server.addr)
+        .for_each(|peer| server.coordinators.learn_server(&peer.addr));
     server.authorizer.set_rules(reply.file_tokens.take(), asked);
     *server.heartbeat.trusted.lock() = Some(reply.log_position.epoch);
     if let Some(last_grant) = reply.last_grant {

@@ -30,6 +30,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use protocol::messages::data::{Append, Ping};
+use protocol::messages::members::GetMembers;
 use protocol::messages::replication::Replicate;
 use protocol::stats::{ChunkserverStats, StatsSource};
 use protocol::{Addr, ClusterId, Incarnation};
@@ -166,6 +167,7 @@ fn routes(server: &Arc<Server>) -> Router {
         .transfer_as(server, |server, request, _, call| tail::tail(server, request, call))
         .transfer(server, |server, request, _| server.read(request))
         .in_order::<Ping>(server)
+        .call(server, |server, GetMembers| async move { Ok(server.heartbeat.members()) })
         .in_order::<Replicate>(server)
         .call(server, appends::confirm)
         .call(server, appends::probe)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use coordinator_client::{CoordinatorClient, FileTokenCache, Purpose};
 use protocol::messages::changes::Revision;
 use protocol::messages::namespace::{Entry, List, MakeDirectory, Open, Opened, Remove, Rename, Stat};
-use protocol::{Access, Addr, FileId, FilePath, Incarnation, Nonce, Refusal, Request, Token};
+use protocol::{Access, Addr, FileId, FilePath, Incarnation, Lease, Nonce, Refusal, Request, Token};
 use rpc::{CallError, Credentials, Identity, Pool, WeakMap};
 
 use crate::append::{FileSenders, PrimaryCheck};
@@ -291,6 +291,11 @@ impl Client {
     ) -> Result<R::Reply, Error> {
         self.prepare(purpose, request.access(), timeout).await?;
         Ok(self.shared.coordinators.call_as(purpose, request, timeout).await?)
+    }
+
+    /// A lease's servers can say where the coordinators are, should all those that this client knows be replaced.
+    pub(crate) fn learn_servers(&self, lease: &Lease) {
+        lease.replicas.iter().for_each(|replica| self.shared.coordinators.learn_server(&replica.addr));
     }
 
     pub(crate) fn has_token(&self) -> bool {

@@ -60,7 +60,8 @@ pub async fn list<M: StateMachine>(member: &Member<M>) -> Result<Vec<members::Me
         };
         let last_index = status.and_then(|status| status.last).map(|last| LogIndex(last.index));
         let kept_copy = status.and_then(|status| status.kept_copy.clone());
-        members::Member { addr: addr.clone(), role, condition, last_index, kept_copy }
+        let is_new = status.is_some_and(|status| status.is_new);
+        members::Member { addr: addr.clone(), role, condition, last_index, kept_copy, is_new }
     };
     let mut listed: Vec<_> = membership.members.iter().map(describe).collect();
     listed.sort_by(|a, b| a.addr.cmp(&b.addr));
@@ -163,7 +164,7 @@ fn check_keeps_serving(current: &Membership, new: &Membership, gone: &MemberIds)
     if new.has_enough_disks(gone) || !current.has_enough_disks(gone) {
         return Ok(());
     }
-    Err(Refusal::Unavailable(
+    Err(Refusal::NotYet(
         "too few coordinators vote for that change, which would stop the cluster; wait until `tallyfs member list` \
          shows that the learners have caught up, or remove those that won't"
             .to_owned(),

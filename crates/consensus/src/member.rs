@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
+use protocol::messages::members::MEMBERS_REFRESH_INTERVAL;
 use protocol::{Addr, ClusterId, Incarnation, Refusal};
 use runtime::{Instant, Task};
 use tokio::sync::{SetOnce, oneshot, watch};
@@ -47,6 +48,8 @@ pub struct Member<M: StateMachine> {
     pub failure: SetOnce<StartError>,
     is_disk_hung: AtomicBool,
     pub kept_copy: Mutex<Option<String>>,
+    /// When a leader took this process in, if it started blank.
+    pub joined: OnceLock<runtime::Instant>,
     /// Dropped when the member stops, to unlock the directory though connections still refer to the member.
     pub disk: Mutex<Option<Arc<OpenDirectory<M>>>>,
 }
@@ -103,6 +106,7 @@ impl<M: StateMachine> Member<M> {
             leadership: watch::Sender::default(),
             failure: SetOnce::new(),
             is_disk_hung: AtomicBool::new(false),
+            joined: OnceLock::new(),
             kept_copy: Mutex::default(),
             disk: Mutex::new(Some(Arc::new(disk))),
             options,
@@ -363,6 +367,7 @@ impl<M: StateMachine> Member<M> {
             membership: log.membership(),
             is_disk_hung: self.is_disk_hung.load(Ordering::Relaxed),
             kept_copy: self.kept_copy.lock().clone(),
+            is_new: self.joined.get().is_some_and(|joined| joined.elapsed() < 3 * MEMBERS_REFRESH_INTERVAL),
             matched: self.peers.matched.lock().clone(),
         }
     }

@@ -125,6 +125,8 @@ pub struct MemberStatus {
     pub is_disk_hung: bool,
     /// See [`Member::kept_copy`](protocol::messages::members::Member::kept_copy).
     pub kept_copy: Option<String>,
+    /// See [`Member::is_new`](protocol::messages::members::Member::is_new).
+    pub is_new: bool,
     /// The last index that each other member has told this process it holds, when this process was leading.
     pub matched: BTreeMap<RaftId, u64>,
 }

@@ -139,7 +139,9 @@ async fn join_cluster<M: StateMachine>(member: Arc<Member<M>>, request: JoinClus
     if request.member != member.peers.me {
         return Err(restarted_meanwhile());
     }
-    member.join(request.cluster, request.generation, request.peers, Vec::new()).await
+    member.join(request.cluster, request.generation, request.peers, Vec::new()).await?;
+    member.joined.get_or_init(runtime::now);
+    Ok(())
 }
 
 fn restarted_meanwhile() -> Refusal {

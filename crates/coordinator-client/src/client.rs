@@ -18,6 +18,7 @@ use rpc::{CallError, Connection, Identity, Pool};
 use runtime::{Backoff, Task};
 
 use crate::members::{self, Members};
+use crate::servers::Servers;
 use crate::window::{Signal, TIMEOUT_MIN, Window};
 
 /// How long an answer may take before the other members are asked whether there is a new leader.
@@ -48,6 +49,7 @@ struct Caller {
     members: Arc<Mutex<Members>>,
     /// Keeps `members` up to date, from the first call on. A chunkserver has no need of it, since heartbeats' replies do that.
     refreshing: OnceLock<Task>,
+    servers: Mutex<Servers>,
     route: Mutex<Route>,
     /// For clients' calls. Those of chunkservers are few, and keep leases alive, so they never wait.
     window: Window,
@@ -78,6 +80,7 @@ impl CoordinatorClient {
             pool: Arc::new(Pool::new(identity.to_coordinators())),
             members: Arc::new(Mutex::new(Members::new(seeds))),
             refreshing: OnceLock::new(),
+            servers: Mutex::new(Servers::new(identity)),
             route: Mutex::default(),
             window: Window::default(),
             discovering: Default::default(),
@@ -112,6 +115,11 @@ impl CoordinatorClient {
 
     pub fn learn_members(&self, addrs: &[Addr]) {
         self.0.members.lock().learn(addrs);
+    }
+
+    /// Remembers a chunkserver, which is asked for the members if no leader can be found.
+    pub fn learn_server(&self, addr: &Addr) {
+        self.0.servers.lock().learn(addr);
     }
 
     pub fn likely_leader(&self) -> Addr {
@@ -172,8 +180,13 @@ impl Caller {
             let has_timed_out = is_unanswered && delay >= limit;
             // A member whose connection has outlasted a timeout has answered something else. It is slow, not out of reach.
             let is_slow = has_timed_out && connection.is_established() && !connection.is_closed();
+            let is_redirect = matches!(failure, Some(CallError::Refused(Refusal::NotLeader { .. })));
+            if is_redirect || (is_unanswered && !is_slow) {
+                self.servers.lock().handle_leader_missing(&self.members);
+            } else {
+                self.servers.lock().handle_leader_found();
+            }
             if is_from_client {
-                let is_redirect = matches!(failure, Some(CallError::Refused(Refusal::NotLeader { .. })));
                 let trouble = failure.filter(|_| is_unanswered || is_redirect);
                 match trouble {
                     None => self.window.handle(Signal::Answered(delay)),
@@ -202,6 +215,11 @@ impl Caller {
                     leader.is_some()
                 }
                 CallError::Refused(Refusal::InDoubt) => false,
+                CallError::Refused(Refusal::NotYet(_)) => {
+                    // The leader's own reason says more than an earlier failure, unless that may have made a change.
+                    best_error.take_if(|_| purpose != Purpose::Change);
+                    false
+                }
                 CallError::Refused(refusal) => {
                     let is_in_doubt = best_error.as_ref().is_some_and(CallError::is_in_doubt);
                     if purpose == Purpose::Change && is_in_doubt {

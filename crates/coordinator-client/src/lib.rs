@@ -4,6 +4,7 @@
 mod client;
 mod file_tokens;
 mod members;
+mod servers;
 mod window;
 
 pub use client::{CoordinatorClient, Purpose};

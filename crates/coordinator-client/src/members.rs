@@ -4,12 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::messages::members::GetMembers;
+use protocol::messages::members::{GetMembers, MEMBERS_REFRESH_INTERVAL};
 use protocol::{Addr, Refusal};
 use rpc::{CallError, Pool};
 
-/// How often a client asks who the members are.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// It is long because a timeout may close a connection that other calls are waiting on.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -78,7 +76,7 @@ pub(crate) async fn refresh(members: Arc<Mutex<Members>>, pool: Arc<Pool>) {
         let likely_leader = members.lock().likely_leader().clone();
         if !is_leader(&likely_leader).await {
             // An idle caller doesn't notice that the leader has changed, and the one that it knew may be gone for good.
-            runtime::sleep(runtime::jitter(REFRESH_INTERVAL)).await;
+            runtime::sleep(runtime::jitter(MEMBERS_REFRESH_INTERVAL)).await;
             let other = members.lock().any_but(&likely_leader);
             let is_idle = *members.lock().likely_leader() == likely_leader;
             match other.filter(|_| is_idle) {
@@ -88,7 +86,7 @@ pub(crate) async fn refresh(members: Arc<Mutex<Members>>, pool: Arc<Pool>) {
                 _ => continue,
             }
         }
-        runtime::sleep(runtime::jitter(REFRESH_INTERVAL)).await;
+        runtime::sleep(runtime::jitter(MEMBERS_REFRESH_INTERVAL)).await;
     }
 }
 

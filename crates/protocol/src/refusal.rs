@@ -67,4 +67,7 @@ pub enum Refusal {
     /// An `Open` found nothing at its path when the log was at `seen`. A creation can be bound to that look (S22).
     #[error("{path}: no such file or directory")]
     NoFile { path: FilePath, seen: LogIndex },
+    /// The leader can't answer until something has happened that may be moments away. The caller asks again until its timeout.
+    #[error("{0}")]
+    NotYet(String),
 }

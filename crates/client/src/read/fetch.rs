@@ -149,6 +149,7 @@ impl Client {
         let ChunkReplicas { handle, version, .. } = *replicas;
         let request = Read { disk: holder.disk, handle, version, position, length };
         let (connection, began) = (self.shared.reads.get(&holder.addr), runtime::now());
+        self.shared.coordinators.learn_server(&holder.addr);
         let _in_flight = self.shared.replica_selector.begin_read(&holder.addr);
         let mut bytes = read_while_alive(&connection, &request, self.config().read_timeout)
             .await

@@ -221,6 +221,7 @@ impl Locator {
             max_bytes: if wait { MAX_FRAME_BYTES.min(config.read_bytes) } else { 0 },
             wait,
         };
+        client.learn_servers(lease);
         let is_unreachable = client.shared.replica_selector.is_unreachable(primary.incarnation);
         let asking = async {
             if is_unreachable {

@@ -30,6 +30,7 @@ fn member(id: u64, last: u64, voter_sets: &[&[u64]]) -> MemberStatus {
         is_recovered: false,
         is_disk_hung: false,
         kept_copy: None,
+        is_new: false,
         matched: Default::default(),
         leads: false,
         vote: None,

@@ -18,23 +18,25 @@ const LISTED_MAX: usize = 1000;
 pub struct UnreadableFrames(BTreeMap<Handle, Awaited>);
 
 #[derive(Clone, Default, PartialEq, Eq)]
-struct Awaited {
+pub struct Awaited {
     /// What the replicas hold between them.
-    prefix: ChunkDigest,
+    pub prefix: ChunkDigest,
     /// The disks that can't read the next frame, or one on which it is rotten.
-    disks: Vec<DiskNumber>,
-    is_rotten: bool,
+    pub disks: Vec<DiskNumber>,
+    pub is_rotten: bool,
+    /// A disk that has a copy of the lease, and so perhaps the frame, but whose server was down.
+    pub silent_copy: Option<DiskNumber>,
 }
 
 impl UnreadableFrames {
-    pub fn note(&mut self, handle: Handle, prefix: ChunkDigest, disks: Vec<DiskNumber>, is_rotten: bool) {
-        if disks.is_empty() {
+    pub fn note(&mut self, handle: Handle, found: Awaited) {
+        if found.disks.is_empty() {
             return self.forget(handle);
         }
         runtime::cover("a seal waits for a frame that can't be read");
-        let found = Awaited { prefix, disks, is_rotten };
+        let position = found.prefix.length;
         if self.0.insert(handle, found.clone()) != Some(found) {
-            tracing::error!(%handle, position = prefix.length, "a seal waits for a frame that no disk can read");
+            tracing::error!(%handle, position, "a seal waits for a frame that no disk can read");
         }
     }
 
@@ -84,6 +86,13 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
             "no seal is waiting for an unreadable frame of chunk {handle} on disk {disk}; see `repair status`"
         )));
     };
+    if let Some(copy) = found.silent_copy.and_then(|disk| leader.read(|catalog| catalog.holder(disk))) {
+        return Err(Refusal::Invalid(format!(
+            "{} has a copy of this chunk, which may have the frame, and has yet to answer; start it, or `server forget` \
+             it if its disk is destroyed",
+            copy.addr
+        )));
+    }
     if frame.is_committed && !even_if_acknowledged {
         return Err(Refusal::Invalid(format!(
             "the frame at offset {} of {} was acknowledged, so its record would be lost; mend disk {disk}, or \

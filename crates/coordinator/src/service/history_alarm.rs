@@ -92,12 +92,12 @@ impl Leader {
         self.confirm().await
     }
 
-    /// Fails rather than waits while every server is missing.
+    /// While every server is missing the caller does the waiting, so that it can say why when it gives up.
     async fn await_history_check(&self) -> Result<(), Refusal> {
         let done = &self.history_check.done;
         while !done.initialized() {
             if self.history_check.heard.lock().is_empty() && self.are_all_servers_missing() {
-                return Err(Refusal::Unavailable(
+                return Err(Refusal::NotYet(
                     "no chunkserver has been heard from since the coordinators restarted, so they can't tell whether \
                      they have their newest data; start the chunkservers"
                         .to_owned(),

@@ -18,13 +18,16 @@ requests! {
     809: GetAbsence => Absence, |_| Operator, waits Duration::from_secs(1), repeatable "it changes nothing";
 }
 
+/// How often a client asks who the members are.
+pub const MEMBERS_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+
 /// Asks which member leads. A leader that its quorum confirms gives its own address, and other members refuse with a
 /// hint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FindLeader;
 
 /// Asks the leader for the members' addresses, so that the caller can find its successor. Other members refuse with the
-/// addresses that they know.
+/// addresses that they know. A chunkserver answers too, with those that it last heard from a leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GetMembers;
 
@@ -46,6 +49,8 @@ pub struct Member {
     pub last_index: Option<LogIndex>,
     /// Where it keeps a copy of its directory from before a leader replaced entries that may have been committed (S17).
     pub kept_copy: Option<String>,
+    /// It joined so lately that running clients may have yet to learn its address.
+    pub is_new: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

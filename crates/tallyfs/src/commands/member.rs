@@ -69,6 +69,7 @@ impl Member {
                     return Err(Exit::Failed
                         .because(format!("{addr} is not a coordinator; see `tallyfs member list`")));
                 }
+                await_known_successor(&client, &addr, listed).await?;
                 client.change(&RemoveMember { addr: addr.clone() }).await?;
                 say!("{addr} is no longer a member, and can be stopped");
             }
@@ -128,6 +129,27 @@ fn list(listed: &[members::Member], as_json: bool) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Running clients can learn of new members only from those that they know. So the last of those stays until they have.
+async fn await_known_successor(client: &Client, addr: &Addr, mut listed: Vec<members::Member>) -> Result<()> {
+    if is_last_known(addr, &listed) {
+        say!(
+            "The other coordinators have only just joined; waiting for running clients to learn their addresses"
+        );
+    }
+    while is_last_known(addr, &listed) {
+        runtime::sleep(POLL_INTERVAL).await;
+        listed = client.call(&ListMembers).await?;
+    }
+    Ok(())
+}
+
+fn is_last_known(addr: &Addr, listed: &[members::Member]) -> bool {
+    let running =
+        listed.iter().filter(|member| matches!(member.condition, Condition::Up | Condition::Waiting));
+    let (new, known): (Vec<_>, Vec<_>) = running.partition(|member| member.is_new);
+    !new.is_empty() && matches!(known[..], [only] if only.addr == *addr)
 }
 
 async fn await_vote(client: &Client, addr: &Addr, timeout: Duration) -> Result<()> {

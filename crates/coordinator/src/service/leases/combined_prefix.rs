@@ -10,6 +10,7 @@ use rpc::CallError;
 
 use crate::catalog::{Catalog, DiskNumber};
 use crate::lease::seal::{self, Continuation, Hole, SealInput};
+use crate::repair::unreadable_frames::Awaited;
 use crate::repair::{long_calls, strays};
 use crate::service::Leader;
 
@@ -82,6 +83,8 @@ pub async fn follow_good_frames(
     let (mut hole, mut route) = (None, Vec::new());
     while !disks.is_empty() && !prefix.padded {
         let request = |disk| ExamineRest { disk, handle, after: prefix, at_most, frame_key };
+        let copies = leader.read(|catalog| catalog.lease_copies(handle.lease));
+        let silent_copy = copies.into_iter().find(|disk| !leader.registry.read().is_up(*disk));
         let replies = examine_rest(leader, disks, prefix, request).await;
         let continuation = |reply: &Option<_>| match reply {
             Some(Ok(Rest::Verified(verified))) => Continuation::Verified(*verified),
@@ -114,7 +117,8 @@ pub async fn follow_good_frames(
                 });
                 unreadable.collect()
             };
-            leader.repair.unreadable_frames.lock().note(handle, prefix, awaited, is_rotten);
+            let found = Awaited { prefix, disks: awaited, is_rotten, silent_copy };
+            leader.repair.unreadable_frames.lock().note(handle, found);
             return None;
         };
         if longer == prefix {

@@ -1,0 +1,27 @@
+# W58: A preview was answered from a catalog that no chunkserver had checked
+
+## How it showed
+
+Every coordinator restarted on an old image while the chunkservers were down. Readers were refused, but the preview of a retention rule was answered from the old catalog, which knew of none of the file's records.
+
+## Cause
+
+A preview says what a file holds, but didn't wait for the check of the history as a reader does ([W21](bug-W21-false-end-with-three-servers-down.md)).
+
+## Fix
+
+It waits for that check.
+
+## Test
+
+    cargo test --workspace --test rolled_back_coordinators until_some_server
+
+Its assertion about the preview failed before the fix.
+
+## Cost
+
+After every coordinator has restarted, a command that shows a preview needs a chunkserver to be up.
+
+## What is left
+
+Settings, tokens and the trash are still listed unchecked, and a backup is still taken, since an operator needs those while the servers are down. A backup doesn't replace a newer one.
