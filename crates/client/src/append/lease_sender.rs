@@ -99,7 +99,7 @@ impl LeaseSender {
             let send = |writer, batch: Batch<'_, AckSender>| {
                 self.connection.take_if(|connection| connection.is_closed());
                 let connection = self.connection.get_or_insert_with(|| {
-                    client.learn_servers(&lease);
+                    client.learn_servers(lease);
                     pool.get(&lease.primary().addr)
                 });
                 let request = Append {
