@@ -174,6 +174,16 @@ fn a_change_is_never_half_made_and_once_confirmed_outlasts_a_power_cut() {
     });
 }
 
+/// With an older file beside it, the sync of that file's removal would do for both.
+#[test]
+fn a_first_copy_is_confirmed_only_once_its_name_is_durable() {
+    in_a_process(async |disk| {
+        let [sample, _] = samples();
+        sample.copy(&*open().await, SEALED, FRAMES).await.unwrap();
+        assert_eq!(disk.durable_names("/disk/chunks", |name| Some(name.to_owned())), ["7-2-0.v3"]);
+    });
+}
+
 /// The power has to fail between two calls, and then keep the removal and lose the copy's name. That takes many tries.
 #[test]
 fn a_partial_replica_is_removed_only_once_its_copy_in_quarantine_is_durable() {
