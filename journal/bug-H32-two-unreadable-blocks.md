@@ -34,3 +34,10 @@ A seal waits if the two blocks after the last group are unreadable, or if both c
 No format removes that wait. Take two histories. In the first, the power fails after a group. In the second, one more group is written to all three disks and acknowledged, and then the power fails and the other two disks are lost or return on old images.
 On this disk they differ only in the sectors that the one more group wrote. If those can't be read, every node sees the same in both, since the coordinators hear of a commit only later. In the second history, the brief's promise that an acknowledged append survives
 the loss of any two replicas forbids ending the chunk there. So the seal must wait in the first too. A longer group, or a second write somewhere else, would change which blocks have to fail and how many, and each append would pay for it.
+
+## Review
+
+An independent review made a table mend wrongly ([L45](bug-L45-a-table-mended-wrongly.md)). It rotted each byte of a table whose copy was unreadable, and none passed for torn, since only filler now shows a tear.
+A table of 4,000 extents that is beyond mending took 0.3 s to give up on, and 2.7 s if its count had rotted too, so the splices now copy at most 128 MiB in each direction.
+
+It agrees with the argument above, which still holds with filler: the two blocks hold filler in the first history and a group in the second, and no other sector need differ.

@@ -2,10 +2,11 @@
 //!
 //! Only bytes that begin with nearly all of the segment's salt are tried, so no record can forge a table in this way either.
 
+use protocol::Handle;
 use protocol::frame::Header;
 use runtime::disk::BLOCK_BYTES;
 
-use super::format::{CHECKSUM, SECTOR_BYTES, Table};
+use super::format::{CHECKSUM, Extent, SECTOR_BYTES, Table};
 use crate::layout::SegmentId;
 
 /// A table may have this many wrong bytes in its salt, which leaves 48 bits for a writer to guess.
@@ -43,11 +44,7 @@ pub fn mend_table(segment: SegmentId, bytes: &[u8], offset: usize) -> Option<Tab
     };
     // One byte in 255 ways, anywhere in a long table, may match a checksum by chance. So the frames have to agree too.
     let has_its_frames = |table: &Table| {
-        table.extents.iter().all(|(handle, extent)| {
-            bytes
-                .get(extent.offsets())
-                .is_some_and(|it| Header::decode_at(it, *handle, extent.position).is_ok())
-        })
+        table.extents.iter().all(|(handle, extent)| run_bytes(bytes, *handle, *extent) == extent.length)
     };
     let spliced = splices(&first, &second, segment).chain(splices(&second, &first, segment)).find_map(decode);
     // The counts may be what has rotted, so each length is tried with which the copy would end in a block's last sector.
@@ -59,12 +56,25 @@ pub fn mend_table(segment: SegmentId, bytes: &[u8], offset: usize) -> Option<Tab
     spliced.or_else(|| copies.filter_map(correct_one_byte).filter_map(decode).find(has_its_frames))
 }
 
+/// How far a replica's frames go on from where an extent begins, by their headers alone.
+fn run_bytes(bytes: &[u8], handle: Handle, extent: Extent) -> u32 {
+    let mut length = 0;
+    while let Some(rest) = bytes.get(extent.offset as usize + length as usize..)
+        && let Ok(header) = Header::decode_at(rest, handle, extent.position + length)
+    {
+        length += header.frame_bytes() as u32;
+    }
+    length
+}
+
 /// The start of `front` joined to the end of `back`, at each place where the two differ.
 fn splices<'a>(front: &'a [u8], back: &'a [u8], segment: SegmentId) -> impl Iterator<Item = Vec<u8>> + 'a {
     let room = front.len().min(back.len());
     let lengths = [front, back].into_iter().filter_map(move |it| Table::claimed_bytes(it, segment));
     let end = lengths.filter(|length| *length <= room).max().unwrap_or(0);
-    let joints = (0..end).filter(|at| front[*at] != back[*at]).chain([end]).take(SPLICES_MAX);
+    // A count that has rotted may claim megabytes, and each splice copies them all.
+    let count = SPLICES_MAX * TABLE_BYTES_MAX / end.max(TABLE_BYTES_MAX);
+    let joints = (0..end).filter(|at| front[*at] != back[*at]).chain([end]).take(count);
     joints.map(move |at| [&front[..at], &back[at..end]].concat())
 }
 
