@@ -29,3 +29,8 @@ A segment with rot is read twice.
 
 On a file system that copies on write, such as ZFS, overwriting the reserve takes new blocks. The disk then gives up the reserve for a drain, and loses it if another program takes every block at once. The store has no call there by which to hold a block that it can write,
 so any room that it frees is the other program's as much as its own. Nothing is lost. The disk takes no appends until an operator stops that program and frees at most 64 MiB. A quota on the other program avoids it.
+
+## Review
+
+An independent review ran the tests and the compaction's mutants on top of the log's filler, and only read the rest. It found no fault. It agrees with what is left, for ZFS, where no call on a file reserves a block; it ran nothing on such a file system.
+Compacting would not help there for long in any case, since a program that takes every free block would take what compacting frees.

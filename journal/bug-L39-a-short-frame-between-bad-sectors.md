@@ -24,3 +24,7 @@ It failed before the fix.
 ## Cost
 
 The reply to `Fetch` changed. A bad sector of 4 KiB now fails two fetches, where it failed nine or more.
+
+## Review
+
+An independent review ran the test again on top of the log's filler, and only read the rest. It found no fault.

@@ -41,3 +41,13 @@ A replica's file that an operator deletes by hand comes back as a damaged replic
 
 A length is recorded within a second of a full chunk's copy, or of its segment's closing, which comes within a minute of an append or 3 s after the last. A disk that loses bytes before then, or loses a record together with
 its bytes, has gone back to an earlier state of its own, and counts as an old image ([L29](bug-L29-a-seal-from-one-old-image.md)).
+
+## Review
+
+An independent review found a record that was too high ([H46](bug-H46-a-chunk-after-a-hidden-tear.md)), one that outlived its replica ([W39](bug-W39-a-record-outlives-its-replica.md)), and a disk out of inodes that took no seal ([H47](bug-H47-no-inode-for-a-length.md)).
+The store's random crashes, which mix seals, copies, removals, failed syncs and full disks, now also require that no start finds a replica shorter than its record. The lab's two power cuts on ext4, `sick-disks` and `rot-in-open-chunks` passed at a quarter of their rates.
+The mutant `skip-copy-name-sync` was no longer caught, since its test needed luck in a power cut. It now has a test that needs none.
+
+It timed one start each way with 200,000 replicas on ext4, with cold inodes, in a development build on a very busy machine. That took 2.7 s and 121 MiB without the records, and 6.1 s and 140 MiB with them. Deleting 10,000 replicas, 100 at a time, took 4.7 s.
+
+Two cases were only read. A start fails, with an error, if a replica's file has gone and the disk has no inode for the empty one. And a disk whose `lengths/` directory is removed while it runs fails its seals and removals until its server restarts.

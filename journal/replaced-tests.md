@@ -1091,6 +1091,10 @@ The trap `a_resend_that_was_never_acknowledged_is_late_after_a_void` fails with 
 `an_unreadable_table_is_silence_though_the_one_before_it_is_rotten` flipped one bit in each copy of a table. Since [H32](bug-H32-two-unreadable-blocks.md) such a table is mended, and the disk rightly gives its frame. The test now flips a bit in four bytes of each copy's salt,
 which is beyond mending, and expects what it did before.
 
+An independent review found it **as strict**. Its assertions are unchanged, and it still catches its mutant, `stop-at-a-rotten-table`. The old damage has a stronger test of its own, `rot_in_both_tables_of_the_last_group_holds_up_no_seal`.
+
+`copy_disk`, in `operators.rs`, now creates the directory of each file that it copies, since a disk has a `lengths/` directory. The same review found that **as strict**: it copies every file as before, and no assertion changed.
+
 ## The tests that had been loosened by be4587b
 
 An independent reading listed every test that had been made easier or dropped since `15503e8`. These verdicts are by someone who had made none of those changes.

@@ -100,16 +100,17 @@ pub async fn raise_all(disk: &Arc<Disk>) -> Result<(), StoreError> {
         let mut lengths = owner.lengths.lock().await;
         let mut due = owner.state().take_lengths_to_record();
         due.retain(|(handle, length)| *length > lengths.get(*handle));
+        // A disk that has no inode for a new record can still rename the others.
+        due.sort_by_key(|(handle, _)| lengths.get(*handle) == 0);
         for (handle, length) in due {
-            owner.watch(Access::Read, lengths.set(&owner.dir, handle, length)).await?;
+            if let Err(error) = owner.watch(Access::Read, lengths.set(&owner.dir, handle, length)).await {
+                return (Err(owner.write_failed(&error)), !lengths.unsynced.is_empty());
+            }
         }
-        io::Result::Ok(!lengths.unsynced.is_empty())
+        (Ok(()), !lengths.unsynced.is_empty())
     });
-    let raised = match raising.await {
-        Ok(true) => sync(disk).await,
-        Ok(false) => Ok(()),
-        Err(error) => Err(disk.write_failed(&error)),
-    };
+    let (raised, needs_sync) = raising.await;
+    let raised = if needs_sync { raised.and(sync(disk).await) } else { raised };
     disk.state().has_unrecorded_lengths |= raised.is_err();
     raised
 }
@@ -120,9 +121,16 @@ pub async fn lower(disk: &Disk, guard: &ReplicaGuard<'_>, length: u32) -> Result
     record(disk, guard.handle, |recorded| recorded.min(length)).await
 }
 
-/// Durably records a length that a locked replica durably has.
+/// Durably records a length that a locked replica durably has. A disk that has no room for the record does so once it has, or
+/// it could never be sealed.
 pub async fn raise(disk: &Disk, guard: &ReplicaGuard<'_>, length: u32) -> Result<(), StoreError> {
-    record(disk, guard.handle, |recorded| recorded.max(length)).await
+    // A removal whose sync failed has left it listed, without its file.
+    if disk.state().locked_replica(guard.handle).0.is_being_removed {
+        return Ok(());
+    }
+    let recorded = record(disk, guard.handle, |recorded| recorded.max(length)).await;
+    disk.state().has_unrecorded_lengths |= recorded.is_err();
+    recorded.or_else(|error| if error == StoreError::Full { Ok(()) } else { Err(error) })
 }
 
 async fn record(disk: &Disk, handle: Handle, change: impl FnOnce(u32) -> u32) -> Result<(), StoreError> {

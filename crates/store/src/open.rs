@@ -206,6 +206,11 @@ pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
         {
             replica.hidden_end = u32::MAX;
         }
+        if contents.lengths.get(name.handle)
+            > replica.extents().last().map_or(0, |it| it.end()).max(file_bytes)
+        {
+            runtime::cover("a replica is shorter than its recorded length");
+        }
         replica.gap = replica.find_gap(file_bytes);
         if replica.gap.is_some() {
             runtime::cover("a start found a gap in a replica");

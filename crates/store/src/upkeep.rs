@@ -77,9 +77,9 @@ pub async fn monitor_health(disk: Arc<Disk>) {
             remove_leftover(&path).await;
         }
         let has_failed = disk.state().has_failed();
-        if !has_failed && disk.state().has_unrecorded_lengths {
-            let _ = lengths::raise_all(&disk).await;
-        }
+        let lacks_inodes = !has_failed
+            && disk.state().has_unrecorded_lengths
+            && lengths::raise_all(&disk).await == Err(StoreError::Full);
         // A sweep also lists the late replicas, whose alarm should end soon after an operator has taken them away.
         let is_sweep_due = !disk.state().late_replicas.is_empty()
             || last_sweep.is_none_or(|at| at.elapsed() >= SWEEP_INTERVAL.min(config.quarantine_max_age));
@@ -95,7 +95,7 @@ pub async fn monitor_health(disk: Arc<Disk>) {
             || last_check.elapsed() >= config.check_interval * IDLE_CHECK_FACTOR
         {
             last_check = runtime::now();
-            if let Err(error) = check(&disk).await {
+            if let Err(error) = check(&disk, lacks_inodes).await {
                 disk.write_failed(&error);
             }
         }
@@ -107,7 +107,8 @@ fn needs_probe(disk: &Disk) -> bool {
     state.write_error.is_some() || state.has_read_error
 }
 
-async fn check(disk: &Arc<Disk>) -> io::Result<()> {
+/// A disk that has free blocks, and no inode for a replica's length, stays full.
+async fn check(disk: &Arc<Disk>, lacks_inodes: bool) -> io::Result<()> {
     // Files that are open go on taking writes after their directory is gone. This is what notices.
     disk.held.check_in_place().await?;
     let space = disk::space(&disk.dir.join(CHUNKS)).await?;
@@ -125,7 +126,7 @@ async fn check(disk: &Arc<Disk>) -> io::Result<()> {
     let resume_bytes = disk.config.resume_free_bytes.min(space.total_bytes / 50);
     if disk.state().is_full() {
         let kept_bytes = keep_reserve_for_a_drain(disk).await;
-        if space.free_bytes + kept_bytes < resume_bytes.max(2 * reserve_bytes(disk)) {
+        if lacks_inodes || space.free_bytes + kept_bytes < resume_bytes.max(2 * reserve_bytes(disk)) {
             return Ok(());
         }
     }

@@ -400,9 +400,13 @@ impl<W> State<W> {
         }
         // What follows a tear was kept while a bad sector hid it. It goes as it would at a start, or the gap would pass for rot.
         for &(handle, position) in &recovered.cuts {
+            // That includes the start of the lease's next chunk, which would pass for proof that the torn one was whole.
+            let ends_here = |it: &Replica| {
+                it.extents().last().is_some_and(|last| last.segment == segment)
+                    && !self.locked.contains(&handle)
+            };
             if let Some(replica) = self.replicas.get_mut(handle)
-                && replica.may_be_short()
-                && replica.gap.is_some()
+                && (replica.may_be_short() && replica.gap.is_some() || ends_here(replica))
                 && replica.name == ReplicaName::first(handle)
                 && position < replica.length
             {
@@ -466,9 +470,16 @@ impl<W> State<W> {
             !it.is_being_removed && !may_be_replaced(it) && !self.shrinking.contains(&it.name.handle)
         });
         // What follows a hidden part of the log is cut if that part proves to be torn.
-        staying
-            .map(|it| (it.name.handle, it.gap.filter(|_| it.may_be_short()).unwrap_or(it.length)))
-            .collect()
+        let incomplete: BTreeSet<_> =
+            self.log.all().filter(|it| it.stage == Stage::Incomplete).map(|it| it.id.number).collect();
+        let sure_length = |it: &Replica| {
+            let doubtful = (!incomplete.is_empty())
+                .then(|| it.extents().iter().find(|extent| incomplete.contains(&extent.segment)))
+                .flatten();
+            let gap = it.gap.filter(|_| it.may_be_short());
+            doubtful.map(|extent| extent.position).into_iter().chain(gap).fold(it.length, u32::min)
+        };
+        staying.map(|it| (it.name.handle, sure_length(it))).collect()
     }
 
     /// The live extents of one segment, in the order that they lie there.

@@ -290,9 +290,11 @@ fn run_seeds(config: fn(&Random) -> Config) -> BTreeSet<&'static str> {
     // No read is made to fail here, so this would be a file that isn't where the table has it.
     assert!(!reached.contains("a replica was unreadable"));
     // Nothing rots here either, so a torn write has passed for damage if one of these is reached.
-    for mark in
-        ["a start found rot in the last commit groups", "a replica waits for an unreadable part of the log"]
-    {
+    for mark in [
+        "a start found rot in the last commit groups",
+        "a replica waits for an unreadable part of the log",
+        "a replica is shorter than its recorded length",
+    ] {
         assert!(!reached.contains(mark), "a seed reached {mark:?}");
     }
     reached

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use protocol::Version;
+use protocol::messages::heartbeat::DiskHealth;
 use runtime::disk;
 use runtime::sleep;
-use sim_runtime::Volume;
+use sim_runtime::{SECTOR_BYTES, Volume};
 use tallyfs_store::{CHUNKS, Config, StoreError};
 
 use crate::sample::{LEASED, SEALED, Sample, TestStore};
@@ -130,4 +131,92 @@ fn what_a_seal_or_a_removal_takes_away_is_not_lost() {
             store => expect_frames(&store, SEALED, 2).await,
         });
     }
+}
+
+/// The last commit group has the end of a chunk and the start of the lease's next. It is torn in the first, in a sector that
+/// one start can't read. The sector then reads again, either at once or after another power cut.
+fn expect_nothing_to_follow_a_hidden_tear(restarts: bool) {
+    with_a_machine(async move |machine| {
+        on(&machine, async |_| {
+            let store = open().await;
+            sample().append(&store, 0).await.unwrap();
+            let_upkeep_finish().await;
+            let outcomes = [sample().queue(&store, 1..3), Sample::small(1).queue(&store, 0..1)];
+            let_upkeep_finish().await;
+            futures::future::try_join_all(outcomes).await.unwrap();
+        })
+        .await;
+        machine.cut_power();
+        let disk = machine.disk();
+        let (segment, offset) = (segments(&disk)[0].path(Path::new(DIR)), GROUP_BYTES + SECTOR_BYTES);
+        tear(&disk, &segment, offset);
+        assert!(disk.make_bad_sector(&segment, offset));
+        let mut store = machine.run(open()).await;
+        assert_eq!(store.replicas().len(), 2);
+        sleep(Duration::from_secs(3)).await;
+        disk.clear_bad_sectors();
+        if restarts {
+            machine.cut_power();
+            store = machine.run(open()).await;
+        }
+        on(&machine, async move |_| {
+            let rest = store.examine_rest(sample().handle, sample().prefixes[1], u32::MAX).await;
+            assert_eq!(rest, Ok(sample().prefixes[1]), "a torn write passes for a loss");
+            expect_frames(&store, LEASED, 1).await;
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_chunk_that_follows_a_hidden_tear_is_not_recorded() {
+    expect_nothing_to_follow_a_hidden_tear(true);
+}
+
+#[test]
+fn a_chunk_that_follows_a_hidden_tear_goes_once_the_tear_is_seen() {
+    expect_nothing_to_follow_a_hidden_tear(false);
+}
+
+#[test]
+fn a_disk_that_has_no_inode_for_a_record_takes_seals_and_is_full_until_it_has() {
+    in_a_process(async |disk| {
+        let (store, samples) = (open_with(never_draining()).await, [0, 2].map(Sample::small));
+        for sample in &samples {
+            sample.write(&store, 5).await;
+        }
+        let_upkeep_finish().await;
+        disk.use_up_inodes();
+        for sample in &samples {
+            assert_eq!(store.adopt(sample.handle, SEALED, sample.whole()).await, Ok(true));
+        }
+        for _ in 0..100 {
+            sleep(Duration::from_millis(100)).await;
+            assert_eq!(store.report().health, DiskHealth::Full);
+        }
+        store.delete(samples[1].handle).await.unwrap();
+        until_health_is(&store, DiskHealth::Healthy).await;
+        assert_eq!(files_in(&disk, "lengths").len(), 1);
+    });
+}
+
+/// The file has been removed, but the sync of that has failed, so the replica is still listed.
+#[test]
+fn a_seal_that_follows_a_failed_removal_leaves_no_record() {
+    in_a_process(async |disk| {
+        let store = open().await;
+        let adopt = async || store.adopt(sample().handle, SEALED, sample().whole()).await;
+        sample().copy(&store, SEALED, 5).await.unwrap();
+        assert_eq!(adopt().await, Ok(true));
+        let failing = async {
+            while !files_in(&disk, CHUNKS).is_empty() {
+                sleep(Duration::from_micros(50)).await;
+            }
+            disk.fail_syncs(u64::MAX);
+        };
+        futures::join!(store.delete(sample().handle), failing).0.unwrap_err();
+        disk.fail_syncs(0);
+        assert_ne!(adopt().await, Ok(true));
+        assert_eq!(files_in(&disk, "lengths"), [], "a start would bring the replica back, as damaged");
+    });
 }

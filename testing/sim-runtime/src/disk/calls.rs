@@ -87,6 +87,9 @@ impl DiskAccess {
             if matches!(mode, Mode::Create | Mode::WriteDirect | Mode::WriteThrough)
                 && !state.directories.cached.contains_key(&path)
             {
+                if state.inodes_max.is_some_and(|max| state.directories.cached.len() >= max) {
+                    return Err(ErrorKind::StorageFull.into());
+                }
                 state.directories.change(None, Some((path.clone(), Node::File(Inode::default()))))?;
             }
             let handle = Arc::new(access.liveness.clone());

@@ -36,6 +36,7 @@ struct State {
     failing_writes: u64,
     failing_reads: u64,
     is_out_of_descriptors: bool,
+    inodes_max: Option<usize>,
     /// A read fetches whole sectors of this size.
     sector_bytes: usize,
     syncs: u64,
@@ -96,6 +97,7 @@ impl Volume {
             failing_writes: 0,
             failing_reads: 0,
             is_out_of_descriptors: false,
+            inodes_max: None,
             sector_bytes: SECTOR_BYTES,
             syncs: 0,
             hang: None,
@@ -116,6 +118,12 @@ impl Volume {
     /// Writes that would take the files past this fail with `StorageFull`. A hole takes no space. `None` is no limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;
+    }
+
+    /// From now on a file can be created only in place of one that has been removed.
+    pub fn use_up_inodes(&self) {
+        let state = &mut *self.0.lock();
+        state.inodes_max = Some(state.directories.cached.len());
     }
 
     /// From now on a write needs as much free space as it has bytes, even over blocks that its file holds.
