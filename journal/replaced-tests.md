@@ -1227,3 +1227,8 @@ This is an independent reading of 8d3360a1, 87bfef84, 63c4f05d, 4b9d6df3, 98fff8
 
 **H54 and H55 still have no marked test, and should have.** A test in real time that fails in half of its runs, or in one of seven, can't carry the mark. H54 needs its scenario in simulated time at full size, on a cluster without the simulator's checks of each acknowledgement, as H57's test has.
 That is about 4 GB of simulated writes, and wasn't built. H55 depends on when the allocator returns memory, which the simulator doesn't model. It needs a real process that is given a fixed sequence of allocations, and that wasn't built either.
+
+## The black box compares replicas only once their padding is drained
+
+The black box waited for empty logs, then asked for each chunk's length, and then compared that much of each replica's file. In one run a routine hand-over padded a chunk less than a second before the comparison, and that chunk's files differed.
+Its disks weren't kept, so that cause is inferred from the coordinator's log. It now waits for the logs again after it has the lengths, and compares the same bytes as before. Nobody else has checked this change.

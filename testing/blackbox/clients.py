@@ -228,6 +228,8 @@ class Load:
         self.cluster.await_drained()
         for path, (records, frames) in reads.items():
             chunks = (self.cluster.query("locate", path) or {"chunks": []})["chunks"]
+            # A hand-over may have padded the last chunk since, and the padding goes through the logs.
+            self.cluster.await_drained()
             every_frame = parse_all(frames.stdout)
             self.note("final", path=path, code=records.returncode or frames.returncode, error=records.stderr.decode(),
                       chunk_size=self.cluster.chunk_size, records=parse_all(records.stdout),
