@@ -7,3 +7,4 @@ mod lease_copies;
 mod recorded_chunks;
 mod story;
 mod voids;
+mod zeroed_logs;
