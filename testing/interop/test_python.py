@@ -359,6 +359,37 @@ asyncio.run(main())
     subprocess.run([sys.executable, "-c", script], env=environment, timeout=TIMEOUT, check=True)
 
 
+@pytest.mark.known_bug("W61", "interrupted appends are in the file")
+def test_an_interrupted_append_has_queued_nothing(cluster, fs, path):
+    """About half of the signals come while `append` runs, and not before it."""
+    script = """
+import itertools, signal, sys, tallyfs
+def interrupt(*_):
+    global is_appending
+    if is_appending:
+        is_appending = False
+        raise KeyboardInterrupt
+signal.signal(signal.SIGALRM, interrupt)
+is_appending, records, interrupted = False, map(str, itertools.count()), []
+with tallyfs.connect().appender(sys.argv[1]) as out:
+    signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+    while len(interrupted) < 100:
+        record = next(records)
+        try:
+            is_appending = True
+            out.append(record)
+            is_appending = False
+        except KeyboardInterrupt:
+            interrupted.append(record)
+    signal.setitimer(signal.ITIMER_REAL, 0)
+print(*interrupted)
+"""
+    environment = {**os.environ, "TALLYFS_CLUSTER": cluster.addrs}
+    interrupted = subprocess.check_output([sys.executable, "-c", script, path], env=environment, timeout=TIMEOUT).split()
+    stored = set(interrupted) & set(contents(fs, path))
+    assert not stored, f"{len(stored)} of 100 interrupted appends are in the file"
+
+
 def test_a_stalled_scan_on_the_main_thread_goes_on_after_a_ctrl_c_that_the_program_has_dealt_with(doomed):
     program = """
 reader = pyarrow.RecordBatchReader.from_stream(batches)
