@@ -5,6 +5,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use protocol::{Addr, ClusterId, Incarnation};
@@ -29,7 +30,8 @@ const SKIPPED_TERMS_CHOICES: u64 = 1 << 24;
 /// It is drawn from the random ids of their processes, so the same processes agree on it, and leap only once. A member that
 /// drew its own, and was slow to save it, would depose their first leader with what looks like another restart of them all.
 fn term_after_leap(term: u64, processes: impl Iterator<Item = Incarnation>) -> u64 {
-    let drawn = processes.fold(0, |drawn, process| drawn ^ process.0);
+    // A process answers a poll once for each name that it is known by, and its id would cancel itself.
+    let drawn = BTreeSet::from_iter(processes).iter().fold(0, |drawn, process| drawn ^ process.0);
     let distance_from = |term: u64| drawn.wrapping_sub(term) % SKIPPED_TERMS_CHOICES;
     if distance_from(term) == 0 {
         return term;

@@ -99,13 +99,16 @@ pub struct Cluster {
     pub world: World,
     pub nodes: Vec<Node>,
     pub config: Config,
+    /// The members are started with other names for their peers than those in the membership.
+    pub has_aliases: bool,
     pub checker: Rc<RefCell<HistoryChecker>>,
 }
 
 impl Cluster {
     pub fn blank(world: &World, prefix: &str, size: usize, config: Config) -> Self {
         let nodes = (0..size).map(|index| Node::new(world, &format!("{prefix}{index}"))).collect();
-        let cluster = Self { world: world.clone(), nodes, config, checker: Rc::default() };
+        let cluster =
+            Self { world: world.clone(), nodes, config, has_aliases: false, checker: Rc::default() };
         cluster.start_all();
         cluster
     }
@@ -140,7 +143,10 @@ impl Cluster {
     async fn run(&self, node: &Node) -> Result<StartError, StartError> {
         let (identity, mut router) = (Identity::default(), Router::default());
         let listener = runtime::net::listen(&node.addr).await.unwrap();
-        let (addr, peers, config) = (node.addr.clone(), self.addrs(), self.config.clone());
+        let (addr, mut peers, config) = (node.addr.clone(), self.addrs(), self.config.clone());
+        if self.has_aliases {
+            peers.iter_mut().for_each(|peer| *peer = peer.to_string().replace(':', ":0").into());
+        }
         let options = StartOptions { addr, dir: DIR.into(), peers, identity: identity.clone(), config };
         let consensus = Consensus::<TestMachine>::start(options, &mut router).await?;
         runtime::spawn(rpc::serve(listener, identity, router));

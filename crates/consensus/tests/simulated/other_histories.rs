@@ -99,34 +99,48 @@ fn a_directory_from_before_a_restore_is_left_alone_by_the_restored_group() {
 fn newer_directories_that_are_put_back_one_at_a_time_keep_their_history() {
     // The newer history is one entry, some that are still in the log, or many that a snapshot covers.
     for (newer_commands, stale_commands) in [(1, 0), (5, 1), (5, 20), (300, 1), (300, 20)] {
-        sim_runtime::run(1, move |world| async move {
-            let cluster =
-                Cluster::blank(&world, "m", 3, Config { snapshot_after_bytes: 40_000, ..Config::default() });
-            cluster.init().await;
-            cluster.converge().await;
-            let images = || Vec::from_iter(cluster.nodes.iter().map(|node| node.machine.disk().image()));
-            let old = images();
-            cluster.commit(newer_commands).await;
-            runtime::sleep(seconds(2)).await;
-            stop_all(&cluster);
-            let newer = images();
-            cluster.nodes.iter().zip(&old).for_each(|(node, image)| node.machine.disk().restore(image));
-            let stale = Cluster { checker: Default::default(), ..cluster.clone() };
-            stale.start_all();
-            stale.leader().await;
-            stale.commit(stale_commands).await;
+        put_back_one_at_a_time(newer_commands, stale_commands, false);
+    }
+}
 
-            for (node, image) in cluster.nodes.iter().zip(&newer) {
-                node.machine.cut_power();
-                node.machine.disk().restore(image);
-                cluster.start(node);
-                runtime::sleep(seconds(10)).await;
-            }
+/// Each process answers a poll twice, and both histories begin with a leap from the same term.
+#[test]
+fn two_histories_leap_to_different_terms_though_each_member_has_two_names() {
+    put_back_one_at_a_time(5, 20, true);
+}
+
+fn put_back_one_at_a_time(newer_commands: usize, stale_commands: usize, has_aliases: bool) {
+    sim_runtime::run(1, move |world| async move {
+        let config = Config { snapshot_after_bytes: 40_000, ..Config::default() };
+        let cluster = Cluster { has_aliases, ..Cluster::blank(&world, "m", 3, config) };
+        cluster.init().await;
+        cluster.converge().await;
+        let images = || Vec::from_iter(cluster.nodes.iter().map(|node| node.machine.disk().image()));
+        let old = images();
+        if has_aliases {
             stop_all(&cluster);
             cluster.start_all();
-            cluster.converge().await;
-        });
-    }
+        }
+        cluster.commit(newer_commands).await;
+        runtime::sleep(seconds(2)).await;
+        stop_all(&cluster);
+        let newer = images();
+        cluster.nodes.iter().zip(&old).for_each(|(node, image)| node.machine.disk().restore(image));
+        let stale = Cluster { checker: Default::default(), ..cluster.clone() };
+        stale.start_all();
+        stale.leader().await;
+        stale.commit(stale_commands).await;
+
+        for (node, image) in cluster.nodes.iter().zip(&newer) {
+            node.machine.cut_power();
+            node.machine.disk().restore(image);
+            cluster.start(node);
+            runtime::sleep(seconds(10)).await;
+        }
+        stop_all(&cluster);
+        cluster.start_all();
+        cluster.converge().await;
+    });
 }
 
 /// Two histories of three members. They commit `newer_commands`, and lose power `seconds_later`. They go back to older
