@@ -230,27 +230,28 @@ pub async fn unless_target_stalls(
     }
 }
 
-/// Commits a log entry that invalidates replicas, and sends the `Discard` requests that the catalog makes for it
-/// (S20).
+/// Commits a log entry that drops chunks, and sends the `Discard` requests that the catalog makes for it (S20).
 pub async fn discard(leader: &Arc<Leader>, entry: Housekeeping) -> Result<(), Refusal> {
-    send_discards(leader, propose(leader, entry).await?).await;
+    let answer = propose(leader, entry).await?;
+    send_discards(leader, answer, leader.config.repair.request_timeout).await;
     Ok(())
 }
 
-/// The second half of [`discard`], for a caller that has proposed the entry itself.
-pub async fn send_discards(leader: &Leader, answer: Answer) {
+/// The second half of [`discard`]. A disk that hasn't replied within `timeout` goes on deleting, and its audit finds what is left.
+pub async fn send_discards(leader: &Leader, answer: Answer, timeout: Duration) {
     let Answer::Discard(discards) = answer else {
         unreachable!("every such entry is answered with discard requests")
     };
-    stream::iter(discards)
-        .for_each_concurrent(CONCURRENT_DISCARDS_MAX, |(addr, request)| send_discard(leader, addr, request))
-        .await;
+    let send = |(addr, request)| send_discard(leader, addr, request, timeout);
+    stream::iter(discards).for_each_concurrent(CONCURRENT_DISCARDS_MAX, send).await;
 }
 
-async fn send_discard(leader: &Leader, addr: Addr, request: Discard) {
+async fn send_discard(leader: &Leader, addr: Addr, request: Discard, timeout: Duration) {
     let disk = leader.read(|catalog| catalog.disk_number(request.disk)).expect("a disk is never forgotten");
     let is_responsive = leader.registry.read().is_responsive(disk);
-    if is_responsive && call(leader, &addr, disk, &request).await.is_ok() {
+    if is_responsive
+        && matches!(runtime::timeout(timeout, call(leader, &addr, disk, &request)).await, Ok(Ok(())))
+    {
         leader.repair.totals.lock().discarded += request.replicas.len() as u64;
     } else {
         leader.repair.audits.lock().request_audit(disk);

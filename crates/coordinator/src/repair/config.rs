@@ -6,7 +6,7 @@ use std::time::Duration;
 pub struct Config {
     /// How often repair's tasks look for work.
     pub tick_interval: Duration,
-    /// How long a step of repair waits for the budget, or a seal for adoptions, before it looks at its work again.
+    /// How long a step of repair waits for the budget, a seal for adoptions, or a trim for a disk's deletions, before it goes on.
     pub request_timeout: Duration,
     /// How long a failed lease's writers have the disks to themselves, before finalizing its seal begins.
     pub finalize_delay: Duration,

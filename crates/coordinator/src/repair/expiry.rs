@@ -76,7 +76,7 @@ pub async fn purge(leader: &Arc<Leader>, entries: &[(Uptime, FileId)]) -> Result
         let answer = step.await.map_err(|refusal| in_doubt_if(has_begun, refusal))?;
         has_begun = true;
         drop(turn);
-        chunkserver_calls::send_discards(leader, answer).await;
+        chunkserver_calls::send_discards(leader, answer, leader.config.repair.request_timeout).await;
     }
     Ok(())
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use protocol::Handle;
 
 use super::budget::Transfer;
-use super::chunkserver_calls;
 use super::disk_status::{DiskStatusTable, Liveness};
 use super::priority::ChunkHealth;
+use super::{chunkserver_calls, long_calls, propose};
 use crate::catalog::{Catalog, DiskNumber, Housekeeping, ReplicaState};
 use crate::service::Leader;
 
@@ -50,10 +50,14 @@ pub async fn discard_replicas(leader: &Arc<Leader>, disk: DiskNumber, unwanted: 
     let handles: Vec<_> = unwanted.iter().copied().filter(can_discard).collect();
     drop(catalog);
     let is_all = handles.len() == unwanted.len();
-    let is_done = !handles.is_empty()
-        && chunkserver_calls::discard(leader, Housekeeping::InvalidateReplicas { disk, handles })
-            .await
-            .is_ok();
+    let mut is_done = false;
+    if !handles.is_empty()
+        && let Ok(answer) = propose(leader, Housekeeping::InvalidateReplicas { disk, handles }).await
+    {
+        // Only this disk's audit waits for it.
+        chunkserver_calls::send_discards(leader, answer, long_calls::CALL_TIMEOUT).await;
+        is_done = true;
+    }
     if !(is_all && is_done) {
         leader.repair.audits.lock().request_audit(disk);
     }

@@ -2,15 +2,18 @@
 //!
 //! A copy decides nothing about where the lease ends. It only answers in place of a disk that is destroyed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use protocol::messages::chunkserver_control::{Adopt, CopyVerbatim, ExamineRest, LostFrame, MakeCopy, Rest};
 use protocol::{Chunk, ChunkDigest, Handle, Holder, LeaseId, Refusal};
 use rpc::CallError;
+use runtime::Backoff;
+use tokio::sync::Semaphore;
 
 use super::budget::Transfer;
+use super::chunkserver_calls::CopyError;
 use super::disk_status::Liveness;
 use super::{chunkserver_calls, long_calls, propose};
 use crate::catalog::{DiskNumber, Housekeeping, LEASE_COPIES_MAX, LeaseCopy, Stage};
@@ -18,19 +21,36 @@ use crate::service::Leader;
 
 const CONCURRENT_LEASES: usize = 16;
 const VERBATIM_COPY_ATTEMPTS: usize = 3;
+/// When a copy that was cut short is made again. Its source may have been out of reach, or may never give the rest.
+const REDO_BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_secs(3600));
 
+/// Each lease has a task of its own, so a slow copy holds up no other while there are permits.
 pub async fn copy_loop(leader: Arc<Leader>) {
+    let (permits, mut started) = (Arc::new(Semaphore::new(CONCURRENT_LEASES)), BTreeSet::new());
     loop {
         runtime::sleep(leader.config.repair.retry_interval / 2).await;
-        let skipped: Vec<_> = leader.read(|catalog| {
+        let skipped: BTreeSet<_> = leader.read(|catalog| {
             let skipped = catalog.unsealed_leases().filter(|grant| grant.stage == Stage::Skipped);
             skipped.map(|grant| grant.lease.id).collect()
         });
-        let copying = stream::iter(skipped).for_each_concurrent(CONCURRENT_LEASES, |lease| {
-            let leader = leader.clone();
-            async move { _ = copy_lease(&leader, lease).await }
-        });
-        copying.await;
+        for lease in skipped.difference(&started) {
+            leader.spawn(keep_copied(leader.clone(), *lease, permits.clone()));
+        }
+        started = skipped;
+    }
+}
+
+async fn keep_copied(leader: Arc<Leader>, lease: LeaseId, permits: Arc<Semaphore>) {
+    let (mut cut_short_count, mut redo_at) = (0, runtime::now());
+    while leader.read(|catalog| catalog.lease(lease).is_some()) {
+        let permit = permits.acquire().await;
+        let copy = copy_lease(&leader, lease, runtime::now() >= redo_at).await;
+        drop(permit);
+        if copy.is_some_and(|copy| copy.is_cut_short) {
+            redo_at = runtime::now() + REDO_BACKOFF.delay(cut_short_count);
+            cut_short_count += 1;
+        }
+        runtime::sleep(leader.config.repair.retry_interval / 2).await;
     }
 }
 
@@ -45,7 +65,8 @@ fn needs_copy(replicas: [Liveness; 3], copies: &[Liveness]) -> Option<bool> {
 }
 
 /// Makes one more copy of what a lease's replicas have verified, and of what follows a bad frame there, if it needs one.
-async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
+/// Gives the copy as the catalog then lists it.
+async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId, redoes_cut_short: bool) -> Option<LeaseCopy> {
     let chunks = leader.leases.manager().verified_chunks(lease).to_vec();
     let (catalog, status_table) = leader.repair.cached_disk_status(leader);
     let (grant, last) = (catalog.lease(lease)?.clone(), chunks.last()?);
@@ -54,7 +75,9 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
     let mut sources = last.holders.iter().filter_map(|holder| catalog.disk_number(holder.disk));
     let source = sources.find(|disk| liveness(*disk).is_up())?;
     let source_holder = catalog.holder(source)?;
-    let (current, outdated): (Vec<LeaseCopy>, Vec<_>) = grant.copies.iter().partition(|copy| copy.end >= end);
+    let is_redone = |copy: &LeaseCopy| redoes_cut_short && copy.is_cut_short && copy.end == end;
+    let (current, outdated): (Vec<LeaseCopy>, Vec<_>) =
+        grant.copies.iter().partition(|copy| copy.end >= end && !is_redone(copy));
     let current: Vec<_> = current.iter().map(|copy| liveness(copy.disk)).collect();
     let is_urgent = needs_copy(grant.disks.map(liveness), &current)?;
 
@@ -76,6 +99,12 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
         false => (last.handle, last.digest),
     };
     let has_bad_frame = what_follows(leader, &source_holder, next, after).await? != Follows::Nothing;
+    // A source that has nothing more can't make up for what another had, and one that has rotted since would spoil the copy.
+    if let Some(copy) = outdated.iter().find(|copy| copy.disk == target && is_redone(copy))
+        && !(has_bad_frame && still_verifies(leader, &source_holder, next, after).await?)
+    {
+        return Some(*copy);
+    }
     leader.repair.wait_for_budget(leader, &transfer, bytes).await.then_some(())?;
     let mut is_cut_short = has_bad_frame;
     for _ in 0..VERBATIM_COPY_ATTEMPTS {
@@ -97,11 +126,12 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId) -> Option<()> {
         let copied = chunkserver_calls::await_copy(leader, &holder.addr, target, &request).await;
         leader.repair.audits.lock().request_audit(target);
         // The source may have rotted since it verified the last chunk, of which the verbatim copy then has all that is left.
-        (copied.is_ok() || has_bad_frame && handle == next).then_some(())?;
+        let has_rotted = matches!(copied, Err(CopyError::NoSource)) && has_bad_frame && handle == next;
+        (copied.is_ok() || has_rotted).then_some(())?;
     }
     runtime::cover("an unsealed lease is copied");
     let copy = LeaseCopy { disk: target, end, is_cut_short };
-    propose(leader, Housekeeping::AddLeaseCopy { lease, copy }).await.ok().map(drop)
+    propose(leader, Housekeeping::AddLeaseCopy { lease, copy }).await.ok().map(|_| copy)
 }
 
 /// Copies the source's replicas from `handle` on as they are. `None` unless the target then has all that the source has.
@@ -147,12 +177,32 @@ async fn what_follows(
     handle: Handle,
     after: ChunkDigest,
 ) -> Option<Follows> {
-    let frame_key = leader.read(|catalog| catalog.frame_key())?;
-    let request = ExamineRest { disk: holder.disk, handle, after, at_most: u32::MAX, frame_key };
-    match long_calls::call(leader.repair.connections.get(&holder.addr), &request).await {
+    match examine_rest(leader, holder, handle, after, u32::MAX).await? {
         Ok(Rest::Verified(verified)) => (verified == after).then_some(Follows::Nothing),
         Ok(Rest::Lost(LostFrame::MISSING_END)) => Some(Follows::LaterChunk),
         Ok(Rest::Lost(_)) | Err(CallError::Refused(Refusal::DiskFailed(_))) => Some(Follows::BadFrame),
         Err(_) => None,
     }
+}
+
+async fn still_verifies(
+    leader: &Leader,
+    holder: &Holder,
+    handle: Handle,
+    prefix: ChunkDigest,
+) -> Option<bool> {
+    let rest = examine_rest(leader, holder, handle, ChunkDigest::default(), prefix.length);
+    Some(prefix.length == 0 || matches!(rest.await?, Ok(Rest::Verified(verified)) if verified == prefix))
+}
+
+async fn examine_rest(
+    leader: &Leader,
+    holder: &Holder,
+    handle: Handle,
+    after: ChunkDigest,
+    at_most: u32,
+) -> Option<Result<Rest, CallError>> {
+    let frame_key = leader.read(|catalog| catalog.frame_key())?;
+    let request = ExamineRest { disk: holder.disk, handle, after, at_most, frame_key };
+    Some(long_calls::call(leader.repair.connections.get(&holder.addr), &request).await)
 }

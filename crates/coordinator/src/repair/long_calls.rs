@@ -14,7 +14,7 @@ use rpc::{CallError, Connection};
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(15);
 /// No disk that works needs this long.
-const CALL_TIMEOUT: Duration = Duration::from_secs(3600);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(3600);
 
 pub async fn call<R: Request>(connection: Connection, request: &R) -> Result<R::Reply, CallError> {
     let silent = async {

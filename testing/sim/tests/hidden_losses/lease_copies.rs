@@ -1,6 +1,7 @@
 //! Copying what is left of a lease whose seal waits for absent servers (S12).
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
@@ -202,5 +203,54 @@ fn a_copy_of_an_unsealed_lease_does_not_decide_its_end_and_goes_once_it_is_seale
         replicas[1..].iter().for_each(|replica| replica.restart());
         expect_a_healthy_file(&client, "abc").await;
         assert_eq!(count(), 3);
+    });
+}
+
+#[test]
+fn a_copy_of_a_rotten_lease_that_stored_nothing_is_made_again() {
+    copy_from_a_survivor_out_of_reach(120 * SECOND, false);
+}
+
+/// The survivor is reached in time to give "a", but not what follows.
+#[test]
+fn a_copy_that_a_partition_cut_short_is_made_again() {
+    copy_from_a_survivor_out_of_reach(30 * SECOND, false);
+}
+
+#[test]
+fn a_copy_that_was_cut_short_is_not_made_again_from_a_source_that_has_rotted_since() {
+    copy_from_a_survivor_out_of_reach(30 * SECOND, true);
+}
+
+/// The lease has "abc", and the survivor has rot in "b". For a `time`, no other chunkserver can reach it.
+fn copy_from_a_survivor_out_of_reach(time: Duration, rots_once_copied: bool) {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.coordinator.repair.scrub_bytes_per_second = 1;
+    tell_on(settings, async move |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "abc").await;
+        let (chunk, survivor, network) =
+            (lease.id.handle(lease.first), &replicas[0], cluster.world.network());
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        rot(survivor, chunk, 1);
+        let others = cluster.servers.iter().filter(|it| !Rc::ptr_eq(it, survivor));
+        others.for_each(|it| network.cut(&it.machine, &survivor.machine));
+        survivor.restart();
+        sleep(time).await;
+        network.heal();
+        if rots_once_copied {
+            while cluster.servers.iter().filter(|it| it.stored_replica(chunk).is_some()).count() < 4 {
+                sleep(SECOND / 10).await;
+            }
+            rot(survivor, chunk, 0);
+        }
+        sleep(90 * SECOND).await;
+        survivor.stop(Stop::PowerCut);
+        forget(&client, &replicas).await;
+        sleep(60 * SECOND).await;
+        assert_eq!(read(&client).await.0, "a");
+        if !rots_once_copied {
+            give_up_as_the_alarm_says(&client).await;
+            expect_a_healthy_file(&client, "ac").await;
+        }
     });
 }
