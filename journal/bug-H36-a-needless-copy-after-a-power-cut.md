@@ -43,3 +43,5 @@ The simulator's operator removes a copy only after a coordinator's old image or 
 
 An independent review attacked `have_all_run_since` with changes of membership. In `…those_that_were_added_after_its_restart…` the member's poll covers only itself, and the four that were added later go back to old images. It keeps its copy.
 It also ran 1,200 seeds of random additions, removals and power cuts under load, in which no run without a lost disk ended with a copy. It found no fault.
+
+A second review found that the common leap wasn't random if each member had two names ([L52](bug-L52-two-histories-leapt-to-one-term.md)).

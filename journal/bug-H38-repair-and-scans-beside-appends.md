@@ -76,3 +76,6 @@ An independent review ran both simulated scenarios under eight seeds. No load on
 
 That was before the fix of hedging. Copies under `Mode::WriteThrough` went through the store's random crashes, and none was found torn under its real name.
 The review only read how Linux's side of that mode is opened and synced, and cut no real power.
+
+After the fix of L33, a second review ran the test of repair under 13 seeds. Appends' p99 grew 2.2 to 3.1 times, against the limit of 4. Repair took 1.94 to 2.34 times its least possible time in 11 seeds, and 2.49 times in the test's own, against the limit of 2.5.
+In the remaining seed the measurement ended before any copy was counted. The review only read the fix of hedging, and found no fault.

@@ -37,9 +37,14 @@ Both of the seeds above pass, although a change to the code makes any seed take 
 
 ## Cost
 
-A call that has had no answer sends a ping every 5 s. A `trim`, and the expiry of old chunks, wait for a slow server's deletions where they went on after 20 to 160 s.
+A call that has had no answer sends a ping every 5 s.
 An idle disk on a busy machine may have longer reads in flight when appends begin, within the same upper limit as before.
 
 ## What is left
 
 Nothing. The work still grows with the number of replicas, whereas the checker's limit is fixed.
+
+## Review
+
+An independent review found that one slow disk now held up all expiry ([H51](bug-H51-a-slow-disk-held-up-expiry.md)). The mutant `fix-repairs-timeout` compiles, and its test catches it.
+It also ran 80 random stories of drains beside hung and slow disks, restarts, and paused leaders whose requests came late. Each ended with every record, and with exactly the listed replicas.

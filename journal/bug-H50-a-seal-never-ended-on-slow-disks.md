@@ -29,3 +29,7 @@ A seal that merges replicas notices a silent server after 20 s, and not 10 s.
 ## What is left
 
 Nothing.
+
+## Review
+
+An independent review found that a slow copy of one lease held up those of others ([H52](bug-H52-a-slow-lease-copy-held-up-the-others.md)). Hung disks held up nothing for good in the random stories of [H45](bug-H45-a-starved-servers-excess-replicas.md).

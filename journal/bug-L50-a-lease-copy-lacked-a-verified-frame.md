@@ -29,3 +29,7 @@ The field changes the wire format. A target reads the verified part of the last 
 ## What is left
 
 Past the last verified frame, a copy has one source's bytes, and isn't merged frame by frame with another's.
+
+## Review
+
+An independent review found that a failed copy could still be listed ([L51](bug-L51-a-lease-copy-was-listed-though-it-failed.md)). It also sent late and doubled requests for a prefix to sealed replicas in 24 stories, with rot and power cuts. None cut a replica short or spoiled it.

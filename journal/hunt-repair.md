@@ -11,3 +11,5 @@
 ## What was only read
 
 The adoption of a provisional seal's chunks, the deletion of excess replicas and its receipts, the reasons that a drain gives for waiting, and the leader's half of `repair give-up`. No fault was found in them.
+
+An independent review later ran those: 80 random stories of drains, adoptions and deletions, and 30 in which a doubled `repair give-up` met a crash or a pause of the leader or the server. None failed. These stories weren't kept.

@@ -1232,3 +1232,8 @@ That is about 4 GB of simulated writes, and wasn't built. H55 depends on when th
 
 The black box waited for empty logs, then asked for each chunk's length, and then compared that much of each replica's file. In one run a routine hand-over padded a chunk less than a second before the comparison, and that chunk's files differed.
 Its disks weren't kept, so that cause is inferred from the coordinator's log. It now waits for the logs again after it has the lengths, and compares the same bytes as before. Nobody else has checked this change.
+
+## The tests of H45 and L52
+
+An independent review read the changes that the fix of H45 made to `slow_sources.rs` and `traps/recoveries.rs`. They share the making of a request, and are as strict as before.
+The body of `newer_directories_that_are_put_back_one_at_a_time…` moved into a function for the test of L52, with the same steps and cases.

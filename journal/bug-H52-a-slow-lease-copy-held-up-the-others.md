@@ -1,0 +1,27 @@
+# H52: A slow copy of one unsealed lease held up the copies of all others
+
+## How it showed
+
+It was found in a review of [H50](bug-H50-a-seal-never-ended-on-slow-disks.md). One lease's last replica was being copied from a disk that read 30 kB a second. Another lease was then left with one replica on a healthy disk, and had no copy two minutes later.
+
+## Cause
+
+The leader copied such leases in rounds, and looked for new ones only when every copy of a round had ended.
+
+## Fix
+
+Each lease has a task of its own (`keep_copied` in `repair/lease_copies.rs`).
+
+## Test
+
+    cargo test --workspace --test slow_sources a_slow_copy_of_one_unsealed_lease
+
+It failed before the fix.
+
+## Cost
+
+None.
+
+## What is left
+
+The leader still copies at most 16 leases at once, so 16 slow copies would delay a seventeenth.
