@@ -69,7 +69,7 @@ ran three clusters at a time, and its build had [H29's fix](bug-H29-a-burst-of-o
 After the servers returned, the backlog took 10 to 25 s. In the draft's run the cores of the leader, the servers and the clients were all full meanwhile. Much of the clients' time goes to checking P-384 signatures, which
 is the default of the library that makes our certificates.
 
-**The cost.** A client behind something that accepts connections and passes nothing on has its lease moved after up to 12 s, where it took under 1 s. One whose link is cut in the middle of a handshake waits 5.8 s. No format changed.
+**The cost.** A client behind something that accepts connections and passes nothing on has its lease moved after up to 12 s, where it took under 1 s. One whose link is cut in the middle of a handshake waits 5.8 s ([H73](bug-H73-a-cut-in-a-handshake.md)). No format changed.
 
 ## What is left
 

@@ -1,4 +1,4 @@
-# H44: A crowd's cold start causes failovers
+# H44: A crowd's cold start causes failovers (partly open)
 
 ## How it showed
 
@@ -33,7 +33,9 @@ In the one seed at 35 steps, it was the starved server that reported a healthy p
 
 ## Test
 
-`cargo test --workspace --test retry_storms a_crowd_that_starts_at_once`. It first checks that the same clients cause no failover when they start over 10 s. The 700 ms have no test of their own.
+`cargo test --workspace --test retry_storms a_crowd_that_starts_at_once`. It first checks that the same clients cause no failover when they start over 10 s. A second test of that name gives the server 15 steps, and is expected to fail.
+
+`cargo test --workspace --test leader a_first_lease` limits what the 700 ms cost, and `cargo test --workspace --test calls a_pause_of_our_own` checks how they are counted.
 
 ## Cost
 
@@ -43,4 +45,15 @@ is reported 300 ms later than before. No other timeout changed.
 
 ## What is left
 
-A server that is starved badly enough still falls silent, as it must: its peers can't tell that from a pause. The 56 virtual machines haven't been run again.
+With 15 steps, a crowd that starts at once still causes failovers in 6 seeds of 14, and one that starts over 10 s in none. A peer's keepalive takes no turn, but it shares the server's time with the clients' tasks that have
+one, and a new connection waits to be accepted behind theirs. The simulator picks among ready tasks at random, so its longest waits are longer than a real runtime's. The 56 virtual machines haven't been run again.
+
+## Review
+
+An independent review saw the test fail before the fix, with six failovers, and ran more seeds. Before its own change, 1 seed of 80 had failovers at 35 steps, and 3 of 54 at 25. There were three kinds.
+
+- **The starved server reported a healthy peer.** The 700 ms were counted on the clock, so the server's own pauses used them up. They now leave those out, as every other wait for a keepalive does.
+- **The starved server took over 700 ms for a first answer**, or **was late to two peers at once** on connections that were open. These are left, so the review reopened the bug.
+
+A first lease that is given to a paused or dead server was left within 0.63 s in 72 simulated trials. On real processes, `retry_storm.py` acknowledged every record with the triggers `servers` and `coordinators`, in one run each.
+By reading, a turn lasts for one poll and is never held across a wait, so a fence can't wait for one. No waker is called under the queue's lock.

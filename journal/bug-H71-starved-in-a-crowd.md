@@ -24,3 +24,7 @@ A principal whose turns cost over 256 times as much as a busy rival's gets more 
 ## What is left
 
 Nothing that we know of.
+
+## Review
+
+An independent review found that the fix didn't hold in a queue with spare turns, and mended that as [H72](bug-H72-starved-by-light-users.md).

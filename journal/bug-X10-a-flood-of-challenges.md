@@ -52,3 +52,12 @@ The kernel's accept queue is first come, first served, and a node has to accept 
 A second port wouldn't help by itself, since strangers could flood that too. Only a filter ahead of the queue would, which is a firewall's job. Connections that are open carry on, and nothing is lost.
 
 [SECURITY.md](../SECURITY.md) counts denying service with no credential as a vulnerability, and makes no exception for this. [The security guide](../docs/security.md) lists it as not covered.
+
+## Review
+
+An independent review ran all 16 tests of `test_hostile_clients.py` on a release build, and they passed. It only read the proof's code. A proof that is replayed, or that wins a race with its original, gains one handshake that takes no turn
+and isn't counted, for 5 s at most. The connection is then closed unless it has a node's certificate, and the original loses only its priority. A secured node gives an open cluster's preamble no priority.
+
+One weakness is left. If a caller whose clock is less than an hour ahead makes over 16,384 connections, a node refuses the proofs of correct clocks until they have caught up. That too costs only priority.
+
+What is left of this bug breaks promise 89 of [the frozen list](../testing/promises/PROMISES.md).

@@ -1168,6 +1168,9 @@ a caller with the node key connects from the flood's address, and is answered wi
 
 `strangers_that_replay_a_nodes_answer_are_overtaken_too` now replays a valid proof, since there is no challenge to answer. Its limit is the same.
 
+An independent review found the replay test stricter than it was, since the first copy of its proof is now valid, and only the node's memory refuses the rest. It accepted the simulated test as the mark of what is left of X10: the demand
+and the limit are the same, and a control keeps it from failing for any other reason. That test has no kernel, so it shows the node's accepting and not a queue that overflows. `test_strangers_cause_no_election_and_no_failover` still floods real processes.
+
 ## Why the simulator's last reads may stop
 
 The simulator excused `OutOfOrder` and `MayRepeat` at any resent record with a void after its bound. It now asks as much as it does after a trim (`testing/sim/src/promises/stops.rs`). No earlier copy of the record may be left. `OutOfOrder` needs a later record

@@ -121,7 +121,7 @@ impl FairQueue {
     ) -> Option<Turn> {
         let mut state = self.0.lock();
         state.open_account(principal);
-        if state.has_room_for(principal) {
+        if state.has_room(state.has_credit(principal)) {
             return Some(state.begin_turn(self, principal));
         }
         state.enqueue(principal, waiter());
@@ -166,9 +166,12 @@ impl Waiter {
 }
 
 impl State {
-    fn has_room_for(&self, principal: Principal) -> bool {
-        let has_credit = self.accounts[&principal].charged + CREDIT_MAX / 2 < self.virtual_time;
-        let spare_turns = if has_credit { self.spare_turns } else { 0 };
+    fn has_credit(&self, principal: Principal) -> bool {
+        self.accounts[&principal].charged + CREDIT_MAX / 2 < self.virtual_time
+    }
+
+    fn has_room(&self, may_take_spare: bool) -> bool {
+        let spare_turns = if may_take_spare { self.spare_turns } else { 0 };
         self.turns < self.turns_max + spare_turns && self.backlog < self.backlog_max
     }
 
@@ -222,7 +225,8 @@ impl State {
                 self.by_wait.first().zip(self.line.first())?;
             let is_overdue = self.turns_begun - since > PASSED_OVER_MAX + 2 * self.line.len() as u64;
             let principal = if is_overdue { longest_waiting } else { least_charged };
-            if !self.has_room_for(principal) {
+            // Light users take spare turns as they arrive, so there may never be room for an ordinary one.
+            if !self.has_room(is_overdue || self.has_credit(principal)) {
                 return None;
             }
             let waiter = self.update(principal, |account| account.waiters.pop_front())?;

@@ -95,6 +95,12 @@ impl<'a> Keepalive<'a> {
         self.is_new_and_accepted() || self.retries.iter().any(|retry| retry.connection().is_accepted())
     }
 
+    /// Whether this is the first ping on its connection, the server is within reach, and the wait has been under `limit`.
+    /// That leaves out our own pauses, in which a handshake makes no progress.
+    pub fn is_opening_within(&self, limit: Duration) -> bool {
+        self.is_new && self.was_accepted() && self.detector.silence() < limit
+    }
+
     fn is_new_and_accepted(&self) -> bool {
         self.is_new && self.connection.is_accepted()
     }

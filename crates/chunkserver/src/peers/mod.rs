@@ -154,14 +154,13 @@ impl Link {
     /// Waits for a keepalive's answer, however long that takes. Returns `false` if the process has gone.
     async fn ping(&self, detector: &mut FailureDetector) -> bool {
         let other_messages = || self.messages.load(Ordering::Relaxed);
-        let (is_first, began) = (!self.control.get(&self.peer.addr).is_established(), runtime::now());
         let mut keepalive =
             Keepalive::send(&self.control, &self.peer, detector).with_other_messages(&other_messages);
         loop {
             match keepalive.next().await {
                 Ok(()) => return true,
                 Err(Cause::Gone) => return false,
-                Err(_) if is_first && keepalive.was_accepted() && began.elapsed() < FIRST_ANSWER_TIMEOUT => {}
+                Err(_) if keepalive.is_opening_within(FIRST_ANSWER_TIMEOUT) => {}
                 // Only a busy lease is in a hurry, since its backlog grows meanwhile.
                 Err(Cause::Late) if !self.schedule.is_busy() => {}
                 Err(cause) => self.notify_failure(cause),

@@ -35,28 +35,75 @@ fn a_client_that_is_cut_off_from_its_primary_gets_another_within_a_second() {
     });
 }
 
+/// Has a new client append while the primary is paused. If `is_cut_off`, the primary then resumes, cut off from that client
+/// in the middle of their handshake. Gives how long the append took.
+async fn stall_of_a_new_client(cluster: &Cluster, is_cut_off: bool) -> Duration {
+    let (machine, members) = (cluster.world.machine("new"), cluster.members.iter().map(addr));
+    let connecting = client::Client::connect(members.collect::<Vec<_>>());
+    let appender = machine.run(async { connecting.await.unwrap().appender(FILE).await.unwrap() }).await;
+    let ((_, [primary, ..]), began) = (cluster.lease().await, cluster.world.now());
+    primary.pause();
+    let appending = machine.spawn(async move { appender.append(&b"r"[..]).await.unwrap().await });
+    if is_cut_off {
+        runtime::sleep(SECOND / 50).await;
+        cluster.world.network().partition(std::slice::from_ref(&primary), &[machine]);
+        primary.resume();
+    }
+    appending.await.unwrap().unwrap();
+    primary.resume();
+    cluster.world.now() - began
+}
+
 /// The second is what patience with handshakes costs (H1). No other node can tell that anything is wrong.
 #[test]
 fn a_new_client_leaves_a_primary_that_accepts_its_connection_and_then_is_paused_or_cut_off() {
     scripted(6, |cluster| async move {
         for (is_cut_off, stall_max) in [(false, SECOND), (true, 6 * SECOND)] {
-            let (machine, members) = (cluster.world.machine("new"), cluster.members.iter().map(addr));
-            let connecting = client::Client::connect(members.collect::<Vec<_>>());
-            let appender =
-                machine.run(async { connecting.await.unwrap().appender(FILE).await.unwrap() }).await;
-            let ((_, [primary, ..]), began) = (cluster.lease().await, cluster.world.now());
-            primary.pause();
-            let appending = machine.spawn(async move { appender.append(&b"r"[..]).await.unwrap().await });
-            if is_cut_off {
-                runtime::sleep(SECOND / 50).await;
-                cluster.world.network().partition(std::slice::from_ref(&primary), &[machine]);
-                primary.resume();
-            }
-            appending.await.unwrap().unwrap();
-            let stall = cluster.world.now() - began;
+            let stall = stall_of_a_new_client(&cluster, is_cut_off).await;
             assert!(stall < stall_max, "{stall:?}");
-            primary.resume();
         }
+    });
+}
+
+#[test]
+#[should_panic(expected = "a cut in a handshake stalled a writer")] // Known bug H73
+fn a_client_that_is_cut_off_in_a_handshake_gets_another_primary_within_a_second() {
+    scripted(6, |cluster| async move {
+        let stall = stall_of_a_new_client(&cluster, true).await;
+        assert!(stall < SECOND, "a cut in a handshake stalled a writer for {stall:?}");
+    });
+}
+
+/// A server is patient with the first keepalive on a new connection (H44), which a paused peer's machine still accepts.
+#[test]
+fn a_first_lease_that_is_given_to_a_paused_or_dead_server_is_left_within_a_second() {
+    scripted(9, |cluster| async move {
+        let mut slowest = Duration::ZERO;
+        for (nth, server) in cluster.servers.iter().enumerate() {
+            if nth % 3 == 0 {
+                server.crash()
+            } else {
+                server.pause()
+            }
+            let appending = cluster.with_client(|client| async move {
+                let began = runtime::now();
+                let append = async |file| {
+                    let appender = client.appender(&format!("/{nth}/{file}")).await.unwrap();
+                    appender.append(&b"r"[..]).await.unwrap().await.unwrap();
+                };
+                futures::future::join_all((0..3).map(append)).await;
+                began.elapsed()
+            });
+            slowest = slowest.max(appending.await);
+            if nth % 3 == 0 {
+                cluster.restart(server)
+            } else {
+                server.resume()
+            }
+            runtime::sleep(5 * SECOND).await;
+        }
+        assert!(slowest > SECOND / 4, "no lease was given to a paused server");
+        assert!(slowest < SECOND, "{slowest:?}");
     });
 }
 

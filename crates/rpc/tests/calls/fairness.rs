@@ -97,6 +97,24 @@ fn only_a_light_user_gets_a_spare_turn() {
     });
 }
 
+/// Light users take spare turns as they arrive, so the turns under way never fall to the number that others may have.
+#[test]
+fn a_stream_of_light_users_does_not_keep_a_heavier_one_waiting() {
+    simulated(async {
+        let queue = FairQueue::with_spare_turns(1, 1);
+        turns_of(&queue, [(0, MILLISECOND); 100]).await;
+        let mut held = queue.turn(token(1)).await;
+        let mut waiting = Box::pin(queue.turn(token(0)));
+        for light_user in 2..1000 {
+            if waiting.as_mut().now_or_never().is_some() {
+                return;
+            }
+            drop(std::mem::replace(&mut held, queue.turn(token(light_user)).await));
+        }
+        panic!("it was passed over a thousand times");
+    });
+}
+
 #[test]
 fn a_waiter_that_gives_up_loses_no_turn() {
     simulated(async {

@@ -20,6 +20,7 @@ mod failures;
 mod fairness;
 mod flow;
 mod handshake;
+mod keepalives;
 mod limits;
 mod node;
 mod shares;
