@@ -66,8 +66,8 @@ A light user may wait longer beside a flood than it did with one turn for each t
 
 ## What is left
 
-On that busy machine the stalls are still 1.5 to 3.5 s. The crowd makes about 20,000 calls a second at the best of times, and the leader used only 0.8 of a core while it was behind. We think that the machine gave it no more, but didn't
-show that. The second fix wasn't run on an idle machine, or beside `c92d183`, so we haven't shown that the 1 s of that commit is back.
+The stalls depend on the machine. They were 1.5 to 3.5 s in the runs above, where the leader used only 0.8 of a core while it was behind. In two later runs on 12 busy cores they were 1.2 and 0.7 s after the rotation, and 1.4 and 0.8 s
+after the start. That is about what `c92d183` had, but the two weren't run side by side.
 
 To measure it, give `tallyfs-lab run` this scenario:
 
@@ -97,3 +97,16 @@ These reviews were of the first fix. An independent review attacked the creation
 fails if the leader doesn't confirm. A late copy doesn't undo a removal, even at a new leader. No creation is exclusive, so a retry may rightly get the file that has the name by then. The number of turns wasn't measured again.
 
 By reading only: writers that have a token each still log a creation each. In an open cluster all clients share the lock on a path, so one may wait for a flooder's creation of the same path, which gives up its wait for the log after 10 s.
+
+A review of the second fix saw its test fail before it, with 13.9 s against 6.8. It made the two later runs above, and ran the five `crowds` tests of real processes, which passed. By reading, `NoFile` comes only after the leader has confirmed
+that it leads, and after the same check of rights as before. It adds only the log's position, which `GetRevision` already gave.
+
+It also ran `tallyfs-lab tenants` with 100,000 files and 2 s for each flood, on 12 cores of a busy machine, with data on a disk. There was no election, and no coordinator grew by over 274 MiB. **The run missed the limit of 100 ms**: under about half
+of the floods, and with no flood too. Its worst p99 was 310 ms. Six floods were then run in turn with a build from before the fix, twice each:
+
+| Median time of an append to a new file, in ms | None | `Stat` | `Open` | `Rename` | `AwaitLease-new` | `Watch` | `Tail` |
+|---|---|---|---|---|---|---|---|
+| Before | 13, 14 | 31, 30 | 75, 68 | 66, 62 | 106, 109 | 29, 30 | 12, 13 |
+| With the second fix | 15, 17 | 38, 32 | 76, 77 | 67, 59 | 101, 119 | 39, 48 | 14, 304 |
+
+Only `Watch` is clearly worse. We didn't trace the 304 ms, and three more runs of `Tail` gave 13 to 15.
