@@ -1240,3 +1240,8 @@ Its disks weren't kept, so that cause is inferred from the coordinator's log. It
 
 An independent review read the changes that the fix of H45 made to `slow_sources.rs` and `traps/recoveries.rs`. They share the making of a request, and are as strict as before.
 The body of `newer_directories_that_are_put_back_one_at_a_time…` moved into a function for the test of L52, with the same steps and cases.
+
+## A story's wait for a drain
+
+`a_reader_gets_no_second_copy_while_the_first_has_a_bad_sector_in_its_replicas_file` waited 70 s for its replica to be drained, and its set-up then asserted that it had been. That held only if the file's next lease was placed on other servers.
+On a server that is in both, that lease's padding is written after 60 s, which restarts the 60 s that the story lets a log idle. The story now waits 130 s. Its faults, its seeds and what it expects of readers are the same.
