@@ -27,3 +27,7 @@ A process that scans keeps two more descriptors.
 ## What is left
 
 If another thread is descheduled inside Python's C handler, between choosing the spare pipe and writing to it, that signal is passed on only when the next scan is opened.
+
+## Review
+
+An independent review sent a signal at each step of opening a scan. None was lost, but a handler that raised could lose the descriptor itself ([H65](bug-H65-ctrl-c-took-a-wake-up-descriptor.md)). The fix's `functools.cache` also failed the check of the package's types, and is gone. The review only read the code for forks and other threads.

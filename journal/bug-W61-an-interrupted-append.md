@@ -1,4 +1,4 @@
-# W61: A Python `append` that is interrupted may have queued its record (open)
+# W61: A Python `append` that is interrupted may have queued its record (partly open)
 
 ## How it showed
 
@@ -11,13 +11,22 @@ CPython runs a signal's handler when a native call has returned, and before the 
 
 ## Fix
 
-None was tried. `append` could look for a signal just before it queues the record, which would narrow the window and not close it. To close it, a record would have to be withdrawn when its `Ack` is dropped by that exception,
-and the package can't tell that from an `Ack` that the program ignores.
+`append` is now a Python function, and queues its record with an operator of the native class (`tallyfs/_append.py`). CPython runs no handler after an operator. From 3.11 on it also runs none when a Python function returns to
+the Python code that called it. So a signal either raises before the record is queued, or is handled at the caller's next call or loop, when `append` has returned its `Ack`.
 
 ## Test
 
-    python -m pytest testing/interop -k interrupted_append    # expected to fail
+    python -m pytest testing/interop -k interrupted_append    # `through_native_code` is expected to fail
+
+Of 100 interrupted direct calls, none was in the file on Python 3.11, 3.12 or 3.13. On 3.10, and through `partial` or `*args` on all four, 47 to 62 were.
+
+## Cost
+
+Each append makes one more Python call. That was under 2% of the call's time in a development build. `Appender` has an operator, `<<`, that isn't meant for programs.
 
 ## What is left
 
-All of it.
+Python 3.10 looks for signals after every call, and later versions do after a call that goes through native code: `map`, `functools.partial`, or `append(*args)`. The exception is then raised in the caller's frame, after the package's last
+instruction has run. The only sign of it is that the `Ack` is dropped during an exception. That also happens in `f(out.append(record), g())` if `g` raises, so withdrawing the record then would lose one whose `append` had returned. That wasn't built.
+
+The fix relies on where CPython looks for signals, which the language doesn't specify. It has had no independent review.

@@ -340,8 +340,8 @@ def test_a_programs_own_handler_gets_ctrl_c_in_a_stalled_scan(doomed, wake_up):
 def test_asyncio_gets_a_signal_that_comes_while_a_scan_looks_for_its_wake_up_descriptor(doomed):
     script = """
 import asyncio, signal, sys, pyarrow, tallyfs
-def send_signal(_frame, event, function):
-    if event == "c_return" and function is signal.set_wakeup_fd:
+def send_signal(frame, event, function):
+    if event == "c_return" and (frame.f_code.co_name, function.__name__) == ("_take_wakeup_fd_if_free", "extend"):
         sys.setprofile(None)
         signal.raise_signal(signal.SIGTERM)
 async def main():
@@ -359,11 +359,22 @@ asyncio.run(main())
     subprocess.run([sys.executable, "-c", script], env=environment, timeout=TIMEOUT, check=True)
 
 
-@pytest.mark.known_bug("W61", "interrupted appends are in the file")
-def test_an_interrupted_append_has_queued_nothing(cluster, fs, path):
+BEFORE_3_11 = [pytest.mark.known_bug("W61", "interrupted appends are in the file")] * (sys.version_info < (3, 11))
+
+
+@pytest.mark.known_bug("W61", "interrupted appends are in the file", case="through_native_code")
+@pytest.mark.parametrize(
+    "call",
+    [
+        pytest.param("out.append(record)", id="method", marks=BEFORE_3_11),
+        pytest.param("append(data=record)", id="bound_method", marks=BEFORE_3_11),
+        pytest.param("partial(record)", id="through_native_code"),
+    ],
+)
+def test_an_interrupted_append_has_queued_nothing(cluster, fs, path, call):
     """About half of the signals come while `append` runs, and not before it."""
-    script = """
-import itertools, signal, sys, tallyfs
+    script = f"""
+import functools, itertools, signal, sys, tallyfs
 def interrupt(*_):
     global is_appending
     if is_appending:
@@ -372,12 +383,13 @@ def interrupt(*_):
 signal.signal(signal.SIGALRM, interrupt)
 is_appending, records, interrupted = False, map(str, itertools.count()), []
 with tallyfs.connect().appender(sys.argv[1]) as out:
+    append, partial = out.append, functools.partial(out.append)
     signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
     while len(interrupted) < 100:
         record = next(records)
         try:
             is_appending = True
-            out.append(record)
+            {call}
             is_appending = False
         except KeyboardInterrupt:
             interrupted.append(record)
@@ -388,6 +400,32 @@ print(*interrupted)
     interrupted = subprocess.check_output([sys.executable, "-c", script, path], env=environment, timeout=TIMEOUT).split()
     stored = set(interrupted) & set(contents(fs, path))
     assert not stored, f"{len(stored)} of 100 interrupted appends are in the file"
+
+
+def test_ctrl_c_at_any_step_of_opening_a_scan_costs_a_program_neither_its_wake_up_descriptor_nor_a_signal():
+    script = """
+import itertools, os, signal, sys, tallyfs._interrupts
+signal.signal(signal.SIGINT, signal.default_int_handler)
+told, own = os.pipe2(os.O_NONBLOCK)
+signal.set_wakeup_fd(own)
+tallyfs._interrupts.watch()  # The first time has more steps.
+def interrupt(_frame, event, _function):
+    if event in ("call", "c_return") and next(steps) == step:
+        signal.raise_signal(signal.SIGINT)
+for step in itertools.count():
+    steps = itertools.count()
+    try:
+        sys.setprofile(interrupt)
+        tallyfs._interrupts.watch()
+        steps = itertools.repeat(None)
+        break
+    except KeyboardInterrupt:
+        assert signal.set_wakeup_fd(own) == own, f"the descriptor was lost at step {step}"
+        assert os.read(told, 9) == bytes([signal.SIGINT])
+sys.setprofile(None)
+assert step > 5
+"""
+    subprocess.run([sys.executable, "-c", script], timeout=TIMEOUT, check=True)
 
 
 def test_a_stalled_scan_on_the_main_thread_goes_on_after_a_ctrl_c_that_the_program_has_dealt_with(doomed):

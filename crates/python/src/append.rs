@@ -81,8 +81,8 @@ impl Appender {
 
 #[pymethods]
 impl Appender {
-    /// Queues a record, waiting only while the queue is full. If this raises, the record was not queued.
-    fn append(&self, py: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<Ack> {
+    /// The body of `append`, which `tallyfs/_append.py` adds to this class. That file says why this is an operator.
+    fn __lshift__(&self, py: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<Ack> {
         let data = payload(data)?;
         let (runtime, writer) = self.writer(py)?;
         let mut queueing = pin!(writer.append(data));

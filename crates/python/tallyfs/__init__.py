@@ -18,7 +18,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
-from . import _native
+from . import _append, _native  # noqa: F401 (`_append` completes `Appender`)
 from ._native import Ack, Appender, Reader, Record
 from .errors import (
     AmbiguousOffset, Denied, Error, Exists, Invalid, NotFound, Refused, Trimmed, Unhealthy, Unknown, Unreachable,

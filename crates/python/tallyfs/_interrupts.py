@@ -69,18 +69,26 @@ def watch() -> float | None:
 
 def _take_wakeup_fd_if_free() -> None:
     """Python tells of its descriptor only when it is replaced. So a spare one catches the signals that come meanwhile."""
-    ours, (caught, spare) = _native.wakeup_fd(), _spare_pipe(os.getpid())
+    ours, (caught, spare) = _native.wakeup_fd(), _spare_pipe()
     _wakeup_fds.update((ours, spare))
-    other = signal.set_wakeup_fd(spare, warn_on_full_buffer=False)
-    chosen = ours if other == -1 or other in _wakeup_fds else other
-    signal.set_wakeup_fd(chosen, warn_on_full_buffer=False)
-    with contextlib.suppress(BlockingIOError):
-        os.write(chosen, os.read(caught, 256))
+    # A signal's handler may raise after any call, and the call's result is then lost. So native code stores this one.
+    found: list[int] = []
+    try:
+        found.extend(map(functools.partial(signal.set_wakeup_fd, warn_on_full_buffer=False), [spare]))
+    finally:
+        if found:
+            chosen = ours if found[0] == -1 or found[0] in _wakeup_fds else found[0]
+            try:
+                signal.set_wakeup_fd(chosen, warn_on_full_buffer=False)
+            finally:
+                with contextlib.suppress(BlockingIOError):
+                    os.write(chosen, os.read(caught, 256))
 
 
-@functools.cache
-def _spare_pipe(_pid: int) -> tuple[int, int]:
-    return os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+def _spare_pipe() -> tuple[int, int]:
+    if (pid := os.getpid()) not in _spare_pipes:
+        _spare_pipes[pid] = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    return _spare_pipes[pid]
 
 
 def _stop_telling_the_parent() -> None:
@@ -89,4 +97,5 @@ def _stop_telling_the_parent() -> None:
 
 
 _wakeup_fds: set[int] = set()
+_spare_pipes: dict[int, tuple[int, int]] = {}
 os.register_at_fork(after_in_child=_stop_telling_the_parent)
