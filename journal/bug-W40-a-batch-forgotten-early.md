@@ -33,3 +33,8 @@ In a development build, 500,000 claims took 210 MB of memory and 40 MB of a snap
 ## What is left
 
 The pace was run only in simulated time, at the lower limit.
+
+## Review
+
+An independent review found that only expiry now bounds the table, and that the new test didn't check it. The test now requires that claims are unpaced again ten minutes after the flood.
+It only read the rest, and found no way to forget a claim early. A gateway's shippers share one turn in an open cluster, so a flood through a gateway does delay that gateway's other numbered batches. No change of leader was run during a flood.

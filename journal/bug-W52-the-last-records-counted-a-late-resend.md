@@ -31,5 +31,9 @@ The count may read one chunk more. No format or message changed.
 
 ## What is left
 
-If a second seal cuts records between the count and the read, a bounded read still says to read again, and a follower begins with that many fewer, as [the guide](../docs/guide/client.md) says. The records that are cut were never acknowledged, and the follower misses none after its start.
-A writer that marks records as resent and numbers them backwards can make its file's last records more than were asked for. The fix has had no independent review.
+[W53](bug-W53-a-follower-began-short.md) and [W54](bug-W54-backward-numbers-in-the-last-records.md).
+
+## Review
+
+An independent review ran every history of two writers with up to four provisional first copies, resends from any record on, and counts of one to five (`after_any_failover_with_a_slow_seal`). Each had the right count and order. The test that is kept stops at three first copies.
+It showed both admitted faults with marked tests, and [judged the changed tests](replaced-tests.md#the-count-of-the-last-records-w52).

@@ -1192,12 +1192,16 @@ An independent review finds the second change stricter than the old test, since 
 
 ## The count of the last records (W52)
 
-The [fix](bug-W52-the-last-records-counted-a-late-resend.md) no longer counts a resend that comes after a later record of its writer, so four scripted tests changed. These changes have had no independent review.
+The [fix](bug-W52-the-last-records-counted-a-late-resend.md) no longer counts a resend that comes after a later record of its writer, so four scripted tests changed.
 
 - `…though_a_resend_was_counted` now expects the right three records. It still expects `Unfinalized` from a reader that begins between the first copies.
 - `…if_a_counted_resend_proves_to_be_a_duplicate` no longer accepts an error.
 - `…in_silence_past_a_void` asks for three records, and not four, to begin at the same record. It expects the same records and error.
 - `…after_a_cut_of_a_forgotten_writers_record` has the later record appear after the count, so that the resend is still counted. It expects a clean end in place of an error, and still fails without the fix for W50.
+
+An independent review finds all four sound. The first two are stricter, since each demands an exact answer where it took an error. The third begins at the same record, and its half that allows repeats is unchanged.
+The fourth still forbids giving record 2 after record 3, and now names the outcome. Its clean end is right, since the reader has given more records than it counted. The review didn't rerun it without W50's fix.
+These tests are now in `last_records.rs`, and share their set-up, with the same frames and expectations.
 
 ## The check's fault `rot` skips a log's filler
 
@@ -1209,7 +1213,9 @@ Since [L33](bug-L33-two-damages-in-the-last-group.md), filler follows a log's la
 `a_flood_of_claims_is_paced_and_has_no_batch_forgotten_or_kept_waiting` replaces it. It still requires a bounded table, and that a flood pushes out no other client's batch, now even in an open cluster.
 
 `a_replica_that_is_given_up_on_is_kept_whole…` read a file's count of losses from the reply to `Open`, which nothing else read, and which no longer has it. It now requires what the count is for: a stored batch is in doubt after the frame is given up on, and not after a refused second request.
-Both changes were made by the review that found W40, and nobody else has checked them.
+
+An independent review finds the second stricter: it checks the count's effect both before and after the refusal. **The first was looser on one point, and is tightened.** The old test measured the table. The new one counted claims for under ten minutes,
+so it would have passed if none were ever forgotten. It now also requires that pacing ends once the flood has expired.
 
 ## A review of the mended tests
 
@@ -1234,7 +1240,14 @@ That is about 4 GB of simulated writes, and wasn't built. H55 depends on when th
 ## The black box compares replicas only once their padding is drained
 
 The black box waited for empty logs, then asked for each chunk's length, and then compared that much of each replica's file. In one run a routine hand-over padded a chunk less than a second before the comparison, and that chunk's files differed.
-Its disks weren't kept, so that cause is inferred from the coordinator's log. It now waits for the logs again after it has the lengths, and compares the same bytes as before. Nobody else has checked this change.
+Its disks weren't kept, so that cause is inferred from the coordinator's log. It now waits for the logs again after it has the lengths, and compares the same bytes as before.
+
+An independent review ran it on real processes, and finds the wait sound.
+
+- **The race is real.** Just after a hand-over, `locate` gave 5,348 bytes while the files still had 5,300, and the logs took 3 to 4 s more to drain. Files that are read as those drains end can differ. Before they end, the old check compared three short files, so the wait makes it cover more.
+- **The wait can hide one kind of difference: damage that the cluster itself finds and mends meanwhile.** A byte that was spoilt in a replica showed in the digests at once, and not after a wait of 5 s. But the wait is nothing unless a log has data, and the black box already
+  lets the cluster heal, and waits for the same drain, just before. It never retries a comparison, and a replica that is missing or still differs fails as before.
+- For a moment during a hand-over, `locate` can give an open chunk's length as 0, and the black box then skips that chunk. It did so before the change too.
 
 ## The tests of H45 and L52
 
@@ -1245,3 +1258,10 @@ The body of `newer_directories_that_are_put_back_one_at_a_time…` moved into a 
 
 `a_reader_gets_no_second_copy_while_the_first_has_a_bad_sector_in_its_replicas_file` waited 70 s for its replica to be drained, and its set-up then asserted that it had been. That held only if the file's next lease was placed on other servers.
 On a server that is in both, that lease's padding is written after 60 s, which restarts the 60 s that the story lets a log idle. The story now waits 130 s. Its faults, its seeds and what it expects of readers are the same.
+
+An independent review read the change, and finds it as strict. The wait comes before any damage, and the set-up still asserts that the replica is drained, so the test can't pass without its case. The 70 s was no limit that a promise gives.
+
+## The moment of the signal in H48's test
+
+The test sent its signal when the first call of `signal.set_wakeup_fd` returned. Since [H65](bug-H65-ctrl-c-took-a-wake-up-descriptor.md), `list.extend` makes that call, so the test sends it when that returns, which is the same moment.
+It still fails if the signal isn't passed on. The change has had no independent review.

@@ -316,5 +316,13 @@ fn a_flood_of_claims_is_paced_and_has_no_batch_forgotten_or_kept_waiting() {
         let claims = flooding.await.unwrap();
         assert!(claims.abs_diff(2 * UNPACED_BATCHES) < 50, "{claims} claims were taken");
         assert!(is_repeat(0).await, "a batch was forgotten within ten minutes");
+
+        // Only expiry bounds the table now. Once it has emptied that, nothing is paced.
+        runtime::sleep(RETRY_WINDOW + 30 * SECOND).await;
+        let began = runtime::now();
+        for number in 10..30 {
+            assert!(!is_repeat(number).await);
+        }
+        assert!(began.elapsed() < 10 * RETRY_WINDOW / UNPACED_BATCHES, "expired claims were kept");
     });
 }
