@@ -26,8 +26,16 @@ None was tried. Nothing is lost, and no promise gives this figure.
 
     tallyfs-lab run testing/lab/scenarios/placement/pause-busiest.toml
 
-The suite runs both scenarios for safety. It has no test that is expected to fail, since half of the runs pass, and such a test must always fail.
-A copy in simulated time, at a sixteenth of the size, was tried and dropped: its disks were overloaded before the fault, probably because each commit group's fixed cost doesn't shrink with the records.
+The suite runs both scenarios for safety. The client's `appends_are_within_their_p99_a_second_after_the_busiest_primary_pauses`, in `slow_high_load.rs`, is expected to fail.
+It is `pause-busiest` in simulated time, with the same cluster, load and limits on p99. It takes about 30 s and 7 GB of memory. These are its p99s in milliseconds, on seeds 0 and 1.
+
+| | From 4 to 7.5 s | From 9 to 10 s | From 9 to 14 s |
+|---|---|---|---|
+| With the pause at 8 s | 49, 44 | **106**, **107** | **101**, **116** |
+| With no pause | 49, 44 | 41, 42 | 43, 46 |
+
+So it is the pause that breaks the limit. The simulated cluster is slower than the lab's, both before the fault and after it, probably because its syncs don't share a flush. A fix could therefore satisfy the lab and still fail this test.
+A copy at a sixteenth of the size was tried and dropped: its disks were overloaded before the fault, probably because each commit group's fixed cost doesn't shrink with the records.
 
 ## What is left
 

@@ -28,6 +28,12 @@ Shorter delays were tried, and hardly helped: 100 ms gave 465 and 462 MiB, and 2
 
 The suite has no test that is expected to fail, since one run in seven missed the limit, and such a test must always fail. It runs `sustained-slow-few-files`, and judges its memory.
 
+No deterministic test was built, because each that was considered would measure something else.
+
+- The excess is memory that the allocator keeps for a time on the real clock, in the heaps of real threads. The simulator has one thread and its own clock, and its disks are in the same process's memory.
+- A count of the bytes in use would be deterministic, but should pass: with no delay in the allocator the whole process took 314 MiB.
+- A longer delay in the allocator, or a lower limit, would fail every time, but not for what a shipped server does. A fixed sequence of allocations would test the allocator, and no change to the server could make it pass.
+
 ## What is left
 
 All of it. The shipped log is 1 TiB, so a drain is forced only when the index is full or the disk nearly so.

@@ -1219,14 +1219,14 @@ so it would have passed if none were ever forgotten. It now also requires that p
 
 ## A review of the mended tests
 
-This is an independent reading of 8d3360a1, 87bfef84, 63c4f05d, 4b9d6df3, 98fff807 and 0c9c32c5. Three of the tests were too loose, and have been changed by the reviewer. Those changes have had no second reading.
+This is an independent reading of 8d3360a1, 87bfef84, 63c4f05d, 4b9d6df3, 98fff807 and 0c9c32c5. Three of the tests were too loose, and have been changed by the reviewer. Those changes have had [a second reading](#a-second-reading-of-the-reviewers-changes).
 
 | Test | Verdict |
 |---|---|
 | The crowds' cap on failovers | **It was looser than it had to be, and is tightened.** Any freeze excused 300 failovers, whichever server they blamed and whenever they came. A file moves at most twice a second, so two freezes a second excused everything. The test now reads each failover from the coordinators' logs. A freeze excuses one only if it blames the frozen server, during the freeze or within 2 s of it, and only one for each file. All others count against the old cap. Confined to one or two busy cores, four runs had 2, 0, 83 and 10 failovers, of which 0, 0, 83 and 10 were excused. The second was allowed 146, and the third 236 |
 | `bad-sectors`, and its 12 s in simulated time | **The simulated test didn't test the scrubber, and now does.** It passed with the scrubber slowed to a byte a second, presumably because its sectors were in logs, which the drain reads. It now also spoils a long-drained chunk on another server, and then fails with that setting. The pair is **still looser than the old test on one point:** the simulator has some 100 KB, so the suite no longer notices if scrubbing hundreds of megabytes takes 100 s where it took 10. No promise gives that time, the interval that is promised has its own tests in `known_faults.rs`, and every rule of safety is judged as before |
 | H57's marked test | **It was wrong, and is replaced.** It ran in real time, so a fast machine could pass it, which fails the suite. It also took a missing figure for the bug. The client's `small_records_stay_within_their_p99` has the same limit and load for each server in simulated time. It gives 54 ms, and 10 to 11 with no cache. The scenario is still run at that rate for safety |
-| The restored scenarios | **Right.** `git diff` shows no difference between `kill-busiest` and `pause-busiest` and their forms before 4fe8922, or between the four `sustained-*` and theirs before ed0cc87. The four `undrained-*` differ from the later forms only in name. The suite judges none of their limits on time, and runs only one of the four. 4fe8922 also changed `loss-everywhere`, from loss on every link to loss between racks and into servers, and that wasn't restored |
+| The restored scenarios | **Right.** `git diff` shows no difference between `kill-busiest` and `pause-busiest` and their forms before 4fe8922, or between the four `sustained-*` and theirs before ed0cc87. The four `undrained-*` differ from the later forms only in name. The suite judges none of their limits on time, and runs only one of the four. 4fe8922 also changed `loss-everywhere`, from loss on every link to loss between racks and into servers, and [that was right](#the-scenario-loss-everywhere) |
 | `overload` and `one-slow-small-records` | **Stricter.** Each gained a limit, and lost none |
 | The heavy scenarios | **Stricter,** since the suite didn't run them before. They judge safety only, and a machine with under 16 cores skips them |
 | The clocks' drift, from 1% each way to 5% | **Stricter,** and what is promised |
@@ -1234,8 +1234,23 @@ This is an independent reading of 8d3360a1, 87bfef84, 63c4f05d, 4b9d6df3, 98fff8
 | The other tests of 8d3360a1 | They are additions, and were only read |
 | The check's fault `rot` | **As strict.** For seven records of 100 bytes to 256 KiB, the end that it aims at is the same distance from the last record as on 9aaa8ef, to the byte. Without the change it would have been 9 to 82 KB further on, in filler |
 
-**H54 and H55 still have no marked test, and should have.** A test in real time that fails in half of its runs, or in one of seven, can't carry the mark. H54 needs its scenario in simulated time at full size, on a cluster without the simulator's checks of each acknowledgement, as H57's test has.
-That is about 4 GB of simulated writes, and wasn't built. H55 depends on when the allocator returns memory, which the simulator doesn't model. It needs a real process that is given a fixed sequence of allocations, and that wasn't built either.
+[H54](bug-H54-p99-after-a-fault-at-high-load.md#test) now has a marked test, in simulated time. [H55](bug-H55-memory-in-a-forced-drain.md#test) has none, and its file says why.
+
+## A second reading of the reviewer's changes
+
+This is an independent reading of 3676a5ac, b6bd23f8 and d03b61ff. All three are accepted. The first two were read and not run.
+
+| Test | Verdict |
+|---|---|
+| The crowds' cap on failovers | **Stricter than 87bfef84's.** A freeze excuses at most what it did, and a line of the log that can't be parsed excuses nothing. Two small leniencies remain. A "freeze" is a thread's total wait between two samples, so short waits can add up to one if the sampler is itself late. A failover just after the test asks for `status` can be excused without having been counted |
+| Bad sectors in simulated time | **Stricter.** It keeps the four sectors, the 12 s and the demand for three sound replicas, and adds a fifth sector. It doesn't assert that the old chunk has been drained, so a later drain would make it cease to test the scrubber, with no sign |
+| H57's marked test | **Sound.** The limit is the scenario's, and each server has the load that it had in the test that was replaced. It has no slow server, which makes the limit easier to meet, so its failure does show the bug. Passing it won't show that the scenario passes: run that too before closing H57 |
+
+## The scenario `loss-everywhere`
+
+4fe8922 made this scenario harder, so it isn't restored. The old form named every node both as `target` and as `peer`. The lab never puts a node on both sides, so the peer was empty, and **no packet was ever dropped**.
+A short run of the old form logs its fault as `lossy coordinator0 and 16 more ->`, with nothing after the arrow. The new form has the same load, seed and limits, and does drop packets.
+It spares the links within a rack, and those that have no chunkserver at either end. The lab still accepts a fault whose peer is empty.
 
 ## The black box compares replicas only once their padding is drained
 
