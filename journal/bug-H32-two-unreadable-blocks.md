@@ -35,6 +35,9 @@ No format removes that wait. Take two histories. In the first, the power fails a
 On this disk they differ only in the sectors that the one more group wrote. If those can't be read, every node sees the same in both, since the coordinators hear of a commit only later. In the second history, the brief's promise that an acknowledged append survives
 the loss of any two replicas forbids ending the chunk there. So the seal must wait in the first too. A longer group, or a second write somewhere else, would change which blocks have to fail and how many, and each append would pay for it.
 
+The fix of [H76](bug-H76-zeros-at-the-end-of-one-log.md) lets two sound replicas settle a seal beside a log whose end is blank, and doesn't close this. Blocks that can't be read aren't a loss, so two old images beside them are within promise 2, and the records come back when the blocks do.
+The same rule could serve for ruined tables, and was rejected without being built. The frames between those tables may be whole, and the last copies of acknowledged records, so it would turn a wait into a silent loss of records that still exist.
+
 ## Review
 
 An independent review made a table mend wrongly ([L45](bug-L45-a-table-mended-wrongly.md)). It rotted each byte of a table whose copy was unreadable, and none passed for torn, since only filler now shows a tear.

@@ -1,4 +1,4 @@
-# H76: Zeros at the end of one disk's log hold up a seal, though the other two are sound (open)
+# H76: Zeros at the end of one disk's log held up a seal, though the other two were sound
 
 ## How it showed
 
@@ -8,20 +8,28 @@ That breaks promises 2 and 67 of [the frozen list](../testing/promises/PROMISES.
 
 ## Cause
 
-Since [L33](bug-L33-two-damages-in-the-last-group.md), a log ends only where filler follows it. This disk has lost its filler, so it won't say where its replicas end, and `follow_good_frames` waits while any disk's answer is unknown.
-The two sound disks don't settle it, since both have restarted and might be old images. It is the wait of [H32](bug-H32-two-unreadable-blocks.md), which zeros didn't cause before.
+Since [L33](bug-L33-two-damages-in-the-last-group.md), a log ends only where filler follows it. This disk had lost its filler, so it wouldn't say where its replicas end. It gave the same error as a disk with a bad sector, and `follow_good_frames` waits for such a disk whatever the others say.
+
+For a bad sector that is right. The sector may read again, so it doesn't count as a loss, and promise 2 then covers two old images beside it. But zeros are a loss already, and no wait can bring a record back from them.
 
 ## Fix
 
-None was tried. A seal could end where two restarted replicas with their own disk ids agree. That would be wrong only if both were old images of the same length and the third disk were damaged too, which is three losses.
-But it would then be wrong in silence, which promises 26 and 70 forbid.
+A replica now answers `Erased` if all that its log lacks is an end that is blank or cut off, with no bad sector, and if it has no later bytes of the lease. The seal takes that for the chunk's end only if the lease's other two disks both say that they never had the next frame (`seal::judge_erased`).
+A copy of the lease is no such witness. An acknowledged frame was on all three disks, so a wrong end takes three losses. Beside a wiped, forgotten, silent or damaged disk the seal still waits with an alarm, so L33 stays fixed.
 
 ## Test
 
     cargo test --workspace --test hidden_losses zeroed_logs
+    cargo test --workspace --test seal an_erased_log
+    testing/promises/check/run.py target/debug/tallyfs --duration 0 --probes lost_ends
 
-The first test is expected to fail. Its control spares the filler, and passes. On real processes, the command that the alarm names ended the wait, and all 20 records were then read.
+The first test of `zeroed_logs` was marked as expected to fail, and now runs for each of the three replicas and four shapes of zeros. Three others check that the seal still waits where it must.
+
+## Cost
+
+The reply to `ExamineRest` has one more case. Two old images beside an erased log are sealed short with no alarm, as they were before L33's fix. That is [L55](bug-L55-two-old-images-and-an-erased-log.md), which says why no rule avoids both bugs.
 
 ## What is left
 
-All of it.
+The seal still waits beside two sound disks if the damaged one shows that it had a frame which they deny, as when the zeros spare the table of a group that was never acknowledged. That is the cost of [L1](bug-L01-rot-taken-for-the-end.md), since the frames after that one may be the last copies.
+It also waits if the log has anything but zeros or filler after its last sound group, which is [H32](bug-H32-two-unreadable-blocks.md).

@@ -39,6 +39,8 @@ On slow disks beside scans, the second sync breaks a scenario's limit on latency
 
 A drive that forgets acknowledged writes, so that more than one block of the last group reads as filler again, holds what it held a moment before. So does one that loses an unindexed segment altogether. Each is an old image, and counts as one of the chunk's three losses.
 
+A log whose end is all zeros holds up no seal if both other replicas deny the next frame ([H76](bug-H76-zeros-at-the-end-of-one-log.md)). They may both be old images, which is [L55](bug-L55-two-old-images-and-an-erased-log.md).
+
 ## Review
 
 This file first argued that no fix exists: more parity, or a second write before each acknowledgement, only raises the number of sectors that have to turn to zeros, and a seal that waits for every torn group would make an operator's job of a power cut.

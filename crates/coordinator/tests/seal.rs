@@ -5,7 +5,8 @@ use protocol::messages::chunkserver_control::{FenceReply, LostFrame};
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use tallyfs_coordinator::lease::seal::ReplicaReport::{Destroyed, Silent};
 use tallyfs_coordinator::lease::seal::{
-    Continuation, Hole, ReplicaReport, SealDecision, SealInput, choose_end, extend, find_hole, verified,
+    Continuation, Hole, ReplicaReport, SealDecision, SealInput, choose_end, extend, find_hole, judge_erased,
+    verified,
 };
 
 /// So that offset 2300 reads as position 300 of chunk 2.
@@ -121,6 +122,17 @@ fn a_chunk_ends_only_where_no_replica_might_have_the_next_frame() {
     assert_eq!(extend(prefix, &[ends, Continuation::Unknown, goes_on]), Some(longer));
     assert_eq!(extend(prefix, &[ends, ends, Continuation::Unknown]), None);
     assert_eq!(extend(prefix, &[Continuation::Unknown]), None);
+}
+
+#[test]
+fn an_erased_log_ends_a_chunk_only_if_both_other_replicas_end_there() {
+    let (ends, unknown) = (Continuation::Verified(chunk(300)), Continuation::Unknown);
+    let judge = |others: &[Continuation]| judge_erased(chunk(300), others.iter().copied());
+    assert_eq!(judge(&[ends, ends]), ends);
+    for other in [unknown, Continuation::Verified(chunk(400)), Continuation::Lost(LostFrame::MISSING_END)] {
+        assert_eq!(judge(&[ends, other]), unknown);
+    }
+    assert_eq!(judge(&[ends]), unknown);
 }
 
 #[test]

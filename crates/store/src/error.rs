@@ -51,6 +51,9 @@ pub enum StoreError {
     BadSector { unreadable_bytes: u32 },
     #[error("replica {handle} has lost the frame at position {position}")]
     Lost { handle: Handle, position: u32, frame: LostFrame },
+    /// Nothing shows that the replica had a next frame, but an erased part of the log may have held one.
+    #[error("the end of the disk's log is erased, and may have held this chunk's next frame")]
+    Erased,
     #[error("the bytes received aren't those of chunk {0}; copy it from another replica")]
     BadCopy(Handle),
     #[error("the disk belongs to cluster {ours}, not {theirs}; empty it, or name its own coordinators")]
@@ -63,7 +66,7 @@ impl From<StoreError> for Refusal {
             StoreError::NoReplica => Self::NoReplica,
             StoreError::Full => Self::Full,
             StoreError::Failed(reason) | StoreError::Exhausted(reason) => Self::DiskFailed(reason),
-            StoreError::BadSector { .. } => Self::DiskFailed(error.to_string()),
+            StoreError::BadSector { .. } | StoreError::Erased => Self::DiskFailed(error.to_string()),
             StoreError::NotAppendable { .. } => Self::OutOfOrder,
             StoreError::Damaged { .. } | StoreError::Lost { .. } | StoreError::BadCopy(_) => Self::Corrupt,
             StoreError::Superseded { .. } | StoreError::OtherCluster { .. } => {

@@ -199,16 +199,19 @@ pub async fn examine_rest(
     if digest != after {
         return Ok(digest);
     }
-    read_error.or(hidden).map_or(Ok(()), Err)?;
     let position = after.length;
     // A start leaves a torn write out of its replica.
     let was_synced = disk.state().replicas.get(handle).is_some_and(|replica| position < replica.length);
+    let was_whole = lost_frames::was_whole(disk, handle);
+    let is_only_erased = !was_synced && !was_whole && disk.state().log.is_only_erased();
+    let hidden = hidden.map(|error| if is_only_erased { StoreError::Erased } else { error });
+    read_error.or(hidden).map_or(Ok(()), Err)?;
     if may_go_on && was_synced {
         runtime::cover("a seal meets a rotten frame");
         let frame = lost_frames::describe(disk, handle, position).await?;
         return Err(StoreError::Lost { handle, position, frame });
     }
-    if may_go_on && lost_frames::was_whole(disk, handle) {
+    if may_go_on && was_whole {
         runtime::cover("a seal meets a replica that has lost its end");
         return Err(StoreError::Lost { handle, position, frame: LostFrame::MISSING_END });
     }

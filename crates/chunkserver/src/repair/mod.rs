@@ -142,6 +142,7 @@ async fn examine_rest(server: Arc<Server>, request: ExamineRest) -> Result<Rest,
             }
             Ok(Rest::Lost(frame))
         }
+        Err(StoreError::Erased) => Ok(Rest::Erased),
         verified => Ok(Rest::Verified(verified?)),
     }
 }

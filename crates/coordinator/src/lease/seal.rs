@@ -119,6 +119,15 @@ pub fn extend(prefix: ChunkDigest, answers: &[Continuation]) -> Option<ChunkDige
     }
 }
 
+/// What a replica counts as if its log is erased after `prefix`. `own` are the answers of the lease's own disks.
+///
+/// An acknowledged frame was on all three, so this replica needn't be waited for if both others deny that frame: they can be
+/// wrong only after three losses. One denial isn't enough, since it may be from an old image.
+pub fn judge_erased(prefix: ChunkDigest, own: impl Iterator<Item = Continuation>) -> Continuation {
+    let ends = Continuation::Verified(prefix);
+    if own.filter(|answer| *answer == ends).count() == 2 { ends } else { Continuation::Unknown }
+}
+
 /// Frames that no replica has, and that an operator has given up on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hole {

@@ -180,7 +180,9 @@ async fn what_follows(
     match examine_rest(leader, holder, handle, after, u32::MAX).await? {
         Ok(Rest::Verified(verified)) => (verified == after).then_some(Follows::Nothing),
         Ok(Rest::Lost(LostFrame::MISSING_END)) => Some(Follows::LaterChunk),
-        Ok(Rest::Lost(_)) | Err(CallError::Refused(Refusal::DiskFailed(_))) => Some(Follows::BadFrame),
+        Ok(Rest::Lost(_) | Rest::Erased) | Err(CallError::Refused(Refusal::DiskFailed(_))) => {
+            Some(Follows::BadFrame)
+        }
         Err(_) => None,
     }
 }

@@ -161,6 +161,8 @@ pub enum Rest {
     /// Good frames go on this far. That is the prefix itself only if the replica never had a next frame.
     Verified(ChunkDigest),
     Lost(LostFrame),
+    /// The end of the disk's log is blank or cut off. The replica may have had a next frame there, but can never give it.
+    Erased,
 }
 
 /// A frame that a replica once synced, and no longer has. It may have been acknowledged (S10).

@@ -23,6 +23,8 @@ pub struct Recovered {
     pub extents: Vec<(Handle, Extent)>,
     /// A table couldn't be read and no other repeats it, so any replica may have more extents (S10).
     pub lacks_table: bool,
+    /// It is incomplete only because its end is blank or cut off. So all of it can be read, and what it may lack is gone.
+    pub is_only_erased: bool,
     /// Extents that a bad sector keeps from being known as torn or as whole, or that wait for `patches`. Only their verified
     /// frames are among `extents`.
     pub unverifiable: Vec<(Handle, Extent)>,
@@ -229,12 +231,18 @@ pub fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[Range<usize>]) -
         }
     }
     let has_ended = is_torn || groups.last().and_then(|it| it.table.as_ref()).is_some_and(|it| it.is_last);
+    let lacks_earlier_table = recovered.lacks_table;
     recovered.lacks_table |= !has_ended && image.may_hide_a_group(end);
     let rest = image.within(accounted_bytes..usize::MAX);
     let last_written = rest.chunks(SECTOR_BYTES).rposition(|sector| !segment.is_blank(sector));
     recovered.torn = last_written.map(|last| {
         (accounted_bytes, image.within(accounted_bytes..accounted_bytes + (last + 1) * SECTOR_BYTES).to_vec())
     });
+    recovered.is_only_erased = recovered.is_incomplete()
+        && !lacks_earlier_table
+        && last_written.is_none()
+        && bad_sectors.is_empty()
+        && recovered.patches.is_empty();
     recovered
 }
 

@@ -415,6 +415,7 @@ impl<W> State<W> {
                 replica.verified = None;
             }
         }
+        self.log.get_mut(segment).is_only_erased = recovered.is_only_erased;
         if !recovered.is_incomplete() && self.log.get_mut(segment).stage == Stage::Incomplete {
             runtime::cover("an unreadable part of the log reads again");
             self.log.get_mut(segment).stage = Stage::Closed;

@@ -54,6 +54,8 @@ pub struct Segment {
     pub has_read_error: bool,
     /// It has lost its end, so reading it again would tell less than its index does.
     pub is_shorter_than_index: bool,
+    /// What its last reading found ([`crate::log::Recovered::is_only_erased`]).
+    pub is_only_erased: bool,
     /// After a drain that left something behind, the next waits.
     pub backoff: Backoff,
     groups_in_flight: usize,
@@ -75,6 +77,7 @@ impl Segment {
             closed: now,
             has_read_error: false,
             is_shorter_than_index: false,
+            is_only_erased: false,
             backoff: Backoff::new(now),
             groups_in_flight: 0,
         }
@@ -225,6 +228,11 @@ impl Log {
 
     pub fn has_incomplete_segment(&self) -> bool {
         self.all().any(|segment| segment.stage == Stage::Incomplete)
+    }
+
+    /// Whether no incomplete segment has anything left in it that a start couldn't use.
+    pub fn is_only_erased(&self) -> bool {
+        self.all().all(|segment| segment.stage != Stage::Incomplete || segment.is_only_erased)
     }
 
     pub fn add_live(&mut self, extent: Extent) {

@@ -1,30 +1,111 @@
-//! One disk's log that reads as zeros from its last commit group on, beside two sound replicas (S10).
+//! One disk's log that reads as zeros from some commit group on (S10).
 
+use std::ops::Range;
+use std::rc::Rc;
+
+use client::Client;
+use protocol::Handle;
+use protocol::messages::admin::Status;
 use runtime::disk::BLOCK_BYTES;
+use runtime::sleep;
+use tallyfs_sim::{Cluster, Node};
 
 use crate::story::*;
 
+const ALL: Range<usize> = 0..usize::MAX;
+
+/// Zeroes these bytes of the log, which are counted from the start of the group that has a frame.
+fn zero_log(server: &Node, handle: Handle, frame: usize, bytes: Range<usize>) {
+    let replica = server.stored_replica(handle).unwrap();
+    let (segment, position) = replica.places(frame * FRAME_BYTES).remove(0);
+    let sectors = bytes.step_by(512).map(|at| position / BLOCK_BYTES * BLOCK_BYTES + at);
+    assert!(sectors.take_while(|at| replica.disk.zero_sector(&segment, *at)).count() >= 8);
+}
+
 #[test]
-#[should_panic(expected = "and no other disk can give it")] // Known bug H76
 fn zeros_at_the_end_of_one_log_need_no_operator_while_the_other_two_are_sound() {
-    zero_one_log_from_its_last_group(usize::MAX);
+    // The last two spare the group's first table, and the filler after the group.
+    for (frame, bytes) in [(2, ALL), (0, ALL), (2, 512..usize::MAX), (2, 0..BLOCK_BYTES)] {
+        for (slot, letters) in [(0, "abc"), (2, "abc"), (1, ALPHABET)] {
+            let bytes = bytes.clone();
+            tell(async move |cluster, client| {
+                let (lease, servers) = append(cluster, &client, letters).await;
+                let last = lease.id.handle(lease.first + letters.len() as u32 / 4);
+                let frame = frame.min(letters.len() % 4 - 1);
+                while_down(&servers, || zero_log(&servers[slot], last, frame, bytes));
+                expect_a_healthy_file(&client, letters).await;
+            });
+        }
+    }
 }
 
-/// The control: the filler after that group is spared.
+/// Has "abcd" acknowledged, and then gives two servers images from when they had only "ab". `damage` gets all three.
+async fn go_back_on_two_disks(cluster: &Cluster, client: &Client, damage: impl FnOnce(Handle, &[Rc<Node>])) {
+    let (lease, servers) = append(cluster, client, "ab").await;
+    let images = servers.each_ref().map(|server| server.images());
+    stop_reports(cluster, &servers[0]);
+    append(cluster, client, "cd").await;
+    while_down(&servers, || {
+        (0..2).for_each(|slot| servers[slot].restore(&images[slot]));
+        damage(lease.id.handle(lease.first), &servers);
+    });
+    heal_and_lose_heartbeats(cluster);
+    sleep(60 * SECOND).await;
+}
+
+async fn expect_no_hidden_loss(client: &Client) {
+    let ((letters, error), status) = (read(client).await, client.call(&Status).await.unwrap());
+    assert!(error.is_some() && !status.alarms.is_empty(), "the file ends in silence after {letters}");
+}
+
 #[test]
-fn zeros_in_the_last_group_of_one_log_need_no_operator() {
-    zero_one_log_from_its_last_group(BLOCK_BYTES);
+fn one_old_image_does_not_end_a_chunk_beside_a_zeroed_log() {
+    tell(async |cluster, client| {
+        go_back_on_two_disks(cluster, &client, |handle, servers| {
+            servers[1].disks[0].1.wipe();
+            zero_log(&servers[2], handle, 2, ALL);
+        })
+        .await;
+        expect_no_hidden_loss(&client).await;
+    });
 }
 
-fn zero_one_log_from_its_last_group(bytes: usize) {
-    tell(async move |cluster, client| {
-        let (lease, servers) = append(cluster, &client, "abc").await;
-        while_down(&servers, || {
-            let replica = servers[2].stored_replica(lease.id.handle(lease.first)).unwrap();
-            let (segment, position) = replica.places(2 * FRAME_BYTES).remove(0);
-            let sectors = (position / BLOCK_BYTES * BLOCK_BYTES..).take(bytes).step_by(512);
-            assert!(sectors.take_while(|at| replica.disk.zero_sector(&segment, *at)).count() >= 8);
+/// The third disk's first table of "c" is left, or else its later groups are.
+#[test]
+fn two_old_images_do_not_end_a_chunk_while_a_zeroed_log_shows_that_it_went_on() {
+    for bytes in [512..usize::MAX, 0..2 * BLOCK_BYTES] {
+        tell(async move |cluster, client| {
+            go_back_on_two_disks(cluster, &client, |handle, it| zero_log(&it[2], handle, 2, bytes)).await;
+            expect_no_hidden_loss(&client).await;
         });
-        expect_a_healthy_file(&client, "abc").await;
+    }
+}
+
+/// A start has zeros in place of what it can't read, but those aren't a loss.
+#[test]
+fn two_old_images_do_not_end_a_chunk_beside_a_log_whose_end_is_unreadable() {
+    tell(async |cluster, client| {
+        let mut third = None;
+        go_back_on_two_disks(cluster, &client, |handle, servers| {
+            let replica = servers[2].stored_replica(handle).unwrap();
+            let (segment, position) = replica.places(2 * FRAME_BYTES).remove(0);
+            let sectors = (position / BLOCK_BYTES * BLOCK_BYTES..).step_by(512).take(48);
+            sectors.for_each(|at| assert!(replica.disk.make_bad_sector(&segment, at)));
+            third = Some(servers[2].clone());
+        })
+        .await;
+        expect_no_hidden_loss(&client).await;
+        third.unwrap().disks[0].1.clear_bad_sectors();
+        expect_a_healthy_file(&client, "abcd").await;
+    });
+}
+
+/// Every node sees what it would if "c" had never been sent, and only the third disk were damaged.
+#[test]
+#[should_panic(expected = "the file ends in silence after ab")] // Known bug L55
+fn two_old_images_do_not_end_a_chunk_beside_a_zeroed_log() {
+    tell(async |cluster, client| {
+        go_back_on_two_disks(cluster, &client, |handle, it| zero_log(&it[2], handle, 2, ALL)).await;
+        expect_no_hidden_loss(&client).await;
     });
 }

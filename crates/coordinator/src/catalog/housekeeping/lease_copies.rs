@@ -36,6 +36,12 @@ impl Catalog {
         unsealed.chain(sealed).copied().filter(|disk| !self.is_destroyed(*disk)).collect()
     }
 
+    /// The three disks that a lease was granted on, until its seal is final.
+    pub fn own_disks(&self, id: LeaseId) -> Vec<DiskNumber> {
+        let disks = self.lease(id).map(|grant| grant.disks).or(self.provisional(id).map(|seal| seal.disks));
+        disks.into_iter().flatten().collect()
+    }
+
     /// The offset that a lease's seal must reach. A seal from copies alone must find all that was copied, and more if
     /// a copy is cut short.
     pub fn least_seal_end(&self, grant: &Grant) -> Offset {

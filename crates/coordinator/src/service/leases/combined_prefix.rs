@@ -86,12 +86,8 @@ pub async fn follow_good_frames(
         let copies = leader.read(|catalog| catalog.lease_copies(handle.lease));
         let silent_copy = copies.into_iter().find(|disk| !leader.registry.read().is_up(*disk));
         let replies = examine_rest(leader, disks, prefix, request).await;
-        let continuation = |reply: &Option<_>| match reply {
-            Some(Ok(Rest::Verified(verified))) => Continuation::Verified(*verified),
-            Some(Ok(Rest::Lost(frame))) => Continuation::Lost(*frame),
-            Some(Err(_)) | None => Continuation::Unknown,
-        };
-        let answers: Vec<_> = replies.iter().map(continuation).collect();
+        let own_disks = leader.read(|catalog| catalog.own_disks(handle.lease));
+        let answers = continuations(prefix, disks, &replies, &own_disks);
         if seal::extend(prefix, &answers).is_none()
             && let Some((disk, longer)) = extend_from_copies(leader, handle, disks, prefix, request).await
         {
@@ -113,7 +109,11 @@ pub async fn follow_good_frames(
                 )
             } else {
                 let unreadable = disks.iter().zip(&replies).filter_map(|(disk, reply)| {
-                    matches!(reply, Some(Err(CallError::Refused(Refusal::DiskFailed(_))))).then_some(*disk)
+                    let is_unreadable = matches!(
+                        reply,
+                        Some(Ok(Rest::Erased) | Err(CallError::Refused(Refusal::DiskFailed(_))))
+                    );
+                    is_unreadable.then_some(*disk)
                 });
                 unreadable.collect()
             };
@@ -131,6 +131,25 @@ pub async fn follow_good_frames(
     }
     leader.repair.unreadable_frames.lock().forget(handle);
     Some(Walk { prefix, hole, route })
+}
+
+/// What each disk's reply counts as. Only the lease's own disks can show that an erased log hides nothing.
+fn continuations(
+    prefix: ChunkDigest,
+    disks: &[DiskNumber],
+    replies: &[Option<Result<Rest, CallError>>],
+    own_disks: &[DiskNumber],
+) -> Vec<Continuation> {
+    let alone = |reply: &Option<_>| match reply {
+        Some(Ok(Rest::Verified(verified))) => Continuation::Verified(*verified),
+        Some(Ok(Rest::Lost(frame))) => Continuation::Lost(*frame),
+        Some(Ok(Rest::Erased) | Err(_)) | None => Continuation::Unknown,
+    };
+    let all = disks.iter().zip(replies);
+    let own = all.clone().filter(|(disk, _)| own_disks.contains(disk)).map(|(_, reply)| alone(reply));
+    let erased = seal::judge_erased(prefix, own);
+    let is_erased = |disk, reply: &_| matches!(reply, Some(Ok(Rest::Erased))) && own_disks.contains(disk);
+    all.map(|(disk, reply)| if is_erased(disk, reply) { erased } else { alone(reply) }).collect()
 }
 
 /// How far a copy of the lease, other than those `asked`, carries `prefix`, if any does. Only a copy's good frames count, so

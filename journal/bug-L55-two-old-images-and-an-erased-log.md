@@ -1,0 +1,27 @@
+# L55: Two old images and an erased log are sealed short (open)
+
+## How it showed
+
+In the simulator, a lease's three servers stopped together, before any coordinator had heard of its last two records. Two came back on images from before those records, and the third disk's log was zeros from the first of them on.
+The lease was sealed where the images ended, with no alarm. Before [L33](bug-L33-two-damages-in-the-last-group.md) was fixed, zeros passed for the log's end beside any disks. The fix of [H76](bug-H76-zeros-at-the-end-of-one-log.md) knowingly brought back this one case of that.
+
+## Cause
+
+Take two histories. In the first, the two records are never sent, the power fails, and the filler after the third disk's last group turns to zeros. In the second, they are acknowledged, and the three losses above follow.
+Every disk can hold the same bytes in both, and the coordinators hear of a commit only later. The first history has one damaged disk, so promises 2 and 67 of [the frozen list](../testing/promises/PROMISES.md) demand a seal with no operator, and promise 76 no alarm after it.
+In the second, promises 26 and 70 demand an alarm. No rule for the seal keeps both.
+
+## Fix
+
+A seal that always waits was built with L33's fix, and was H76. That was the worse bug. It took one damaged disk, and stopped the readers of every lease that was open on it. This one takes three losses, and the wait saved no record, since no disk has it any more.
+Three old images lose the same records as silently, under any rule.
+
+The case is as narrow as it could be made. The seal still waits unless both witnesses are the lease's own disks, the third has no bad sector in that segment, and nothing at all is left after its last sound group.
+
+## Test
+
+    cargo test --workspace --test hidden_losses two_old_images_do_not_end_a_chunk_beside_a_zeroed_log    # expected to fail
+
+## What is left
+
+All of it. As after any seal with no live replica, no offset is given out twice, and a real disk that returns with more is kept and reported ([L29](bug-L29-a-seal-from-one-old-image.md)).
