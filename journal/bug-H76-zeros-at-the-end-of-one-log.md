@@ -33,3 +33,10 @@ The reply to `ExamineRest` has one more case. Two old images beside an erased lo
 
 The seal still waits beside two sound disks if the damaged one shows that it had a frame which they deny, as when the zeros spare the table of a group that was never acknowledged. That is the cost of [L1](bug-L01-rot-taken-for-the-end.md), since the frames after that one may be the last copies.
 It also waits if the log has anything but zeros or filler after its last sound group, which is [H32](bug-H32-two-unreadable-blocks.md).
+With a second disk wiped or erased it waits too, which is [H63](bug-H63-an-erased-log-beside-a-lost-disk.md).
+
+## Review
+
+An independent review ran 192 simulated stories with at most two disks harmed. One log was zeroed or cut off, and a second disk was sound, an old image, wiped, erased, rotten or unreadable. The stories varied the chunk's end, the segments' size and further power cuts.
+None lost a record. The 72 that waited for an operator are H63. Nor was a record lost when up to two disks were harmed after a seal with one holder, and before any copy (S13).
+It added tests for a log that is cut off, and for a zeroed log whose bad sector reads again. It only read the code for a disk with several incomplete segments, and for a replica that an earlier seal has cut.

@@ -16,7 +16,7 @@ In the second, promises 26 and 70 demand an alarm. No rule for the seal keeps bo
 A seal that always waits was built with L33's fix, and was H76. That was the worse bug. It took one damaged disk, and stopped the readers of every lease that was open on it. This one takes three losses, and the wait saved no record, since no disk has it any more.
 Three old images lose the same records as silently, under any rule.
 
-The case is as narrow as it could be made. The seal still waits unless both witnesses are the lease's own disks, the third has no bad sector in that segment, and nothing at all is left after its last sound group.
+The seal still waits unless both witnesses are the lease's own disks, the third has no bad sector in that segment, and nothing at all is left after the last group that has a sound table.
 
 ## Test
 
@@ -25,3 +25,9 @@ The case is as narrow as it could be made. The seal still waits unless both witn
 ## What is left
 
 All of it. As after any seal with no live replica, no offset is given out twice, and a real disk that returns with more is kept and reported ([L29](bug-L29-a-seal-from-one-old-image.md)).
+
+## Review
+
+An independent review agrees with the trade, and found no such loss with only two disks harmed. It found two more ways to the same loss, each with three.
+The log may be cut off within a group whose table still lists the frame. And the three losses may follow a seal that has only one holder, so that the second seal (S13) ends short.
+In both, something shows that the frame was once written, but not that it was acknowledged. One damaged disk with an unacknowledged frame looks the same, so the argument above covers them.

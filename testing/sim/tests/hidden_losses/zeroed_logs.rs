@@ -6,7 +6,7 @@ use std::rc::Rc;
 use client::Client;
 use protocol::Handle;
 use protocol::messages::admin::Status;
-use runtime::disk::BLOCK_BYTES;
+use runtime::disk::{self, BLOCK_BYTES, Mode};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node};
 
@@ -107,5 +107,78 @@ fn two_old_images_do_not_end_a_chunk_beside_a_zeroed_log() {
     tell(async |cluster, client| {
         go_back_on_two_disks(cluster, &client, |handle, it| zero_log(&it[2], handle, 2, ALL)).await;
         expect_no_hidden_loss(&client).await;
+    });
+}
+
+/// Cuts the log off so many bytes into the group that has a frame. The server must be stopped before it writes again.
+async fn cut_log(server: &Node, handle: Handle, frame: usize, bytes: usize) {
+    let (segment, position) = server.stored_replica(handle).unwrap().places(frame * FRAME_BYTES).remove(0);
+    let cutting = async move {
+        let file = disk::open(&segment, Mode::Update).await?;
+        file.set_length((position / BLOCK_BYTES * BLOCK_BYTES + bytes) as u64).await?;
+        file.sync().await
+    };
+    server.machine.run(cutting).await.unwrap();
+}
+
+#[test]
+fn a_log_that_is_cut_off_needs_no_operator_while_the_other_two_are_sound() {
+    for (frame, bytes) in
+        [(0, 0), (1, 512), (2, 0), (2, 100), (2, 512), (2, BLOCK_BYTES), (2, 2 * BLOCK_BYTES)]
+    {
+        for slot in [0, 2] {
+            tell(async move |cluster, client| {
+                let (lease, servers) = append(cluster, &client, "abc").await;
+                cut_log(&servers[slot], lease.id.handle(lease.first), frame, bytes).await;
+                while_down(&servers, || {});
+                expect_a_healthy_file(&client, "abc").await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_zeroed_log_holds_up_a_seal_only_until_its_bad_sector_reads_again() {
+    tell(async |cluster, client| {
+        let (lease, servers) = append(cluster, &client, "abc").await;
+        let handle = lease.id.handle(lease.first);
+        while_down(&servers, || {
+            let replica = servers[2].stored_replica(handle).unwrap();
+            let (segment, position) = replica.places(2 * FRAME_BYTES).remove(0);
+            zero_log(&servers[2], handle, 2, ALL);
+            assert!(replica.disk.make_bad_sector(&segment, position));
+        });
+        sleep(60 * SECOND).await;
+        expect_no_hidden_loss(&client).await;
+        servers[2].disks[0].1.clear_bad_sectors();
+        expect_a_healthy_file(&client, "abc").await;
+    });
+}
+
+/// Has "abc" acknowledged, and leaves one sound replica of it.
+async fn wipe_one_disk_and_zero_a_log(cluster: &Cluster, client: &Client) {
+    let (lease, servers) = append(cluster, client, "abc").await;
+    while_down(&servers, || {
+        servers[1].disks[0].1.wipe();
+        zero_log(&servers[2], lease.id.handle(lease.first), 2, ALL);
+    });
+    sleep(60 * SECOND).await;
+}
+
+#[test]
+#[should_panic(expected = "and no other disk can give it")] // Known bug H63
+fn a_zeroed_log_beside_a_wiped_disk_needs_no_operator() {
+    tell(async |cluster, client| {
+        wipe_one_disk_and_zero_a_log(cluster, &client).await;
+        expect_a_healthy_file(&client, "abc").await;
+    });
+}
+
+#[test]
+fn giving_up_on_a_zeroed_log_beside_a_wiped_disk_loses_nothing() {
+    tell(async |cluster, client| {
+        wipe_one_disk_and_zero_a_log(cluster, &client).await;
+        give_up_as_the_alarm_says(&client).await;
+        expect_a_healthy_file(&client, "abc").await;
     });
 }
