@@ -153,11 +153,19 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L30](bug-L30-giving-up-beside-an-old-image.md) | Fixed | Giving up on a frame beside an old image dropped the records after it |
 | [L31](bug-L31-giving-up-on-a-hidden-end.md) | Fixed | Giving up on a chunk's hidden end dropped the lease's later chunks |
 | [L32](bug-L32-a-replica-cut-between-frames.md) | Fixed | A last replica that was cut between two frames took the lease's later chunks with it |
-| [L33](bug-L33-two-damages-in-the-last-group.md) | **Open** | Two damages in the log's last group pass for a torn write |
+| [L33](bug-L33-two-damages-in-the-last-group.md) | Fixed | Two damages in the log's last group passed for a torn write |
 | [L38](bug-L38-excess-deleted-for-rotten-holders.md) | Fixed | An excess replica was deleted although its chunk's holders had all rotted |
-| [L39](bug-L39-a-short-frame-between-bad-sectors.md) | **Open** | The copy of an unsealed lease loses a short frame between two bad sectors |
-| [L40](bug-L40-a-last-chunk-cut-between-frames.md) | **Open** | A lease's last chunk that is cut between two frames is sealed short in silence |
+| [L39](bug-L39-a-short-frame-between-bad-sectors.md) | Fixed | The copy of an unsealed lease lost a short frame between two bad sectors |
+| [L40](bug-L40-a-last-chunk-cut-between-frames.md) | Fixed | A lease's last chunk that was cut between two frames was sealed short in silence |
 | [L41](bug-L41-restarted-numbering.md) | **Open** | An equal batch from a shipper that restarts its numbering is dropped |
+| [L45](bug-L45-a-table-mended-wrongly.md) | Fixed | A table of the log could be mended to a shorter extent |
+| [L50](bug-L50-a-lease-copy-lacked-a-verified-frame.md) | Fixed | The copy of an unsealed lease lacked a frame that a replica had verified |
+| [L51](bug-L51-a-lease-copy-was-listed-though-it-failed.md) | Fixed | The copy of an unsealed lease was listed though it had failed |
+| [L52](bug-L52-two-histories-leapt-to-one-term.md) | Fixed | Two histories leapt to the same term if each coordinator had two names |
+| [L54](bug-L54-a-segment-shorter-than-its-index.md) | Fixed | A segment that was shorter than its index lost its last frames in silence |
+| [L60](bug-L60-a-vote-from-the-other-history.md) | Fixed | A coordinator's newer directory passed for a follower of a stale history |
+| [L63](bug-L63-a-frame-that-a-copy-had.md) | Fixed | An operator was told to give up a frame that a copy of the lease had |
+| [L64](bug-L64-giving-up-beside-a-silent-copy.md) | Fixed | A frame could be given up while a copy that had it was down |
 
 | Wrong answers | State | What happened |
 |---|---|---|
@@ -190,11 +198,23 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W30](bug-W30-a-false-trimmed.md) | Fixed | `Trimmed` could be a false alarm on a wide file |
 | [W31](bug-W31-status-of-a-filling-cluster.md) | Fixed | A filling cluster's `status` didn't mention space |
 | [W32](bug-W32-a-repeat-after-accept-loss.md) | Fixed | A cursor repeated a record after a loss of history was accepted |
-| [W33](bug-W33-a-retry-at-another-gateway.md) | **Open** | A numbered batch that is sent again to another gateway is stored twice |
+| [W33](bug-W33-a-retry-at-another-gateway.md) | Fixed | A numbered batch that is sent again to another gateway was stored twice |
 | [W34](bug-W34-a-batch-held-after-its-503.md) | Fixed | A gateway appended a batch minutes after its 503, though it had sent none of it |
 | [W35](bug-W35-the-rest-of-a-batch-came-late.md) | Fixed | The rest of a batch that got 503 came after the shipper's next batch |
 | [W36](bug-W36-the-last-records-out-of-order.md) | Fixed | A reader of the last records gave a resent record out of order |
 | [W37](bug-W37-a-trim-hid-a-forgotten-record.md) | Fixed | A reader of the last records gave a resent record out of order, after a trim took a record that it had forgotten |
+| [W39](bug-W39-a-record-outlives-its-replica.md) | Fixed | A deleted replica came back as one that had lost its frames |
+| [W40](bug-W40-a-batch-forgotten-early.md) | Fixed | A busy cluster forgot numbered batches within their ten minutes |
+| [W49](bug-W49-the-last-records-fell-short.md) | Fixed | A read of the last records gave too few, with no error |
+| [W50](bug-W50-a-cut-hid-a-forgotten-record.md) | Fixed | A reader of the last records gave a resent record out of order, after a seal cut a record that it had forgotten |
+| [W51](bug-W51-a-cut-behind-a-forgotten-writer.md) | Fixed | A reader that had forgotten a writer repeated a record that an open lease then lost |
+| [W52](bug-W52-the-last-records-counted-a-late-resend.md) | Fixed | The last records counted a resend that the reader then left out |
+| [W53](bug-W53-a-follower-began-short.md) | **Open** | A follower of the last records can begin short, in silence |
+| [W54](bug-W54-backward-numbers-in-the-last-records.md) | **Open** | A writer that numbers its resends backwards adds to the last records |
+| [W56](bug-W56-an-alarm-that-lapsed.md) | Fixed | The alarm for lost history ended when the chunkservers were stopped |
+| [W57](bug-W57-a-loss-that-was-not-accepted.md) | Fixed | `accept-loss` could succeed without accepting anything |
+| [W58](bug-W58-a-preview-from-an-unchecked-catalog.md) | Fixed | A preview was answered from a catalog that no chunkserver had checked |
+| [W61](bug-W61-an-interrupted-append.md) | **Partly open** | A Python `append` that is interrupted may have queued its record |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|
@@ -226,18 +246,40 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H26](bug-H26-requests-for-leases-starved-in-the-window.md) | Fixed | Requests for leases starved in a client's window |
 | [H27](bug-H27-a-paused-reader-held-the-window.md) | Fixed | A reader that wasn't being polled held up all of its client's calls |
 | [H28](bug-H28-one-cut-link-stopped-three-servers.md) | Fixed | One cut link stopped the appends of a cluster with three servers |
-| [H29](bug-H29-a-burst-of-opens.md) | **Partly open** | Recovery from a burst of opens had become several times slower |
+| [H29](bug-H29-a-burst-of-opens.md) | Fixed | Recovery from a burst of opens had become several times slower |
 | [H30](bug-H30-one-transfer-caused-the-next.md) | Fixed | One transfer of leadership caused the next |
 | [H31](bug-H31-several-voids-in-one-chunk.md) | Fixed | A chunk with several voids could not be copied |
-| [H32](bug-H32-two-unreadable-blocks.md) | **Open** | Two unreadable blocks after the log's last group hold up a seal |
-| [H33](bug-H33-a-log-that-cannot-be-compacted.md) | **Open** | A full disk stays full if its log can't be compacted and another program takes the reserve |
+| [H32](bug-H32-two-unreadable-blocks.md) | **Partly open** | Two unreadable blocks after the log's last group hold up a seal |
+| [H33](bug-H33-a-log-that-cannot-be-compacted.md) | **Partly open** | A full disk stays full if its log can't be compacted and another program takes the reserve |
 | [H36](bug-H36-a-needless-copy-after-a-power-cut.md) | Fixed | An ordinary power cut could raise the alarm for a coordinator's copy |
 | [H37](bug-H37-a-panic-hung-a-librarys-caller.md) | Fixed | A panic in a background task hung the library's caller |
 | [H38](bug-H38-repair-and-scans-beside-appends.md) | **Partly open** | Repair and scans beside appends missed their limits on slow disks |
 | [H39](bug-H39-a-replaced-file-came-back.md) | Fixed | A power cut could bring back, empty, a replica that a copy had replaced |
 | [H42](bug-H42-the-scrubber-missed-its-interval.md) | Fixed | The scrubber could take longer than its interval |
-| [H44](bug-H44-failovers-in-a-cold-start.md) | **Open** | A crowd's cold start causes failovers |
-| [H45](bug-H45-a-starved-servers-excess-replicas.md) | **Open** | A starved server keeps its excess replicas for minutes |
+| [H44](bug-H44-failovers-in-a-cold-start.md) | **Partly open** | A crowd's cold start causes failovers |
+| [H45](bug-H45-a-starved-servers-excess-replicas.md) | Fixed | A starved server kept its excess replicas for minutes |
+| [H46](bug-H46-a-chunk-after-a-hidden-tear.md) | Fixed | The chunk after a hidden torn write made a seal wait for an operator |
+| [H47](bug-H47-no-inode-for-a-length.md) | Fixed | A disk that was out of inodes took no seal |
+| [H48](bug-H48-a-scan-lost-a-signal.md) | Fixed | Opening a scan could cost an asyncio program a signal |
+| [H50](bug-H50-a-seal-never-ended-on-slow-disks.md) | Fixed | A lease with a rotten frame was never sealed on slow disks |
+| [H51](bug-H51-a-slow-disk-held-up-expiry.md) | Fixed | One slow disk held up all expiry |
+| [H52](bug-H52-a-slow-lease-copy-held-up-the-others.md) | Fixed | A slow copy of one unsealed lease held up the copies of all others |
+| [H54](bug-H54-p99-after-a-fault-at-high-load.md) | **Open** | After a server is lost at high load, appends' p99 can pass 50 ms |
+| [H55](bug-H55-memory-in-a-forced-drain.md) | **Open** | A server whose log is full can take a little more than 512 MiB |
+| [H56](bug-H56-two-candidates-in-one-term.md) | Fixed | Two candidates that stood together cost a second election |
+| [H57](bug-H57-small-records-p99.md) | **Open** | Small records on slow disks have twice the p99 that they had |
+| [H60](bug-H60-a-second-sync-beside-scans.md) | **Open** | A commit group's second sync slows appends beside scans |
+| [H61](bug-H61-a-power-cut-in-a-long-table.md) | Fixed | A power cut in the middle of a long table passed for damage |
+| [H62](bug-H62-a-failed-copy-and-a-recorded-length.md) | Fixed | A failed copy that a power cut brought back was taken for damaged |
+| [H64](bug-H64-a-follower-stopped-at-a-slow-seal.md) | Fixed | A follower from the end stopped with `OutOfOrder` because a seal was slow |
+| [H65](bug-H65-ctrl-c-took-a-wake-up-descriptor.md) | Fixed | Ctrl-C as a scan was opened could cost a program its wake-up descriptor |
+| [H66](bug-H66-a-fifth-member-stopped-the-cluster.md) | Fixed | Adding a fifth coordinator could stop the cluster |
+| [H67](bug-H67-every-member-replaced-at-once.md) | Fixed | A client was left behind if every coordinator was replaced within seconds |
+| [H68](bug-H68-clients-that-started-first.md) | Fixed | Clients failed at once if they started before the chunkservers |
+| [H71](bug-H71-starved-in-a-crowd.md) | Fixed | One slow turn left a principal behind all the work of a crowd |
+| [H72](bug-H72-starved-by-light-users.md) | Fixed | A stream of light users kept a heavier one waiting |
+| [H73](bug-H73-a-cut-in-a-handshake.md) | **Open** | A cut in the middle of a handshake stalls a writer for 5.8 s |
+| [H76](bug-H76-zeros-at-the-end-of-one-log.md) | **Open** | Zeros at the end of one disk's log hold up a seal, though the other two are sound |
 
 | Security | State | What happened |
 |---|---|---|
@@ -250,5 +292,6 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [X7](bug-X07-removed-coordinator-takes-tokens.md) | Fixed | A removed coordinator still served a revoked token |
 | [X8](bug-X08-a-token-fills-the-disks.md) | **Open** | One token can fill every disk |
 | [X9](bug-X09-floods-keep-new-connections-out.md) | Fixed | A flood from a node's own address, or from thousands, keeps its new connections out |
-| [X10](bug-X10-a-flood-of-challenges.md) | **Open** | A sustained flood of new connections still delays nodes' and operators' own |
+| [X10](bug-X10-a-flood-of-challenges.md) | **Partly open** | A sustained flood of new connections still delays nodes' and operators' own |
 | [X11](bug-X11-backward-numbers.md) | **Partly open** | A writer that numbers its records backwards can stop readers |
+| [X14](bug-X14-member-list-for-a-revoked-token.md) | Fixed | A removed coordinator listed the members for a revoked token |
