@@ -4,6 +4,8 @@
 
 All five coordinators lost power, and four were started. They elected nobody until `member forget` was run for the fifth.
 
+The same wait showed on real processes when three of five were killed within about a second. The first two had been started again, but hadn't yet recovered, when the third went. The frozen list notes that limit under promise 13.
+
 ## Cause
 
 Five members promise to survive two old images at once (S18). Suppose that A, B and E commit a change which C and D miss, that all five lose power, and that A and B return on images from before it.

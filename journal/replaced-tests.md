@@ -1280,3 +1280,8 @@ An independent review read the change, and finds it as strict. The wait comes be
 
 The test sent its signal when the first call of `signal.set_wakeup_fd` returned. Since [H65](bug-H65-ctrl-c-took-a-wake-up-descriptor.md), `list.extend` makes that call, so the test sends it when that returns, which is the same moment.
 It still fails if the signal isn't passed on. The change has had no independent review.
+
+## One victim at a time in the library's test
+
+`a_flush_waits_for_records_whose_acks_were_dropped_and_a_cancelled_next_loses_none` kills each node in turn, and starts it again. It waited only for a leader and the chunkservers between victims, so on a busy machine it killed a third coordinator
+while two were still recovering. It then read from a cluster with no leader, which is [H23](bug-H23-four-of-five-after-a-power-cut.md), and that bug has its own test. It now waits for each restarted node to be healthy. Its faults, its records and its assertions are the same.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use client::{Client, ReadOptions};
 use local::{Role, Shape};
 
-use crate::harness::{Cluster, TIMEOUT};
+use crate::harness::{Cluster, TIMEOUT, eventually, is_healthy};
 
 const PATH: &str = "/queue";
 const RECORDS_PER_ROUND: u32 = 200;
@@ -52,6 +52,9 @@ async fn a_flush_waits_for_records_whose_acks_were_dropped_and_a_cancelled_next_
             }
             assert!(reader.next().await.unwrap().is_none());
             cluster.restart(victim).unwrap();
+            // Until a restarted coordinator has recovered, it counts as down, and the next victim would be one more.
+            let addr = cluster.plan().nodes[victim].addr.clone();
+            eventually("the node is healthy", || is_healthy(&addr).then_some(()));
             cluster.await_ready(TIMEOUT).unwrap();
         }
     };
