@@ -1,5 +1,7 @@
 //! Printing records while saving a cursor, for `cat --cursor` and `tail --cursor`.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -21,11 +23,9 @@ const UNSAVED_BYTES: usize = 4 << 10;
 /// Prints until the reader ends, the consumer leaves or a signal comes. Says whether a signal cut it short.
 pub async fn print_and_save(reader: &mut Reader, format: Format, mut file: CursorFile) -> Result<bool> {
     let stop = signals::stop_requested()?.shared();
-    tokio::spawn(stop.clone().then(|()| runtime::sleep(STOP_TIMEOUT)).map(|()| {
-        say!("tallyfs: nobody is reading the output, so the last records will be repeated on resuming");
-        std::process::exit(1)
-    }));
     let mut printer = Printer::with_buffer(UNSAVED_BYTES, format, false);
+    let written_bytes = printer.share_written_bytes();
+    tokio::spawn(stop.clone().then(|()| exit_once_stuck(written_bytes)));
     file.checkpoint(0, reader.cursor());
     let mut more = Ok(true);
     loop {
@@ -43,6 +43,33 @@ pub async fn print_and_save(reader: &mut Reader, format: Format, mut file: Curso
         } else {
             runtime::sleep(DRAIN_POLL_INTERVAL).await;
         }
+    }
+}
+
+/// Ends the process once the output has stood still for [`STOP_TIMEOUT`].
+async fn exit_once_stuck(written_bytes: Arc<AtomicU64>) {
+    // Neither is enough alone: a blocked write refills the queue at once, and small reads don't unblock a write.
+    let look = || (written_bytes.load(Ordering::Relaxed), queued_output());
+    let (mut seen, mut moved_at) = (look(), runtime::now());
+    while runtime::now() < moved_at + STOP_TIMEOUT {
+        runtime::sleep(DRAIN_POLL_INTERVAL).await;
+        let latest = look();
+        if latest != seen {
+            (seen, moved_at) = (latest, runtime::now());
+        }
+    }
+    say!("tallyfs: nobody is reading the output, so the last records will be repeated on resuming");
+    std::process::exit(1)
+}
+
+/// How much the kernel holds for the consumer, if it will say.
+#[allow(unsafe_code)]
+fn queued_output() -> Option<u64> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request, which sockets and terminals answer, writes one int and keeps no pointer.
+    match unsafe { libc::ioctl(libc::STDOUT_FILENO, libc::TIOCOUTQ, &raw mut bytes) } {
+        0 => bytes.try_into().ok(),
+        _ => rustix::io::ioctl_fionread(std::io::stdout()).ok(),
     }
 }
 

@@ -130,6 +130,47 @@ fn a_tail_whose_output_is_read_slowly_still_resumes_exactly() {
 }
 
 #[test]
+fn a_stopped_tail_waits_for_a_consumer_that_is_still_reading() {
+    let cluster = Cluster::small();
+    cluster.tallyfs("append /log").feed("x".repeat(LARGEST - 1)).ok();
+    let tail = format!("tail --from 0 --cursor {}/cursor /log", cluster.dir.path().display());
+    let mut follower = cluster.tallyfs(&format!("{tail} -f")).start();
+    follower.read_unbuffered(1024);
+    follower.send(Signal::TERM);
+    // This takes at least 12 s on any machine, and the output is never stuck.
+    for _ in 1..LARGEST / 1024 {
+        if !follower.is_alive() {
+            break;
+        }
+        follower.read_unbuffered(1024);
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    follower.finish().ok();
+    assert_eq!(cluster.tallyfs(&tail).run().ok(), "");
+}
+
+#[test]
+fn a_stopped_tail_gives_up_on_a_consumer_that_is_stuck() {
+    let cluster = Cluster::small();
+    // The first fits in a pipe, and the second leaves `tail` blocked in a write.
+    for length in [100, LARGEST - 1] {
+        let record = "x".repeat(length) + "\n";
+        cluster.tallyfs(&format!("append /{length}")).feed(record.clone()).ok();
+        let tail = format!("tail /{length} --from 0 --cursor {}/{length}", cluster.dir.path().display());
+        let mut follower = cluster.tallyfs(&format!("{tail} -f")).start();
+        follower.read_unbuffered(1);
+        let stopped_at = std::time::Instant::now();
+        follower.send(Signal::TERM);
+        while follower.is_alive() {
+            assert!(stopped_at.elapsed().as_secs() < 10, "it is still waiting");
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        follower.finish().fails(1, "nobody is reading the output");
+        assert!(cluster.tallyfs(&tail).run().ok() == record);
+    }
+}
+
+#[test]
 fn a_cursor_does_not_pass_what_a_dead_consumer_left_in_the_pipe() {
     let cluster = Cluster::small();
     // The first fits in a pipe, and the second leaves `tail` blocked in a write.
