@@ -1285,3 +1285,8 @@ It still fails if the signal isn't passed on. The change has had no independent 
 
 `a_flush_waits_for_records_whose_acks_were_dropped_and_a_cancelled_next_loses_none` kills each node in turn, and starts it again. It waited only for a leader and the chunkservers between victims, so on a busy machine it killed a third coordinator
 while two were still recovering. It then read from a cluster with no leader, which is [H23](bug-H23-four-of-five-after-a-power-cut.md), and that bug has its own test. It now waits for each restarted node to be healthy. Its faults, its records and its assertions are the same.
+
+## The order of two checks in a story of overlapping leases
+
+With the mutant `look-back-through-every-lease`, the follower of `a_look_back_does_not_take_an_unread_record…` now stops with `MayRepeat`, where it used to drop a record in silence. The story failed on that error before any checker had run, and a mutant counts as caught only by a checker.
+The story now asks the checker first, and then still fails on any error.

@@ -197,8 +197,10 @@ fn resend_to_overlapping_leases(writer_count: usize) {
         let [slow, ..] = cluster.replicas(&lower);
         network.set_delay(&slow.machine, SECOND / 20);
         let mut follower = ScriptedReader::open(cluster, following()).await;
-        follower.read_all().await.unwrap();
+        // The checker goes first, so that it names what a follower lacks even if an error has stopped it.
+        let outcome = follower.read_all().await;
         follower.expect_caught_up();
+        outcome.unwrap();
         network.set_delay(&slow.machine, Duration::ZERO);
     });
 }
