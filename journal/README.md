@@ -163,6 +163,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L51](bug-L51-a-lease-copy-was-listed-though-it-failed.md) | Fixed | The copy of an unsealed lease was listed though it had failed |
 | [L52](bug-L52-two-histories-leapt-to-one-term.md) | Fixed | Two histories leapt to the same term if each coordinator had two names |
 | [L54](bug-L54-a-segment-shorter-than-its-index.md) | Fixed | A segment that was shorter than its index lost its last frames in silence |
+| [L55](bug-L55-two-old-images-and-an-erased-log.md) | **Open** | Two old images and an erased log are sealed short |
 | [L60](bug-L60-a-vote-from-the-other-history.md) | Fixed | A coordinator's newer directory passed for a follower of a stale history |
 | [L63](bug-L63-a-frame-that-a-copy-had.md) | Fixed | An operator was told to give up a frame that a copy of the lease had |
 | [L64](bug-L64-giving-up-beside-a-silent-copy.md) | Fixed | A frame could be given up while a copy that had it was down |
@@ -215,6 +216,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W57](bug-W57-a-loss-that-was-not-accepted.md) | Fixed | `accept-loss` could succeed without accepting anything |
 | [W58](bug-W58-a-preview-from-an-unchecked-catalog.md) | Fixed | A preview was answered from a catalog that no chunkserver had checked |
 | [W61](bug-W61-an-interrupted-append.md) | **Partly open** | A Python `append` that is interrupted may have queued its record |
+| [W62](bug-W62-a-stop-cuts-off-a-slow-consumer.md) | Fixed | A stopped `tail --cursor` gives up on a consumer that is still reading |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|
@@ -271,6 +273,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H60](bug-H60-a-second-sync-beside-scans.md) | **Open** | A commit group's second sync slows appends beside scans |
 | [H61](bug-H61-a-power-cut-in-a-long-table.md) | Fixed | A power cut in the middle of a long table passed for damage |
 | [H62](bug-H62-a-failed-copy-and-a-recorded-length.md) | Fixed | A failed copy that a power cut brought back was taken for damaged |
+| [H63](bug-H63-an-erased-log-beside-a-lost-disk.md) | **Open** | An erased log beside a second lost disk holds up a seal |
 | [H64](bug-H64-a-follower-stopped-at-a-slow-seal.md) | Fixed | A follower from the end stopped with `OutOfOrder` because a seal was slow |
 | [H65](bug-H65-ctrl-c-took-a-wake-up-descriptor.md) | Fixed | Ctrl-C as a scan was opened could cost a program its wake-up descriptor |
 | [H66](bug-H66-a-fifth-member-stopped-the-cluster.md) | Fixed | Adding a fifth coordinator could stop the cluster |
@@ -279,7 +282,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H71](bug-H71-starved-in-a-crowd.md) | Fixed | One slow turn left a principal behind all the work of a crowd |
 | [H72](bug-H72-starved-by-light-users.md) | Fixed | A stream of light users kept a heavier one waiting |
 | [H73](bug-H73-a-cut-in-a-handshake.md) | **Open** | A cut in the middle of a handshake stalls a writer for 5.8 s |
-| [H76](bug-H76-zeros-at-the-end-of-one-log.md) | **Open** | Zeros at the end of one disk's log hold up a seal, though the other two are sound |
+| [H76](bug-H76-zeros-at-the-end-of-one-log.md) | Fixed | Zeros at the end of one disk's log held up a seal, though the other two were sound |
 
 | Security | State | What happened |
 |---|---|---|
