@@ -26,3 +26,8 @@ None.
 ## What is left
 
 Nothing. As before, two draws agree by chance once in 16 million times.
+
+## Review
+
+An independent review read the draw. It always includes the id of the member's own process, which is random at each start, so two copies of one image draw different terms.
+The review then cut one member off while the others went back to old images. No leap was made at all, and two histories got one term. That is fixed as [L75](bug-L75-no-leap-beside-a-running-member.md).

@@ -1,4 +1,4 @@
-//! Following a leader that may belong to another history (S17). That can happen only after every member has restarted,
+//! Following a leader that may belong to another history (S17). That can happen only after a quorum has restarted,
 //! since all of them may then be on old images.
 //!
 //! A member that knows a committed entry to be at stake stops. One that can't know keeps a copy of its directory, and
@@ -72,7 +72,7 @@ impl<M: StateMachine> Member<M> {
     }
 
     /// This member's last change, if a leader whose log holds `theirs` may be of a history that never had it. That takes a
-    /// restart of all the members since. If an ordinary election came first, its winner had all that was committed.
+    /// restart of a quorum since. If an ordinary election came first, its winner had all that was committed.
     fn change_at_stake(&self, leader: Vote, mut theirs: impl Iterator<Item = EntryId>) -> Option<EntryId> {
         let last = self.peers.log.last_change()?;
         let is_successor = |id: EntryId| id.ballot > last.ballot && !has_leapt(last.ballot, id.ballot);

@@ -20,7 +20,7 @@ use crate::{StartError, StateMachine};
 /// How often a member that is still recovering logs which members it is waiting for.
 pub const WARN_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Members that have all restarted skip a random number of terms, so that two histories of one cluster don't give the same ids
+/// Members of which a quorum has restarted skip a random number of terms, so that two histories of one cluster don't give the same ids
 /// to different entries. The least is above what elections use up, so that a member can notice the leap.
 const SKIPPED_TERMS_MIN: u64 = 1 << 10;
 const SKIPPED_TERMS_CHOICES: u64 = 1 << 24;
@@ -39,7 +39,16 @@ fn term_after_leap(term: u64, processes: impl Iterator<Item = Incarnation>) -> u
     term + SKIPPED_TERMS_MIN + distance_from(term + SKIPPED_TERMS_MIN)
 }
 
-/// Whether all the members may have restarted between two entries of one log, or between an entry and a later vote.
+/// Whether some quorum has no member that is running Raft. Its members may all be on old images, and the history that they
+/// lack may have used the next terms (S17). A member that has run throughout may have been cut off from that history.
+fn may_lack_terms(cluster: ClusterId, statuses: &MemberStatuses) -> bool {
+    let is_active = |id: &&RaftId| statuses.of(**id).is_some_and(|member| member.active);
+    let mut voter_sets =
+        statuses.newest_membership(cluster).into_iter().flat_map(|it| &it.membership.voter_sets);
+    voter_sets.any(|voters| voters.iter().filter(is_active).count() < min_quorum_overlap(voters))
+}
+
+/// Whether a quorum of the members may have restarted between two entries of one log, or between an entry and a later vote.
 pub fn has_leapt(earlier: Ballot, later: Ballot) -> bool {
     later.term.saturating_sub(earlier.term) >= SKIPPED_TERMS_MIN
 }
@@ -149,8 +158,12 @@ impl<M: StateMachine> Member<M> {
             .0
             .retain(|addr, now| first.0.get(addr).is_some_and(|then| then.incarnation == now.incarnation));
         let mut bound = recovery_bound(self.peers.me, cluster, &second, &gone, expired, old_images);
-        if let Some(bound) = bound.as_mut().filter(|_| !second.within(cluster).any(|member| member.active)) {
-            // All may be on old images, and the history that they lack may have used the next terms (S17).
+        if let Some(bound) = bound.as_mut().filter(|_| may_lack_terms(cluster, &second)) {
+            // A leader without a quorum soon steps down. Entries that it took until then would be above the bound, and
+            // after a leap they would look like another history's.
+            if !expired && second.within(cluster).any(|member| member.leads) {
+                return Ok(None);
+            }
             let processes = second.within(cluster).map(|member| member.incarnation);
             let term = term_after_leap(bound.ballot.unwrap_or_default().term, processes);
             bound.ballot = Some(Ballot { term, ..Ballot::default() }.end_of_term().ballot);

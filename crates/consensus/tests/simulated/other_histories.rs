@@ -6,7 +6,7 @@ use futures::future::join_all;
 use protocol::Addr;
 use protocol::messages::members::{AddMember, Condition};
 use rpc::Identity;
-use sim_runtime::DiskLatency;
+use sim_runtime::{DiskLatency, Image};
 use tallyfs_consensus::{Backup, Config, StartError};
 
 use crate::cluster::{Cluster, DIR, Node, millis, seconds};
@@ -107,6 +107,73 @@ fn newer_directories_that_are_put_back_one_at_a_time_keep_their_history() {
 #[test]
 fn two_histories_leap_to_different_terms_though_each_member_has_two_names() {
     put_back_one_at_a_time(5, 20, true);
+}
+
+/// The two others elect a leader and commit without it. It is all that they hear from once they are back on old images.
+#[test]
+fn two_histories_get_different_terms_though_a_member_that_was_cut_off_has_run_throughout() {
+    for seed in 0..10 {
+        sim_runtime::run(seed, move |world| async move {
+            let cluster = Cluster::new(&world, 3).await;
+            cluster.commit(1).await;
+            cluster.converge().await;
+            let [bystander, others @ ..] = cluster.roles::<3>().await;
+            let swap_disks = |cluster: &Cluster, images: &[Image; 2]| {
+                others.iter().for_each(|node| node.machine.cut_power());
+                let replaced = others.each_ref().map(|node| node.machine.disk().image());
+                for (node, image) in others.iter().zip(images) {
+                    node.machine.disk().restore(image);
+                    cluster.start(node);
+                }
+                replaced
+            };
+            let old = others.each_ref().map(|node| node.machine.disk().image());
+            cluster.isolate(&bystander);
+            runtime::sleep(seconds(2)).await;
+            cluster.commit(5).await;
+            runtime::sleep(seconds(2)).await;
+
+            let stale = Cluster { checker: Default::default(), ..cluster.clone() };
+            let newer = swap_disks(&stale, &old);
+            runtime::sleep(seconds(1)).await;
+            *cluster.checker.borrow_mut() = Default::default();
+            world.network().heal();
+            stale.commit(20).await;
+            runtime::sleep(seconds(2)).await;
+
+            swap_disks(&Cluster { checker: Default::default(), ..cluster.clone() }, &newer);
+            runtime::sleep(seconds(20)).await;
+            assert!(others.iter().all(has_diverged), "the two histories were taken for one, on seed {seed}");
+        });
+    }
+}
+
+/// The leader is sent commands all the while, which it can't commit.
+#[test]
+fn a_restart_of_most_members_beside_their_leader_keeps_nothing_aside() {
+    for seed in 0..20 {
+        sim_runtime::run(seed, move |world| async move {
+            let cluster = Cluster::new(&world, 5).await;
+            cluster.commit(1).await;
+            let [leader, _, restarted @ ..] = cluster.roles::<5>().await;
+            restarted.iter().for_each(|node| node.machine.cut_power());
+            restarted.iter().for_each(|node| cluster.start(node));
+            let send = async |nth: u64| {
+                runtime::sleep(millis(10 * seed + 5 * nth)).await;
+                if leader.consensus().unwrap().leadership().is_some() {
+                    let _ = cluster.commit_at(&leader).await;
+                }
+            };
+            join_all((0..400).map(send)).await;
+            cluster.commit(1).await;
+            cluster.converge().await;
+            assert!(cluster.nodes.iter().all(|node| copies_kept_by(node).is_empty()), "a needless copy");
+        });
+    }
+}
+
+fn has_diverged(node: &Node) -> bool {
+    matches!(*node.failure.borrow(), Some(StartError::Diverged { .. }))
 }
 
 fn put_back_one_at_a_time(newer_commands: usize, stale_commands: usize, has_aliases: bool) {
@@ -260,15 +327,14 @@ fn fate_of_a_newer_directory(seed: u64, fork: Fork) -> Fate {
         returning.machine.disk().restore(&newer);
         stale.start(&returning);
         runtime::sleep(seconds(20)).await;
-        let has_stopped = |node: &Node| matches!(*node.failure.borrow(), Some(StartError::Diverged { .. }));
-        if fork.later_elections > 0 && has_stopped(&returning) {
+        if fork.later_elections > 0 && has_diverged(&returning) {
             returning.machine.crash();
             change_leader(&stale, fork.later_elections).await;
             stale.commit(stale_commands).await;
             stale.start(&returning);
             runtime::sleep(seconds(20)).await;
         }
-        if cluster.nodes.iter().any(has_stopped) {
+        if cluster.nodes.iter().any(has_diverged) {
             return Fate::Stopped;
         }
         stale.converge().await;

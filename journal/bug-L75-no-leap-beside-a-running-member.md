@@ -1,0 +1,30 @@
+# L75: Two histories got one term if a member that was cut off kept running
+
+## How it showed
+
+It was found in a review of [L52](bug-L52-two-histories-leapt-to-one-term.md). One of three coordinators was cut off, while the other two elected a leader and committed. Those two then went back to old images, and the partition healed.
+The next election reused the lost history's term. When the newer directories were put back, no member stopped, and the two histories were taken for one.
+
+## Cause
+
+A restarted member skipped terms only if no member at all was running. One that was running had never heard of the lost term.
+
+## Fix
+
+A restarted member skips terms whenever some quorum has no running member (`may_lack_terms`). It first waits for a leader that has lost its quorum to step down, until 4.5 s after its own start at most.
+Entries that such a leader took after the poll could otherwise be replaced after the leap, and it would keep a needless copy.
+
+## Test
+
+    cargo test --workspace --test simulated -- run_throughout beside_their_leader
+
+The first test failed before the fix. The second checks that an ordinary restart of three of five under load keeps no copy.
+
+## Cost
+
+If most coordinators restart at once beside their leader, there is now always an election, and about a second more without a leader.
+A member that was away throughout, with entries that were never committed, may then keep a copy and raise its alarm, as it may after a restart of all. No format changes.
+
+## What is left
+
+The log line about a kept copy still says that all the coordinators have restarted.
