@@ -23,3 +23,7 @@ A flood may hold a spare turn for one poll in every 256 or more.
 ## What is left
 
 Nothing that we know of.
+
+## Review
+
+An independent review found no way to keep an overdue principal waiting, since a turn that ends is offered to the line first. It found that an overdue turn put newcomers behind a flood, which is fixed as [H53](bug-H53-newcomers-behind-a-flood.md).

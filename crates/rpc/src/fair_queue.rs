@@ -37,7 +37,7 @@ struct State {
     turns: usize,
     /// The sum of the estimates of the turns under way.
     backlog: Duration,
-    /// Virtual time: what the principal that got the latest turn had been charged.
+    /// Virtual time: what the principal that got the latest turn had been charged, unless one in line had less.
     virtual_time: Duration,
     accounts: BTreeMap<Principal, Account>,
     /// The principals that have waiters, by what they have been charged.
@@ -246,7 +246,9 @@ impl State {
             account.turns += 1;
             (start, account.estimate)
         });
-        self.virtual_time = self.virtual_time.max(start);
+        // An overdue principal may be far ahead of the line, which would then go before every newcomer.
+        let least_charged = self.line.first().map_or(start, |(charged, _)| start.min(*charged));
+        self.virtual_time = self.virtual_time.max(least_charged);
         self.turns += 1;
         self.backlog += estimate;
         Turn { queue: queue.clone(), principal, estimate, cost: Duration::ZERO }

@@ -115,6 +115,26 @@ fn a_stream_of_light_users_does_not_keep_a_heavier_one_waiting() {
     });
 }
 
+/// The costly principal is far ahead of the flood when it gets its overdue turn.
+#[test]
+fn an_overdue_turn_does_not_put_newcomers_behind_a_flood() {
+    simulated(async {
+        let (queue, flood_cost) = (FairQueue::new(1), MILLISECOND / 10);
+        let flood =
+            turns_of(&queue, [vec![(0, 1000 * MILLISECOND); 2], vec![(1, flood_cost); 9000]].concat());
+        let newcomer = async {
+            runtime::sleep(2100 * MILLISECOND).await;
+            let began = runtime::now();
+            for _ in 0..10 {
+                turns_of(&queue, [(2, Duration::ZERO)]).await;
+            }
+            began.elapsed()
+        };
+        let (_, waited) = futures::join!(flood, newcomer);
+        assert!(waited <= 20 * flood_cost, "ten turns took {waited:?}");
+    });
+}
+
 #[test]
 fn a_waiter_that_gives_up_loses_no_turn() {
     simulated(async {

@@ -1,0 +1,27 @@
+# H53: An overdue turn put newcomers behind a flood
+
+## How it showed
+
+It was found in a review of [H72](bug-H72-starved-by-light-users.md), and came with the fix of [H71](bug-H71-starved-in-a-crowd.md). One principal had two turns of a second each, beside another's flood of short ones. A light user then waited for over 256 of the flood's turns before each of its own.
+
+## Cause
+
+A queue's virtual time moved up to the charge of whoever got a turn. An overdue principal may be far ahead of the rest. Newcomers started from that time, and the flood, which was already in line, kept its lower charge.
+
+## Fix
+
+Virtual time doesn't move past the least charge in the line (`rpc/src/fair_queue.rs`).
+
+## Test
+
+    cargo test --workspace --test calls an_overdue_turn
+
+It failed before the fix.
+
+## Cost
+
+None.
+
+## What is left
+
+Nothing that we know of.
