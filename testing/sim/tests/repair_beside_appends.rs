@@ -121,6 +121,13 @@ async fn lose_a_rack(cluster: &Cluster, latencies: &Latencies) -> Measured {
     cluster.servers.iter().step_by(4).for_each(|server| server.stop(Stop::PowerCut));
     sleep(REPAIR_DELAY).await;
     let (began, before) = (now(), info().await);
+    // The leader takes about as long as the delay to miss a server, and until then it has nothing to repair.
+    let mut lacking = before.replication.under_replicated;
+    while lacking == 0 {
+        assert!(began.elapsed() < SECOND, "the leader hasn't missed the rack");
+        sleep(SECOND / 20).await;
+        lacking = info().await.replication.under_replicated;
+    }
     while info().await.replication.under_replicated > 0 {
         assert!(began.elapsed() < 120 * SECOND, "{:?}", info().await);
         sleep(SECOND / 20).await;
