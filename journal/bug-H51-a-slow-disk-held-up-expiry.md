@@ -26,3 +26,7 @@ A `trim` can return before a slow disk has freed its space.
 ## What is left
 
 Each log entry of up to 512 chunks can still wait those 20 s.
+
+## Review
+
+An independent review read the fix and ran its test. It found no fault. What is left is a wait, and loses nothing.

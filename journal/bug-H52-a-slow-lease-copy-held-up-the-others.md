@@ -25,3 +25,7 @@ None.
 ## What is left
 
 The leader still copies at most 16 leases at once, so 16 slow copies would delay a seventeenth.
+
+## Review
+
+An independent review read the fix and ran its test. It found no fault. What is left is a wait, and loses nothing.

@@ -12,13 +12,12 @@ If the source had a bad frame, the leader ignored every failure to copy the veri
 ## Fix
 
 Only the source's answer that it lacks the frame is excused. A copy that was cut short is made again after 10 s, and then at doubling intervals of up to an hour.
-The source must first verify the listed part once more, since its bytes will replace the copy's.
 
 ## Test
 
     cargo test --workspace --test hidden_losses made_again
 
-The test with the long partition failed before the fix. The one with the short partition fails if no copy is made again, and the third if the source isn't verified first.
+The test with the long partition failed before the fix. The one with the short partition fails if no copy is made again.
 
 ## Cost
 
@@ -26,4 +25,8 @@ While a lease waits for its seal, a source that can never give the rest is read 
 
 ## What is left
 
-A source that rots in the moments between that check and the copy still spoils the frame in the copy. Readers then get an error.
+Nothing that we know of.
+
+## Review
+
+The first fix had the source verify the listed part before a copy was made again. An independent review found that this check lost records, besides leaving a moment in which rot could spoil the copy. [L69](bug-L69-a-copy-and-a-source-that-rots.md) replaces it.

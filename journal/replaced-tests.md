@@ -1290,3 +1290,12 @@ while two were still recovering. It then read from a cluster with no leader, whi
 
 With the mutant `look-back-through-every-lease`, the follower of `a_look_back_does_not_take_an_unread_record…` now stops with `MayRepeat`, where it used to drop a record in silence. The story failed on that error before any checker had run, and a mutant counts as caught only by a checker.
 The story now asks the checker first, and then still fails on any error.
+
+## The test of a copy whose source rots (L69)
+
+`a_copy_that_was_cut_short_is_not_made_again_from_a_source_that_has_rotted_since` is now `a_copy_that_is_made_again_keeps_a_frame_that_has_since_rotted_at_its_source`. It has the same steps, and still demands "a". It now also demands "c", whose loss it used to accept. Nobody else has checked this change.
+
+## The throttle test waits until the rack is missed
+
+`repair_neither_swamps_appends_nor_is_starved_by_them` first asked for the chunks that lack copies 3 s after the rack's loss, which is also how long the leader takes to miss a server. On seed 8250011 at d4df55a3 it asked too early, found none, and took the repair for finished.
+It now waits up to a second for that count to rise. The wait counts toward the repair's time, and no limit has changed. Nobody else has checked this change.

@@ -6,8 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use protocol::messages::chunkserver_control::CopyVerbatim;
 use protocol::messages::replication::Fetch;
-use protocol::{Handle, Holder, Refusal};
+use protocol::{ChunkDigest, Handle, Holder, Refusal};
 use rpc::CallError;
+use store::Store;
 
 use crate::server::Server;
 
@@ -24,17 +25,33 @@ pub async fn copy_verbatim(server: Arc<Server>, request: CopyVerbatim) -> Result
         let _guard = server.repair.chunk_locks.lock(disk, handle).await;
         server.persist_log_position(log_position, store).await?;
         let mut copy = store.receive_verbatim(handle).await?;
+        // The source may have rotted in frames that an earlier copy brought here.
+        let good_length =
+            store.examine_rest(handle, ChunkDigest::default(), u32::MAX).await.map_or(0, |it| it.length);
         loop {
             let (unreadable, piece) = next_readable(&server, &source, handle, copy.length()).await?;
-            copy = copy.write(vec![0; unreadable as usize].into()).await?;
+            let mut bytes = [&vec![0; unreadable as usize][..], &piece].concat();
+            let kept = bytes.len().min(good_length.saturating_sub(copy.length()) as usize);
+            read_own(store, handle, copy.length(), &mut bytes[..kept]).await;
+            copy = copy.write(bytes.into()).await?;
             if piece.is_empty() {
                 let length = copy.length();
                 return Ok(copy.finish().await.map(|()| length)?);
             }
-            copy = copy.write(piece).await?;
         }
     };
     store.unless_hung(copying).await
+}
+
+/// Replaces `bytes` with what this disk's replica has at `position`, as far as that can be read.
+async fn read_own(store: &Store, handle: Handle, mut position: u32, mut bytes: &mut [u8]) {
+    while !bytes.is_empty()
+        && let Ok(own) = store.salvage_urgently(handle, position, bytes.len() as u32).await
+        && !own.is_empty()
+    {
+        bytes[..own.len()].copy_from_slice(&own);
+        (position, bytes) = (position + own.len() as u32, &mut bytes[own.len()..]);
+    }
 }
 
 /// How many bytes from `position` on the source can't read, and what follows them, which is nothing where its replica ends.

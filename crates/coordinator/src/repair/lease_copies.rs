@@ -99,9 +99,9 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId, redoes_cut_short: bool
         false => (last.handle, last.digest),
     };
     let has_bad_frame = what_follows(leader, &source_holder, next, after).await? != Follows::Nothing;
-    // A source that has nothing more can't make up for what another had, and one that has rotted since would spoil the copy.
+    // A source that has nothing more can't make up for what another had.
     if let Some(copy) = outdated.iter().find(|copy| copy.disk == target && is_redone(copy))
-        && !(has_bad_frame && still_verifies(leader, &source_holder, next, after).await?)
+        && !has_bad_frame
     {
         return Some(*copy);
     }
@@ -177,7 +177,9 @@ async fn what_follows(
     handle: Handle,
     after: ChunkDigest,
 ) -> Option<Follows> {
-    match examine_rest(leader, holder, handle, after, u32::MAX).await? {
+    let frame_key = leader.read(|catalog| catalog.frame_key())?;
+    let request = ExamineRest { disk: holder.disk, handle, after, at_most: u32::MAX, frame_key };
+    match long_calls::call(leader.repair.connections.get(&holder.addr), &request).await {
         Ok(Rest::Verified(verified)) => (verified == after).then_some(Follows::Nothing),
         Ok(Rest::Lost(LostFrame::MISSING_END)) => Some(Follows::LaterChunk),
         Ok(Rest::Lost(_) | Rest::Erased) | Err(CallError::Refused(Refusal::DiskFailed(_))) => {
@@ -185,26 +187,4 @@ async fn what_follows(
         }
         Err(_) => None,
     }
-}
-
-async fn still_verifies(
-    leader: &Leader,
-    holder: &Holder,
-    handle: Handle,
-    prefix: ChunkDigest,
-) -> Option<bool> {
-    let rest = examine_rest(leader, holder, handle, ChunkDigest::default(), prefix.length);
-    Some(prefix.length == 0 || matches!(rest.await?, Ok(Rest::Verified(verified)) if verified == prefix))
-}
-
-async fn examine_rest(
-    leader: &Leader,
-    holder: &Holder,
-    handle: Handle,
-    after: ChunkDigest,
-    at_most: u32,
-) -> Option<Result<Rest, CallError>> {
-    let frame_key = leader.read(|catalog| catalog.frame_key())?;
-    let request = ExamineRest { disk: holder.disk, handle, after, at_most, frame_key };
-    Some(long_calls::call(leader.repair.connections.get(&holder.addr), &request).await)
 }

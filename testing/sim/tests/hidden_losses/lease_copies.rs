@@ -218,7 +218,7 @@ fn a_copy_that_a_partition_cut_short_is_made_again() {
 }
 
 #[test]
-fn a_copy_that_was_cut_short_is_not_made_again_from_a_source_that_has_rotted_since() {
+fn a_copy_that_is_made_again_keeps_a_frame_that_has_since_rotted_at_its_source() {
     copy_from_a_survivor_out_of_reach(30 * SECOND, true);
 }
 
@@ -248,9 +248,7 @@ fn copy_from_a_survivor_out_of_reach(time: Duration, rots_once_copied: bool) {
         forget(&client, &replicas).await;
         sleep(60 * SECOND).await;
         assert_eq!(read(&client).await.0, "a");
-        if !rots_once_copied {
-            give_up_as_the_alarm_says(&client).await;
-            expect_a_healthy_file(&client, "ac").await;
-        }
+        give_up_as_the_alarm_says(&client).await;
+        expect_a_healthy_file(&client, "ac").await;
     });
 }
