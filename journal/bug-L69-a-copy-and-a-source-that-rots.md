@@ -25,4 +25,4 @@ A target that has a replica already reads it twice.
 
 ## What is left
 
-Nothing that a test has shown. Only a copy's leading good frames are kept. One that follows a bad frame is still replaced by the bytes of a second, longer source, which matters if that source has rot in the same frame and the first source never returns.
+Only a copy's leading good frames are kept. One that follows a bad frame is still replaced by the bytes of a second, longer source, which matters if that source has rot in the same frame and all three of the lease's disks are then lost, which is beyond the two losses that are promised. This was read, and not run.
