@@ -90,6 +90,8 @@ class Operator:
         reserved.bind(("127.0.0.1", 0))
         addr = "{}:{}".format(*reserved.getsockname())
         argv = [BINARY, "coordinator", "--listen", addr, "--dir", self.dir / addr, "--cluster", f"{self.cluster.addrs},{addr}"]
+        if self.login:
+            argv += ["--credentials", self.dir / "credentials/coordinator.pem"]
         self.cluster.nodes.append({"name": addr, "role": "coordinator", "addr": addr, "dir": self.dir / addr, "argv": argv})
         self.start(addr)
         return addr

@@ -75,10 +75,7 @@ impl ReplicaGuard<'_> {
 
 impl Drop for ReplicaGuard<'_> {
     fn drop(&mut self) {
-        self.disk.change(|state| {
-            state.locked.remove(&self.handle);
-            state.shrinking.remove(&self.handle);
-        });
+        self.disk.change(|state| state.unlock(self.handle));
     }
 }
 

@@ -13,7 +13,8 @@ use runtime::disk::{self, Mode};
 
 use crate::StoreError;
 use crate::disk::{Disk, ReplicaGuard};
-use crate::layout::LENGTHS;
+use crate::error::is_out_of_space;
+use crate::layout::{LENGTHS, ReplicaName};
 use crate::state::Access;
 
 /// What is in the directory of lengths. A replica that has no record counts as having one of 0.
@@ -23,6 +24,8 @@ pub struct Lengths {
     /// The records that have changed since the directory was last synced, each with the number of its last change.
     unsynced: BTreeMap<Handle, u64>,
     change_count: u64,
+    /// Another program has removed the directory. The disk fails until its probe has made a new one.
+    has_gone: bool,
 }
 
 impl Lengths {
@@ -48,6 +51,21 @@ impl Lengths {
         self.recorded.keys().copied()
     }
 
+    fn note(&mut self, error: &io::Error) {
+        self.has_gone |= error.kind() == io::ErrorKind::NotFound;
+    }
+
+    /// Gives a replica whose file has gone an empty one. A disk that has no inode for it lends it the record's.
+    pub async fn replace_missing_file(&self, dir: &Path, handle: Handle) -> io::Result<()> {
+        let file = ReplicaName::first(handle).path(dir);
+        match disk::open(&file, Mode::Create).await {
+            Err(error) if is_out_of_space(&error) => {
+                disk::hard_link(&path(dir, handle, self.get(handle)), &file).await
+            }
+            created => created.map(drop),
+        }
+    }
+
     async fn set(&mut self, dir: &Path, handle: Handle, length: u32) -> io::Result<()> {
         let old = self.get(handle);
         if old == length {
@@ -61,7 +79,9 @@ impl Lengths {
         };
         match changed {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            Err(_) if length > 0 => _ = disk::open(&to, Mode::Create).await?,
+            Err(_) if length > 0 => {
+                _ = disk::open(&to, Mode::Create).await.inspect_err(|it| self.note(it))?
+            }
             _ => {}
         }
         match length {
@@ -84,13 +104,27 @@ fn parse(name: &str) -> Option<(Handle, u32)> {
     (length > 0 && format!("{handle}.{length}") == name).then_some((handle, length))
 }
 
-/// Durably removes every record, for a directory that begins again as a new disk.
+/// Durably removes every record.
 pub async fn remove_all(dir: &Path) -> io::Result<()> {
     let dir = dir.join(LENGTHS);
     for entry in disk::list(&dir).await? {
         disk::remove(&dir.join(entry.name)).await?;
     }
     disk::sync_dir(&dir).await
+}
+
+/// Makes the directory again if it has gone, and has the next health check record every length anew.
+pub async fn restore_directory(disk: &Disk) -> io::Result<()> {
+    let mut lengths = disk.lengths.lock().await;
+    if lengths.has_gone {
+        tracing::warn!(dir = %disk.dir.display(), "the directory of recorded lengths has gone, and is made again");
+        disk::create_dir_all(&disk.dir.join(LENGTHS)).await?;
+        // Somebody may have put the old one back.
+        remove_all(&disk.dir).await?;
+        *lengths = Lengths { change_count: lengths.change_count, ..Lengths::default() };
+        disk.state().has_unrecorded_lengths = true;
+    }
+    Ok(())
 }
 
 /// Durably brings every record up to its replica's length. If that fails, the next health check tries again.
@@ -144,7 +178,14 @@ async fn record(disk: &Disk, handle: Handle, change: impl FnOnce(u32) -> u32) ->
 
 async fn sync(disk: &Disk) -> Result<(), StoreError> {
     let covered = disk.lengths.lock().await.change_count;
-    disk.lengths_syncs.share(disk.write(disk::sync_dir(&disk.dir.join(LENGTHS)))).await?;
+    let syncing = async {
+        let synced = disk::sync_dir(&disk.dir.join(LENGTHS)).await;
+        if let Err(error) = &synced {
+            disk.lengths.lock().await.note(error);
+        }
+        synced
+    };
+    disk.lengths_syncs.share(disk.write(syncing)).await?;
     disk.lengths.lock().await.unsynced.retain(|_, change| *change > covered);
     Ok(())
 }

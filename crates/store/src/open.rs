@@ -169,7 +169,7 @@ async fn read_patched_contents(dir: &Path) -> io::Result<Contents> {
     // An empty file makes a replica's extents count again, and the bytes that they don't cover are a gap.
     for handle in &contents.missing {
         tracing::warn!(dir = %dir.display(), %handle, "a replica's file has gone");
-        disk::open(&ReplicaName::first(*handle).path(dir), Mode::Create).await?;
+        contents.lengths.replace_missing_file(dir, *handle).await?;
     }
     if !contents.missing.is_empty() {
         disk::sync_dir(&dir.join(CHUNKS)).await?;

@@ -172,6 +172,32 @@ fn a_group_that_is_changed_before_its_newcomers_have_caught_up_goes_on_serving()
 }
 
 #[test]
+fn an_addition_that_has_to_wait_for_a_learner_is_tried_until_its_timeout_and_no_longer() {
+    sim_runtime::run(1, |world| async move {
+        let cluster = Cluster::new(&world, 3).await;
+        cluster.converge().await;
+        let [fourth, fifth] = ["a", "b"].map(|name| Node::new(&world, name));
+        let add = async |node: &Node| cluster.change_members(&AddMember { addr: node.addr.clone() }).await;
+        cluster.start(&fourth);
+        cluster.start(&fifth);
+        runtime::sleep(seconds(1)).await;
+        fourth.machine.disk().hang(Hang::Syncs);
+        add(&fourth).await.unwrap();
+
+        let began = runtime::now();
+        let refused = add(&fifth).await;
+        assert!(matches!(refused, Err(CallError::Refused(Refusal::NotYet(_)))), "{refused:?}");
+        assert!((seconds(10)..seconds(11)).contains(&began.elapsed()), "it took {:?}", began.elapsed());
+
+        let catching_up = async {
+            runtime::sleep(seconds(2)).await;
+            fourth.machine.disk().end_hang();
+        };
+        tokio::join!(add(&fifth), catching_up).0.unwrap();
+    });
+}
+
+#[test]
 fn two_addresses_can_be_removed_at_once() {
     sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 5).await;

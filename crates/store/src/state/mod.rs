@@ -11,7 +11,7 @@ mod short_run;
 mod tests;
 mod watchdog;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 
 use protocol::{ChunkDigest, Handle, Version};
@@ -95,6 +95,8 @@ pub struct State<W> {
     pub locked: BTreeSet<Handle>,
     /// Those of them that may be about to lose bytes, so that their recorded lengths mustn't rise.
     pub shrinking: BTreeSet<Handle>,
+    /// Those of them whose ends have proved to follow a torn write, each with where it is to be cut.
+    due_cuts: BTreeMap<Handle, u32>,
     /// The next health check is to record the replicas' lengths.
     pub has_unrecorded_lengths: bool,
     /// The files of copies that were dropped unfinished.
@@ -146,6 +148,7 @@ impl<W> State<W> {
             unused_files: BTreeSet::new(),
             locked: BTreeSet::new(),
             shrinking: BTreeSet::new(),
+            due_cuts: BTreeMap::new(),
             has_unrecorded_lengths: true,
             abandoned: Vec::new(),
             replaced_files: Vec::new(),
@@ -400,19 +403,15 @@ impl<W> State<W> {
         }
         // What follows a tear was kept while a bad sector hid it. It goes as it would at a start, or the gap would pass for rot.
         for &(handle, position) in &recovered.cuts {
+            let Some(replica) = self.replicas.get(handle) else { continue };
             // That includes the start of the lease's next chunk, which would pass for proof that the torn one was whole.
-            let ends_here = |it: &Replica| {
-                it.extents().last().is_some_and(|last| last.segment == segment)
-                    && !self.locked.contains(&handle)
-            };
-            if let Some(replica) = self.replicas.get_mut(handle)
-                && (replica.may_be_short() && replica.gap.is_some() || ends_here(replica))
-                && replica.name == ReplicaName::first(handle)
-                && position < replica.length
+            let ends_here = replica.extents().last().is_some_and(|last| last.segment == segment);
+            if replica.may_be_short() && replica.gap.is_some() || ends_here && !self.locked.contains(&handle)
             {
-                replica.cut(position);
-                replica.release_extents_past_end(&mut self.log);
-                replica.verified = None;
+                self.cut_torn_end(handle, position);
+            } else if ends_here {
+                let due = self.due_cuts.entry(handle).or_insert(position);
+                *due = position.min(*due);
             }
         }
         self.log.get_mut(segment).is_only_erased = recovered.is_only_erased;
@@ -423,6 +422,26 @@ impl<W> State<W> {
         }
         if !self.log.has_incomplete_segment() {
             self.replicas.all_mut().for_each(|replica| replica.hidden_end = 0);
+        }
+    }
+
+    fn cut_torn_end(&mut self, handle: Handle, position: u32) {
+        if let Some(replica) = self.replicas.get_mut(handle)
+            && replica.name == ReplicaName::first(handle)
+            && position < replica.length
+        {
+            replica.cut(position);
+            replica.release_extents_past_end(&mut self.log);
+            replica.verified = None;
+        }
+    }
+
+    /// A cut that has waited for the lock is made now, unless a seal or a copy has settled the replica's length meanwhile.
+    pub fn unlock(&mut self, handle: Handle) {
+        self.locked.remove(&handle);
+        let is_settled = self.shrinking.remove(&handle);
+        if let Some(position) = self.due_cuts.remove(&handle).filter(|_| !is_settled) {
+            self.cut_torn_end(handle, position);
         }
     }
 
@@ -477,8 +496,9 @@ impl<W> State<W> {
             let doubtful = (!incomplete.is_empty())
                 .then(|| it.extents().iter().find(|extent| incomplete.contains(&extent.segment)))
                 .flatten();
-            let gap = it.gap.filter(|_| it.may_be_short());
-            doubtful.map(|extent| extent.position).into_iter().chain(gap).fold(it.length, u32::min)
+            let (gap, cut) =
+                (it.gap.filter(|_| it.may_be_short()), self.due_cuts.get(&it.name.handle).copied());
+            doubtful.map(|extent| extent.position).into_iter().chain(gap).chain(cut).fold(it.length, u32::min)
         };
         staying.map(|it| (it.name.handle, sure_length(it))).collect()
     }

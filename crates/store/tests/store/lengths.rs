@@ -133,9 +133,17 @@ fn what_a_seal_or_a_removal_takes_away_is_not_lost() {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Reread {
+    AtOnce,
+    AfterAPowerCut,
+    /// While the next chunk is locked by a seal that it doesn't match.
+    BesideASeal,
+}
+
 /// The last commit group has the end of a chunk and the start of the lease's next. It is torn in the first, in a sector that
-/// one start can't read. The sector then reads again, either at once or after another power cut.
-fn expect_nothing_to_follow_a_hidden_tear(restarts: bool) {
+/// one start can't read. The sector then reads again.
+fn expect_nothing_to_follow_a_hidden_tear(reread: Reread) {
     with_a_machine(async move |machine| {
         on(&machine, async |_| {
             let store = open().await;
@@ -155,13 +163,22 @@ fn expect_nothing_to_follow_a_hidden_tear(restarts: bool) {
         assert_eq!(store.replicas().len(), 2);
         sleep(Duration::from_secs(3)).await;
         disk.clear_bad_sectors();
-        if restarts {
+        if reread == Reread::AfterAPowerCut {
             machine.cut_power();
             store = machine.run(open()).await;
         }
         on(&machine, async move |_| {
-            let rest = store.examine_rest(sample().handle, sample().prefixes[1], u32::MAX).await;
-            assert_eq!(rest, Ok(sample().prefixes[1]), "a torn write passes for a loss");
+            let examine = async || store.examine_rest(sample().handle, sample().prefixes[1], u32::MAX).await;
+            if reread == Reread::BesideASeal {
+                let (next, other) = (Sample::small(1), Sample::small(2).prefixes[1]);
+                let sealing = async {
+                    for _ in 0..200 {
+                        assert_ne!(store.adopt(next.handle, SEALED, other).await, Ok(true));
+                    }
+                };
+                drop(futures::join!(sealing, examine()));
+            }
+            assert_eq!(examine().await, Ok(sample().prefixes[1]), "a torn write passes for a loss");
             expect_frames(&store, LEASED, 1).await;
         })
         .await;
@@ -170,12 +187,54 @@ fn expect_nothing_to_follow_a_hidden_tear(restarts: bool) {
 
 #[test]
 fn a_chunk_that_follows_a_hidden_tear_is_not_recorded() {
-    expect_nothing_to_follow_a_hidden_tear(true);
+    expect_nothing_to_follow_a_hidden_tear(Reread::AfterAPowerCut);
 }
 
 #[test]
 fn a_chunk_that_follows_a_hidden_tear_goes_once_the_tear_is_seen() {
-    expect_nothing_to_follow_a_hidden_tear(false);
+    expect_nothing_to_follow_a_hidden_tear(Reread::AtOnce);
+}
+
+#[test]
+fn a_chunk_that_follows_a_hidden_tear_goes_once_it_is_unlocked() {
+    expect_nothing_to_follow_a_hidden_tear(Reread::BesideASeal);
+}
+
+#[test]
+fn a_disk_that_has_no_inode_for_a_file_that_has_gone_still_starts() {
+    across_a_power_cut(
+        async |_| sample().copy(&*open().await, SEALED, 5).await.unwrap(),
+        async |disk| {
+            shorten_the_file(&disk, None).await;
+            disk.use_up_inodes();
+            let store = open().await;
+            expect_a_lost_frame(&store, 0).await;
+            store.delete(sample().handle).await.unwrap();
+            assert_eq!((files_in(&disk, CHUNKS), files_in(&disk, "lengths")), (vec![], vec![]));
+        },
+    );
+}
+
+#[test]
+fn a_disk_whose_lengths_are_deleted_records_them_again() {
+    for is_removal_first in [false, true] {
+        in_a_process(async move |disk| {
+            let (store, [copied, removed]) = (open().await, [2, 4].map(Sample::small));
+            for sample in [&copied, &removed] {
+                sample.copy(&store, SEALED, 5).await.unwrap();
+            }
+            sample().write(&store, 5).await;
+            disk.remove_tree(Path::new(DIR).join("lengths"));
+            let adopt = async || store.adopt(sample().handle, SEALED, sample().whole()).await;
+            let first =
+                if is_removal_first { store.delete(removed.handle).await } else { adopt().await.map(drop) };
+            assert!(first.is_err());
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(store.report().health, DiskHealth::Healthy);
+            assert_eq!((adopt().await, store.delete(removed.handle).await), (Ok(true), Ok(())));
+            assert_eq!(files_in(&disk, "lengths").len(), 2);
+        });
+    }
 }
 
 #[test]

@@ -248,6 +248,16 @@ impl Volume {
         state.directories = Directories::holding(empty_tree(&state.mount_point));
     }
 
+    /// Removes a directory with all that is in it, as another program might.
+    pub fn remove_tree(&self, dir: impl AsRef<Path>) {
+        let (directories, dir) = (&mut self.0.lock().directories, key(dir.as_ref()));
+        let paths: Vec<_> =
+            directories.cached.keys().filter(|it| Path::new(it).starts_with(&dir)).cloned().collect();
+        for path in paths.into_iter().rev() {
+            directories.change(Some(path), None).expect("it links nothing");
+        }
+    }
+
     pub fn image(&self) -> Image {
         let mut directories = Directories::holding(self.0.lock().directories.durable.clone());
         directories.cut_power(|| false);
