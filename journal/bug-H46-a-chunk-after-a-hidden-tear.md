@@ -24,6 +24,7 @@ Both tests failed before the fix.
 
 While a segment has an unreadable part, nothing notices if the whole segment vanishes with frames that no seal has kept.
 
-## What is left
+## Review
 
-The next chunk isn't cut if a seal has it locked at that moment, since that seal may keep its frames.
+An independent review showed that the next chunk was kept for good if a seal that it didn't match had it locked at that moment. The cut now waits for the lock, and is dropped only if a seal or a copy has settled the chunk's length meanwhile.
+The test `…goes_once_it_is_unlocked` failed before that.

@@ -21,3 +21,7 @@ It failed before the fix.
 ## Cost
 
 Until the disk has an inode again, it wouldn't notice a cut in a replica that has no record.
+
+## Review
+
+An independent review read the change and ran its test. It found no fault, and ran no new attack.

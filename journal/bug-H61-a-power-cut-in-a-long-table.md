@@ -21,3 +21,7 @@ A group whose table is longer than its lead is always written in two steps, so i
 ## Cost
 
 Such a group takes two syncs even where it would fit in filler. It has over 20 KiB, so it usually took two already.
+
+## Review
+
+An independent review read the change and ran its test. It found no fault, and ran no new attack.

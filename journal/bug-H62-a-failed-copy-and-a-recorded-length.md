@@ -20,3 +20,7 @@ The drain durably removes such a copy before it renames the replica.
 ## Cost
 
 There is none unless a sync has failed.
+
+## Review
+
+An independent review read the change and ran its test. It found no fault, and ran no new attack.

@@ -27,3 +27,9 @@ Such a removal takes up to 15 s longer. While there is no leader, each caller op
 
 A caller has to be restarted with the new addresses if it was out of touch for the whole replacement and knows no running chunkserver, since then it knows nobody who is left.
 The wait is the command's, so a program that sends `RemoveMember` itself doesn't get it.
+
+## Review
+
+An independent review ran the first test on a secured cluster too, with a writer that has only a token. The rest it only read.
+A caller sends a chunkserver no token, and checks its certificate and its cluster. It sends its token to a named address only once that has shown a coordinator's certificate. So no stranger, tenant or other cluster can redirect it, and a stale list only adds addresses to try.
+A stolen chunkserver could name enough dead addresses to keep a caller from its leader, but [the threat model](../docs/security.md#threat-model) already lets one stop the cluster.

@@ -26,3 +26,7 @@ There is one more refusal on the wire. If no chunkserver comes, `ls` takes its w
 ## What is left
 
 Nothing is known.
+
+## Review
+
+An independent review added a test of `member add`'s request, which is tried until its timeout and no longer, and succeeds if the learner catches up meanwhile (`cargo test --workspace --test simulated wait_for_a_learner`).

@@ -50,4 +50,4 @@ The mutant `skip-copy-name-sync` was no longer caught, since its test needed luc
 
 It timed one start each way with 200,000 replicas on ext4, with cold inodes, in a development build on a very busy machine. That took 2.7 s and 121 MiB without the records, and 6.1 s and 140 MiB with them. Deleting 10,000 replicas, 100 at a time, took 4.7 s.
 
-Two cases were only read. A start fails, with an error, if a replica's file has gone and the disk has no inode for the empty one. And a disk whose `lengths/` directory is removed while it runs fails its seals and removals until its server restarts.
+A second review showed and fixed two cases that the first had only read: a `lengths/` directory that is deleted ([H69](bug-H69-a-deleted-directory-of-lengths.md)), and a start with no inode for a file that has gone ([H70](bug-H70-no-inode-for-a-missing-file.md)).

@@ -22,3 +22,7 @@ It failed before the fix.
 ## Cost
 
 A table isn't corrected in that way if a frame's header in its group has rotted too. The seal then waits.
+
+## Review
+
+An independent review read the change and ran its test. It found no fault, and ran no new attack.

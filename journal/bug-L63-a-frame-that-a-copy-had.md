@@ -31,5 +31,7 @@ Nothing is known.
 ## Review
 
 An independent review had the frame rot after the seal and before it was final, with and without other rot in the copies. Every record was read (`a_provisional_seal_takes_a_frame_from_a_copy_of_its_lease`).
-That test also passes if a provisional seal's list of copies is emptied, and the review didn't find out why. So it shows the outcome, but doesn't guard that list.
 It stopped the copy's server, and found [L64](bug-L64-giving-up-beside-a-silent-copy.md).
+
+At first that test also passed if a provisional seal's list of copies was emptied. A second review found that its rot never reached the page cache, through which a copy reads its sources. The test now drops the cache, and fails without the list.
+That review also found [W59](bug-W59-one-repair-was-many-copies.md).

@@ -25,3 +25,7 @@ An operator who wants to give the frame up has to start or forget that server fi
 ## What is left
 
 Only the refusal names the server. The alarm still suggests `repair give-up`.
+
+## Review
+
+An independent review read the change, and ran its test with rot that the page cache doesn't hide. It found no fault.

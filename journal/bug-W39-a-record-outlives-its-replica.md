@@ -22,3 +22,7 @@ It failed before the fix.
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the change and ran its test. It found no fault, and ran no new attack.

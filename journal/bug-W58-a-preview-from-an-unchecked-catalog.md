@@ -25,3 +25,7 @@ After every coordinator has restarted, a command that shows a preview needs a ch
 ## What is left
 
 Settings, tokens and the trash are still listed unchecked, and a backup is still taken, since an operator needs those while the servers are down. A backup doesn't replace a newer one.
+
+## Review
+
+An independent review read the change. It found no fault, and ran no new attack.

@@ -967,7 +967,6 @@ The test of [W15](bug-W15-a-repeat-after-three-losses.md) was meant to read an o
 The test of the same name in `client/tests/scripted/lost_ends.rs` reads an open lease, exclusive and concurrent, which is then sealed short. It demands `MayRepeat` at the resend, where the old one took any error.
 An independent review found the new test sound, but the old one realistic after all, since a restore with `accept-loss` does remove finalized chunks. That was [W32](bug-W32-a-repeat-after-accept-loss.md), whose test restores the case.
 
-
 ## How many syncs a commit takes
 
 `a_commit_takes_one_sync_and_a_confirmation_none` timed `Leadership::propose`, which now also saves the commit index ([L27](bug-L27-last-second-of-a-newer-directory.md)). The test holds `propose_with_cost`, which every decision about a lease uses,
@@ -1299,3 +1298,7 @@ The story now asks the checker first, and then still fails on any error.
 
 `repair_neither_swamps_appends_nor_is_starved_by_them` first asked for the chunks that lack copies 3 s after the rack's loss, which is also how long the leader takes to miss a server. On seed 8250011 at d4df55a3 it asked too early, found none, and took the repair for finished.
 It now waits up to a second for that count to rise. The wait counts toward the repair's time, and no limit has changed. Nobody else has checked this change.
+
+## Rot that the page cache hid in L63's tests
+
+The tests of a lease's copies rotted a stopped server's disk, but left the sound bytes in its simulated page cache, from which a copy could take them. An independent review made `restart_with_rot` drop that cache. The tests expect what they did, and are stricter.
