@@ -167,6 +167,8 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L60](bug-L60-a-vote-from-the-other-history.md) | Fixed | A coordinator's newer directory passed for a follower of a stale history |
 | [L63](bug-L63-a-frame-that-a-copy-had.md) | Fixed | An operator was told to give up a frame that a copy of the lease had |
 | [L64](bug-L64-giving-up-beside-a-silent-copy.md) | Fixed | A frame could be given up while a copy that had it was down |
+| [L69](bug-L69-a-copy-and-a-source-that-rots.md) | Fixed | A source that rotted again either spoiled the copy of a lease, or never completed it |
+| [L75](bug-L75-no-leap-beside-a-running-member.md) | Fixed | Two histories got one term if a member that was cut off kept running |
 
 | Wrong answers | State | What happened |
 |---|---|---|
@@ -215,6 +217,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W56](bug-W56-an-alarm-that-lapsed.md) | Fixed | The alarm for lost history ended when the chunkservers were stopped |
 | [W57](bug-W57-a-loss-that-was-not-accepted.md) | Fixed | `accept-loss` could succeed without accepting anything |
 | [W58](bug-W58-a-preview-from-an-unchecked-catalog.md) | Fixed | A preview was answered from a catalog that no chunkserver had checked |
+| [W59](bug-W59-one-repair-was-many-copies.md) | **Open** | One damaged replica is mended many times over |
 | [W61](bug-W61-an-interrupted-append.md) | **Partly open** | A Python `append` that is interrupted may have queued its record |
 | [W62](bug-W62-a-stop-cuts-off-a-slow-consumer.md) | Fixed | A stopped `tail --cursor` gives up on a consumer that is still reading |
 
@@ -266,6 +269,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H50](bug-H50-a-seal-never-ended-on-slow-disks.md) | Fixed | A lease with a rotten frame was never sealed on slow disks |
 | [H51](bug-H51-a-slow-disk-held-up-expiry.md) | Fixed | One slow disk held up all expiry |
 | [H52](bug-H52-a-slow-lease-copy-held-up-the-others.md) | Fixed | A slow copy of one unsealed lease held up the copies of all others |
+| [H53](bug-H53-newcomers-behind-a-flood.md) | Fixed | An overdue turn put newcomers behind a flood |
 | [H54](bug-H54-p99-after-a-fault-at-high-load.md) | **Open** | After a server is lost at high load, appends' p99 can pass 50 ms |
 | [H55](bug-H55-memory-in-a-forced-drain.md) | **Open** | A server whose log is full can take a little more than 512 MiB |
 | [H56](bug-H56-two-candidates-in-one-term.md) | Fixed | Two candidates that stood together cost a second election |
@@ -279,6 +283,8 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H66](bug-H66-a-fifth-member-stopped-the-cluster.md) | Fixed | Adding a fifth coordinator could stop the cluster |
 | [H67](bug-H67-every-member-replaced-at-once.md) | Fixed | A client was left behind if every coordinator was replaced within seconds |
 | [H68](bug-H68-clients-that-started-first.md) | Fixed | Clients failed at once if they started before the chunkservers |
+| [H69](bug-H69-a-deleted-directory-of-lengths.md) | Fixed | A disk whose `lengths/` directory was deleted failed until a restart |
+| [H70](bug-H70-no-inode-for-a-missing-file.md) | Fixed | A disk with no free inode couldn't start if a replica's file had gone |
 | [H71](bug-H71-starved-in-a-crowd.md) | Fixed | One slow turn left a principal behind all the work of a crowd |
 | [H72](bug-H72-starved-by-light-users.md) | Fixed | A stream of light users kept a heavier one waiting |
 | [H73](bug-H73-a-cut-in-a-handshake.md) | **Open** | A cut in the middle of a handshake stalls a writer for 5.8 s |

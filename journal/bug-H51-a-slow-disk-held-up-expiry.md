@@ -29,4 +29,4 @@ Each log entry of up to 512 chunks can still wait those 20 s.
 
 ## Review
 
-An independent review read the fix and ran its test. It found no fault. What is left is a wait, and loses nothing.
+An independent review read the fix, and ran nothing. It found no fault. What is left is a wait, and loses nothing.

@@ -28,4 +28,4 @@ The leader still copies at most 16 leases at once, so 16 slow copies would delay
 
 ## Review
 
-An independent review read the fix and ran its test. It found no fault. What is left is a wait, and loses nothing.
+An independent review read the fix, and ran nothing. It found no fault. What is left is a wait, and loses nothing.
