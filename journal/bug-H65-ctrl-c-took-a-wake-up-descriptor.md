@@ -24,4 +24,9 @@ None.
 
 ## What is left
 
-The fix has had no independent review.
+Nothing is known to be.
+
+## Review
+
+An independent review called `watch` in a loop on Python 3.11, with a stand-in for the native module, and a real timer whose handler raised. After each of 10,000 interruptions the program still had its descriptor.
+No handler can run between the start of the outer `finally` and the call that puts the descriptor back, because that stretch has no call and no loop. A debugger's line events there were not tried.

@@ -29,4 +29,10 @@ Each append makes one more Python call. That was under 2% of the call's time in 
 Python 3.10 looks for signals after every call, and later versions do after a call that goes through native code: `map`, `functools.partial`, or `append(*args)`. The exception is then raised in the caller's frame, after the package's last
 instruction has run. The only sign of it is that the `Ack` is dropped during an exception. That also happens in `f(out.append(record), g())` if `g` raises, so withdrawing the record then would lose one whose `append` had returned. That wasn't built.
 
-The fix relies on where CPython looks for signals, which the language doesn't specify. It has had no independent review.
+The fix relies on where CPython looks for signals, which the language doesn't specify.
+
+## Review
+
+An independent review ran `_append.py` on Python 3.11, over a native stand-in for `Appender`, with a signal every 0.1 ms. Of 3,000 interrupted direct calls, none had queued its record.
+It found one more case that is left. A trace or profile function that is written in Python, as a debugger's is, runs as `append` returns, and the signal's handler can raise in it. Then 979 and 875 of 3,000 had queued theirs.
+The README and the guide now say so. The Rust side was only read: the operator returns without a further look for signals once the record is queued.

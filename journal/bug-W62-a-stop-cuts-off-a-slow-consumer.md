@@ -30,3 +30,11 @@ With `--cursor`, a record of 256 KiB takes 64 writes where it took one. The effe
 
 The kernel shows every byte that is read from a pipe, but frees a socket's or a terminal's queue only in blocks of some kilobytes. A consumer of those that takes less than a block in 2 s can't be told from a stuck one.
 At 200 B/s the pipe's consumer was waited for, and the other three were not.
+
+## Review
+
+An independent review found that the fix left only SIGKILL to end a long stop. Further signals were ignored, so a consumer that took a byte now and then could hold the process for hours.
+A signal that comes more than 2 s after the first now ends it with exit code 1. An earlier one doesn't, because `timeout` sends two for one request. `a_later_signal_ends_a_tail_that_is_waiting_for_a_slow_consumer` failed before that change.
+
+The `unsafe` call is sound: the kernel writes one `int` to a live local, or fails. It is allowed for one function, as the project's others are. `cargo deny` accepts the bans, licences and sources.
+The test of a stuck consumer fails by noise only if the machine stalls for 8 s. The test of a slow one would fail if its consumer, or the cursor's last sync, stalled for 2 s. Both passed on a busy machine.

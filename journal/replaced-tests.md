@@ -1278,17 +1278,23 @@ An independent review read the change, and finds it as strict. The wait comes be
 ## The moment of the signal in H48's test
 
 The test sent its signal when the first call of `signal.set_wakeup_fd` returned. Since [H65](bug-H65-ctrl-c-took-a-wake-up-descriptor.md), `list.extend` makes that call, so the test sends it when that returns, which is the same moment.
-It still fails if the signal isn't passed on. The change has had no independent review.
+It still fails if the signal isn't passed on. An independent review read the change, and finds it as strict: the spare descriptor is in place at that moment, and a signal that is never sent fails the test.
 
 ## One victim at a time in the library's test
 
 `a_flush_waits_for_records_whose_acks_were_dropped_and_a_cancelled_next_loses_none` kills each node in turn, and starts it again. It waited only for a leader and the chunkservers between victims, so on a busy machine it killed a third coordinator
 while two were still recovering. It then read from a cluster with no leader, which is [H23](bug-H23-four-of-five-after-a-power-cut.md), and that bug has its own test. It now waits for each restarted node to be healthy. Its faults, its records and its assertions are the same.
 
+An independent review read the change, and accepts it. A restarted coordinator's `/health` says `ok` only once it has heard from the others, is in touch with a leader, votes, and is no longer below its bound (`Member::health`), so the wait does cover its recovery.
+Every assertion about a victim comes before that wait, and a node that never recovers now fails the test. What it no longer meets by chance is a kill during another's recovery, which was never its subject.
+
 ## The order of two checks in a story of overlapping leases
 
 With the mutant `look-back-through-every-lease`, the follower of `a_look_back_does_not_take_an_unread_record…` now stops with `MayRepeat`, where it used to drop a record in silence. The story failed on that error before any checker had run, and a mutant counts as caught only by a checker.
 The story now asks the checker first, and then still fails on any error.
+
+An independent review read the change, and finds it as strict. The story passes only if the read succeeds and the checker is content, as before. With that mutant, the checker now reports records that the follower lacks because it stopped with an error,
+so the catch shows that the mutant is noticed, and no longer that a silent drop is.
 
 ## The test of a copy whose source rots (L69)
 

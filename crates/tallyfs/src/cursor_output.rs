@@ -26,6 +26,7 @@ pub async fn print_and_save(reader: &mut Reader, format: Format, mut file: Curso
     let mut printer = Printer::with_buffer(UNSAVED_BYTES, format, false);
     let written_bytes = printer.share_written_bytes();
     tokio::spawn(stop.clone().then(|()| exit_once_stuck(written_bytes)));
+    tokio::spawn(stop.clone().then(|()| exit_if_stopped_again()));
     file.checkpoint(0, reader.cursor());
     let mut more = Ok(true);
     loop {
@@ -59,6 +60,15 @@ async fn exit_once_stuck(written_bytes: Arc<AtomicU64>) {
         }
     }
     say!("tallyfs: nobody is reading the output, so the last records will be repeated on resuming");
+    std::process::exit(1)
+}
+
+/// A consumer may keep a stop waiting for hours, so a later signal ends the process.
+async fn exit_if_stopped_again() -> Result<()> {
+    // One request often comes as two signals: `timeout` sends one to its child, and one to the process group.
+    runtime::sleep(STOP_TIMEOUT).await;
+    signals::stop_requested()?.await;
+    say!("tallyfs: stopped again, so the last records will be repeated on resuming");
     std::process::exit(1)
 }
 

@@ -150,6 +150,28 @@ fn a_stopped_tail_waits_for_a_consumer_that_is_still_reading() {
 }
 
 #[test]
+fn a_later_signal_ends_a_tail_that_is_waiting_for_a_slow_consumer() {
+    let cluster = Cluster::small();
+    let record = "x".repeat(LARGEST - 1) + "\n";
+    cluster.tallyfs("append /log").feed(record.clone()).ok();
+    let tail = format!("tail --from 0 --cursor {}/cursor /log", cluster.dir.path().display());
+    let mut follower = cluster.tallyfs(&format!("{tail} -f")).start();
+    follower.read_unbuffered(1);
+    // At this pace the record would take hours.
+    for round in 0.. {
+        if !follower.is_alive() {
+            break;
+        }
+        assert!(round < 400, "it is still waiting");
+        follower.send(Signal::INT);
+        follower.read_unbuffered(1);
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    follower.finish().fails(1, "the last records will be repeated");
+    assert!(cluster.tallyfs(&tail).run().ok() == record);
+}
+
+#[test]
 fn a_stopped_tail_gives_up_on_a_consumer_that_is_stuck() {
     let cluster = Cluster::small();
     // The first fits in a pipe, and the second leaves `tail` blocked in a write.
