@@ -252,3 +252,34 @@ fn copy_from_a_survivor_out_of_reach(time: Duration, rots_once_copied: bool) {
         expect_a_healthy_file(&client, "ac").await;
     });
 }
+
+#[test]
+#[should_panic(expected = "the copy has lost a frame that it had")] // Known bug L69
+fn a_copy_keeps_a_good_frame_after_a_bad_one_that_is_rotten_at_a_second_source() {
+    copy_from_two_sources_in_turn(2);
+}
+
+#[test]
+fn a_copy_is_mended_and_extended_from_a_second_source_that_has_rot_beyond_it() {
+    copy_from_two_sources_in_turn(3);
+}
+
+/// The first source has "abc", with rot in "b". The second has "abcd", with rot in one frame. They are never up together.
+fn copy_from_two_sources_in_turn(rotten_at_second: usize) {
+    tell(async move |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "abc").await;
+        let (chunk, images) = (lease.id.handle(lease.first), replicas[0].images());
+        append(cluster, &client, "d").await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        replicas[0].restore(&images);
+        for (replica, frame) in replicas.iter().zip([1, rotten_at_second]) {
+            rot(replica, chunk, frame);
+            return_to_be_copied(cluster, replica).await;
+        }
+        forget(&client, &replicas).await;
+        sleep(60 * SECOND).await;
+        let (letters, error) = read(&client).await;
+        assert!(letters.starts_with("ab"), "the second source wasn't copied: {letters}, {error:?}");
+        assert!(letters.starts_with("abc"), "the copy has lost a frame that it had: {letters}, {error:?}");
+    });
+}
