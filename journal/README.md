@@ -167,7 +167,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L60](bug-L60-a-vote-from-the-other-history.md) | Fixed | A coordinator's newer directory passed for a follower of a stale history |
 | [L63](bug-L63-a-frame-that-a-copy-had.md) | Fixed | An operator was told to give up a frame that a copy of the lease had |
 | [L64](bug-L64-giving-up-beside-a-silent-copy.md) | Fixed | A frame could be given up while a copy that had it was down |
-| [L69](bug-L69-a-copy-and-a-source-that-rots.md) | Fixed | A source that rotted again either spoiled the copy of a lease, or never completed it |
+| [L69](bug-L69-a-copy-and-a-source-that-rots.md) | **Partly open** | A source that rotted again either spoiled the copy of a lease, or never completed it |
 | [L75](bug-L75-no-leap-beside-a-running-member.md) | Fixed | Two histories got one term if a member that was cut off kept running |
 
 | Wrong answers | State | What happened |

@@ -25,3 +25,7 @@ None.
 ## What is left
 
 Nothing that we know of.
+
+## Review
+
+An independent review read the fix and ran the tests of fairness. It found no fault, and wrote no new attack.

@@ -1,4 +1,4 @@
-# L69: A source that rotted again either spoiled the copy of a lease, or never completed it
+# L69: A source that rotted again either spoiled the copy of a lease, or never completed it (partly open)
 
 ## How it showed
 
@@ -25,4 +25,15 @@ A target that has a replica already reads it twice.
 
 ## What is left
 
-Only a copy's leading good frames are kept. One that follows a bad frame is still replaced by the bytes of a second, longer source, which matters if that source has rot in the same frame and all three of the lease's disks are then lost, which is beyond the two losses that are promised. This was read, and not run.
+Only a copy's leading good frames are kept. One that follows a bad frame is still replaced by the bytes of a second, longer source, which matters if that source has rot in the same frame and all three of the lease's disks are then lost, which is beyond the two losses that are promised.
+This test shows it, and is expected to fail:
+
+    cargo test --workspace --test hidden_losses rotten_at_a_second_source
+
+No fix has been tried. The target would have to find its own frames after a bad one, and keep each that verifies.
+
+## Review
+
+An independent review ran the tests of lease copies, and wrote the marked test. It also added one that passes, in which a second source mends and extends a copy.
+It found no way for a copy to mix two versions, though it only read this. A frame's checksum covers its file, lease version, chunk and position, and a verbatim copy never replaces a sealed replica.
+A disk that has frames of a lost history under the same name also remembers that history's log position, which stops the leader (S19).

@@ -28,3 +28,10 @@ A member that was away throughout, with entries that were never committed, may t
 ## What is left
 
 The log line about a kept copy still says that all the coordinators have restarted.
+
+## Review
+
+An independent review ran twelve patterns of restarts under load, on 40 seeds each, half of them with slow syncs. In none of those 480 runs did a member stop or keep a copy, and the members always came to agree.
+The leader stayed through restarts and crash loops of one follower of three and two of five, and through restarts of one of five while another was down.
+Rolling restarts, with or without a pause, took at most three elections. A restart of a bare majority took at most one, and left at most 2.7 s between commits.
+The second test above fails if the wait for the leader is removed.

@@ -1298,12 +1298,17 @@ so the catch shows that the mutant is noticed, and no longer that a silent drop 
 
 ## The test of a copy whose source rots (L69)
 
-`a_copy_that_was_cut_short_is_not_made_again_from_a_source_that_has_rotted_since` is now `a_copy_that_is_made_again_keeps_a_frame_that_has_since_rotted_at_its_source`. It has the same steps, and still demands "a". It now also demands "c", whose loss it used to accept. Nobody else has checked this change.
+`a_copy_that_was_cut_short_is_not_made_again_from_a_source_that_has_rotted_since` is now `a_copy_that_is_made_again_keeps_a_frame_that_has_since_rotted_at_its_source`. It has the same steps, and still demands "a". It now also demands "c", whose loss it used to accept.
+
+An independent review found it stricter: the steps, times and seed are the same, and it only gains assertions.
 
 ## The throttle test waits until the rack is missed
 
 `repair_neither_swamps_appends_nor_is_starved_by_them` first asked for the chunks that lack copies 3 s after the rack's loss, which is also how long the leader takes to miss a server. On seed 8250011 at d4df55a3 it asked too early, found none, and took the repair for finished.
-It now waits up to a second for that count to rise. The wait counts toward the repair's time, and no limit has changed. Nobody else has checked this change.
+It now waits up to a second for that count to rise. The wait counts toward the repair's time, and no limit has changed.
+
+An independent review found it as strict. The seed, load and limits are the same, and a run in which the first count is above zero makes the same calls as before.
+In any other run the wait adds to the repair's time, and adds at most a second without repair to the appends whose p99 is taken.
 
 ## Rot that the page cache hid in L63's tests
 
