@@ -120,7 +120,7 @@ impl<M: StateMachine> Member<M> {
         runtime::cover("a coordinator keeps a copy of entries that may have been committed");
         tracing::error!(
             kept_in = %kept_in.display(),
-            "all the coordinators have restarted, and their leader may lack this one's last changes; if they were \
+            "most or all coordinators have restarted, and their leader may lack this one's last changes; if they were \
              started on old images, those changes may have been confirmed, and `tallyfs restore` can read the copy \
              that has been kept; if not, remove the copy"
         );

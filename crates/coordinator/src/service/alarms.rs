@@ -43,7 +43,7 @@ impl Alarms {
         for Member { addr, condition, kept_copy, .. } in members {
             self.warnings.extend(kept_copy.iter().map(|path| {
                 format!(
-                    "coordinator {addr} had changes that its leader lacked after all the coordinators had restarted, and \
+                    "coordinator {addr} had changes that its leader lacked after most or all coordinators had restarted, and \
                      keeps them in {path} on its disk; if the others were started on old images, those changes may have \
                      been confirmed, and `tallyfs restore` can read that copy; if not, remove it"
                 )
