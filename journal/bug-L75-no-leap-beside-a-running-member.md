@@ -27,7 +27,7 @@ A member that was away throughout, with entries that were never committed, may t
 
 ## What is left
 
-The log line about a kept copy still says that all the coordinators have restarted.
+Nothing that we know of.
 
 ## Review
 
