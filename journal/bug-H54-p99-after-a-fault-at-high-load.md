@@ -40,3 +40,7 @@ A copy at a sixteenth of the size was tried and dropped: its disks were overload
 ## What is left
 
 All of it.
+
+## Later runs
+
+These were of `335fd04`, which has the second sync of [L33](bug-L33-two-damages-in-the-last-group.md), on an idle machine. One run of `kill-busiest` had a p99 of 129 ms and a longest append of 159 ms, against limits of 50 and 100. One of `pause-busiest` had a p99 of 95 ms.

@@ -37,3 +37,7 @@ No deterministic test was built, because each that was considered would measure 
 ## What is left
 
 All of it. The shipped log is 1 TiB, so a drain is forced only when the index is full or the disk nearly so.
+
+## Later runs
+
+These were of `335fd04`, which has the second sync of [L33](bug-L33-two-damages-in-the-last-group.md), on an idle machine. One run of `disk/sustained-slow-many-files` took 684 MiB, which is far more than before, and hasn't been traced.

@@ -38,3 +38,7 @@ It is marked as expected to fail.
 ## Cost
 
 Nothing is lost, and no lease is failed over.
+
+## Later runs
+
+These were of `335fd04`, which has the second sync of [L33](bug-L33-two-damages-in-the-last-group.md), on an idle machine. `disk/repair-beside-appends` missed its p99 of 50 ms in both of two runs, with 64 to 81 ms, and met its other limits. One run of `disk/scans-beside-appends` had a p99 of 102 ms, and its scans got 305 MB/s of the 332 that it asks for.
