@@ -103,10 +103,12 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Tracing the lab's stalls](tracing-the-labs-stalls.md): a limit on failovers for each address, a dead connection that outlived its partition, and copies that waited on a slow disk.
 - [Checking a wide file](checking-wide-files.md): the old rules of order, lease by lease, and how a tail that misses a lease is caught.
 - [One checker](one-checker.md) of what clients see, for the simulator, the lab and `bench`, and where each old rule went.
+- [The limits that followed a failure](admitted-limits.md): which were bugs, which promises had no test, and which statements were false.
+- Hunts for new bugs, with what was run and what was only read: [the store's log](hunt-store-log.md), [repair](hunt-repair.md), [readers](hunt-readers.md), [the coordinators](hunt-coordinators.md), [the transport](hunt-transport.md), and [the gateway and Python](hunt-gateway-and-python.md).
 - [Replaced tests](replaced-tests.md): the fault tests that were themselves wrong, and whether the new ones are as strict.
 - [Fuzzing](fuzzing.md): how long each target has run, what it reaches, and the three bugs that were found.
 - [Rereading after a restart](rereading-after-a-restart.md): one piece on the drive at a time, and no scrubbing during a seal.
-- [What the limits cost](cost-of-the-limits.md): alternating runs against the start of round 2.
+- [What the limits cost](cost-of-the-limits.md): alternating runs against `15503e8`.
 - [One disk, with wide files](one-disk-with-wide-files.md): every workload of `scripts/bench` against `15503e8`, and what was slower.
 
 ## The code itself

@@ -13,7 +13,7 @@ Each limit counted as a bug until it was shown otherwise. This file judges them.
 | Appends wait for 8 s if only one sync hangs | The limit is right. A disk that finishes other calls looks the same as one with a long queue, and fencing those stored 45% of the records twice in `all-disks-slow`. It costs only time. That the disk then stayed healthy was [H9](bug-H09-one-call-that-never-returns.md) |
 | Look-backs stop, and may repeat | A bug, and fixed: [W9](bug-W09-look-back-budgets.md) |
 | A cursor may pass records that its consumer had read, and not dealt with, when it crashed | The limit is right. `tail` can see that a record has left the pipe, but not what became of it. A consumer that needs more saves the cursor itself, with its results |
-| A rolling restart stores a record twice if its acknowledgement is over a second late | The limit is right. A writer can't tell a lost acknowledgement from a lost record, and must resend to keep promise 2. Readers skip the second copy, which `an_acknowledgement_that_is_later…` checks |
+| A rolling restart stores a record twice if its acknowledgement is over a second late | The limit is right. A writer can't tell a lost acknowledgement from a lost record, and must resend to keep promise 2. Readers skip the second copy, which `an_acknowledgement_that_its_primary_exits_before_delivering…` checks |
 | A starved leader stays, unless another member gets four times as much CPU | The limit is right, and costs only time. A leader that moved for a small gain would move again and again, and each move is an election. One such loop was [H30](bug-H30-one-transfer-caused-the-next.md) |
 | Several restarted coordinators wait for all five | A bug: [H23](bug-H23-four-of-five-after-a-power-cut.md) |
 | The README's "once and in order" became "at least once" | The words are right for what is stored. That readers could repeat or reorder was a bug each time, and is fixed: W1, W9, W10, W15 and [W24](bug-W24-order-after-giving-up.md) |

@@ -1,6 +1,6 @@
 # The baseline
 
-There are two marks to measure against. **Round 2 starts at `15503e8`**, the last commit of round 1: it lost nothing under
+There are two marks to measure against. **The newer is `15503e8`**, from before the limits on clients and wide files. It lost nothing under
 any fault tried, and [docs/performance.md](../docs/performance.md) at that commit has its figures. The rest of this page is about
 the older mark, the baseline.
 

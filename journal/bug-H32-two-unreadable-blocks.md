@@ -32,7 +32,7 @@ None for a sound log.
 A seal waits if the two blocks after the last group are unreadable, or if both copies of the last table are ruined beyond mending. It goes on when the blocks read again, a live replica answers, or an operator gives up on the frame.
 
 No format removes that wait. Take two histories. In the first, the power fails after a group. In the second, one more group is written to all three disks and acknowledged, and then the power fails and the other two disks are lost or return on old images.
-On this disk they differ only in the sectors that the one more group wrote. If those can't be read, every node sees the same in both, since the coordinators hear of a commit only later. In the second history, the brief's promise that an acknowledged append survives
+On this disk they differ only in the sectors that the one more group wrote. If those can't be read, every node sees the same in both, since the coordinators hear of a commit only later. In the second history, the promise that an acknowledged append survives
 the loss of any two replicas forbids ending the chunk there. So the seal must wait in the first too. A longer group, or a second write somewhere else, would change which blocks have to fail and how many, and each append would pay for it.
 
 The fix of [H76](bug-H76-zeros-at-the-end-of-one-log.md) lets two sound replicas settle a seal beside a log whose end is blank, and doesn't close this. Blocks that can't be read aren't a loss, so two old images beside them are within promise 2, and the records come back when the blocks do.

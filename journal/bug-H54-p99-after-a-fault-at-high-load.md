@@ -37,6 +37,10 @@ It is `pause-busiest` in simulated time, with the same cluster, load and limits 
 So it is the pause that breaks the limit. The simulated cluster is slower than the lab's, both before the fault and after it, probably because its syncs don't share a flush. A fix could therefore satisfy the lab and still fail this test.
 A copy at a sixteenth of the size was tried and dropped: its disks were overloaded before the fault, probably because each commit group's fixed cost doesn't shrink with the records.
 
+## Cost
+
+None, since nothing was changed.
+
 ## What is left
 
 All of it.

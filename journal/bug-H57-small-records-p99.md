@@ -27,6 +27,10 @@ None was tried. It is a cost of that fix, which is kept. Nothing is lost, and no
 It puts half of the scenario's load on each server in simulated time, with the same limit, and is expected to fail. Its p99 is 54 ms, and was 10 to 11 ms on four seeds with the cache switched off by hand.
 The suite also runs the scenario at half of its rate, for safety.
 
+## Cost
+
+None, since nothing was changed.
+
 ## What is left
 
 All of it. `--cache-size 0MiB` avoids it, but brings H6 back, and makes readers at a tail read the disk.

@@ -38,7 +38,7 @@ Speed wasn't measured, since appends run no new code.
 
 ## Review
 
-An independent review ran new stories in `hidden_losses.rs`. The first two of these failed before their fixes:
+An independent review ran new stories in `sim/tests/hidden_losses/`. The first two of these failed before their fixes:
 
 - With rot in one frame on two disks and an old image as the third, giving up on that frame dropped the 23 records after it, which two disks had. One disk's end no longer outweighs two that had the frame.
 - A disk came back with the real frame just after a seal that had a void in its place and no whole replica. The file was still unreadable two minutes later, since a second seal refused a chunk with more records than the first.

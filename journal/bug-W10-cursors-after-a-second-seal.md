@@ -31,7 +31,7 @@ In the first two cases the reader now fails, and needs one run with repeats allo
 An independent review found two faults, and mended both.
 
 - A frame that had been given up on made a split fail with `MayRepeat`, in every later batch job, and a split can't allow repeats. A void is made only in a chunk that isn't finalized, so no earlier split can have delivered its record, and splits now pass over it.
-  `a_frame_that_an_operator_gave_up_on_does_not_stop…` failed before that change.
+  Its test failed before that change. [W24](bug-W24-order-after-giving-up.md) has since replaced that test with `a_job_of_splits_does_not_reorder_in_silence…`.
 - A gateway's `format=json` tail without cursors read a provisional chunk after 10 s, and could then repeat records when it was resumed from an offset. It now waits until the seal is finalized, unless it allows repeats.
   That costs availability: in a cluster of three servers, such a tail stops before the sealed chunk until all three are up. A unit test checks the setting, and the repeat itself was only read. The black box passed 60 s of `lose_witness` faults, with seed 881.
 

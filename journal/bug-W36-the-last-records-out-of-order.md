@@ -18,7 +18,7 @@ The exception also missed a record whose earlier copy a look-back had found in t
 ## Test
 
 ```sh
-cargo test --workspace --test scripted order::the_last_records
+cargo test --workspace --test scripted the_last_records_are_not_reordered
 ```
 
 The test of a void and the test of a forgotten writer both failed before the fix. The third case was found by reading, and has no test. The seed passes on `652229ba` with the check of order alone applied to it.

@@ -58,7 +58,7 @@ splits, and [has been fixed](duplicates.md#a-look-back-no-longer-guesses).
 
 ## The third check
 
-A third checker listed 38 promises afresh from the brief and the documents, and checked 35, with only the binary, the Python wheel and the compiled Rust client. On
+A third checker listed 38 promises afresh from the requirements and the documents, and checked 35, with only the binary, the Python wheel and the compiled Rust client. On
 commit d5c81ad it recorded 66 histories through all four interfaces: 5.2 million acknowledged records (46 GB), 44 million read back, and 513 faults, some under loads that
 delayed acknowledgements by 29 s. Each of its 21 rules failed on a history that was spoiled for it. No data was lost, and none of the five promises was broken. Its data was in memory, so it says
 nothing of syncs, and it left out slow disks, clocks, security, backups and retention by age.

@@ -1,7 +1,8 @@
 # Running the test suite
 
 **Chosen:** the suite builds everything first, and then runs nextest and pytest-xdist in three lanes that share no cores. A test
-target's name says which lane it belongs in. On 32 cores it takes 8 minutes once the third-party crates are built, and 11 from a fresh clone.
+target's name says which lane it belongs in. On 32 cores it then took 8 minutes once the third-party crates were built, and 11 from a fresh clone.
+It has since gained many tests and the heavy scenarios, and takes about 19.
 
 ## The problem
 
