@@ -1,7 +1,9 @@
 # The wrong answers that the documents admitted
 
 At `be4587b` the guides and the journal admitted several ways in which a reader, or `status`, could give a wrong answer. This file has a verdict for each, and the test that shows it.
-Each test is run by `cargo test --workspace --test TARGET NAME`. The gateway's admissions, Ctrl-C in a scan, and the order between a wide file's writers are not covered here.
+Each test is run by `cargo test --workspace --test TARGET NAME`.
+The gateway's repeats have [a file of their own](admitted-gateway-faults.md). A shipper's batches that swapped on a wide file were [W8](bug-W08-gateway-restart-reorders.md) and [W17](bug-W17-two-gateways.md), and Ctrl-C in a scan is [W20](bug-W20-ctrl-c-in-a-scan.md).
+Readers of a wide file still disagree on the order between its writers, which no document promises.
 
 | What was admitted | Verdict | Target | Test |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 ## How it showed
 
 With the fix of [L33](bug-L33-two-damages-in-the-last-group.md), the simulated scenario of scans beside appends gave appends a p99 of 103 ms, where it had given 40 and its limit is 50. The scans got 42% of the spare bandwidth, where they had got about 50%.
-Those drives take 5 ms for a sync, and serve one request at a time. The lab's `disk/scans-beside-appends` and `disk/repair-beside-appends` were not run, and may miss their limits too.
+Those drives take 5 ms for a sync, and serve one request at a time. The lab's `disk/scans-beside-appends` and `disk/repair-beside-appends` were [run only later](#later-runs).
 
 ## Cause
 

@@ -1,9 +1,9 @@
 # Measuring what a disk can do
 
-**Placement [no longer estimates capacities](placing-by-delay.md), and the limit by CPU time is gone.** This is as of commit `c92d183`. The store's own estimate remains, only to size the flushes of a copy.
+**Placement [no longer estimates capacities](placing-by-delay.md), and the limit by CPU time is gone.** This is as of commit `c92d183`. The store's own estimate remained, only to size the flushes of a copy.
 
 What was chosen: each disk estimates its own capacity from the syncs that it does anyway, with no setting and no probe
-([`store/src/capacity.rs`](../crates/store/src/capacity.rs)). Syncs that end together are one flush. A flush's sample is how many more bytes it
+(`store/src/capacity.rs`, which has since been removed). Syncs that end together are one flush. A flush's sample is how many more bytes it
 carried than the quickest sync, over how much longer it took. The estimate is the median of the last 256 samples, weighted by bytes and by
 recency. While the disk is saturated, it is no more than what the disk gets through. The server then lowers it to
 [what its processors could do](#the-processors), judging by its own CPU time.

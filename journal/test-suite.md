@@ -46,7 +46,7 @@ there, by estimate. The whole suite has not been timed on a machine with two cor
 
 **Two tests fail on two cores, and did so before.** The two crowds of 3,000 writers in `crates/tallyfs/tests/e2e/crowds.rs` allow about 140
 false failovers. Run alone on two cores, without nextest, they exceeded that in 5 of 6 tries at c92d183 (104 to 357 failovers), and in 3 of 6
-at 2cdf90a (36 to 186). They passed in all five runs on 32 cores. The tests are unchanged, and the cause has not been traced.
+at 2cdf90a (36 to 186). They passed in all five runs on 32 cores. That cap later proved wrong, and [was replaced](replaced-tests.md).
 
 ## Wrong guesses
 

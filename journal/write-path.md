@@ -10,8 +10,7 @@ cold, need a sync for almost every record.
 ## The choice
 
 Whatever queues for a replica during one sync is a group. A group of 48 KiB or more is written once, and its own file is synced.
-A smaller one is written to its file unsynced, and also to a journal, where one sync serves every replica on the disk
-([the format](../docs/reference/chunk-format.md#the-journal)).
+A smaller one is written to its file unsynced, and also to a journal, where one sync serves every replica on the disk. [One log for each disk](one-log.md) has since replaced that journal.
 
 The threshold is fixed, but the split adapts. The busier the disk, the longer a sync takes, the larger the groups, and the less is
 written twice: on the ladder the disk got 1.2 bytes for each byte of a replica, and on `hot` no more than the baseline's.

@@ -22,7 +22,7 @@ pub struct Config {
     /// How long a server has to acknowledge a new lease. It gets longer if it has been failing leases.
     pub notify_timeout: Duration,
     /// How long a primary has to acknowledge a hand-over, before it is fenced. It then has three times as long to drain,
-    /// or twelve if its lease isn't closed.
+    /// or six if its lease isn't closed.
     pub hand_over_timeout: Duration,
     /// A lease is closed before it has drained (W9) only while the median disk's delay is shorter than this.
     pub early_close_delay_max: Duration,

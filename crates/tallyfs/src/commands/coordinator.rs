@@ -29,7 +29,7 @@ pub struct Coordinator {
     #[arg(long, value_name = "TIME", value_parser = units::timeout)]
     notify_timeout: Option<Duration>,
     /// How long a primary has to acknowledge a hand-over before it is fenced. It then has three times as long to drain,
-    /// or twelve in overload [default: 5s]
+    /// or six in overload [default: 5s]
     #[arg(long, value_name = "TIME", value_parser = units::timeout)]
     hand_over_timeout: Option<Duration>,
     /// A lease that keeps up is never split below this many bytes a second [default: 8MB]

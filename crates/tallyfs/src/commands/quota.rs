@@ -15,7 +15,7 @@ pub struct Quota {
     /// The most of them that one token may have made
     #[arg(long, value_name = "COUNT")]
     names_per_token: Option<u64>,
-    /// The most files that may be open for appending at once
+    /// The most leases that may be open at once: one for each file that takes appends, or more if it is wide
     #[arg(long, value_name = "COUNT")]
     leases: Option<u64>,
     /// The most of them that one token may have opened
