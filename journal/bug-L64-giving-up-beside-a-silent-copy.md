@@ -29,3 +29,5 @@ Only the refusal names the server. The alarm still suggests `repair give-up`.
 ## Review
 
 An independent review read the change, and ran its test with rot that the page cache doesn't hide. It found no fault.
+
+A second independent review silenced the copy in three other ways, and found [L87](bug-L87-giving-up-beside-a-copy-that-failed-to-answer.md).

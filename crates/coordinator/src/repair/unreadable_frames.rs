@@ -24,7 +24,7 @@ pub struct Awaited {
     /// The disks that can't read the next frame, or one on which it is rotten.
     pub disks: Vec<DiskNumber>,
     pub is_rotten: bool,
-    /// A disk that has a copy of the lease, and so perhaps the frame, but whose server was down.
+    /// A disk that has a copy of the lease, and so perhaps the frame, but that didn't say.
     pub silent_copy: Option<DiskNumber>,
 }
 
@@ -88,8 +88,8 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     };
     if let Some(copy) = found.silent_copy.and_then(|disk| leader.read(|catalog| catalog.holder(disk))) {
         return Err(Refusal::Invalid(format!(
-            "{} has a copy of this chunk, which may have the frame, and has yet to answer; start it, or `server forget` \
-             it if its disk is destroyed",
+            "{} has a copy of this chunk, which may have the frame, and has yet to answer for it; start or mend it, or \
+             stop it and `server forget` its disk if that is destroyed",
             copy.addr
         )));
     }

@@ -83,14 +83,14 @@ pub async fn follow_good_frames(
     let (mut hole, mut route) = (None, Vec::new());
     while !disks.is_empty() && !prefix.padded {
         let request = |disk| ExamineRest { disk, handle, after: prefix, at_most, frame_key };
-        let copies = leader.read(|catalog| catalog.lease_copies(handle.lease));
-        let silent_copy = copies.into_iter().find(|disk| !leader.registry.read().is_up(*disk));
         let replies = examine_rest(leader, disks, prefix, request).await;
         let own_disks = leader.read(|catalog| catalog.own_disks(handle.lease));
         let answers = continuations(prefix, disks, &replies, &own_disks);
-        if seal::extend(prefix, &answers).is_none()
-            && let Some((disk, longer)) = extend_from_copies(leader, handle, disks, prefix, request).await
-        {
+        let Copies { longer, silent_copy } = match seal::extend(prefix, &answers) {
+            None => extend_from_copies(leader, handle, disks, prefix, request).await,
+            Some(_) => Copies::default(),
+        };
+        if let Some((disk, longer)) = longer {
             runtime::cover("a copy of a lease gives a frame that its own disks have lost");
             route.push(Leg { disk: leader.read(|catalog| catalog.disk(disk).id), end: longer.length });
             prefix = longer;
@@ -152,6 +152,15 @@ fn continuations(
     all.map(|(disk, reply)| if is_erased(disk, reply) { erased } else { alone(reply) }).collect()
 }
 
+/// What a lease's copies say of the next frame.
+#[derive(Default)]
+struct Copies {
+    /// A copy that has it, and how far that copy's good frames go.
+    longer: Option<(DiskNumber, ChunkDigest)>,
+    /// A copy that is down, or that failed to answer though it is up.
+    silent_copy: Option<DiskNumber>,
+}
+
 /// How far a copy of the lease, other than those `asked`, carries `prefix`, if any does. Only a copy's good frames count, so
 /// it never says where the chunk ends, and never holds up a seal (S12).
 async fn extend_from_copies(
@@ -160,14 +169,23 @@ async fn extend_from_copies(
     asked: &[DiskNumber],
     prefix: ChunkDigest,
     request: impl Fn(DiskId) -> ExamineRest,
-) -> Option<(DiskNumber, ChunkDigest)> {
-    let mut copies = leader.read(|catalog| catalog.lease_copies(handle.lease));
-    copies.retain(|disk| !asked.contains(disk) && leader.registry.read().is_up(*disk));
-    let replies = examine_rest(leader, &copies, prefix, request).await;
-    copies.into_iter().zip(replies).find_map(|(disk, reply)| match reply {
-        Some(Ok(Rest::Verified(longer))) if longer.length > prefix.length => Some((disk, longer)),
-        _ => None,
-    })
+) -> Copies {
+    let copies = leader.read(|catalog| catalog.lease_copies(handle.lease));
+    let (mut up, down): (Vec<_>, Vec<_>) =
+        copies.into_iter().partition(|disk| leader.registry.read().is_up(*disk));
+    up.retain(|disk| !asked.contains(disk));
+    let replies = examine_rest(leader, &up, prefix, request).await;
+    let mut found = Copies { longer: None, silent_copy: down.first().copied() };
+    for (disk, reply) in up.into_iter().zip(replies) {
+        match reply {
+            Some(Ok(Rest::Verified(longer))) if longer.length > prefix.length => {
+                found.longer.get_or_insert((disk, longer));
+            }
+            Some(Ok(_)) => {}
+            Some(Err(_)) | None => found.silent_copy = found.silent_copy.or(Some(disk)),
+        }
+    }
+    found
 }
 
 /// Each disk's reply. A slow disk is waited for, unless another has frames after `prefix`.
