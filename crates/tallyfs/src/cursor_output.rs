@@ -15,8 +15,10 @@ use crate::signals;
 
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// How long a stop waits for a stdout that nobody is reading.
+/// How long a stop waits for a pipe that nobody is reading.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the reason for giving up may take to write.
+const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The size of the output buffer. The cursor can't be saved until what is buffered has been written, so a slow consumer needs that to be little.
 const UNSAVED_BYTES: usize = 4 << 10;
 
@@ -24,8 +26,11 @@ const UNSAVED_BYTES: usize = 4 << 10;
 pub async fn print_and_save(reader: &mut Reader, format: Format, mut file: CursorFile) -> Result<bool> {
     let stop = signals::stop_requested()?.shared();
     let mut printer = Printer::with_buffer(UNSAVED_BYTES, format, false);
-    let written_bytes = printer.share_written_bytes();
-    tokio::spawn(stop.clone().then(|()| exit_once_stuck(written_bytes)));
+    // The kernel shows each byte that is read from a pipe. A slow consumer of a socket or a terminal looks like a stuck one.
+    if file.is_stdout_a_pipe() {
+        let written_bytes = printer.share_written_bytes();
+        tokio::spawn(stop.clone().then(|()| exit_once_stuck(written_bytes)));
+    }
     tokio::spawn(stop.clone().then(|()| exit_if_stopped_again()));
     file.checkpoint(0, reader.cursor());
     let mut more = Ok(true);
@@ -47,20 +52,19 @@ pub async fn print_and_save(reader: &mut Reader, format: Format, mut file: Curso
     }
 }
 
-/// Ends the process once the output has stood still for [`STOP_TIMEOUT`].
+/// Ends the process once a pipe has held unread output, and none of it has moved, for [`STOP_TIMEOUT`].
 async fn exit_once_stuck(written_bytes: Arc<AtomicU64>) {
-    // Neither is enough alone: a blocked write refills the queue at once, and small reads don't unblock a write.
-    let look = || (written_bytes.load(Ordering::Relaxed), queued_output());
+    // Neither is enough alone: a blocked write refills the pipe at once, and small reads don't unblock a write.
+    let look = || (written_bytes.load(Ordering::Relaxed), rustix::io::ioctl_fionread(std::io::stdout()));
     let (mut seen, mut moved_at) = (look(), runtime::now());
     while runtime::now() < moved_at + STOP_TIMEOUT {
         runtime::sleep(DRAIN_POLL_INTERVAL).await;
         let latest = look();
-        if latest != seen {
+        if latest != seen || latest.1 == Ok(0) {
             (seen, moved_at) = (latest, runtime::now());
         }
     }
-    say!("tallyfs: nobody is reading the output, so the last records will be repeated on resuming");
-    std::process::exit(1)
+    give_up("nobody is reading the output")
 }
 
 /// A consumer may keep a stop waiting for hours, so a later signal ends the process.
@@ -68,19 +72,17 @@ async fn exit_if_stopped_again() -> Result<()> {
     // One request often comes as two signals: `timeout` sends one to its child, and one to the process group.
     runtime::sleep(STOP_TIMEOUT).await;
     signals::stop_requested()?.await;
-    say!("tallyfs: stopped again, so the last records will be repeated on resuming");
-    std::process::exit(1)
+    give_up("stopped again")
 }
 
-/// How much the kernel holds for the consumer, if it will say.
-#[allow(unsafe_code)]
-fn queued_output() -> Option<u64> {
-    let mut bytes: libc::c_int = 0;
-    // SAFETY: this request, which sockets and terminals answer, writes one int and keeps no pointer.
-    match unsafe { libc::ioctl(libc::STDOUT_FILENO, libc::TIOCOUTQ, &raw mut bytes) } {
-        0 => bytes.try_into().ok(),
-        _ => rustix::io::ioctl_fionread(std::io::stdout()).ok(),
-    }
+/// Exits even if the reason can't be written, as when stderr goes to the same consumer as stdout.
+fn give_up(reason: &str) -> ! {
+    _ = std::thread::Builder::new().spawn(|| {
+        std::thread::sleep(LAST_WORDS_TIMEOUT);
+        std::process::exit(1)
+    });
+    say!("tallyfs: {reason}, so the last records will be repeated on resuming");
+    std::process::exit(1)
 }
 
 /// Says whether there may be more.

@@ -1,5 +1,9 @@
 //! Each command does what it says.
 
+use std::io::Read;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use local::process::Signal;
 use serde_json::{Value, json};
@@ -129,11 +133,16 @@ fn a_tail_whose_output_is_read_slowly_still_resumes_exactly() {
     assert!(lines == records, "it gave {} lines for {} records", lines.len(), records.len());
 }
 
+/// Appends a line of [`LARGEST`] bytes, and gives the command that prints it with a cursor.
+fn tail_of_the_largest_record(cluster: &Cluster) -> String {
+    cluster.tallyfs("append /log").feed("x".repeat(LARGEST - 1)).ok();
+    format!("tail --from 0 --cursor {}/cursor /log", cluster.dir.path().display())
+}
+
 #[test]
 fn a_stopped_tail_waits_for_a_consumer_that_is_still_reading() {
     let cluster = Cluster::small();
-    cluster.tallyfs("append /log").feed("x".repeat(LARGEST - 1)).ok();
-    let tail = format!("tail --from 0 --cursor {}/cursor /log", cluster.dir.path().display());
+    let tail = tail_of_the_largest_record(&cluster);
     let mut follower = cluster.tallyfs(&format!("{tail} -f")).start();
     follower.read_unbuffered(1024);
     follower.send(Signal::TERM);
@@ -190,6 +199,47 @@ fn a_stopped_tail_gives_up_on_a_consumer_that_is_stuck() {
         follower.finish().fails(1, "nobody is reading the output");
         assert!(cluster.tallyfs(&tail).run().ok() == record);
     }
+}
+
+/// The kernel shows nothing of this consumer's first 4 s, so it looks just like one that is stuck.
+#[test]
+fn a_stopped_tail_waits_for_a_slow_consumer_on_a_socket() {
+    let cluster = Cluster::small();
+    let tail = tail_of_the_largest_record(&cluster);
+    let (mut consumer, output) = UnixStream::pair().unwrap();
+    rustix::net::sockopt::set_socket_send_buffer_size(&output, 16 << 10).unwrap();
+    let follower = cluster.tallyfs(&format!("{tail} -f")).write_all_to(output).start();
+    consumer.read_exact(&mut [0]).unwrap();
+    follower.send(Signal::TERM);
+    for _ in 0..800 {
+        consumer.read_exact(&mut [0]).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    assert_eq!(801 + std::io::read_to_string(consumer).unwrap().len(), LARGEST);
+    follower.finish().ok();
+    assert_eq!(cluster.tallyfs(&tail).run().ok(), "");
+}
+
+#[test]
+fn a_stopped_tail_ends_though_its_errors_go_to_the_same_stuck_consumer() {
+    let cluster = Cluster::small();
+    let tail = tail_of_the_largest_record(&cluster);
+    let (pipe, socket) = (std::io::pipe().unwrap(), UnixStream::pair().unwrap());
+    rustix::net::sockopt::set_socket_send_buffer_size(&socket.1, 16 << 10).unwrap();
+    let pipe: (OwnedFd, OwnedFd) = (pipe.0.into(), pipe.1.into());
+    for ((consumer, output), repeats_signal) in [(pipe, false), ((socket.0.into(), socket.1.into()), true)] {
+        let follower = cluster.tallyfs(&format!("{tail} -f")).write_all_to(output).start();
+        rustix::io::read(&consumer, &mut [0]).unwrap();
+        follower.send(Signal::TERM);
+        eventually("it has ended", || {
+            if repeats_signal {
+                follower.send(Signal::TERM);
+            }
+            (!follower.is_alive()).then_some(())
+        });
+        assert_eq!(follower.finish().code, Some(1));
+    }
+    assert_eq!(cluster.tallyfs(&tail).run().ok().len(), LARGEST);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::ops::{Deref, DerefMut};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -45,6 +46,13 @@ pub struct Invocation(Command);
 impl Invocation {
     pub fn env(mut self, name: &str, value: &str) -> Self {
         self.0.env(name, value);
+        self
+    }
+
+    /// Sends both its stdout and its stderr there.
+    pub fn write_all_to(mut self, output: impl Into<OwnedFd>) -> Self {
+        let output = output.into();
+        self.0.stderr(output.try_clone().unwrap()).stdout(output);
         self
     }
 
