@@ -16,7 +16,7 @@ A member that isn't healthy sends a caller with a token to the leader, if its po
 
     python -m pytest testing/interop -k coordinator_that_was_removed
 
-Its last assertion failed before the fix.
+Its assertion that the token has been revoked failed before the fix.
 
 ## Cost
 
@@ -24,7 +24,7 @@ A token that can reach only such a member gets no list while the others have a l
 
 ## What is left
 
-A member that finds no leader judges the token by its own catalog, since the list is what an operator needs then. A healthy follower does so too, and is behind by no more than the log that it has yet to apply.
+A healthy follower judges the token by its own catalog, and is behind by no more than the log that it has yet to apply. A member that found no leader did so too, which was [W74](bug-W74-member-list-without-a-leader.md).
 
 ## Review
 

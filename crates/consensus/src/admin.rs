@@ -26,20 +26,18 @@ pub fn add_routes<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router)
 }
 
 /// The caller's token was checked against this member's own state, which may be behind, or frozen since its removal. So a
-/// member that isn't keeping up leaves a token to the leader, if there is one.
+/// member that isn't keeping up leaves a token to the leader, even if it finds none.
 async fn list_for<M: StateMachine>(
     member: Arc<Member<M>>,
     _: ListMembers,
     caller: Principal,
 ) -> Result<Vec<members::Member>, Refusal> {
     let listed = list(&member).await?;
-    let other_leader = listed.iter().find(|it| it.role == Role::Leader && it.addr != member.options.addr);
-    match other_leader.filter(|_| caller.token().is_some() && member.health().is_err()) {
-        Some(leader) => {
-            Err(Refusal::NotLeader { leader: Some(leader.addr.clone()), members: member.addrs() })
-        }
-        None => Ok(listed),
+    let leader = listed.iter().find(|it| it.role == Role::Leader).map(|it| it.addr.clone());
+    if caller.token().is_some() && member.health().is_err() && leader.as_ref() != Some(&member.options.addr) {
+        return Err(Refusal::NotLeader { leader, members: member.addrs() });
     }
+    Ok(listed)
 }
 
 pub async fn list<M: StateMachine>(member: &Member<M>) -> Result<Vec<members::Member>, Refusal> {
