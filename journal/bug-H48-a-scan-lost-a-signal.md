@@ -26,7 +26,7 @@ A process that scans keeps two more descriptors.
 
 ## What is left
 
-If another thread is descheduled inside Python's C handler, between choosing the spare pipe and writing to it, that signal is passed on only when the next scan is opened.
+If another thread is descheduled inside Python's C handler, between choosing the spare pipe and writing to it, that signal is passed on only when the next scan is opened. That is [H90](bug-H90-a-signal-on-another-thread.md).
 
 ## Review
 

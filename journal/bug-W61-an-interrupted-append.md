@@ -16,7 +16,9 @@ the Python code that called it. So a signal either raises before the record is q
 
 ## Test
 
-    python -m pytest testing/interop -k interrupted_append    # `through_native_code` is expected to fail
+    python -m pytest testing/interop -k 'interrupted_append or interrupted_under_a_debugger'
+
+The cases of native code, unpacked arguments and a debugger are expected to fail, and on Python 3.10 all are. The suite runs whichever `python3` is on the path, and was last run on 3.11.
 
 Of 100 interrupted direct calls, none was in the file on Python 3.11, 3.12 or 3.13. On 3.10, and through `partial` or `*args` on all four, 47 to 62 were.
 
@@ -27,7 +29,18 @@ Each append makes one more Python call. That was under 2% of the call's time in 
 ## What is left
 
 Python 3.10 looks for signals after every call, and later versions do after a call that goes through native code: `map`, `functools.partial`, or `append(*args)`. The exception is then raised in the caller's frame, after the package's last
-instruction has run. The only sign of it is that the `Ack` is dropped during an exception. That also happens in `f(out.append(record), g())` if `g` raises, so withdrawing the record then would lose one whose `append` had returned. That wasn't built.
+instruction has run. A trace or profile function that is written in Python runs as `append` returns, and the handler can raise in it.
+
+Three more fixes were built. The first two were small C extensions with a list for their queue, and ran on 3.10 to 3.13 with a stream of `SIGINT`. None was kept.
+
+| Attempt | Result |
+|---|---|
+| Queue provisionally. Commit in a pending call, which Python runs just after it has looked for signals, and withdraw the record if its `Ack` is dropped during an exception before then | It loses a record whose `append` returned. In `list(map(append, source))`, if a native `source` raises, the last `Ack` is dropped in just the same state. A handler that is written in Python also runs the pending call before it raises, so interrupted appends were still queued |
+| Defer the signal. Replace the process's C handler for `SIGINT` just before queueing, and have a pending call put it back and send the signal again | No interrupted append was queued: directly, through `partial` or `*args`, or under a trace function. Under a profile function most still were. But pending calls run only between Python's instructions, so `list(map(append, sys.stdin.buffer))` ignored three Ctrl-Cs while it waited for input |
+| Have `append` clear its own frame's trace function, so that none runs as it returns | A tracer that pairs calls with returns loses its place: `coverage run --timid` reported the caller's later lines as never run. A profile function isn't affected |
+
+Deferring could be taken further, with a C handler that lets the signal through whenever the main thread has released the GIL. That wasn't built. It would still leave Ctrl-C dead in native code that keeps the GIL, and the profiler's case open.
+Every append of every program would also swap a handler that other libraries save and chain to. That risk was judged worse than the bug.
 
 The fix relies on where CPython looks for signals, which the language doesn't specify.
 

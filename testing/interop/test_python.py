@@ -359,16 +359,62 @@ asyncio.run(main())
     subprocess.run([sys.executable, "-c", script], env=environment, timeout=TIMEOUT, check=True)
 
 
-BEFORE_3_11 = [pytest.mark.known_bug("W61", "interrupted appends are in the file")] * (sys.version_info < (3, 11))
+@pytest.mark.known_bug("H90", "the signal was not passed on")
+def test_a_signal_that_another_thread_reports_late_reaches_the_wake_up_descriptor():
+    """Python's C handler reads which descriptor is set, and then writes to it. The script does the same, with a pause between."""
+    script = """
+import os, signal, tallyfs._interrupts
+signal.signal(signal.SIGINT, signal.default_int_handler)
+(told, own), set_wakeup_fd, chosen = os.pipe2(os.O_NONBLOCK), signal.set_wakeup_fd, []
+set_wakeup_fd(own)
+signal.set_wakeup_fd = lambda fd, **options: chosen.append(fd) or set_wakeup_fd(fd, **options)
+tallyfs._interrupts.watch()
+os.write(chosen[0], b"s")
+os.write(own, b".")
+print(os.read(told, 9).decode())
+"""
+    assert b"s" in subprocess.check_output([sys.executable, "-c", script], timeout=TIMEOUT), "the signal was not passed on"
 
 
-@pytest.mark.known_bug("W61", "interrupted appends are in the file", case="through_native_code")
+W61 = pytest.mark.known_bug("W61", "interrupted appends are in the file")
+BEFORE_3_11 = [W61] * (sys.version_info < (3, 11))
+
+
+@pytest.mark.parametrize("hook", [pytest.param(hook, marks=W61) for hook in ["settrace", "setprofile"]])
+def test_an_append_that_is_interrupted_under_a_debugger_has_queued_nothing(cluster, fs, path, hook):
+    """The signal comes while a trace or profile function is being told that `append` is returning."""
+    script = f"""
+import signal, sys, tallyfs
+def debugger(frame, event, _argument):
+    if (frame.f_code.co_name, event) == ("append", "return"):
+        signal.raise_signal(signal.SIGINT)
+    return debugger
+signal.signal(signal.SIGINT, signal.default_int_handler)
+with tallyfs.connect().appender(sys.argv[1]) as out:
+    ack = None
+    try:
+        sys.{hook}(debugger)
+        ack = out.append("record")
+    except KeyboardInterrupt:
+        print("" if ack else "record")
+"""
+    expect_none_of_the_printed_records(cluster, fs, path, script)
+
+
+def expect_none_of_the_printed_records(cluster, fs, path, script):
+    environment = {**os.environ, "TALLYFS_CLUSTER": cluster.addrs}
+    interrupted = subprocess.check_output([sys.executable, "-c", script, path], env=environment, timeout=TIMEOUT).split()
+    stored = set(interrupted) & set(contents(fs, path))
+    assert not stored, f"{len(stored)} of {len(interrupted)} interrupted appends are in the file"
+
+
 @pytest.mark.parametrize(
     "call",
     [
         pytest.param("out.append(record)", id="method", marks=BEFORE_3_11),
         pytest.param("append(data=record)", id="bound_method", marks=BEFORE_3_11),
-        pytest.param("partial(record)", id="through_native_code"),
+        pytest.param("partial(record)", id="through_native_code", marks=W61),
+        pytest.param("out.append(*[record])", id="unpacked_arguments", marks=W61),
     ],
 )
 def test_an_interrupted_append_has_queued_nothing(cluster, fs, path, call):
@@ -396,10 +442,7 @@ with tallyfs.connect().appender(sys.argv[1]) as out:
     signal.setitimer(signal.ITIMER_REAL, 0)
 print(*interrupted)
 """
-    environment = {**os.environ, "TALLYFS_CLUSTER": cluster.addrs}
-    interrupted = subprocess.check_output([sys.executable, "-c", script, path], env=environment, timeout=TIMEOUT).split()
-    stored = set(interrupted) & set(contents(fs, path))
-    assert not stored, f"{len(stored)} of 100 interrupted appends are in the file"
+    expect_none_of_the_printed_records(cluster, fs, path, script)
 
 
 def test_ctrl_c_at_any_step_of_opening_a_scan_costs_a_program_neither_its_wake_up_descriptor_nor_a_signal():
