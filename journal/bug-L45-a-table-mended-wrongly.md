@@ -26,3 +26,6 @@ A table isn't corrected in that way if a frame's header in its group has rotted 
 ## Review
 
 An independent review read the change and ran its test. It found no fault, and ran no new attack.
+
+A second independent review put two or three random wrong bytes in both copies of a table of 60 extents, 13,000 times. Each was mended rightly or not at all, though so few trials meet a chance match only about once.
+A mended table's list of the previous group's extents isn't checked against frames. By reading, recovery never uses it, since a table is mended only where the previous group is known to end.

@@ -26,3 +26,6 @@ None.
 ## Review
 
 An independent review read the change and ran its test. It found no fault, and ran no new attack.
+
+A second independent review made syncs fail at several moments of a removal, and then ran every sequence of three of: a seal, a shorter seal, a copy, a removal, an examination and a wait. It did so for a replica in the log and for a copied one, and ended with a crash or a power cut.
+No start of the 864 found a replica shorter than its record. Nor did 10,000 seeds of the store's random crashes.

@@ -29,3 +29,5 @@ Settings, tokens and the trash are still listed unchecked, and a backup is still
 ## Review
 
 An independent review read the change. It found no fault, and ran no new attack.
+
+A second independent review asked for previews of a rule, a rename and a trim every 50 ms on old images, while none to six of the chunkservers returned one by one, with and without the coordinators restarting in turn. None was answered in any of the 14 runs.

@@ -1313,3 +1313,9 @@ In any other run the wait adds to the repair's time, and adds at most a second w
 ## Rot that the page cache hid in L63's tests
 
 The tests of a lease's copies rotted a stopped server's disk, but left the sound bytes in its simulated page cache, from which a copy could take them. An independent review made `restart_with_rot` drop that cache. The tests expect what they did, and are stricter.
+
+Another independent review finds the change sound. It adds one step, and alters no seed, time or expectation. With a provisional seal's list of copies emptied, both tests passed without that step, and both failed with it.
+
+## More cases in the tests of L64, X14 and W61
+
+`no_frame_is_given_up_while_a_copy_of_its_lease_is_silent` and `test_an_interrupted_append_has_queued_nothing` now share their steps with new cases. `test_a_coordinator_that_was_removed_lists_no_files_for_a_revoked_token` gains a last assertion, for [W74](bug-W74-member-list-without-a-leader.md). None has lost a step or an expectation.
