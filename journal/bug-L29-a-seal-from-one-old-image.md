@@ -18,26 +18,39 @@ A directory that is bound onto itself, as a systemd unit's `ReadWritePaths` does
 
 The return of a disk with more than the seal can be told. The catalog remembers each file's last 128 seals that had no live replica. A replica of such a lease that has frames beyond the seal is copied to `quarantine/late_…` before it is cut or deleted.
 No timer and no limit on the quarantine's size removes that file. Its server reports it in every heartbeat, and `status` has a notice that names the file and the `tallyfs inspect` command that prints its records, until an operator moves it away.
-It is an alarm only if none of the lease's own disks answered the seal, or if the lease was open when history was lost. Otherwise the disk may only have been mounted late, with a last batch that was never acknowledged, and promise 17 demands that the cluster then recovers by itself.
+It is an alarm, and `fsck` isn't clean, if the frames prove a loss, if none of the lease's own disks answered the seal, or if the lease was open when history was lost. Otherwise the disk may only have been mounted late, with a last batch that was never acknowledged, and promise 17 demands that the cluster then recovers by itself.
 In either case the metric `tallyfs_replicas_beyond_seal` counts the file, and the alert `TallyfsRecordsBeyondSeal` fires.
+
+The proof is a commit mark in each frame. The primary puts in a frame's tag how many of the chunk's earlier records weren't yet committed. If that is fewer than lie between the seal and the frame, the first record that the seal lacks was on all three disks.
+No seal lacks such a record unless all three were harmed, so the alarm is never raised within the limit of promise 2.
 
 ## Test
 
     cargo test --workspace --test e2e not_mounted
     python -m pytest testing/interop -k bound_onto_itself
-    cargo test --workspace --test hidden_losses a_disk_that_returns_with_more
+    cargo test --workspace --test hidden_losses -- a_disk_that_returns_with_more proves_the_loss never_committed
+    cargo test --workspace --test e2e status_and_fsck_exit_3
     cargo test --workspace --test hidden_losses two_disks_that_return    # expected to fail
 
 ## Cost
 
 Opening a disk reads two small tables. A directory below a listed mount point that is meant to stay unmounted is refused until its line is removed.
 
+The commit mark takes 16 of the tag's 64 bits, and no space or sync. Older tags stay valid, and prove nothing. `Adopt`, `Discard`, a disk's report and the reply to `ListFiles` each carry one more value for it, and each `ListFiles` looks at every disk's report.
+
 A file in the catalog, `Adopt`, `Discard` and a disk's report each have one more field or case. A replica is also kept and reported when its frames were never acknowledged, since nothing tells the two apart.
 That takes a stop of all three servers, a disk that is missing or damaged at the seal, and its return.
 
 ## What is left
 
-Until a real disk returns, the records are missing with no word of it, and then there is a notice and an alert, but `status` exits 0. A commit mark that was saved with the frames would prove some of these losses, and allow an alarm for them. None was built. A disk that isn't in `/etc/fstab`, on a mount point that the server can write to, still looks replaced.
+Until a real disk returns, the records are missing with no word of it. No mark on a disk can help there, since a frame's mark is below that frame, and an old image has only the marks that it had when it was taken.
+The coordinators' marks already count, since no seal ends below one. So the loss is of what was acknowledged after the primary's last heartbeat. A disk that isn't in `/etc/fstab`, on a mount point that the server can write to, still looks replaced.
+
+When a disk returns, `status` still exits 0, with a notice and an alert, if no good frame of the same chunk was placed after the first lost record was committed. That is so when only the chunk's last batches were lost, and `one_frame_after_the_first…` shows both sides of it.
+Those batches are the same bytes whether or not the third disk ever got them. So a second disk that returns with them proves no more, and nor does a later frame with no mark, since a primary sends batches without waiting for earlier ones.
+
+Two things would narrow this further, and neither closes it. A second round of syncs before each acknowledgement would leave a mark after every acknowledged batch. That doubles the latency of every append, only to turn a notice into an alarm.
+And a writer that outlives the three servers knows a later commit mark than the coordinators do, which it could report if the primary signed it. That does nothing for a writer that has finished, or that lost its power too. Neither was built.
 
 The records aren't put back in their file, because that would lose records in the innocent history. There the frames were never acknowledged, and their writers have sent them again under a later lease.
 A reader that had passed the seal would meet such a resent record, look back, find the first copy that had just been put behind it, and drop the only copy that it would ever get. Promise 4 of the frozen list forbids that.

@@ -13,6 +13,7 @@ Where a header was lost, the next frame was found by its header's checksum, and 
 
 The primary puts a tag in each header: a keyed hash of the frame's place, under a key that only coordinators and chunkservers have. After a lost header, the next frame is the first that has the right tag.
 A writer can copy tags from the file, but each is good for one place, and no frame begins inside its own payload. Readers and copies follow lengths from a known boundary, so they ignore tags.
+Sixteen of the tag's 64 bits have since gone to [a commit mark](bug-L29-a-seal-from-one-old-image.md), so a forger has to guess 48. One record has room for under 2^14 guesses.
 
 These other ways were weighed, and not built:
 

@@ -1319,3 +1319,8 @@ Another independent review finds the change sound. It adds one step, and alters 
 ## More cases in the tests of L64, X14 and W61
 
 `no_frame_is_given_up_while_a_copy_of_its_lease_is_silent` and `test_an_interrupted_append_has_queued_nothing` now share their steps with new cases. `test_a_coordinator_that_was_removed_lists_no_files_for_a_revoked_token` gains a last assertion, for [W74](bug-W74-member-list-without-a-leader.md). None has lost a step or an expectation.
+
+## A returning disk that proves a loss raises an alarm (L29)
+
+`a_disk_that_returns_with_more_than_a_seal_from_disks_alone…` looked for its sentence among the notices of `status`. It now looks among the alarms, and also demands that the cluster is unhealthy and that `fsck` is told. Its steps are the same.
+The marked test `two_disks_that_return_after_a_seal…` expected to fail with the records missing and no alarm. They are still missing, but there is an alarm now, so its mark no longer names the empty list. The test itself is unchanged.

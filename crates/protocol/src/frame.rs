@@ -62,6 +62,8 @@ pub struct Header {
 ///
 /// A writer can work out where its record will lie, and put a header with a good checksum in the payload. It can't give
 /// that header its tag. So where a header is lost, the next frame is the first that has one (S10).
+///
+/// A tag's low 16 bits also carry the commit mark, which shows what a seal from disks alone has lost (S11).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrameKey(Secret);
 
@@ -70,8 +72,28 @@ impl FrameKey {
         Self(cluster_secret.derive("tallyfs frame tags"))
     }
 
+    /// A tag that says nothing of the commit mark.
     pub fn tag(&self, handle: Handle, position: u32) -> u64 {
         self.0.hash(&place(handle, position))
+    }
+
+    /// A tag which says that all but the last `uncommitted` of its chunk's earlier records are committed, if that fits.
+    pub fn tag_with_commit(&self, handle: Handle, position: u32, uncommitted: u32) -> u64 {
+        self.tag(handle, position) ^ u64::from(u16::try_from(uncommitted.saturating_add(1)).unwrap_or(0))
+    }
+
+    /// Whether the primary wrote this header here.
+    pub fn has_tagged(&self, header: &Header, handle: Handle, position: u32) -> bool {
+        self.commit_code(header, handle, position).is_some()
+    }
+
+    /// What [`tag_with_commit`](Self::tag_with_commit) was given, if the header says.
+    pub fn uncommitted_before(&self, header: &Header, handle: Handle, position: u32) -> Option<u32> {
+        self.commit_code(header, handle, position)?.checked_sub(1).map(u32::from)
+    }
+
+    fn commit_code(&self, header: &Header, handle: Handle, position: u32) -> Option<u16> {
+        u16::try_from(header.tag ^ self.tag(handle, position)).ok()
     }
 }
 

@@ -39,6 +39,11 @@ impl Inflights {
         self.committed.end()
     }
 
+    /// The chunk that the commit mark is in, and how much of it is committed.
+    pub fn committed_chunk(&self) -> (ChunkIndex, ChunkDigest) {
+        self.committed.open_chunk()
+    }
+
     pub fn push(&mut self, round: Round, batch: &Batch, now: Instant) {
         assert!(self.batches.back().is_none_or(|last| last.round < round), "each batch has a later round");
         let &Batch { index, digest, .. } = batch;

@@ -202,6 +202,7 @@ impl<A> Primary<A> {
         self.delays.record(slot, now - sent);
         if let Some(newest) = self.inflights.handle_synced(round, slot) {
             self.barrier.handle_confirmed(newest);
+            self.sequencer.handle_commit(self.inflights.committed_chunk());
             self.acknowledge(out);
             out.push(Action::WakeReads(self.lease));
             self.check_for_surge(now, out);

@@ -40,6 +40,8 @@ pub struct Sequencer {
     /// The open chunk.
     index: ChunkIndex,
     chunk: ChunkDigest,
+    /// How many of the open chunk's records all three replicas have synced.
+    committed_records: u32,
     unsent: VecDeque<Batch>,
 }
 
@@ -55,12 +57,21 @@ impl Sequencer {
             writers: DedupTable::new(&config),
             index: lease.first,
             chunk: ChunkDigest::default(),
+            committed_records: 0,
             unsent: VecDeque::new(),
         }
     }
 
     pub fn raise_limit(&mut self, limit: ChunkIndex) {
         self.limit = self.limit.max(limit);
+    }
+
+    /// The commit mark is now at the end of `committed`, in the chunk `index`. The next frames' tags will say so (S11).
+    pub fn handle_commit(&mut self, (index, committed): (ChunkIndex, ChunkDigest)) {
+        if index == self.index {
+            assert!(committed.records <= self.chunk.records, "only records that were placed are committed");
+            self.committed_records = committed.records;
+        }
     }
 
     /// Where the next frame would go.
@@ -121,6 +132,7 @@ impl Sequencer {
             self.push(Header::PAD, BytesMut::zeroed(HEADER_BYTES));
             self.index = self.index + 1;
             self.chunk = ChunkDigest::default();
+            self.committed_records = 0;
         }
     }
 
@@ -168,7 +180,9 @@ impl Sequencer {
     fn push(&mut self, header: Header, mut frame: BytesMut) {
         let (index, position) = (self.index, self.chunk.length);
         let handle = self.lease.handle(index);
-        let header = Header { tag: self.frame_key.tag(handle, position), ..header }.stamp(handle, position);
+        let tag =
+            self.frame_key.tag_with_commit(handle, position, self.chunk.records - self.committed_records);
+        let header = Header { tag, ..header }.stamp(handle, position);
         frame[..HEADER_BYTES].copy_from_slice(&header.encode());
         self.chunk.add(&header);
         assert!(index < self.limit, "a primary writes only the chunks that its lease covers");

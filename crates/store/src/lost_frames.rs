@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use protocol::frame::{self, FrameKey, HEADER_BYTES, Header, crc};
+use protocol::frame::{self, FrameKey, HEADER_BYTES, Header, Kind, crc};
 use protocol::messages::chunkserver_control::LostFrame;
 use protocol::{ChunkDigest, Handle};
 
@@ -14,6 +14,7 @@ use crate::disk::{Disk, ReplicaGuard, State};
 use crate::read::{Source, read};
 use crate::receive::Draft;
 use crate::state::{Class, Replica};
+use crate::verifier::Verifier;
 
 const MARK_MAGIC: &[u8; 8] = b"TLFSGONE";
 const CHUNK_END: u32 = LostFrame::CHUNK_END;
@@ -67,7 +68,7 @@ pub async fn find_next_frame(
     let (mut start, mut window) = (position + HEADER_BYTES as u32, Vec::new());
     while read_more(disk, handle, start, &mut window).await? {
         let is_header = |(bytes, at): &(&[u8], u32)| {
-            Header::decode_at(bytes, handle, *at).is_ok_and(|header| header.tag == key.tag(handle, *at))
+            Header::decode_at(bytes, handle, *at).is_ok_and(|header| key.has_tagged(&header, handle, *at))
         };
         if let Some((_, at)) = window.windows(HEADER_BYTES).zip(start..).find(is_header) {
             return Ok(Some(at));
@@ -77,6 +78,31 @@ pub async fn find_next_frame(
         start += searched as u32;
     }
     Ok(None)
+}
+
+/// Whether a good frame's tag shows that the first record after `sealed` was committed. The seal has then lost a record
+/// that was on all three disks (S11).
+pub async fn has_commit_beyond(
+    disk: &Arc<Disk>,
+    handle: Handle,
+    sealed: ChunkDigest,
+    key: FrameKey,
+) -> Result<bool, StoreError> {
+    let (mut verifier, mut start, mut piece) = (Verifier::new(handle, sealed), sealed.length, Vec::new());
+    let (mut records_before, mut is_shown) = (0, false);
+    while !is_shown && read_more(disk, handle, start, &mut piece).await? {
+        let fed = verifier.feed(&piece, |position, header, _| {
+            is_shown |=
+                key.uncommitted_before(header, handle, position).is_some_and(|it| it < records_before);
+            records_before += u32::from(header.kind != Kind::Void);
+        });
+        if fed.is_err() {
+            break;
+        }
+        start += piece.len() as u32;
+        piece.clear();
+    }
+    Ok(is_shown)
 }
 
 /// Adds a replica's next bytes to `window`, which begins at `start`, with zeros for a sector that can't be read. Returns

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use protocol::frame::FrameKey;
 use protocol::messages::chunkserver_control::LostFrame;
 use protocol::messages::heartbeat::LateReplica;
 use protocol::{ChunkDigest, Handle};
@@ -20,6 +21,8 @@ use crate::{StoreError, lengths, lost_frames};
 
 /// The names of late replicas begin with this, so no sweep takes them.
 const LATE: &str = "late_";
+/// It follows the length in the name of a late replica whose tags show that the seal has lost a committed record.
+const COMMITTED: &str = "-committed";
 const LATE_REPLICAS_REPORTED_MAX: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,6 +82,7 @@ pub async fn preserve_if_longer(
     disk: Arc<Disk>,
     handle: Handle,
     sealed: ChunkDigest,
+    frame_key: Option<FrameKey>,
 ) -> Result<(), StoreError> {
     let Some(guard) = disk.lock_closed(handle).await else { return Ok(()) };
     let (name, length) = guard.name_and_length();
@@ -91,8 +95,17 @@ pub async fn preserve_if_longer(
         Ok(_) | Err(_) => {}
     }
     runtime::cover("a replica has more than a seal from disks alone");
-    let kept =
-        disk.dir.join(QUARANTINE).join(format!("{LATE}{length}_{}", ReplicaName { is_whole: true, ..name }));
+    let was_committed = match frame_key {
+        Some(key) => lost_frames::has_commit_beyond(&disk, handle, sealed, key).await,
+        None => Ok(false),
+    };
+    let suffix = match was_committed {
+        Ok(true) => COMMITTED,
+        Err(error @ StoreError::Exhausted(_)) => return Err(error),
+        Ok(false) | Err(_) => "",
+    };
+    let name = ReplicaName { is_whole: true, ..name };
+    let kept = disk.dir.join(QUARANTINE).join(format!("{LATE}{length}{suffix}_{name}"));
     let mut copy = Draft::create(&disk, handle, Class::Repair).await?;
     copy.copy_from(handle, 0..length).await?;
     link_unreadable_segments(&disk, &guard).await?;
@@ -243,11 +256,14 @@ pub async fn sweep(disk: &Disk) -> io::Result<()> {
     let dir = disk.dir.join(QUARANTINE);
     let entries = disk::list(&dir).await?;
     let describe = |entry: &Entry| {
-        let name = ReplicaName::parse(entry.name.strip_prefix(LATE)?.split_once('_')?.1)?;
-        Some(LateReplica { handle: name.handle, path: dir.join(&entry.name).display().to_string() })
+        let (length, name) = entry.name.strip_prefix(LATE)?.split_once('_')?;
+        let (handle, path) = (ReplicaName::parse(name)?.handle, dir.join(&entry.name).display().to_string());
+        Some(LateReplica { handle, path, was_committed: length.ends_with(COMMITTED) })
     };
-    disk.state().late_replicas =
-        entries.iter().filter_map(describe).take(LATE_REPLICAS_REPORTED_MAX).collect();
+    let mut late: Vec<_> = entries.iter().filter_map(describe).collect();
+    late.sort_by_key(|it| !it.was_committed);
+    late.truncate(LATE_REPLICAS_REPORTED_MAX);
+    disk.state().late_replicas = late;
     let max_bytes = disk.config.quarantine_bytes.min(disk.state().space.total_bytes / 20);
     let oldest_kept = since_epoch().saturating_sub(disk.config.quarantine_max_age);
     for entry in expired(&entries, max_bytes, oldest_kept) {

@@ -378,8 +378,13 @@ impl Store {
 
     /// Keeps a copy of the replica if it has frames after `sealed`, and [reports](Self::report) that until an operator takes
     /// it out of quarantine. Safe to repeat.
-    pub async fn preserve_if_longer(&self, handle: Handle, sealed: ChunkDigest) -> Result<(), StoreError> {
-        self.run(quarantine::preserve_if_longer(self.disk.clone(), handle, sealed)).await
+    pub async fn preserve_if_longer(
+        &self,
+        handle: Handle,
+        sealed: ChunkDigest,
+        frame_key: Option<FrameKey>,
+    ) -> Result<(), StoreError> {
+        self.run(quarantine::preserve_if_longer(self.disk.clone(), handle, sealed, frame_key)).await
     }
 
     /// In order of handle.

@@ -248,6 +248,7 @@ impl Cluster {
             version: chunk.version,
             digest: chunk.digest,
             preserves_longer: false,
+            frame_key: None,
         };
         let (sources, route) = (chunk.holders.clone(), Vec::new());
         (

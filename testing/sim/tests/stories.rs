@@ -225,7 +225,15 @@ fn an_urgent_copy_does_not_wait_for_those_that_are_taking_their_time() {
             let digest = ChunkDigest { length: 1000, ..ChunkDigest::default() };
             let log_position = LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0) };
             let (disk, version) = (target.disk, lease.id.version);
-            let adopt = Adopt { log_position, disk, handle, version, digest, preserves_longer: false };
+            let adopt = Adopt {
+                log_position,
+                disk,
+                handle,
+                version,
+                digest,
+                preserves_longer: false,
+                frame_key: None,
+            };
             connection.send(
                 &MakeCopy {
                     adopt,

@@ -113,7 +113,7 @@ async fn adopt_locked(
     }
     server.persist_log_position(request.log_position, store).await?;
     if request.preserves_longer {
-        store.preserve_if_longer(request.handle, request.digest).await?;
+        store.preserve_if_longer(request.handle, request.digest, request.frame_key).await?;
     }
     let Adopt { handle, version, digest, .. } = *request;
     if is_urgent {
@@ -177,7 +177,9 @@ async fn discard(server: Arc<Server>, request: Discard) -> Result<(), Refusal> {
             DiscardMode::Delete => {}
             DiscardMode::Quarantine => return store.quarantine(handle).await.map(|()| None),
             DiscardMode::Preserve => return store.preserve(handle).await.map(|()| None),
-            DiscardMode::PreserveIfLonger(sealed) => store.preserve_if_longer(handle, sealed).await?,
+            DiscardMode::PreserveIfLonger(sealed, key) => {
+                store.preserve_if_longer(handle, sealed, key).await?
+            }
         }
         Ok(Some((handle, guard)))
     };

@@ -136,6 +136,7 @@ fn a_late_discard_spares_a_replica_that_was_asked_for_since() {
             version: chunk.version,
             digest,
             preserves_longer: false,
+            frame_key: None,
         };
         assert!(client.call_server(addr, &adopt, SECOND).await.unwrap());
         assert!(survives(1, process).await && survives(2, process).await);

@@ -211,7 +211,12 @@ impl Catalog {
     pub fn list_files(&self, list: &ListFiles, limit: usize) -> Result<FilesPage, Refusal> {
         let &ListFiles { ref path, node: top, from } = list;
         self.check_node_at(path, top)?;
-        let mut page = FilesPage { files: Vec::new(), next: None, chunk_size: self.chunk_size() };
+        let mut page = FilesPage {
+            files: Vec::new(),
+            next: None,
+            chunk_size: self.chunk_size(),
+            short_seals: Default::default(),
+        };
         if self.file(top).is_some() {
             page.files.push((top, path.clone()));
             return Ok(page);

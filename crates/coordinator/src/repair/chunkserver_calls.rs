@@ -49,9 +49,18 @@ impl AdoptRequest {
         let digest = catalog.row_of(handle).filter(|row| row.version == version)?.digest();
         let (holder, log_position) = (catalog.holder(disk)?, catalog.log_position());
         let preserves_longer = catalog.disk_seal(handle.lease).is_some();
+        let frame_key = preserves_longer.then(|| catalog.frame_key()).flatten();
         Some(Self {
             addr: holder.addr,
-            adopt: Adopt { log_position, disk: holder.disk, handle, version, digest, preserves_longer },
+            adopt: Adopt {
+                log_position,
+                disk: holder.disk,
+                handle,
+                version,
+                digest,
+                preserves_longer,
+                frame_key,
+            },
             receipt: AdoptReceipt {
                 disk,
                 incarnation: catalog.incarnation_of(disk)?,

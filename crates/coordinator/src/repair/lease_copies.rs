@@ -113,8 +113,15 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId, redoes_cut_short: bool
     }
     // These come second, so that verified frames replace whatever a verbatim copy has in their place, from any source.
     for Chunk { handle, version, digest, holders, .. } in chunks {
-        let adopt =
-            Adopt { log_position, disk: holder.disk, handle, version, digest, preserves_longer: false };
+        let adopt = Adopt {
+            log_position,
+            disk: holder.disk,
+            handle,
+            version,
+            digest,
+            preserves_longer: false,
+            frame_key: None,
+        };
         let request = MakeCopy {
             adopt,
             sources: holders,

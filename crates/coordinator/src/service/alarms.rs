@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use protocol::messages::heartbeat::{DiskHealth, FailedDisk, LateReplica};
 use protocol::messages::housekeeping::{Mode, ReplicationStats, UnreadableFrame};
 use protocol::messages::members::{Condition, Member};
-use protocol::{ChunkIndex, Holder, LeaseId};
+use protocol::{Addr, ChunkIndex, Holder, LeaseId};
 use runtime::Instant;
 
 use crate::catalog::{
@@ -121,28 +121,20 @@ impl Alarms {
         self.warnings.push(format!("leases keep failing: {count} failovers in the last {window} s"));
     }
 
-    /// If one of a lease's own disks answered its seal, a disk that is mounted late has most likely had only a last batch that
-    /// was never acknowledged, and the cluster owes a recovery with no operator. So that is a notice, as is a replica whose
-    /// place in its file has been trimmed. It is an alarm if all three disks were destroyed, or history was lost.
     pub fn add_late_replicas(&mut self, catalog: &Catalog, registry: &ServerRegistry) {
         let (mut likely, mut unlikely) = (Vec::new(), Vec::new());
-        for (disk, _) in catalog.disks().filter(|(disk, _)| registry.is_up(*disk)) {
-            for LateReplica { handle, path } in
-                registry.disk_report(disk).iter().flat_map(|it| &it.late_replicas)
-            {
-                let Some(Holder { addr, .. }) = catalog.holder(disk) else { continue };
-                let (file, start) = (handle.lease.file, catalog.chunk_size().start_of(handle.index));
-                let is_likely = catalog.live_file(file).is_ok_and(|it| it.start <= start)
-                    && (catalog.is_abandoned(handle.lease)
-                        || catalog.disk_seal(handle.lease).is_some_and(|seal| seal.witnesses == 0));
-                let name =
-                    catalog.file(file).map_or_else(|| format!("file {file}"), |_| catalog.path_of(file));
-                if is_likely { &mut likely } else { &mut unlikely }.push(format!(
-                    "a disk of {addr} has come back with records of {name} that the seal of chunk {handle} lacks, so no \
-                     reader gets them; they may have been acknowledged, if the seal was made from old images; on that \
-                     server run `tallyfs inspect {path} --frames --json`, append what is missing, and move that file away"
-                ));
-            }
+        for (addr, late @ LateReplica { handle, path, was_committed }) in late_replicas(catalog, registry) {
+            let file = handle.lease.file;
+            let name = catalog.file(file).map_or_else(|| format!("file {file}"), |_| catalog.path_of(file));
+            let verdict = match was_committed {
+                true => "some had been committed on all three disks",
+                false => "they may have been acknowledged, if the seal was made from old images",
+            };
+            if is_likely_loss(catalog, late) { &mut likely } else { &mut unlikely }.push(format!(
+                "a disk of {addr} has come back with records of {name} that the seal of chunk {handle} lacks, so no \
+                 reader gets them; {verdict}; on that server run `tallyfs inspect {path} --frames --json`, append what \
+                 is missing, and move that file away"
+            ));
         }
         self.outages.extend(first_few(likely, "replicas that have more than their seals"));
         self.notices.extend(first_few(unlikely, "replicas that have more than their seals"));
@@ -232,6 +224,30 @@ impl Alarms {
         let describe = |grant| describe_unsealed(catalog, registry, grant);
         self.outages.extend(describe_first_few(stuck, describe, "leases that can't be sealed"));
     }
+}
+
+/// The replicas that have turned up with more than their seals, on the disks that are up, each with its server (S11).
+pub fn late_replicas<'a>(
+    catalog: &'a Catalog,
+    registry: &'a ServerRegistry,
+) -> impl Iterator<Item = (Addr, &'a LateReplica)> {
+    let up = catalog.disks().map(|(disk, _)| disk).filter(|disk| registry.is_up(*disk));
+    up.flat_map(move |disk| {
+        let late = registry.disk_report(disk).into_iter().flat_map(|it| &it.late_replicas);
+        late.filter_map(move |it| Some((catalog.holder(disk)?.addr, it)))
+    })
+}
+
+/// Whether a late replica is cause for alarm: its tags prove a loss, all three disks were destroyed, or history was lost.
+///
+/// Otherwise a disk that is mounted late has most likely had only a last batch that was never acknowledged, and the cluster
+/// owes a recovery with no operator. Nor is anything lost where the file has since been trimmed.
+pub fn is_likely_loss(catalog: &Catalog, &LateReplica { handle, was_committed, .. }: &LateReplica) -> bool {
+    let start = catalog.chunk_size().start_of(handle.index);
+    catalog.live_file(handle.lease.file).is_ok_and(|it| it.start <= start)
+        && (was_committed
+            || catalog.is_abandoned(handle.lease)
+            || catalog.disk_seal(handle.lease).is_some_and(|seal| seal.witnesses == 0))
 }
 
 pub fn first_few(sentences: impl IntoIterator<Item = String>, what: &str) -> Vec<String> {

@@ -8,8 +8,8 @@ use protocol::messages::namespace::{
 };
 use protocol::{FileId, FilePath, Refusal, TokenId};
 
-use super::Leader;
 use super::changes::nonce_reused;
+use super::{Leader, alarms};
 use crate::catalog::{Answer, Catalog, Command};
 
 impl Leader {
@@ -82,7 +82,16 @@ impl Leader {
     pub async fn list_files(self: Arc<Self>, list: ListFiles) -> Result<FilesPage, Refusal> {
         self.confirm_for_reader().await?;
         let limit = self.config.entries_per_page;
-        self.query(move |catalog| catalog.list_files(&list, limit)).await?
+        let mut page = self.query(move |catalog| catalog.list_files(&list, limit)).await??;
+        let (catalog, registry) = (self.read(Catalog::clone), self.registry.read());
+        for (addr, late) in alarms::late_replicas(&catalog, &registry) {
+            let file = late.handle.lease.file;
+            let is_listed = page.files.binary_search_by_key(&file, |(id, _)| *id).is_ok();
+            if is_listed && alarms::is_likely_loss(&catalog, late) {
+                page.short_seals.insert(file, (late.handle.index, addr));
+            }
+        }
+        Ok(page)
     }
 
     pub async fn make_directory(

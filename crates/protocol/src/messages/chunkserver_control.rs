@@ -73,6 +73,8 @@ pub struct Adopt {
     /// The seal rested on disks alone, so a replica that has more is first preserved, as by
     /// [`DiscardMode::PreserveIfLonger`].
     pub preserves_longer: bool,
+    /// For reading the commit marks of a replica that is preserved.
+    pub frame_key: Option<FrameKey>,
 }
 
 /// An [`Adopt`] that fetches the bytes if the disk lacks them (S21). It is refused with `NoReplica` only if every source
@@ -225,7 +227,8 @@ pub enum DiscardMode {
     Preserve,
     /// Delete it, unless it has frames after these. The seal rested on disks alone, which may all have been short, so
     /// those may have been acknowledged. It is then kept, and reported, until an operator takes it away (S11).
-    PreserveIfLonger(ChunkDigest),
+    /// The key is for reading its commit marks.
+    PreserveIfLonger(ChunkDigest, Option<FrameKey>),
 }
 
 /// Says what the table expects a disk to hold, and asks for a list of the buckets in which it holds otherwise.

@@ -102,6 +102,8 @@ pub struct LateReplica {
     pub handle: Handle,
     /// Where its server keeps it.
     pub path: String,
+    /// Its frames' tags show that a record which the seal lacks was on all three disks.
+    pub was_committed: bool,
 }
 
 impl DiskReport {

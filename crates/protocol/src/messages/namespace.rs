@@ -1,10 +1,13 @@
 //! Client to coordinator: files and directories by name.
 
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkSize, ClusterId, FileId, FilePath, LogIndex, Nonce, Offset, Rights, Version};
+use crate::{
+    Addr, ChunkIndex, ChunkSize, ClusterId, FileId, FilePath, LogIndex, Nonce, Offset, Rights, Version,
+};
 
 requests! {
     100: Open => Opened, |it| Path(it.create.map_or(Rights::ANY, |_| Rights::APPEND), &it.path), once create, cancellable true;
@@ -124,6 +127,8 @@ pub struct FilesPage {
     /// Where to ask from next, unless this is the last page. An empty page need not be the last.
     pub next: Option<FileId>,
     pub chunk_size: ChunkSize,
+    /// For each of these files whose seal has lost records that a disk has come back with, one such chunk and its server.
+    pub short_seals: BTreeMap<FileId, (ChunkIndex, Addr)>,
 }
 
 /// Makes a directory and those above it. It is no error if it is already there.

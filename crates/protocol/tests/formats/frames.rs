@@ -3,7 +3,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tallyfs_protocol::frame::{
-    BadFrame, HEADER_BYTES, Header, Kind, MAX_RECORD_BYTES, crc, verify, verify_all, voids,
+    BadFrame, FrameKey, HEADER_BYTES, Header, Kind, MAX_RECORD_BYTES, crc, verify, verify_all, voids,
 };
 use tallyfs_protocol::{
     ChunkDigest, ChunkIndex, ChunkSize, FileId, Handle, LeaseId, Offset, Sequence, Version, WriterId,
@@ -49,6 +49,22 @@ fn check(chunk: &[u8]) -> (ChunkDigest, Result<(), BadFrame>) {
 #[test]
 fn the_checksum_is_crc_32c() {
     assert_eq!((crc(b"123456789"), crc(b"")), (0xe306_9283, 0));
+}
+
+#[test]
+fn a_tag_carries_the_commit_mark_if_it_fits_and_is_good_for_one_place() {
+    let key = FrameKey::derive(&tallyfs_protocol::Secret::draw(|| 0));
+    let read = |tag, position| {
+        let header = Header { tag, ..Header::PAD };
+        (key.has_tagged(&header, HANDLE, position), key.uncommitted_before(&header, HANDLE, position))
+    };
+    for (count, said) in
+        [(0, Some(0)), (65_534, Some(65_534)), (65_535, None), (65_536, None), (u32::MAX, None)]
+    {
+        let tag = key.tag_with_commit(HANDLE, 100, count);
+        assert_eq!([read(tag, 100), read(tag, 101)], [(true, said), (false, None)]);
+    }
+    assert_eq!([read(key.tag(HANDLE, 0), 0), read(0, 0)], [(true, None), (false, None)]);
 }
 
 #[test]

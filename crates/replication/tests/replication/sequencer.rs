@@ -90,6 +90,28 @@ fn a_resend_whose_bound_is_within_the_lease_is_stored_as_a_first_copy() {
 }
 
 #[test]
+fn a_tag_counts_as_committed_only_records_of_its_own_chunk_that_are() {
+    let (mut sequencer, key) =
+        (sequencer(9, &Config::default()), FrameKey::derive(&protocol::Secret::draw(|| 0)));
+    let mut send = |first, sizes: &[usize], commit: Option<&Batch>| {
+        commit.inspect(|batch| sequencer.handle_commit((batch.index, batch.digest)));
+        append(&mut sequencer, 1, 0, first, sizes).unwrap();
+        Vec::from_iter(std::iter::from_fn(|| sequencer.poll_batch(0)))
+    };
+    let uncommitted = |batch: &Batch| {
+        let header = Header::decode(&batch.frames[0]).unwrap();
+        key.uncommitted_before(&header, LEASE.handle(batch.index), batch.position).unwrap()
+    };
+    let mut batches = send(0, &[100, 100], None);
+    batches.extend(send(2, &[100], None));
+    batches.extend(send(3, &[100], Some(&batches[0])));
+    batches.extend(send(4, &[600], Some(&batches[1])));
+    batches.extend(send(5, &[100], Some(&batches[2])));
+    // The fourth batch is the first chunk's pad.
+    assert_eq!(Vec::from_iter(batches.iter().map(uncommitted)), [0, 2, 1, 1, 0, 1]);
+}
+
+#[test]
 fn a_sequence_number_cannot_be_used_for_another_record() {
     let mut sequencer = sequencer(9, &Config::default());
     append(&mut sequencer, 1, 0, 0, &[100]).unwrap();

@@ -86,6 +86,8 @@ struct FoundFile {
     /// Where it was when it was listed.
     path: FilePath,
     chunk_size: ChunkSize,
+    /// A chunk whose seal has lost records, and a server that has come back with them.
+    short_seal: Option<(ChunkIndex, Addr)>,
 }
 
 /// The files at or beneath `top`, in order of path.
@@ -93,9 +95,14 @@ async fn files_at(client: &Client, top: &FilePath) -> Result<Vec<FoundFile>> {
     let node = client.stat(top.as_str()).await?.id;
     let (mut files, mut next) = (Vec::new(), Some(FileId(0)));
     while let Some(from) = next {
-        let page = client.call(&ListFiles { path: top.clone(), node, from }).await?;
+        let mut page = client.call(&ListFiles { path: top.clone(), node, from }).await?;
         let chunk_size = page.chunk_size;
-        files.extend(page.files.into_iter().map(|(id, path)| FoundFile { id, path, chunk_size }));
+        files.extend(page.files.into_iter().map(|(id, path)| FoundFile {
+            id,
+            path,
+            chunk_size,
+            short_seal: page.short_seals.remove(&id),
+        }));
         next = page.next;
     }
     files.sort_by(|a, b| a.path.names().cmp(b.path.names()));
@@ -121,6 +128,13 @@ impl Checker<'_> {
             checked = rechecked;
         }
         self.report.files += 1;
+        self.report.problems.extend(file.short_seal.clone().map(|(index, server)| Problem {
+            path: file.path.clone(),
+            index,
+            server: Some(server),
+            problem:
+                "its seal lacks records that this server has come back with; see `tallyfs status`".to_owned(),
+        }));
         for (chunk, faults) in checked {
             self.report.chunks += 1;
             self.report.replicas += chunk.holders.len() as u64;

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use client::Client;
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
+use protocol::messages::namespace::ListFiles;
 use runtime::sleep;
 use tallyfs_sim::{Node, Settings, Stop};
 
@@ -12,7 +14,7 @@ use crate::story::*;
 
 /// Nothing tells the leader that the two empty disks aren't replacements, or that the third is an old image.
 #[test]
-#[should_panic(expected = "left: ((\"ab\", None), [])")] // Known bug L29
+#[should_panic(expected = "left: ((\"ab\", None), [")] // Known bug L29
 fn two_disks_that_return_after_a_seal_from_an_old_image_bring_their_records_back() {
     tell(async |cluster, client| {
         let (_, replicas, old) = append_after_an_image(cluster, &client).await;
@@ -56,6 +58,13 @@ async fn take_late_replicas(server: &Node) -> BTreeSet<char> {
     letters
 }
 
+/// Whether `fsck` is told that the file's seal has lost records.
+async fn has_short_seal(client: &Client) -> bool {
+    let node = client.stat(PATH).await.unwrap().id;
+    let list = ListFiles { path: PATH.parse().unwrap(), node, from: node };
+    client.call(&list).await.unwrap().short_seals.contains_key(&node)
+}
+
 /// The lease is sealed after "ab", from old images and empty disks. Then some of its real disks return. With three
 /// servers they take the seal's version, and with six they are told to discard their replicas.
 #[test]
@@ -84,17 +93,18 @@ fn a_disk_that_returns_with_more_than_a_seal_from_disks_alone_is_reported_and_ke
             sleep(60 * SECOND).await;
 
             let status = client.call(&Status).await.unwrap();
-            let said = &status.notices;
+            let said = &status.alarms;
             let names_it =
                 |it: &String| it.contains(PATH) && it.contains("`tallyfs inspect /disk0/quarantine/late_");
             assert!(said.iter().any(names_it) && status.late_replicas > 0, "{status:?}");
+            assert!(!status.healthy && has_short_seal(&client).await);
             for server in back {
                 assert_eq!(String::from_iter(take_late_replicas(server).await), ALPHABET);
             }
             sleep(60 * SECOND).await;
             let status = client.call(&Status).await.unwrap();
             assert!(status.healthy && !status.notices.iter().any(names_it), "{status:?}");
-            assert_eq!(status.late_replicas, 0);
+            assert_eq!((status.late_replicas, has_short_seal(&client).await), (0, false));
         });
     }
 }
@@ -119,6 +129,57 @@ fn a_disk_that_returns_with_a_frame_that_was_never_acknowledged_needs_no_operato
             expect_a_healthy_file(&client, "abc").await;
             let notices = client.call(&Status).await.unwrap().notices;
             assert!(notices.iter().any(|it| it.contains("/quarantine/late_")), "{notices:?}");
+        });
+    }
+}
+
+/// Two disks have frames that the third never got, in three chunks. They are mounted late, so the third seals the lease.
+#[test]
+fn two_disks_that_return_with_many_frames_that_were_never_committed_raise_no_alarm() {
+    tell(async |cluster, client| {
+        let (_, replicas) = append(cluster, &client, "ab").await;
+        let appender = client.appender(PATH).await.unwrap();
+        let machines = replicas.each_ref().map(|replica| replica.machine.clone());
+        cluster.world.network().partition(&machines[..2], &machines[2..]);
+        let mut sent = Vec::new();
+        for letter in ALPHABET[2..10].bytes() {
+            sent.push(
+                cluster.append(&appender, vec![letter; FRAME_BYTES - HEADER_BYTES].into()).await.unwrap(),
+            );
+            sleep(SECOND / 200).await;
+        }
+        let (late, real) = (&replicas[..2], replicas.each_ref().map(|replica| replica.images()));
+        while_down(&replicas, || late.iter().for_each(|server| server.disks[0].1.wipe()));
+        heal_and_lose_heartbeats(cluster);
+        futures::future::try_join_all(sent).await.unwrap();
+        sleep(60 * SECOND).await;
+        while_down(late, || late.iter().zip(&real).for_each(|(server, images)| server.restore(images)));
+        expect_a_healthy_file(&client, &ALPHABET[..10]).await;
+        assert!(!has_short_seal(&client).await);
+        assert!(take_late_replicas(&late[1]).await.is_superset(&"cdef".chars().collect()));
+    });
+}
+
+/// The tag of "c" shows that "b" was committed. If "b" is the last frame, no disk knows that.
+#[test]
+fn one_frame_after_the_first_that_a_seal_lacks_proves_the_loss() {
+    for (lost, is_proved) in [("b", false), ("bc", true)] {
+        tell(async move |cluster, client| {
+            let (_, replicas) = append(cluster, &client, "a").await;
+            let old = replicas[0].images();
+            stop_reports(cluster, &replicas[0]);
+            append(cluster, &client, lost).await;
+            let real = replicas[1].images();
+            while_down(&replicas, || {
+                replicas[0].restore(&old);
+                replicas[1..].iter().for_each(|server| server.disks[0].1.wipe());
+            });
+            heal_and_lose_heartbeats(cluster);
+            sleep(60 * SECOND).await;
+            while_down(&replicas[1..2], || replicas[1].restore(&real));
+            sleep(60 * SECOND).await;
+            let status = client.call(&Status).await.unwrap();
+            assert_eq!((status.late_replicas, status.healthy), (1, !is_proved), "{status:?}");
         });
     }
 }

@@ -70,6 +70,24 @@ fn one_old_image_does_not_end_a_chunk_beside_a_zeroed_log() {
     });
 }
 
+/// Only two disks are harmed. The third is sound, and isn't mounted at first.
+#[test]
+fn a_seal_that_waits_beside_a_zeroed_log_keeps_the_records_of_a_disk_that_is_mounted_late() {
+    tell(async |cluster, client| {
+        let (first, servers, old) = append_after_an_image(cluster, &client).await;
+        let real = servers[1].images();
+        while_down(&servers, || {
+            servers[0].restore(&old);
+            servers[1].disks[0].1.wipe();
+            zero_log(&servers[2], first, 2, ALL);
+        });
+        heal_and_lose_heartbeats(cluster);
+        sleep(60 * SECOND).await;
+        while_down(&servers[1..2], || servers[1].restore(&real));
+        expect_a_healthy_file(&client, ALPHABET).await;
+    });
+}
+
 /// The third disk's first table of "c" is left, or else its later groups are.
 #[test]
 fn two_old_images_do_not_end_a_chunk_while_a_zeroed_log_shows_that_it_went_on() {

@@ -151,14 +151,14 @@ impl Catalog {
                 ReplicaState::Excess(row) if row.holders.iter().filter(is_present).count() == 3 => {
                     self.last_discards.insert(disk, self.head.applied);
                     if may_have_more {
-                        DiscardMode::PreserveIfLonger(row.digest())
+                        DiscardMode::PreserveIfLonger(row.digest(), self.frame_key())
                     } else {
                         DiscardMode::Delete
                     }
                 }
                 ReplicaState::Deleted => DiscardMode::Delete,
                 ReplicaState::Unknown if may_have_more => {
-                    DiscardMode::PreserveIfLonger(ChunkDigest::default())
+                    DiscardMode::PreserveIfLonger(ChunkDigest::default(), self.frame_key())
                 }
                 ReplicaState::Unknown if self.may_have_lost(handle) => DiscardMode::Preserve,
                 ReplicaState::Unknown => DiscardMode::Quarantine,
