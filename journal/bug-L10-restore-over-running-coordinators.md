@@ -33,4 +33,4 @@ Generations are ordered by the time of day of their restores. A wrong clock can 
 ## Review
 
 An independent review looked, by reading, for an everyday fault after which the generations stop a healthy member, and found none: two generations exist only after a `restore`.
-With `check_generation` disabled, the three tests of restores in `other_histories.rs` fail.
+With `check_generation` disabled, the three tests of restores in `other_histories/mod.rs` fail.

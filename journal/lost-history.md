@@ -54,7 +54,7 @@ Reading the code for what else assumed one history found four things, all fixed 
    replica that reports nothing is below the commit mark. Its replicas are now asked as restarted ones are, from their disks.
    That also recovers the records that it took after the backup.
 4. If the new group's log began at term 0, an old member started by mistake would look newer, and its entries could be applied
-   on top of the restored snapshot. The new group's term is the time in seconds. Two tests in `consensus/tests/simulated/other_histories.rs` start an old member afterwards ([L10](bug-L10-restore-over-running-coordinators.md)).
+   on top of the restored snapshot. The new group's term is the time in seconds. Two tests in `consensus/tests/simulated/other_histories/` start an old member afterwards ([L10](bug-L10-restore-over-running-coordinators.md)).
 
 It assumes that the servers which stay silent saw no more than the margin beyond those that spoke, so the command refuses with
 more than two silent. Offsets have no such bound, since one entry can skip 32,768 chunks of a 32-bit index. They leap a chunk
