@@ -11,14 +11,29 @@ An erased log counts as the chunk's end only if both other disks deny the next f
 
 ## Fix
 
-None was built. One denial could settle the seal, as it does beside two wiped disks. But that disk may be an old image, and the chunk would then be sealed short in silence, which is [L29](bug-L29-a-seal-from-one-old-image.md).
-The test `one_old_image_does_not_end_a_chunk_beside_a_zeroed_log` forbids that. A wait that takes two losses is the lesser fault.
+No rule for the seal keeps every promise. Take two histories of a lease whose three servers stop together, and whose second disk then shows up empty.
+
+- In *the short history*, only "ab" is ever sent. The first disk is sound, and the filler after the third disk's last group turns to zeros.
+- In *the long history*, "cd" is acknowledged too, after the primary's last heartbeat. The first disk returns on an image from before "c", and the third disk's log is zeros from "c" on.
+
+Every disk can hold the same bytes in both, and the coordinators know the same. In the short history, promise 67 demands a seal after "ab" with no operator. In the long one, promises 26 and 70 forbid that seal.
+The same holds if the second disk's log is erased like the third's. A commit mark that is saved with the frames doesn't help, since it is lost with them.
+
+The other choice was built, by having `seal::judge_erased` take one denial for enough. The marked test's story then passed, and two tests failed:
+
+| Test | With one denial |
+|---|---|
+| `one_old_image_does_not_end_a_chunk_beside_a_zeroed_log`, which is the long history | The file ended after "ab", with no error and no alarm |
+| `a_seal_that_waits_beside_a_zeroed_log_keeps_the_records…`, in which the second disk is sound and only mounted late | 24 acknowledged records stayed missing after that disk returned. With the wait, all are read, and no operator is needed |
+
+So that rule loses records which still exist, with only two disks damaged, and it was undone. The wait costs one command, and loses nothing.
+[L55](bug-L55-two-old-images-and-an-erased-log.md) makes the opposite choice because there one damaged disk is enough for the wait, and no disk is left that the wait could bring a record back from.
 
 ## Test
 
     cargo test --workspace --test hidden_losses zeroed_log_beside_a_wiped_disk
 
-One test is expected to fail. The other runs the command that the alarm names, and then reads every record.
+One test is expected to fail, and is the short history. The other runs the command that the alarm names, and then reads every record.
 
 ## What is left
 

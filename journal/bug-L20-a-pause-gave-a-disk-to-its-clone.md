@@ -42,3 +42,5 @@ A second independent review read the log's record of refused clones (b90be97), a
 A third independent review read the argument under "What is left", ran the test of the refused original, and saw no fix.
 
 A fourth independent review read the argument again, and found no fix. The refusal is already an alarm. The records that only the original has now also raise the alert of [L29](bug-L29-a-seal-from-one-old-image.md), once it has rejoined.
+
+A fifth independent review found no fix either, since whatever a disk could hold to prove itself is in its clone too. The original's records now raise L29's alarm once it has rejoined, if their frames prove that they were committed.

@@ -32,6 +32,8 @@ No seal lacks such a record unless all three were harmed, so the alarm is never 
     cargo test --workspace --test e2e status_and_fsck_exit_3
     cargo test --workspace --test hidden_losses two_disks_that_return    # expected to fail
 
+`a_disk_that_returns_with_more…` and `one_frame_after_the_first…` fail if the commit marks are ignored.
+
 ## Cost
 
 Opening a disk reads two small tables. A directory below a listed mount point that is meant to stay unmounted is refused until its line is removed.

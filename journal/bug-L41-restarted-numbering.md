@@ -26,3 +26,7 @@ It is marked as expected to fail.
 ## Cost
 
 A shipper has to put its start time or process id in its name. The reply has `Tallyfs-Repeat: true`, and the gateway logs a warning and counts it. If the first batch's gateway died before it reported the outcome, there is only the warning.
+
+## Review
+
+An independent review read the argument again and found no fix: only the shipper knows that it has restarted, and a new connection or a lower number is also what a retry looks like.

@@ -31,3 +31,6 @@ All of it. As after any seal with no live replica, no offset is given out twice,
 An independent review agrees with the trade, and found no such loss with only two disks harmed. It found two more ways to the same loss, each with three.
 The log may be cut off within a group whose table still lists the frame. And the three losses may follow a seal that has only one holder, so that the second seal (S13) ends short.
 In both, something shows that the frame was once written, but not that it was acknowledged. One damaged disk with an unacknowledged frame looks the same, so the argument above covers them.
+
+A second independent review found no fix. A commit mark on the disks is lost with the frames that carry it, and promise 22 forbids waiting for a coordinator to hear of a commit before it is acknowledged.
+A real disk that returns can now prove the loss and raise an alarm, and [L29](bug-L29-a-seal-from-one-old-image.md#what-is-left) says what a writer that is still running could add.

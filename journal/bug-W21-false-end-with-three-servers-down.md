@@ -44,3 +44,5 @@ What is left can't be closed by more witnesses. With six servers, promise 12 dem
 
 A third review attacked that narrowing. It failed clients that started before the chunkservers ([H68](bug-H68-clients-that-started-first.md)), and left previews out ([W58](bug-W58-a-preview-from-an-unchecked-catalog.md)).
 If every chunkserver is lost, `server forget` works, and names can then be listed. A catalog with fewer than three servers waits for none, as a new cluster's has to, so an image from before the third registered is not held up.
+
+A fourth review read the argument again and found no fix: a new reader knows nothing of the grant, and no node that it can reach does, so there is nobody left to ask.
