@@ -31,7 +31,7 @@ The count may read one chunk more. No format or message changed.
 
 ## What is left
 
-[W53](bug-W53-a-follower-began-short.md) and [W54](bug-W54-backward-numbers-in-the-last-records.md).
+Nothing. [W53](bug-W53-a-follower-began-short.md) and [W54](bug-W54-backward-numbers-in-the-last-records.md) were left, and have been fixed.
 
 ## Review
 

@@ -1,23 +1,42 @@
-# W53: A follower of the last records can begin short, in silence (open)
+# W53: A follower of the last records began short, in silence
 
 ## How it showed
 
-[W52](bug-W52-the-last-records-counted-a-late-resend.md) admitted it, and an independent review scripted it. A provisional chunk has records 0 to 4, and `tail -f -n 3` counts 2, 3 and 4. A second seal then cuts 3 and 4.
-The follower gives record 2 and waits, though the last three are now 0, 1 and 2. That breaks promise 32 of [the frozen list](../testing/promises/PROMISES.md). The records that are cut were never acknowledged, and the follower misses none after its start.
+[W52](bug-W52-the-last-records-counted-a-late-resend.md) admitted it, and an independent review scripted it. A provisional chunk had records 0 to 4, and `tail -f -n 3` counted 2, 3 and 4. A second seal then cut 3 and 4.
+The follower gave record 2 and waited, though the last three were now 0, 1 and 2. That breaks promise 32 of [the frozen list](../testing/promises/PROMISES.md).
 
 ## Cause
 
-The count and the read are two passes. A bounded read compares them at its end, and says to read again. A follower has no end, so it compares nothing.
+The count and the read were two passes, with different rules, over a file that could change between them. A bounded read compared them at its end, and a follower never did.
 
 ## Fix
 
-None was built. A follower that has given record 2 can't go back for 0 and 1, and an error would end a `tail -f` at a failover, as [H64](bug-H64-a-follower-stopped-at-a-slow-seal.md) did.
-The fix to try is to keep the counted records that are provisional, and to give them from memory. That needs a bound on the memory, and a cursor that knows of them.
+The backward count is now only an estimate. Before the reader returns anything, it *rehearses*: its own duplicate filter reads from the estimate to the end (`read/last_reader.rs`). With too few records it estimates again, and with too many it leaves out the first.
+It then returns the very records that it counted, from memory, and a follower goes on with the same filter. To a cursor, that is no different from read-ahead. The command, the gateway and Python all use this reader.
+
+A provisional record is never left out in that way, since the filter would drop its resend even after a cut. The start moves instead.
+
+The reader keeps as much as it reads ahead, which is 8 MiB, and a gateway charges that to its readers' memory. If the records don't fit, it reads them again, and fails with "read again" unless it finds as many.
+So that a failover can't stop it, a follower first waits until none of them is provisional. So does one that has a bound, or that is in offset order and has records above an open lease, since those read twice as well.
 
 ## Test
 
-    cargo test --workspace --test scripted does_not_begin_short    # expected to fail
+```sh
+cargo test --workspace --test scripted last_records
+cargo test --workspace --test scripted model::last
+```
+
+The scripted case failed before the fix. The second test is [a model](hunt-readers.md#the-last-records), which also fails without it. Three older tests [were changed](replaced-tests.md#the-reader-of-the-last-records-rehearses-w53).
+
+## Cost
+
+- The first record comes only once all have been read. Records that don't fit in memory are read three times, where it was twice. Speed was not measured.
+- A follower that reads twice gives nothing while one of its last records is provisional, however long that lasts. If acknowledged records are lost or trimmed during its second read, it can stop with "read again", and its cursor goes on from there.
+- A follower of a wide file gives no newer record until it has given its last records.
+- `AmbiguousLast` can now come in place of the first record, if a seal has moved the start into an overlapping lease. `tail -f` with no `-n` falls back to the end then too.
+
+No format or message changed.
 
 ## What is left
 
-All of it.
+Nothing is known.

@@ -1,23 +1,34 @@
-# W54: A writer that numbers its resends backwards adds to the last records (open)
+# W54: A writer that numbered its resends backwards added to the last records
 
 ## How it showed
 
-[W52](bug-W52-the-last-records-counted-a-late-resend.md) admitted it, and an independent review scripted it. A hostile writer sends its record 5, and in the next lease claims to resend its record 2. `tail -n 3` then gives four records,
-of which the last three are right. That breaks promise 32 of [the frozen list](../testing/promises/PROMISES.md). W52's fix brought it, and is kept, since W52 needed only a failover, and this needs a hostile writer with a right to the file.
+[W52](bug-W52-the-last-records-counted-a-late-resend.md) admitted it, and an independent review scripted it. A hostile writer sent its record 5, and in the next lease claimed to resend its record 2. `tail -n 3` then gave four records,
+of which the last three were right. That breaks promise 32 of [the frozen list](../testing/promises/PROMISES.md). If record 5 was later in its lease, `tail` instead left out record 2, which `cat` gives.
 
 ## Cause
 
-The count leaves out every resend that comes after a later record of its writer. The reader leaves one out only if it hasn't seen all of that later record's lease, so that such a writer stops nobody ([X11](bug-X11-backward-numbers.md)).
+The count left out every resend that comes after a later record of its writer. The reader left one out only if it hadn't begun before that later record's lease, so that such a writer stops nobody ([X11](bug-X11-backward-numbers.md)).
 
 ## Fix
 
-None was built. Moving the start isn't enough: if record 5 is the second of its lease, a reader that starts at it gives one record too few, and one that starts before it gives one too many.
-Nor may the reader skip whatever the count left out, since a second seal can cut the later record, and an honest resend is then the only copy. The fix to try is for the count to read all of that lease, and to tell the reader what it found.
+The reader's own filter now does the count, and the reader leaves out the surplus ([W53](bug-W53-a-follower-began-short.md)).
+
+A reader from the end also no longer assumes that it hasn't looked back. Unless it has shortened a look-back, it knows as much as any other reader, and gives the resend wherever that reader would (`read/dedup/lateness.rs`).
 
 ## Test
 
-    cargo test --workspace --test scripted adds_nothing_to_the_last_records    # expected to fail
+```sh
+cargo test --workspace --test scripted neither_adds_to_the_last_records
+cargo test --workspace --test scripted model::last
+```
+
+Both failed before the fix.
+
+## Cost
+
+Such a writer makes the reader rehearse once more. If it does so in a provisional chunk, the reader may have to wait for that seal. No format or message changed.
 
 ## What is left
 
-All of it.
+Where frames are gone, or a look-back was shortened, the hostile writer can't be told from an honest one whose record is late ([X11](bug-X11-backward-numbers.md)). The reader then leaves that writer's record out, as
+[the guide](../docs/guide/client.md#duplicates) says of a late one, and begins one record sooner.

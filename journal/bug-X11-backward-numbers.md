@@ -15,7 +15,7 @@ A lease that holds an honest writer's record 5 also holds its record 2, earlier,
 A resend is late only if a hole ends above that bound: a trim, a void, a damaged or lost chunk, or the cut of a seal. A cut counts only if the later record wasn't finalized when it was read.
 Otherwise the writer has lied, and the reader delivers its record, as it would any other that the writer had misnumbered.
 
-A reader from the end may not have looked back, so it counts every lease that began before its start as having a hole.
+A reader from the end that has shortened a look-back counts every lease that began before its start as having a hole.
 
 ## Test
 

@@ -10,6 +10,12 @@ Over 2,000 seeds were run as the model grew. The suite keeps 16. With rules of t
 
 **Appenders' outcomes** (`crates/client/tests/cluster/outcomes.rs`), in 40 seeds of pauses and one-way cuts, found nothing. **Forks of the coordinators' history** were drawn at random: 736 before the fix below, and 1,124 after it.
 
+### The last records
+
+`model/last.rs` opens readers of the last 1 to 40 records on the same files, of which two in three also have a writer that numbers its resends backwards. They follow or don't, hold records back, and have room for their records or haven't. Seals cut provisional chunks while they read.
+Each must give exactly that many records with none left out, or all that the file has, or stop for a cause. After the fixes for [W53](bug-W53-a-follower-began-short.md) and [W54](bug-W54-backward-numbers-in-the-last-records.md),
+600 seeds passed, with about 3,000 reads that reached their end and 950 that stopped. Files with a lost chunk aren't judged. The suite keeps 12 seeds.
+
 ## What was found
 
 - [L60](bug-L60-a-vote-from-the-other-history.md): a newer coordinator directory passed for a follower of a stale history.

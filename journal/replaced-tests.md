@@ -1324,3 +1324,16 @@ Another independent review finds the change sound. It adds one step, and alters 
 
 `a_disk_that_returns_with_more_than_a_seal_from_disks_alone…` looked for its sentence among the notices of `status`. It now looks among the alarms, and also demands that the cluster is unhealthy and that `fsck` is told. Its steps are the same.
 The marked test `two_disks_that_return_after_a_seal…` expected to fail with the records missing and no alarm. They are still missing, but there is an alarm now, so its mark no longer names the empty list. The test itself is unchanged.
+
+## The reader of the last records rehearses (W53)
+
+That reader now reads all its records before it returns the first, so three tests could no longer hold.
+
+- `a_reader_of_the_last_records_says_so_if_some_are_truncated_after_they_were_counted` demanded a short answer and an error. Those steps now give the right records, which `…does_not_begin_short_after_a_second_seal` demands.
+  `…says_so_if_some_are_truncated_while_it_reads_them_again` demands the same error, polled in the same way, of a reader that has no room for its records.
+- `…not_reordered_in_silence_though_a_resend_was_counted` demands the same `Unfinalized`, but now before any record, where it came after two.
+- `…not_reordered_in_silence_after_a_cut_of_a_forgotten_writers_record` accepted four records as the last two. The file goes through the same seals, the last of them while the reader waits for it, and the test demands two records, in order.
+
+The model of readers has always let a reader be refused with `AmbiguousLast` on opening. It now also allows that in place of the first record.
+
+The tests of W53 and W54 lost their marks, and gained cases. The first no longer accepts an error.

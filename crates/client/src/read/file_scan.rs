@@ -22,7 +22,7 @@ use super::read_ahead::ReadAhead;
 use super::scan::FrameScanner;
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
-use crate::Error;
+use crate::{Error, ReadOptions};
 
 /// How a [`FileScanner`] goes through concurrent leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +33,16 @@ pub enum Order {
     Offsets,
     /// All at once, except that each waits for those that precede it (W3).
     SideBySide,
+}
+
+impl Order {
+    pub fn of(options: &ReadOptions) -> Self {
+        match (options.follow, options.offset_order) {
+            (false, _) => Self::Bounded,
+            (true, true) => Self::Offsets,
+            (true, false) => Self::SideBySide,
+        }
+    }
 }
 
 /// Some frames of one lease. There may be none, if only the position has moved.
@@ -102,6 +112,17 @@ impl FileScanner {
         };
         from.leases.iter().for_each(|lease| scanner.add_scan(lease));
         scanner
+    }
+
+    /// A scan that goes on from where this one is, and knows what it has passed.
+    pub fn continued(&self, order: Order, to: Option<Position>) -> Self {
+        let Self { may_skip_below, has_passed_void, holes_end, .. } = *self;
+        Self {
+            may_skip_below,
+            has_passed_void,
+            holes_end,
+            ..Self::new(&self.source, order, self.position.clone(), to)
+        }
     }
 
     pub fn position(&self) -> &Position {

@@ -1,4 +1,4 @@
-//! Finding a file's last records, and refusing where nobody can know which those are (W7).
+//! Estimating where a file's last records start, and refusing where nobody can know which those are (W7).
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -13,16 +13,25 @@ use crate::{Error, Record};
 
 /// A file's last records, as they were when counted. A seal may be finalized, or made again, before they are read.
 #[derive(Default)]
-pub struct LastRecords {
+pub struct Estimate {
     pub start: Offset,
     pub records: u64,
+    /// The file has no record before `start`.
+    pub is_whole_file: bool,
     /// Those that were resent, and were counted as first copies.
     pub resent: BTreeSet<(WriterId, Sequence)>,
+    /// The leases that have any of the records, highest first, each with one of its chunks.
+    pub leases: Vec<(Offset, Version)>,
 }
 
-impl LastRecords {
+impl Estimate {
+    /// The position before the records, which are the last before `end`.
+    pub fn position(&self, end: &Position) -> Position {
+        end.clone().intersection(Position::new(Place::boundary(self.start)))
+    }
+
     /// Stops counting the resent records that come after this later record of their writer. A reader that keeps order
-    /// won't give those: each is a duplicate whose first copy is provisional or gone, or it stops the reader.
+    /// won't give those of an honest writer: each is a duplicate whose first copy is provisional or gone, or it stops the reader.
     fn uncount_resends_below(&mut self, (writer, sequence): (WriterId, Sequence)) {
         let overtaken = self.resent.extract_if((writer, Sequence(0))..(writer, sequence), |_| true);
         self.records -= overtaken.count() as u64;
@@ -31,17 +40,14 @@ impl LastRecords {
 
 impl SourceFile {
     /// Where the `count` newest records before `end` start. It reads a chunk at a time, backwards.
-    pub async fn find_last(
+    pub async fn estimate_last(
         &self,
         count: u64,
         end: &Position,
         keeps_order: bool,
-    ) -> Result<LastRecords, Error> {
-        let (mut found, passed) =
-            (LastRecords { start: end.head.offset, ..Default::default() }, end.passed());
+    ) -> Result<Estimate, Error> {
+        let (mut found, passed) = (Estimate { start: end.head.offset, ..Default::default() }, end.passed());
         let mut until = end.head.offset;
-        // The leases that have any of those records, highest first, each with one of its chunks.
-        let mut leases = Vec::new();
         while found.records < count
             && let Some((from, lease)) = self.chunk_before(passed.end_below(until)).await?
         {
@@ -56,7 +62,7 @@ impl SourceFile {
                 let RecordBatch { records, resent, .. } = match dedup.next().await {
                     Ok(Some(batch)) => batch,
                     Ok(None) => break,
-                    Err(Error::Trimmed { .. }) => return Ok(found),
+                    Err(Error::Trimmed { .. }) => return Ok(Estimate { is_whole_file: true, ..found }),
                     Err(error) => return Err(error),
                 };
                 for Record { offset, writer, sequence, .. } in records {
@@ -72,8 +78,8 @@ impl SourceFile {
                     found.uncount_resends_below(id);
                 }
                 if !found.resent.contains(&id) {
-                    leases.push((from, lease));
-                    leases.dedup_by_key(|(_, lease)| *lease);
+                    found.leases.push((from, lease));
+                    found.leases.dedup_by_key(|(_, lease)| *lease);
                     (found.start, found.records) = (offset, found.records + 1);
                     resent.extend(is_resent.then_some(id));
                 }
@@ -81,16 +87,21 @@ impl SourceFile {
             found.resent.extend(resent);
             until = from;
         }
-        if found.records == count {
-            self.check_is_newest(found.start, &leases, &passed).await?;
+        Ok(Estimate { is_whole_file: found.records < count, ..found })
+    }
+
+    /// Fails unless the estimate's records are known to be the newest before `end`.
+    pub async fn check_estimate(&self, estimate: &Estimate, end: &Position) -> Result<(), Error> {
+        if estimate.is_whole_file {
+            return Ok(());
         }
-        Ok(found)
+        self.check_is_newest(estimate.start, &estimate.leases, &end.passed()).await
     }
 
     /// Fails unless every record below `start` is older than every record from there on, which are in these `leases`.
     ///
     /// Records have no times. Two are known to be in order only within one lease, or if one's lease precedes the other's.
-    async fn check_is_newest(
+    pub async fn check_is_newest(
         &self,
         start: Offset,
         leases: &[(Offset, Version)],

@@ -55,7 +55,7 @@ pub struct Locator {
     /// When the failures since the last progress began, and how many there have been.
     failing_since: Option<(Instant, u32)>,
     /// A look-back that allows repeats has waited long enough for provisional chunks, and now skips them.
-    skips_provisional: bool,
+    pub skips_provisional: bool,
     /// When a follower began waiting for a seal to be finalized.
     held_back_since: Option<Instant>,
 }

@@ -4,7 +4,8 @@
 //! that a reader may see, and the result is a [`plan`]. [`fetch`] gets a planned range from the best replica, and
 //! [`decode`] turns bytes into verified frames. [`scan`] drives those steps, with read-ahead, over one range.
 //! [`file_scan`] runs such a scan for each concurrent lease of a wide file, and keeps the reader's [`position`].
-//! [`dedup`] then drops padding and duplicates, and [`Reader`] gives out the records and the [`cursor`].
+//! [`dedup`] then drops padding and duplicates, and [`Reader`] gives out the records and the [`cursor`]. A read of
+//! the last records has [`last_reader`] between those two.
 
 mod bounds;
 mod cursor;
@@ -14,6 +15,7 @@ mod fetch;
 mod file_scan;
 mod history;
 mod last;
+mod last_reader;
 mod lease_watch;
 mod locate;
 mod offset_set;
@@ -50,7 +52,7 @@ use self::dedup::recent_writers::RecentWriters;
 use self::dedup::{DedupReader, RecordBatch};
 pub(crate) use self::fetch::ReplicaSelector;
 use self::file_scan::{FileScanner, Order};
-use self::last::LastRecords;
+use self::last_reader::{LastReader, Request};
 pub use self::options::{ReadOptions, Start, Stop};
 use self::plan::Finality;
 use self::position::{Place, Position};
@@ -82,7 +84,7 @@ pub struct Reader {
     ready_lease: Option<Version>,
     /// The position after the current batch.
     end: Position,
-    /// Where the head was when the reader was opened.
+    /// Where the head was when the read began.
     start: Place,
     /// The cursor's origin, recent writers and provisional deliveries, which cover only the records that have been returned.
     origin: Option<Origin>,
@@ -120,7 +122,7 @@ impl Client {
             Some(stop) => Some(source.resolve_stop(stop, path).await?),
             None => None,
         };
-        let (mut last, cursor_at) = (LastRecords::default(), |position| source.cursor_at(position));
+        let cursor_at = |position| source.cursor_at(position);
         let mut may_skip_below = Offset(0);
         let cursor = match options.from {
             Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
@@ -140,21 +142,17 @@ impl Client {
                 }
                 cursor_at(Position::at_version(layout.start, layout.version))
             }
-            Start::End | Start::Last(_) => {
+            Start::End | Start::Last(0) => {
                 let end = source.find_end().await?;
                 may_skip_below = end.lowest();
-                let count = if let Start::Last(count) = options.from { count } else { 0 };
-                last = source.find_last(count, &end, !options.allow_repeats).await?;
-                if options.follow || to.is_some() {
-                    last.records = 0;
-                }
                 if !options.follow {
                     to = Some(to.into_iter().fold(end.clone(), Position::intersection));
                 }
-                cursor_at(end.intersection(Position::new(Place::boundary(last.start))))
+                cursor_at(end)
             }
+            Start::Last(count) => return Reader::of_last(source, count, to, options).await,
         };
-        Ok(Reader::new(&source, cursor, to, &options, ReadMode::Delivered, last, may_skip_below))
+        Ok(Reader::scanning(&source, cursor, to, &options, ReadMode::Delivered, may_skip_below))
     }
 
     fn source(
@@ -179,22 +177,15 @@ impl Client {
 impl Reader {
     /// `delivered_mode` is how a look-back reads the range from the cursor's origin to its offset, which other
     /// readers deliver.
-    fn new(
+    fn scanning(
         source: &SourceFile,
         cursor: Cursor,
         to: Option<Position>,
         options: &ReadOptions,
         delivered_mode: ReadMode,
-        last: LastRecords,
         may_skip_below: Offset,
     ) -> Self {
-        let order = match (options.follow, options.offset_order) {
-            (false, _) => Order::Bounded,
-            (true, true) => Order::Offsets,
-            (true, false) => Order::SideBySide,
-        };
-        let start = cursor.position();
-        let mut scan = FileScanner::new(source, order, start.clone(), to);
+        let mut scan = FileScanner::new(source, Order::of(options), cursor.position(), to);
         scan.may_skip_below = may_skip_below;
         let mut dedup = DedupReader::new(
             source,
@@ -203,15 +194,47 @@ impl Reader {
             cursor.provisional_deliveries.clone(),
             cursor.recent_writers.clone(),
         );
-        dedup.keeps_all_frames = options.frames;
-        if source.allows_repeats && !options.allow_repeats {
-            dedup.imply_repeats();
-        }
+        dedup.apply(options);
         dedup.look_backs.delivered_mode = delivered_mode;
-        dedup.expected = last;
+        let last_offsets = dedup.look_backs.last_offsets.clone();
+        let batches = stream::unfold(dedup, |mut dedup| async { Some((dedup.next().await, dedup)) });
+        Self::new(source, cursor, batches.boxed(), last_offsets)
+    }
+
+    async fn of_last(
+        source: SourceFile,
+        count: u64,
+        to: Option<Position>,
+        options: ReadOptions,
+    ) -> Result<Self, Error> {
+        let end = source.find_end().await?;
+        let estimate = source.estimate_last(count, &end, !options.allow_repeats).await?;
+        source.check_estimate(&estimate, &end).await?;
+        let cursor = source.cursor_at(estimate.position(&end));
+        let last_offsets = Arc::default();
+        let request = Request {
+            source: source.clone(),
+            options,
+            count,
+            end,
+            to,
+            last_offsets: Arc::clone(&last_offsets),
+        };
+        let last = LastReader::new(request, estimate);
+        let batches = stream::unfold(last, |mut last| async { Some((last.next().await, last)) });
+        Ok(Self::new(&source, cursor, batches.boxed(), last_offsets))
+    }
+
+    fn new(
+        source: &SourceFile,
+        cursor: Cursor,
+        batches: BoxStream<'static, Result<Option<RecordBatch>, Error>>,
+        last_offsets: Arc<Mutex<BTreeSet<Offset>>>,
+    ) -> Self {
+        let start = cursor.position();
         let mut reader = Self {
-            last_offsets: dedup.look_backs.last_offsets.clone(),
-            batches: stream::unfold(dedup, |mut dedup| async { Some((dedup.next().await, dedup)) }).boxed(),
+            last_offsets,
+            batches,
             ready: Vec::new().into_iter(),
             ready_resent: Vec::new(),
             ready_finality: Finality::Final,
@@ -251,7 +274,7 @@ impl Reader {
             self.last_returned = None;
             self.prune_provisional_deliveries(self.source.client.config().finalize_timeout);
             self.last_offsets.lock().clone_from(self.provisional_deliveries.last_offsets());
-            let Some(RecordBatch { records, resent, lease, end, finality }) =
+            let Some(RecordBatch { records, resent, lease, start, end, finality }) =
                 self.batches.next().await.expect("it never ends")?
             else {
                 return Ok(None);
@@ -260,6 +283,7 @@ impl Reader {
             self.ready_resent = resent;
             self.ready_finality = finality;
             self.ready_lease = lease;
+            self.start = start;
             self.end = end;
             // A reader that takes only one batch prunes its cursor too.
             self.finish_pruning();

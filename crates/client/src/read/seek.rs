@@ -100,7 +100,7 @@ impl SourceFile {
     }
 
     /// Waits until no chunk in `range` can be truncated any more (S13).
-    async fn await_finalized(&self, range: Range<Offset>) -> Result<(), Error> {
+    pub async fn await_finalized(&self, range: Range<Offset>) -> Result<(), Error> {
         let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
         let mut from = self.chunk_size.index_of(range.start);
         while self.chunk_size.start_of(from) < range.end {

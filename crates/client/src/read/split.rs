@@ -114,7 +114,7 @@ impl Client {
             source.open_when_split.insert(open.clone());
         }
         let to = Some(Position { leases: split.marks.clone(), ..Position::before(split.to) });
-        Ok(Reader::new(&source, cursor, to, &options, ReadMode::OtherSplits, Default::default(), Offset(0)))
+        Ok(Reader::scanning(&source, cursor, to, &options, ReadMode::OtherSplits, Offset(0)))
     }
 }
 

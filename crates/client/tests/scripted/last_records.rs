@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use tallyfs_client::Reader;
 
-use super::order::{add_backward_numbers, add_void_and_resend};
+use super::order::add_void_and_resend;
 use super::repeats::{frame, trim_first_chunk};
 use super::*;
+use crate::fake_cluster::Script;
 
 /// A provisional chunk has a writer's records 2 and 3, with another's record 9 between them. The next has these resends.
 fn add_slow_seal(cluster: &FakeCluster, resends: Range<u64>) {
@@ -125,7 +126,7 @@ fn the_last_records_are_not_reordered_in_silence_though_a_resend_was_counted() {
         cluster.script().layout.chunks.pop();
         cluster.add_chunk(1, [resent(2)]);
         let unfinalized = Err(Error::Unfinalized { offset: Offset(0) });
-        assert_eq!(drain(&mut cluster.reader(Start::Last(2)).await).await, (vec![9, 3], unfinalized));
+        assert_eq!(drain(&mut cluster.reader(Start::Last(2)).await).await, (vec![], unfinalized));
     });
 }
 
@@ -166,8 +167,8 @@ fn the_last_records_are_not_reordered_in_silence_after_a_trim_of_a_forgotten_wri
     });
 }
 
-/// Record 2 is counted by its second copy, before record 3 can be seen. The reader gives record 3 and forgets it, and a
-/// later seal then cuts it.
+/// Record 2 is counted by its second copy, before record 3 can be seen. The reader passes record 3 and forgets it, and a
+/// later seal then cuts it. Record 2 must not follow record 3, and the last two are again those that were counted.
 #[test]
 fn the_last_records_are_not_reordered_in_silence_after_a_cut_of_a_forgotten_writers_record() {
     on_fake_cluster(async |cluster| {
@@ -181,9 +182,11 @@ fn the_last_records_are_not_reordered_in_silence_after_a_cut_of_a_forgotten_writ
         seal(2, true);
         let mut reader = forgetful_reader(2).await;
         seal(5, true);
-        expect_next(&mut reader, &[7, 3, 8, 9]).await;
-        seal(2, false);
-        assert_eq!(drain(&mut reader).await, (vec![], Ok(())));
+        cluster.later(10 * SECOND, |script| {
+            let chunk = &mut script.layout.chunks[0];
+            (chunk.digest.length, chunk.provisional) = (2 * FRAME_BYTES as u32, false);
+        });
+        assert_eq!(drain(&mut reader).await, (vec![7, 2], Ok(())));
     });
 }
 
@@ -232,35 +235,99 @@ async fn check_count(cluster: &FakeCluster, first_copies: &[u64], resends: &[u64
     assert_eq!(cluster.read(Start::Last(count)).await, last, "{case}");
 }
 
-/// Records 3 and 4 are counted, and a second seal cuts them before they are read. An error would do, as a bounded read has.
+/// A provisional chunk has records 0 to 4. The reader has counted the last three, and has room for them or hasn't.
+async fn open_before_a_cut(cluster: &FakeCluster, options: ReadOptions, has_room: bool) -> Reader {
+    cluster.add_chunk(0, (0..5).map(first));
+    cluster.script().layout.chunks[0].provisional = true;
+    let little = Config { reads_ahead: 1, read_bytes: FRAME_BYTES as u32, ..Config::default() };
+    let client = Client::new(["coordinator:1".into()], if has_room { Config::default() } else { little });
+    client.reader("/file", ReadOptions { from: Start::Last(3), ..options }).await.unwrap()
+}
+
+fn cut_records_3_and_4(script: &mut Script) {
+    script.layout.chunks[0].digest.length = 3 * FRAME_BYTES as u32;
+    script.layout.chunks[0].provisional = false;
+}
+
+fn following() -> ReadOptions {
+    ReadOptions { follow: true, ..Default::default() }
+}
+
 #[test]
-#[should_panic(expected = "it began with")] // Known bug W53
-fn a_follower_of_the_last_records_does_not_begin_short_in_silence_after_a_second_seal() {
+fn a_reader_of_the_last_records_does_not_begin_short_after_a_second_seal() {
+    for (follow, has_room) in [(true, true), (true, false), (false, true), (false, false)] {
+        on_fake_cluster(async move |cluster| {
+            let mut reader =
+                open_before_a_cut(&cluster, ReadOptions { follow, ..following() }, has_room).await;
+            cut_records_3_and_4(&mut cluster.script());
+            expect_next(&mut reader, &[0, 1, 2]).await;
+            assert!(follow || reader.next().await == Ok(None));
+        });
+    }
+}
+
+/// Their writer then resends the records that were cut, which neither the follower nor its cursor gives again.
+#[test]
+fn a_follower_gives_the_last_records_that_it_counted_though_a_seal_cuts_them_after_the_first() {
     on_fake_cluster(async |cluster| {
-        cluster.add_chunk(0, (0..5).map(first));
-        cluster.script().layout.chunks[0].provisional = true;
-        let options = ReadOptions { from: Start::Last(3), follow: true, ..Default::default() };
-        let mut follower = cluster.client.reader("/file", options).await.unwrap();
-        {
-            let chunk = &mut cluster.script().layout.chunks[0];
-            (chunk.digest.length, chunk.provisional) = (3 * FRAME_BYTES as u32, false);
-        }
-        let mut given = Vec::new();
-        while let Ok(next) = runtime::timeout(10 * SECOND, follower.next()).await {
-            let Ok(record) = next else { return };
-            given.push(record.unwrap().sequence.0);
-        }
-        assert!(given.len() == 3, "it began with {given:?}");
+        let mut follower = open_before_a_cut(&cluster, following(), true).await;
+        expect_next(&mut follower, &[2]).await;
+        cut_records_3_and_4(&mut cluster.script());
+        cluster.add_chunk(1, (3..6).map(resent));
+        expect_next(&mut follower, &[3]).await;
+        assert_eq!(cluster.read(Start::Cursor(follower.cursor())).await, [4, 5]);
+        expect_next(&mut follower, &[4, 5]).await;
     });
 }
 
 #[test]
-#[should_panic(expected = "the last three were [0, 5, 2, 9]")] // Known bug W54
-fn a_writer_that_numbers_its_records_backwards_adds_nothing_to_the_last_records() {
-    on_fake_cluster(async |cluster| {
-        cluster.add_chunk(0, [first(0)]);
-        add_backward_numbers(&cluster, 1);
-        let given = cluster.read(Start::Last(3)).await;
-        assert!(given == [5, 2, 9], "the last three were {given:?}");
-    });
+fn a_follower_waits_for_the_seal_of_last_records_that_it_holds_back_or_has_no_room_for() {
+    for (hold_back_for, has_room) in [(Duration::MAX, true), (Duration::ZERO, false)] {
+        on_fake_cluster(async move |cluster| {
+            let options = ReadOptions { hold_back_for, ..following() };
+            let mut follower = open_before_a_cut(&cluster, options, has_room).await;
+            cluster.later(100 * SECOND, cut_records_3_and_4);
+            expect_next(&mut follower, &[0, 1, 2]).await;
+        });
+    }
+}
+
+/// Record 3 is in the next chunk, and the reader has no room to read ahead. A follower waits for a seal, so only the
+/// loss of committed data can do this to it.
+#[test]
+fn a_reader_of_the_last_records_says_so_if_some_are_truncated_while_it_reads_them_again() {
+    for follow in [true, false] {
+        on_fake_cluster(async move |cluster| {
+            cluster.add_chunk(0, (0..3).map(first));
+            cluster.add_chunk(1, [first(3)]);
+            cluster.script().layout.chunks[1].provisional = !follow;
+            let config = Config { reads_ahead: 1, read_bytes: 200, locate_chunks: 1, ..Config::default() };
+            let options = ReadOptions { from: Start::Last(2), follow, ..Default::default() };
+            let client = Client::new(["coordinator:1".into()], config);
+            let mut reader = client.reader("/file", options).await.unwrap();
+            expect_next(&mut reader, &[2]).await;
+            cluster.script().layout.chunks.pop();
+            // Python polls like this, with a new call each time.
+            let polls = std::future::poll_fn(|context| std::pin::pin!(reader.next()).poll(context));
+            let end = runtime::timeout(SECOND, polls).await;
+            assert!(matches!(end, Ok(Err(Error::Unavailable(_)))), "{end:?}");
+        });
+    }
+}
+
+/// Its record 5 is the first, second or fourth of its lease.
+#[test]
+fn a_writer_that_numbers_its_records_backwards_neither_adds_to_the_last_records_nor_takes_from_them() {
+    for before in [0, 1, 3] {
+        on_fake_cluster(async move |cluster| {
+            cluster.add_chunk(0, [first(0)]);
+            let others = (0..before).map(|sequence| frame(2, first(sequence)));
+            cluster.add_frames(1, |_| others.clone().chain([frame(6, first(5))]).collect());
+            cluster.add_frames(2, |_| vec![frame(6, resent(2)), frame(1, first(9))]);
+            let all = cluster.read(Start::Beginning).await;
+            for count in 1..=all.len() {
+                assert_eq!(cluster.read(Start::Last(count as u64)).await, all[all.len() - count..]);
+            }
+        });
+    }
 }

@@ -93,7 +93,7 @@ fn a_writer_that_numbers_its_records_backwards_stops_no_reader_of_a_whole_file()
 }
 
 /// Writer 6 sends its record 5, has the lease handed over, and claims to be sending its record 2 again.
-pub fn add_backward_numbers(cluster: &FakeCluster, chunk: u32) {
+fn add_backward_numbers(cluster: &FakeCluster, chunk: u32) {
     cluster.add_frames(chunk, |_| vec![frame(6, first(5))]);
     cluster.add_frames(chunk + 1, |_| vec![frame(6, resent(2)), frame(1, first(9))]);
 }

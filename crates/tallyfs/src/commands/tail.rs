@@ -60,9 +60,25 @@ enum Order {
 
 impl Tail {
     pub async fn run(self, global: &Global) -> Result<()> {
+        match self.print(global, None).await {
+            // That refusal comes on opening the reader, or in place of its first record.
+            Err(error)
+                if self.follow
+                    && self.records.is_none()
+                    && error.downcast_ref() == Some(&Error::AmbiguousLast) =>
+            {
+                say!("starting at the end, since the file was wide, and its newest records aren't known");
+                self.print(global, Some(Start::End)).await
+            }
+            printed => printed,
+        }
+    }
+
+    /// Prints from `start`, or else from where the arguments say.
+    async fn print(&self, global: &Global, start: Option<Start>) -> Result<()> {
         let cursor_file = self.cursor.as_deref().map(CursorFile::open).transpose()?;
         let saved = cursor_file.as_ref().and_then(CursorFile::saved).cloned();
-        let from = saved.map(Start::Cursor).or(self.from.map(|offset| self.seek.start(offset)));
+        let from = start.or(saved.map(Start::Cursor)).or(self.from.map(|offset| self.seek.start(offset)));
         let options = ReadOptions {
             from: from.unwrap_or(Start::Last(self.records.unwrap_or(10))),
             follow: self.follow,
@@ -71,13 +87,7 @@ impl Tail {
             ..global.cluster.read_options()
         };
         let (client, from) = (global.cluster.connect().await?, options.from.clone());
-        let reader = match client.reader(self.path.as_str(), options.clone()).await {
-            Err(Error::AmbiguousLast) if self.follow && self.records.is_none() => {
-                say!("starting at the end, since the file was wide, and its newest records aren't known");
-                client.reader(self.path.as_str(), ReadOptions { from: Start::End, ..options }).await
-            }
-            opened => opened,
-        };
+        let reader = client.reader(self.path.as_str(), options).await;
         let instead =
             "go back to --from 0 or an offset that was accepted, and keep the place with --cursor FILE";
         let mut reader = reader.map_err(|error| advise(error, instead))?;

@@ -131,6 +131,8 @@ pub struct LookBack {
     pub(super) holes: HoleSearch,
     /// The lease of the frames that are being observed has none below this.
     pub(super) lease_floor: Offset,
+    /// It has given up waiting for a seal, and left out what that covers.
+    pub(super) is_shortened: bool,
     writers: Writers,
     capacity: usize,
     extra_runs: usize,
@@ -342,6 +344,7 @@ impl DuplicateFilter {
             delivered_from: self.delivered_from,
             holes,
             lease_floor: Offset(0),
+            is_shortened: false,
             writers: Writers::default(),
             capacity,
             extra_runs: 0,
@@ -353,6 +356,7 @@ impl DuplicateFilter {
     /// Merges what a look-back found. Even one that overflowed missed nothing of the writers that it kept.
     pub fn handle_look_back(&mut self, mut found: LookBack) {
         found.writers.entry(found.resender).or_default();
+        self.holes.may_have_missed_any |= found.is_shortened;
         self.holes.handle_search(found.holes, &found.wanted, self.delivered_from);
         // Another writer may have frames in a lease that was left out, or is above the resender's (W6).
         let suits_every_writer = self.uncovered.within(found.from..Offset(u64::MAX)) == found.wanted;
@@ -371,11 +375,17 @@ impl DuplicateFilter {
             self.credit_bytes -= found.scanned_bytes;
         }
         if self.credit_bytes < 0 {
+            self.handle_shortened_look_back();
             tracing::warn!(
                 writers = self.writers_limit_max,
                 "too many writers to remember; resent records may be delivered twice"
             );
         }
+    }
+
+    /// Notes that a reader which allows repeats has left out some of a look-back.
+    pub(super) fn handle_shortened_look_back(&mut self) {
+        self.holes.may_have_missed_any = true;
     }
 
     /// Evicts the writers that were seen longest ago.

@@ -19,6 +19,8 @@ pub(super) struct Holes {
     end: Offset,
     /// The highest end of a look-back that found no frame there. A seal may have cut the frames before it.
     cuts_end: Offset,
+    /// A look-back was shortened or left out, so frames and holes before the reader's start may not have been seen.
+    pub may_have_missed_any: bool,
 }
 
 impl Holes {

@@ -68,7 +68,11 @@ impl LaterRecords {
     pub fn judge(&self, bound: Offset, start: Offset, holes: &Holes, repeats: Repeats) -> Lateness {
         match repeats {
             Repeats::Forbidden if self.may_follow_hole(bound, start, holes) => Lateness::Late,
-            // Such a reader may not have looked back. A second seal may yet cut what is before a provisional record.
+            // Such a reader knows as much as any other, unless it has shortened a look-back.
+            Repeats::Implied if !holes.may_have_missed_any && !self.may_follow_hole(bound, start, holes) => {
+                Lateness::InOrder
+            }
+            // A second seal may yet cut what is before a provisional record.
             Repeats::Implied
                 if self
                     .seen

@@ -49,9 +49,9 @@ struct Limits {
 /// Plans and runs one reader's look-backs.
 pub struct LookBacks {
     source: SourceFile,
-    follows: bool,
+    pub(super) follows: bool,
     /// Where this reader started.
-    start: Position,
+    pub(super) start: Position,
     /// What `start` has passed from here on is delivered by the readers that this one was resumed from, or by earlier
     /// splits.
     origin: Offset,
@@ -121,7 +121,10 @@ impl LookBacks {
     ) -> Result<(), Error> {
         let mut found = match self.plan(filter, range, &resend).await {
             Ok(Some(found)) => found,
-            Ok(None) => return Ok(()),
+            Ok(None) => {
+                filter.handle_shortened_look_back();
+                return Ok(());
+            }
             Err(error) if self.follows && error.is_transient() => {
                 runtime::sleep(self.source.client.config().backoff_max).await;
                 return Ok(());
@@ -289,6 +292,7 @@ impl LookBacks {
                     charge.cover(found.writers(), frames.len())?;
                 }
                 Ok(None) => {
+                    found.is_shortened |= scan.locator.skips_provisional;
                     for hole in scan.locator.gone.ranges() {
                         // Only a void lets a split's look-back get here, and a finalized chunk gets no new void.
                         let was_open = !source.open_when_split.within(hole.clone()).is_empty();

@@ -20,7 +20,7 @@ pub trait ReaderMemory: Debug + Send + Sync {
 }
 
 /// What one table has been charged. It only grows, as the table's allocation does.
-pub(super) struct TableCharge {
+pub(in crate::read) struct TableCharge {
     budget: Option<Arc<dyn ReaderMemory>>,
     reservations: Vec<Box<dyn Send + Sync>>,
     covered_bytes: usize,
@@ -41,7 +41,7 @@ impl TableCharge {
     }
 
     /// Charges for a table as it is shown `frame_count` more frames.
-    pub fn cover(&mut self, writers: &Writers, frame_count: usize) -> Result<(), Error> {
+    pub(super) fn cover(&mut self, writers: &Writers, frame_count: usize) -> Result<(), Error> {
         self.frames_since_count += frame_count;
         if self.budget.is_some() && self.frames_since_count >= FRAMES_PER_COUNT_MIN.max(writers.len() / 2) {
             self.entry_bytes = writers.values().map(WriterHistory::heap_bytes).sum();
@@ -51,7 +51,7 @@ impl TableCharge {
     }
 
     /// Charges for a table before it takes in the entries of another.
-    pub fn cover_merge(
+    pub(super) fn cover_merge(
         &mut self,
         writers: &Writers,
         other: &Writers,
@@ -63,7 +63,8 @@ impl TableCharge {
         Ok(())
     }
 
-    fn grow_to(&mut self, bytes: usize) -> Result<(), Error> {
+    /// Charges for this many bytes in all.
+    pub fn grow_to(&mut self, bytes: usize) -> Result<(), Error> {
         let Some(budget) = self.budget.as_ref().filter(|_| bytes > self.covered_bytes) else { return Ok(()) };
         let more = (bytes - self.covered_bytes).next_multiple_of(ALLOWANCE_BYTES);
         let reservation = budget.reserve(more).map_err(|reason| {

@@ -15,10 +15,10 @@ pub(super) mod provisional;
 pub(super) mod recent_writers;
 mod sequence_set;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use protocol::frame::{Header, Kind};
-use protocol::{Offset, Version};
+use protocol::{Offset, Sequence, Version, WriterId};
 
 use self::filter::{Classification, DuplicateFilter};
 use self::lateness::Repeats;
@@ -28,12 +28,11 @@ use self::provisional::ProvisionalDeliveries;
 use self::recent_writers::RecentWriters;
 use super::cursor::Origin;
 use super::decode::Frame;
-use super::file_scan::{FileScanner, FrameBatch};
-use super::last::LastRecords;
+use super::file_scan::{FileScanner, FrameBatch, Order};
 use super::plan::Finality;
 use super::position::{Place, Position};
 use super::source_file::SourceFile;
-use super::{Record, RecordKind};
+use super::{ReadOptions, Record, RecordKind};
 use crate::Error;
 
 /// If look-backs find many writers, the filter may grow to this many times `Config::remembered_writers`.
@@ -46,6 +45,8 @@ pub struct RecordBatch {
     pub resent: Vec<Offset>,
     /// The concurrent lease that the records are from, or `None` for the head.
     pub lease: Option<Version>,
+    /// Where the head was when the read began.
+    pub start: Place,
     pub end: Position,
     pub finality: Finality,
 }
@@ -63,10 +64,10 @@ pub struct DedupReader {
     filter: DuplicateFilter,
     filter_charge: TableCharge,
     pub look_backs: LookBacks,
-    pub keeps_all_frames: bool,
-    /// The records that `Start::Last` counted and that have yet to be returned. They are delivered even if a
+    keeps_all_frames: bool,
+    /// The resends that `Start::Last` counted and that have yet to be returned. They are delivered even if a
     /// look-back would now find an earlier copy, but never out of order.
-    pub expected: LastRecords,
+    pub counted_resends: BTreeSet<(WriterId, Sequence)>,
 }
 
 impl DedupReader {
@@ -98,21 +99,37 @@ impl DedupReader {
             filter_charge: TableCharge::new(source.client.config().reader_memory.clone()),
             look_backs,
             keeps_all_frames: false,
-            expected: LastRecords::default(),
+            counted_resends: BTreeSet::new(),
         }
     }
 
-    /// Says that repeats are allowed only because the reader starts near the end, and continues from no other. That excuses
-    /// no disorder and none of its own records, so it ends once the filter forgets a writer, or the scan passes a void.
-    pub fn imply_repeats(&mut self) {
-        self.filter.set_repeats(Repeats::Implied);
+    /// Takes a caller's options. If repeats are allowed only because the reader starts near the end, and continues from no
+    /// other, that excuses no disorder and none of its own records. So it ends once the filter forgets a writer, or the
+    /// scan passes a void.
+    pub fn apply(&mut self, options: &ReadOptions) {
+        self.keeps_all_frames = options.frames;
+        if self.source.allows_repeats && !options.allow_repeats {
+            self.filter.set_repeats(Repeats::Implied);
+        }
+    }
+
+    pub fn follows(&self) -> bool {
+        self.scan.follows()
+    }
+
+    /// Has a bounded read that is at its end go on as a follower.
+    pub fn follow(&mut self, order: Order, to: Option<Position>) {
+        assert!(self.unclassified.is_empty(), "the read is at its end");
+        self.scan = self.scan.continued(order, to);
+        self.look_backs.follows = true;
+        self.counted_resends.clear();
     }
 
     /// The next batch of records. `None` is the end. After an error, it can be called again.
     pub async fn next(&mut self) -> Result<Option<RecordBatch>, Error> {
         if self.unclassified.is_empty() {
             let Some(FrameBatch { frames, lease, finality, lease_floor }) = self.scan.next().await? else {
-                return self.check_expected_were_delivered().await.map(|()| None);
+                return Ok(None);
             };
             if frames.is_empty() {
                 self.look_backs.forget_finished(self.scan.position());
@@ -135,7 +152,7 @@ impl DedupReader {
             let is_resent = matches!(header.kind, Kind::Resent { .. });
             let kind = match header.kind {
                 Kind::Pad => RecordKind::Pad,
-                _ if self.expected.resent.contains(&id)
+                _ if self.counted_resends.contains(&id)
                     && self.filter.is_surely_in_order(*offset, header) =>
                 {
                     self.filter.classify(*offset, &Header { kind: Kind::Record, ..*header });
@@ -172,10 +189,7 @@ impl DedupReader {
                     }
                 }
             };
-            self.expected.resent.remove(&id);
-            if kind == RecordKind::Record {
-                self.expected.records = self.expected.records.saturating_sub(1);
-            }
+            self.counted_resends.remove(&id);
             let frame = self.unclassified.pop_front().expect("it was just classified");
             if self.keeps_all_frames || kind == RecordKind::Record {
                 resent.extend(is_resent.then_some(frame.offset));
@@ -187,23 +201,16 @@ impl DedupReader {
                 records.push(record);
             }
         }
-        let mut end = self.scan.position().clone();
+        Ok(Some(RecordBatch { records, resent, ..self.empty_batch() }))
+    }
+
+    /// A batch that only says where the reader is.
+    pub fn empty_batch(&self) -> RecordBatch {
+        let (start, mut end) = (self.look_backs.start.head, self.scan.position().clone());
         if let Some(frame) = self.unclassified.front() {
             *end.place_mut(self.lease) = Place::boundary(frame.offset);
         }
-        Ok(Some(RecordBatch { records, resent, lease: self.lease, end, finality: self.finality }))
-    }
-
-    /// Fails if records that `Start::Last` counted have since been truncated (S13), or have proved to be duplicates, so
-    /// that a short answer isn't taken for the whole.
-    async fn check_expected_were_delivered(&mut self) -> Result<(), Error> {
-        if self.expected.records == 0
-            || self.source.locate(Default::default(), 1).await?.start > self.expected.start
-        {
-            return Ok(());
-        }
-        let reason =
-            "a failover was settled during the read, and changed which records are the last; read again";
-        Err(Error::Unavailable(reason.to_owned()))
+        let Self { lease, finality, .. } = *self;
+        RecordBatch { records: Vec::new(), resent: Vec::new(), lease, start, end, finality }
     }
 }

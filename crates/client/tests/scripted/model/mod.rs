@@ -1,9 +1,11 @@
 //! Readers of every kind against a model, on a file that is widened, narrowed, trimmed and sealed twice, and has voids and
 //! lost chunks.
 //!
-//! [`world`] writes the file, and [`chain`] judges what each reader gives and why it stops.
+//! [`world`] writes the file, and [`chain`] judges what each reader gives and why it stops. [`last`] judges which
+//! records a read of the last ones gives.
 
 mod chain;
+mod last;
 mod world;
 
 use std::cell::{Cell, RefCell};
@@ -25,6 +27,8 @@ struct Run {
     world: RefCell<World>,
     /// Every record has its outcome, and every lease is finalized.
     is_over: Cell<bool>,
+    /// The file stands still while this many readers are being opened.
+    openings: Cell<usize>,
 }
 
 async fn pause(milliseconds_max: u64) {
@@ -33,7 +37,7 @@ async fn pause(milliseconds_max: u64) {
 
 impl Run {
     fn new(cluster: WideCluster) -> Self {
-        Self { cluster, world: RefCell::new(World::new()), is_over: Cell::new(false) }
+        Self { cluster, world: RefCell::new(World::new()), is_over: Cell::new(false), openings: Cell::new(0) }
     }
 
     fn start(&self) -> Offset {
@@ -82,6 +86,9 @@ impl Run {
                 lose_a_chunk(&mut self.cluster.file());
             }
             pause(8).await;
+            while self.openings.get() > 0 {
+                pause(8).await;
+            }
         }
         let count = self.cluster.file().leases.len();
         (0..count).for_each(|lease| self.cluster.file().seal(lease));
@@ -163,7 +170,8 @@ impl Run {
                 Ok(Err(error)) if self.is_at_loss(&error) => return,
                 Err(_) if was_over => break,
                 Err(_) => draw(resume_odds.max(20)) == 0,
-                // A bounded read of the last records may have to be made again.
+                // A read of the last records may have to be made again, or be refused late. `last` judges those errors.
+                Ok(Err(Error::AmbiguousLast)) if chain.is_empty() => return,
                 Ok(Err(Error::Unavailable(reason))) if reason.ends_with("read again") => return,
                 Ok(Err(error)) if error.is_transient() && !was_over => false,
                 Ok(Err(error)) => {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use protocol::frame::Kind;
+use runtime::random_below;
 use tallyfs_client::Offset;
 
 use crate::fake_wide_file::{Stage, WideFile};
@@ -11,6 +12,9 @@ use crate::wide_random::{change_a_lease, draw, lease_after, pick};
 
 /// A record's writer, as a letter, and its sequence number.
 pub type Id = (char, usize);
+
+/// The one writer that isn't honest, if a test lets it [`lie`](World::lie).
+pub const LIAR: char = 'z';
 
 /// A frame that was stored, whatever has become of it.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +69,8 @@ pub struct World {
     void_odds: usize,
     /// One seal in this many loses committed frames.
     cut_odds: usize,
+    /// The lease that the liar last used, and its next number there.
+    liar: Option<(usize, usize)>,
     pub copies: Vec<Copy>,
 }
 
@@ -72,11 +78,37 @@ impl World {
     pub fn new() -> Self {
         let writers = vec![Writer::default(); [1, 3, 12][draw(3)]];
         let [void_odds, cut_odds] = [(); 2].map(|()| [1, 4, usize::MAX][draw(3)]);
-        Self { records_each: 72 / writers.len(), writers, void_odds, cut_odds, copies: Vec::new() }
+        Self {
+            records_each: 72 / writers.len(),
+            writers,
+            void_odds,
+            cut_odds,
+            liar: None,
+            copies: Vec::new(),
+        }
     }
 
     pub fn is_written(&self) -> bool {
         self.writers.iter().all(|writer| writer.sent.start == self.records_each)
+    }
+
+    /// Stores a new record that claims to be resent from anywhere, and is numbered below those of the liar's earlier leases.
+    pub fn lie(&mut self, file: &mut WideFile) {
+        let (lease, sequence) = match self.liar {
+            Some(liar @ (lease, _)) if file.leases[lease].is_current() => liar,
+            past => {
+                let lease = lease_after(file, past.map(|(lease, _)| lease));
+                (lease, 1_000_000 - 100 * lease)
+            }
+        };
+        self.liar = Some((lease, sequence + 1));
+        if !file.leases[lease].is_full() {
+            let (id, frame, mark) =
+                ((LIAR, sequence), file.leases[lease].frames.len(), file.leases[lease].mark());
+            let bound = Some([Offset(0), Offset(random_below(mark.0 + 1)), mark][draw(3)]);
+            let offset = file.store(lease, &format!("{LIAR}{sequence}"), bound);
+            self.copies.push(Copy { id, offset, bound, lease, frame });
+        }
     }
 
     pub fn step(&mut self, file: &mut WideFile) {
