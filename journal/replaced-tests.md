@@ -1337,3 +1337,7 @@ That reader now reads all its records before it returns the first, so three test
 The model of readers has always let a reader be refused with `AmbiguousLast` on opening. It now also allows that in place of the first record.
 
 The tests of W53 and W54 lost their marks, and gained cases. The first no longer accepts an error.
+
+## The tests of a server's excess replicas share their steps with H82's
+
+`return_with_excess_replicas` now calls `return_in_spells` with one spell, which takes the same steps for the same time. It gains one assertion, which the last one already implied.

@@ -1,0 +1,25 @@
+# H82: A starved server that keeps missing heartbeats keeps its excess replicas (open)
+
+## How it showed
+
+At 49f3cdfb, seed 10300006 failed with "waited 120s in the liveness phase for three good copies of each chunk, and no more". A server was starved for good at seven steps in 100 ms, and missed its heartbeats every few seconds.
+It had 109 excess replicas at its first audit, and no fewer at its last, two minutes later. This costs only space, since the chunks have been copied elsewhere. It breaks no more than the simulator's demand that no excess replica is left.
+
+## Cause
+
+An audit lists a disk, and then resolves its replicas in groups of eight. It ends when the server misses its heartbeats, and the next one begins again with a listing.
+This server hardly ever stayed up for a listing and one group. The review of [H24](bug-H24-starved-server-never-discards.md) foresaw that.
+
+## Fix
+
+Two were built, and the seed failed in the same way with each, so neither was kept. The first waited for an adoption's answer for as long as the server answered pings. The second also had the audit wait up to 5 s between groups for the server to return.
+
+## Test
+
+    cargo test --workspace --test slow_sources keeps_missing_heartbeats    # expected to fail
+
+The server is up for 1.5 s at a time. With 3 s it takes some replicas back, and with no pauses all.
+
+## What is left
+
+All of it, for as long as the server is starved.
