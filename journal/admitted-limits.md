@@ -24,9 +24,9 @@ Each limit counted as a bug until it was shown otherwise. This file judges them.
 |---|---|
 | Two coordinators may be lost during a demotion | It was false ([L15](bug-L15-demotion-shrinks-the-quorum.md)). `two_of_five_may_be_lost_at_any_step_of_a_demotion` tests it |
 | Clock rates may differ by 10% | The simulator and the consensus seeds now let each clock be 5% fast or slow, where they had 1%. 1,200 new seeds of the simulator passed |
-| No bytes stop a node, even Raft's messages in sequence | **Still untested**, as promise 48 says. Only a coordinator may send those, and the threat model trusts coordinators. The consensus seeds do give honest messages delays, losses and restarts |
+| No bytes stop a node, even Raft's messages in sequence | `no_sequence_of_rafts_messages…` sends the members' own messages again: late, doubled, swapped, with gaps, and among those of a snapshot that is under way. It fails if a receiver doesn't check the order of a snapshot's pieces, and 150 seeds of it passed. **Forged messages are still untested**, and some would stop a member, such as a committed entry that it can't decode. Only a coordinator may send those, and one that lies could commit anything |
 | An old member that starts after a restore does no harm | `a_directory_from_before_a_restore_is_left_alone…` and the tests beside it ([L10](bug-L10-restore-over-running-coordinators.md), [L16](bug-L16-newer-directories-put-back.md)) |
-| A chunk with no good holder has every excess replica verified (seed 2058020) | `an_excess_replica_in_an_unreadable_log_saves…` scripts that seed's faults, and demands every record. **It passes without that fix too**, and we didn't find out what else saves the chunk. So the outcome has a test, and the fix still has none |
+| A chunk with no good holder has every excess replica verified (seed 2058020) | `an_excess_replica_in_an_unreadable_log_saves…` scripts that seed's faults, and demands every record. It passes without that fix too, since a copy can take the excess replica's frames. `an_excess_replica_in_an_unreadable_log_is_taken_back…` leaves no disk room for a copy, and fails without the fix |
 | A copy to a disk that turns out to be slow is made elsewhere | `a_copy_to_a_disk_that_turns_slow_once_it_has_begun…`, which fails without the fix. The older test passed without it, since its disk had stalled before any copy was placed |
 
 ## The false statements

@@ -100,6 +100,6 @@ Those four were cut from 130 s to 25 s for these runs, so they end before any se
 Six failed at `b381ec8`, for four reasons.
 
 - **A reader got a record twice** (seed 2368613). Two replicas of the first copy were rotten, and the third answered with no bytes, since a bad sector hid its extent. Such a read now fails. A read that begins inside a hidden stretch can still look like damage.
-- **A chunk stayed unreadable** (2058020), since its only sound replica had looked short, and repair believed the listing. A chunk with no good holder now has every excess replica verified. `an_excess_replica_in_an_unreadable_log_saves…` scripts those faults, but like two earlier drafts it passes without the change.
+- **A chunk stayed unreadable** (2058020), since its only sound replica had looked short, and repair believed the listing. A chunk with no good holder now has every excess replica verified. `an_excess_replica_in_an_unreadable_log_is_taken_back…` scripts those faults on full disks, where no copy can save the chunk, and fails without the change.
 - **A starved leader never found a successor** (2310326, 2902217, 3108295), since it read the replies to its heartbeats too late. That fault is older than the log.
 - **A starved server never discards a stale replica** (3106207), probably because an audit discards only after a whole batch, and the server goes missing first. It costs only space, and **it still fails**.

@@ -7,5 +7,6 @@ mod lost_state;
 mod membership;
 mod membership_seeds;
 mod other_histories;
+mod replays;
 mod seeds;
 mod test_machine;

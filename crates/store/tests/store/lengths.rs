@@ -279,3 +279,48 @@ fn a_seal_that_follows_a_failed_removal_leaves_no_record() {
         assert_eq!(files_in(&disk, "lengths"), [], "a start would bring the replica back, as damaged");
     });
 }
+
+#[test]
+fn a_full_disk_whose_lengths_are_deleted_can_still_be_emptied() {
+    in_a_process(async |disk| {
+        let store = open().await;
+        sample().copy(&store, SEALED, 5).await.unwrap();
+        disk.set_capacity(Some(0));
+        assert_eq!(Sample::small(2).copy(&store, SEALED, 5).await, Err(StoreError::Full));
+        sleep(Duration::from_secs(10)).await;
+        disk.remove_tree(Path::new(DIR).join("lengths"));
+        assert!(store.delete(sample().handle).await.is_err());
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(store.delete(sample().handle).await, Ok(()));
+    });
+}
+
+/// The replica's file is then a link to its record, and the log's frames are drained into it.
+#[test]
+fn a_file_that_borrows_its_records_inode_is_drained_and_sealed_across_a_power_cut_at_any_step() {
+    for steps in (1..400).step_by(23) {
+        with_a_machine(async move |machine| {
+            on(&machine, async |_| {
+                let store = open_with(never_draining()).await;
+                sample().append_each(&store).await;
+                assert_eq!(store.adopt(sample().handle, SEALED, sample().whole()).await, Ok(true));
+            })
+            .await;
+            machine.cut_power();
+            on(&machine, async |disk| {
+                shorten_the_file(&disk, None).await;
+                disk.use_up_inodes();
+            })
+            .await;
+            let sealing = async || {
+                let store = open().await;
+                let _ = store.drain().await;
+                assert_eq!(store.adopt(sample().handle, SEALED, sample().prefixes[3]).await, Ok(true));
+                expect_frames(&store, SEALED, 3).await;
+            };
+            run_for(&machine, steps, sealing()).await;
+            machine.cut_power();
+            machine.run(sealing()).await;
+        });
+    }
+}

@@ -50,14 +50,24 @@ fn bad_sectors_that_nobody_reads_are_repaired_within_twelve_seconds_of_their_com
     });
 }
 
-/// These are the faults of seed 2058020.
 #[test]
 fn an_excess_replica_in_an_unreadable_log_saves_a_chunk_that_has_no_good_holder_left() {
+    return_with_the_last_good_replica_in_an_unreadable_log(false);
+}
+
+/// A copy could take the excess replica's frames too, but it would need room.
+#[test]
+fn an_excess_replica_in_an_unreadable_log_is_taken_back_though_no_disk_has_room_for_a_copy() {
+    return_with_the_last_good_replica_in_an_unreadable_log(true);
+}
+
+/// These are the faults of seed 2058020.
+fn return_with_the_last_good_replica_in_an_unreadable_log(are_disks_full: bool) {
     let mut settings = Settings::plain(4096);
     settings.cluster.repair_delay = SECOND;
     settings.chunkserver.store.idle_timeout = 20 * SECOND;
     settings.coordinator.repair.scrub_bytes_per_second = 1;
-    set_trap_on(settings, async |cluster| {
+    set_trap_on(settings, async move |cluster| {
         let lease = lease_after(cluster, Version(0)).await;
         let [.., away] = cluster.replicas(&lease);
         let appender = cluster.client().appender(&cluster.files()[0].path).await.unwrap();
@@ -96,8 +106,18 @@ fn an_excess_replica_in_an_unreadable_log_saves_a_chunk_that_has_no_good_holder_
             let check = protocol::messages::data::Check { disk: holder.disk, handle };
             cluster.client().call_server(&holder.addr, &check, 10 * SECOND).await.unwrap();
         }
+        let disks = || cluster.servers.iter().flat_map(|it| it.volumes());
+        if are_disks_full {
+            disks().for_each(|disk| disk.set_capacity(Some(0)));
+        }
         away.restart();
         sleep(50 * SECOND).await;
         away.disks[0].1.clear_bad_sectors();
+        if are_disks_full {
+            sleep(120 * SECOND).await;
+            let holders = cluster.client().locate(&cluster.files()[0].path).await.unwrap().remove(0).holders;
+            assert!(holders.iter().any(|it| it.addr == away.addr), "the only good replica wasn't taken back");
+            disks().for_each(|disk| disk.set_capacity(None));
+        }
     });
 }
