@@ -25,8 +25,10 @@ A `trim` can return before a slow disk has freed its space.
 
 ## What is left
 
-Each log entry of up to 512 chunks can still wait those 20 s.
+Each log entry of up to 512 chunks can still wait those 20 s, which delays other files' retention and the trash.
 
 ## Review
 
 An independent review read the fix, and ran nothing. It found no fault. What is left is a wait, and loses nothing.
+
+A second review let ten times as many chunks expire, and the window lasted 121 s. It fixed that ([H86](bug-H86-a-slow-disk-lengthened-maintenance.md)).

@@ -17,15 +17,9 @@ const ENTRIES_PER_CYCLE: usize = 32;
 const PURGE_SPLIT: u32 = 8;
 
 pub async fn expiry_loop(leader: Arc<Leader>) {
+    let cycle = leader.config.repair.tick_interval * TICKS_PER_CYCLE;
     loop {
         let (catalog, now, began) = (leader.read(Catalog::clone), leader.clock.uptime(), runtime::now());
-        let ending = catalog.servers().filter_map(|(_, server)| match server.mode {
-            Mode::Maintenance { until } if until <= runtime::wall_time() => {
-                Some(Housekeeping::EndMaintenance { addr: server.addr.clone(), until })
-            }
-            _ => None,
-        });
-        let ending: Vec<_> = ending.collect();
         let (past_retention, expired): (_, Vec<_>) = runtime::on_disk_thread(async move {
             let entries = catalog.recoverable();
             (catalog.files_past_retention(now), entries.take_while(|(expires, _)| *expires <= now).collect())
@@ -34,11 +28,35 @@ pub async fn expiry_loop(leader: Arc<Leader>) {
         let pause = began.elapsed() * SCAN_PAUSE_FACTOR;
 
         // Whatever is refused now is found again in the next cycle.
-        for command in ending {
-            let _ = propose(&leader, command).await;
+        end_maintenance(&leader).await;
+        // A slow disk can hold these up for minutes, and a server's chunks aren't repaired until its window has ended.
+        let ending_meanwhile = async {
+            loop {
+                runtime::sleep(cycle).await;
+                end_maintenance(&leader).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = async { tokio::join!(trim(&leader, past_retention), purge(&leader, &expired)) } => {}
+            () = ending_meanwhile => {}
         }
-        let _ = tokio::join!(trim(&leader, past_retention), purge(&leader, &expired));
-        runtime::sleep(pause.max(leader.config.repair.tick_interval * TICKS_PER_CYCLE)).await;
+        runtime::sleep(pause.max(cycle)).await;
+    }
+}
+
+async fn end_maintenance(leader: &Arc<Leader>) {
+    let ending: Vec<_> = leader.read(|catalog| {
+        let ending = catalog.servers().filter_map(|(_, server)| match server.mode {
+            Mode::Maintenance { until } if until <= runtime::wall_time() => {
+                Some(Housekeeping::EndMaintenance { addr: server.addr.clone(), until })
+            }
+            _ => None,
+        });
+        ending.collect()
+    });
+    for command in ending {
+        let _ = propose(leader, command).await;
     }
 }
 
