@@ -25,3 +25,5 @@ Until the disk has an inode again, it wouldn't notice a cut in a replica that ha
 ## Review
 
 An independent review read the change and ran its test. It found no fault, and ran no new attack.
+
+A second review drained and sealed a replica on a disk with no inodes, with power cuts at 58 points ([H70](bug-H70-no-inode-for-a-missing-file.md#review)), and found no fault. That replica had a record already, so for one that has none, only the test above has been run.

@@ -29,3 +29,6 @@ The leader still copies at most 16 leases at once, so 16 slow copies would delay
 ## Review
 
 An independent review read the fix, and ran nothing. It found no fault. What is left is a wait, and loses nothing.
+
+A second review cut the power of nine servers that had 6 or 24 open leases, and restarted five of them, one with a slow disk. In two of its three runs it also killed the coordinators in turn. Five minutes later, every lease that had a replica on those five had at least two,
+and once the others returned, every record could be read. It found no fault.

@@ -29,3 +29,6 @@ Nothing that we know of.
 ## Review
 
 An independent review read the fix and ran the tests of fairness. It found no fault, and wrote no new attack.
+
+A second review ran 300 random mixes of floods, costly work, and floods with rare costly turns, and counted the turns that ended while a light user waited, for each of its 100 turns. With one turn at a time, the worst was 5. With four, the worst was 7 or less in nine
+mixes of ten, and 223 in the worst mix. That is within the queue's limit of 256, and wasn't traced. A likely cause is a principal that is refunded several high estimates at once.

@@ -25,3 +25,6 @@ Such a group takes two syncs even where it would fit in filler. It has over 20 K
 ## Review
 
 An independent review read the change and ran its test. It found no fault, and ran no new attack.
+
+A second review ran 300 seeds of the model of the log with 140 to 450 replicas appending at once, and with failed writes and power cuts at random steps, but no damage. No confirmed frame was denied, and no start needed an operator.
+It didn't check that those seeds would find the bug with the fix undone.

@@ -24,3 +24,5 @@ There is none unless a sync has failed.
 ## Review
 
 An independent review read the change and ran its test. It found no fault, and ran no new attack.
+
+A second review ran 10,000 seeds of each of the store's two tests of random crashes, where CI runs 2,000, and also had the directory of lengths deleted at random steps. They mix copies, drains, failed syncs and power cuts. No start found a replica shorter than its record.

@@ -25,3 +25,8 @@ The disk is failed for a second or two, which ends its open leases.
 ## What is left
 
 If records are deleted and the directory stays, each is made again only when its replica's length changes, or at the next start. Until then a cut in that replica isn't noticed by this means.
+
+## Review
+
+An independent review added deletions of `lengths/` and `quarantine/` at random steps to the store's random crashes, and ran 10,000 seeds of each of their two tests. Nothing that had been confirmed was lost, and no start found a replica shorter than its record.
+It also deleted the directory from a full disk, which could still be emptied (`a_full_disk_whose_lengths_are_deleted…`). It found the same fault in the quarantine's directory, which is H93. Those seeds ran with a fix like H93's.

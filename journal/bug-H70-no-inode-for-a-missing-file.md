@@ -25,3 +25,8 @@ Whatever is drained into such a file keeps its blocks until the record is remove
 ## What is left
 
 The start still fails if the file system has no room for a link either.
+
+## Review
+
+An independent review had the log's frames drained into such a link, sealed the replica shorter, and cut the power at 58 points of that, under 20 seeds each. The next start always finished the seal, with the right bytes.
+`a_file_that_borrows_its_records_inode…` keeps 18 of those points. This too ran only on a simulated disk.
