@@ -69,7 +69,7 @@ ran three clusters at a time, and its build had [H29's fix](bug-H29-a-burst-of-o
 After the servers returned, the backlog took 10 to 25 s. In the draft's run the cores of the leader, the servers and the clients were all full meanwhile. Much of the clients' time goes to checking P-384 signatures, which
 is the default of the library that makes our certificates.
 
-**The cost.** A client behind something that accepts connections and passes nothing on has its lease moved after up to 12 s, where it took under 1 s. One whose link is cut in the middle of a handshake waits 5.8 s ([H73](bug-H73-a-cut-in-a-handshake.md)). No format changed.
+**The cost.** A client behind something that accepts connections and passes nothing on has its lease moved after up to 12 s, where it took under 1 s. One whose link was cut in the middle of a handshake waited 5.8 s, until that was fixed ([H73](bug-H73-a-cut-in-a-handshake.md)). No format changed.
 
 ## What is left
 
@@ -97,5 +97,5 @@ was noticed in 0.3 s at the median and 0.8 s at worst, against 0.06 s and 0.12 s
 `a_long_partition_slows_neither…` limits both times.
 
 A second independent review attacked the patience with handshakes, in the simulator, with eight seeds each. A new client's append to a paused primary took 0.43 to 0.48 s, and 0.55 s at most if a secondary was paused too.
-An idle writer's took 0.48 s at most. A client that was cut off just after its connection was accepted waited 5.8 s, which is now under the cost above. `a_new_client_leaves_a_primary…` limits the first and the last.
+An idle writer's took 0.48 s at most. A client that was cut off just after its connection was accepted waited 5.8 s, which became H73. `a_new_client_leaves_a_primary…` limits the first and the last.
 In one run, an appender needed a new lease while the coordinators had all the connections that they allow, and it went on within 50 ms of there being room.

@@ -1,4 +1,4 @@
-# H73: A cut in the middle of a handshake stalls a writer for 5.8 s (open)
+# H73: A cut in the middle of a handshake stalled a writer for 5.8 s
 
 ## How it showed
 
@@ -10,24 +10,29 @@ A writer gives an accepted connection 5 s to finish its handshake, since writers
 
 ## Fix
 
-None has been built. The fix of H1 stays, since without it a crowd's records were never acknowledged. There are two ways to go on:
+While a handshake is slow, the writer *probes* the primary's machine: it opens a TCP connection, and resets it at once. A chunkserver listens with `TCP_DEFER_ACCEPT`, so its kernel answers a probe, but puts a connection in the accept queue only once that has brought bytes.
+A crowd's probes therefore cost the server's process nothing, and can't overflow the queue.
 
-- A bare second connection would show within a second whether the machine is in reach. But each of a crowd's 18,000 slow handshakes would add to the server's accept queue, and an overflow of that queue looks like a cut.
-  The tests of H1 allow each writer only one connection for that reason.
-- TCP's own keepalives would cost the server's process nothing. They count in whole seconds, so they would bring the wait only to about 2.5 s. The simulated network would have to model them.
+If neither of two probes is answered within 500 ms, the writer reports the primary, and pings it as usual. A ping whose own handshake is slow counts as busy only if a probe is answered too. A client's leases on one server share their probes (`client/src/append/primary_check.rs`).
+
+We considered three other ways, and built none of them. TCP's keepalives count in whole seconds. Bytes for the kernel to acknowledge would need a place in the middle of TLS's handshake. Asking the leader would add to its load in just the storms that H1 was about.
 
 ## Test
 
 ```sh
 cargo test --workspace --test leader cut_off_in_a_handshake
+cargo test --workspace --test appends cut_off_late_in_a_handshake
+cargo test --workspace --lib probes_take_no_place
 ```
 
-It is marked as expected to fail. `a_new_client_leaves_a_primary…` limits the same wait to 6 s.
+The first two fail without the probes. The third checks on a real kernel what the simulator assumes. The tests of H1 still allow each writer one accepted connection, and no report.
 
 ## Cost
 
-One writer's appends wait, and nothing is lost. The cut must fall within the handshake, and must spare the primary's links to its secondaries, which would otherwise report it.
+A client sends about two probes a second to each primary whose handshake has taken over 300 ms. A chunkserver accepts a connection that sends nothing a second later than before. No message changed.
+
+A full accept queue drops probes too, so the writers whose handshakes are under way then report the primary, as those that can't connect always did.
 
 ## What is left
 
-All of it.
+A proxy that accepts connections for a server answers the probes too, so behind one the wait is as long as before. The cut has been tested only in the simulator.

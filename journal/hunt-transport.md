@@ -5,4 +5,4 @@ and [X10](bug-X10-a-flood-of-challenges.md), and found [H71](bug-H71-starved-in-
 
 **Only read:** the client's window and back-off, the dropping of requests whose caller has gone, the limits on connections, and the memory budgets. We saw no hang and no hole in them.
 
-**Not mended:** a writer whose link is cut in the middle of a handshake still waits 5.8 s ([H73](bug-H73-a-cut-in-a-handshake.md)).
+**Mended later:** a writer whose link was cut in the middle of a handshake waited 5.8 s ([H73](bug-H73-a-cut-in-a-handshake.md)).

@@ -1341,3 +1341,7 @@ The tests of W53 and W54 lost their marks, and gained cases. The first no longer
 ## The tests of a server's excess replicas share their steps with H82's
 
 `return_with_excess_replicas` now calls `return_in_spells` with one spell, which takes the same steps for the same time. It gains one assertion, which the last one already implied.
+
+## A cut in a handshake (H73)
+
+`a_new_client_leaves_a_primary…` allowed 6 s for a client that is cut off, and now allows 1 s. The stand-in for a primary in the client's tests now leaves probes to its kernel, as a chunkserver does. The limits of the tests that use it haven't changed.

@@ -111,6 +111,8 @@ impl Chunkserver {
         let incarnation = Incarnation(runtime::random());
         let (disks, openings) = Disks::open(&options, incarnation, &identity).await?;
         let listening = runtime::net::listen(&options.listen).await;
+        // Each writer whose handshake is slow probes, so a server that is behind would get the most.
+        let listening = listening.and_then(|listener| listener.ignore_probes().map(|()| listener));
         let listener =
             listening.map_err(|error| StartError::Listen { addr: options.listen.clone(), error })?;
         let addr = options.advertise.clone().unwrap_or_else(|| listener.addr().into());

@@ -10,6 +10,7 @@ use crate::host;
 
 pub trait Net {
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>>;
+    fn probe(&self, addr: &str) -> BoxFuture<'static, io::Result<()>>;
     fn listen(&self, addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>>;
 }
 
@@ -19,6 +20,10 @@ pub trait Listener: Send {
 
     /// The `host:port` that is bound, with the real port if 0 was asked for.
     fn addr(&self) -> String;
+
+    /// Leaves each [`probe`] to the kernel, so that it takes no place in the accept queue. Any other connection is then
+    /// accepted with its first bytes, or after a second without any.
+    fn ignore_probes(&self) -> io::Result<()>;
 }
 
 pub type ReadHalf = Box<dyn AsyncRead + Send + Unpin>;
@@ -32,6 +37,11 @@ pub struct Stream {
 
 pub fn connect(addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
     host::with(|host| host.connect(addr))
+}
+
+/// Opens a TCP connection and resets it at once, to see whether a machine is within reach however busy its process is.
+pub fn probe(addr: &str) -> BoxFuture<'static, io::Result<()>> {
+    host::with(|host| host.probe(addr))
 }
 
 pub fn listen(addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {

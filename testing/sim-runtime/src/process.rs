@@ -147,6 +147,11 @@ impl Net for Process {
         Box::pin(network.connect(self.hardware.id, self.hardware.clock.clone(), addr.to_owned()))
     }
 
+    fn probe(&self, addr: &str) -> BoxFuture<'static, io::Result<()>> {
+        let network = self.world.network().clone();
+        Box::pin(network.probe(self.hardware.id, self.hardware.clock.clone(), addr.to_owned()))
+    }
+
     fn listen(&self, addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {
         let (network, machine, addr) = (self.world.network().clone(), self.hardware.id, addr.to_owned());
         Box::pin(async move { network.listen(machine, &addr) })

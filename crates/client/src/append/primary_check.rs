@@ -5,13 +5,14 @@
 //!
 //! When a server returns, every client connects to it at once, and its handshakes fall behind. Clients that took that for
 //! a failure would all start their handshakes again, and none would ever finish. So a server whose machine accepts
-//! connections is given time. If its process has stopped, its secondaries report that.
+//! connections is given time. If its process has stopped, its secondaries report that. A link that is cut after that is
+//! just as silent, so meanwhile the client probes the machine, which costs the server's process nothing.
 
 use coordinator_client::Purpose;
 use protocol::messages::heartbeat::Cause;
 use protocol::messages::layout::CannotReach;
 use protocol::{LeaseId, ReplicaSlot};
-use rpc::{HANDSHAKE_TIMEOUT, Keepalive};
+use rpc::{GRACE, HANDSHAKE_TIMEOUT, Keepalive};
 use runtime::{FailureDetector, Instant};
 use tokio::sync::Mutex;
 
@@ -22,6 +23,8 @@ use crate::Client;
 pub struct PrimaryCheck {
     /// Locked while a ping is under way.
     last_ping: Mutex<Option<Ping>>,
+    /// When the last probe ended, and whether it was answered. Locked while one is under way.
+    last_probe: Mutex<Option<(Instant, bool)>>,
     reporting: Mutex<()>,
 }
 
@@ -64,7 +67,9 @@ impl PrimaryCheck {
             runtime::cover("a client can't reach a primary");
             client.deprioritize(&primary.addr);
         }
-        let is_busy = answer == Err(Cause::Silent) && keepalive.was_accepted();
+        let is_busy = answer == Err(Cause::Silent)
+            && keepalive.was_accepted()
+            && self.is_within_reach(client, primary).await;
         let busy_since = is_busy.then(|| last_ping.and_then(|ping| ping.busy_since).unwrap_or(asked_at));
         let outcome = match answer {
             Ok(()) => PingOutcome::Answered,
@@ -76,6 +81,31 @@ impl PrimaryCheck {
         };
         *last_ping = Some(Ping { ended_at: runtime::now(), outcome, busy_since });
         outcome
+    }
+
+    /// Whether the primary's machine answers a probe in the time that a ping gets. A probe that is under way, or has only
+    /// just ended, will do. Only silence counts against it, since a connection to a process that has gone breaks by itself.
+    pub async fn is_within_reach(&self, client: &Client, primary: &ReplicaSlot) -> bool {
+        let (asked_at, config) = (runtime::now(), client.config());
+        let mut last_probe = self.last_probe.lock().await;
+        if let Some((_, is_answered)) = last_probe.filter(|(at, _)| *at + config.stall_timeout > asked_at) {
+            return is_answered;
+        }
+        // The first may be lost, and this process may be paused while it waits.
+        let second = async {
+            runtime::sleep(config.ping_delay).await;
+            runtime::timeout(GRACE, runtime::net::probe(&primary.addr)).await.is_ok()
+        };
+        let is_answered = tokio::select! {
+            biased;
+            _ = runtime::net::probe(&primary.addr) => true,
+            is_answered = second => is_answered,
+        };
+        if !is_answered {
+            client.deprioritize(&primary.addr);
+        }
+        *last_probe = Some((runtime::now(), is_answered));
+        is_answered
     }
 
     pub async fn report(&self, client: &Client, lease: LeaseId) {

@@ -7,13 +7,13 @@ use coordinator_client::Purpose;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 use protocol::messages::layout::{AwaitBucketLease, AwaitFence, AwaitLease};
-use protocol::{LeaseId, Version};
+use protocol::{Lease, LeaseId, Version};
 use rpc::{Connection, HANDSHAKE_TIMEOUT};
 use runtime::{Backoff, FailureDetector, Instant};
 use tokio::sync::Notify;
 
 use super::file_sender::{FileSender, NextAction};
-use super::primary_check::PingOutcome;
+use super::primary_check::{PingOutcome, PrimaryCheck};
 
 /// How many times a primary that is out of reach is reported before the reports back off.
 const QUICK_REPORTS: u32 = 4;
@@ -130,7 +130,16 @@ async fn close_if_silent(count: ReplyCount, deadline: Instant) {
 /// Puts a ping off, for a limited time, while a new connection for appends shows the primary to be within reach: it has
 /// been accepted, and is in its handshake or is bringing replies. A ping would take a handshake of its own, which a server
 /// that all clients are connecting to can ill afford. After a failed ping, a connection that is open counts as new.
-async fn wait_while_connecting(sender: &FileSender, version: Version, has_ping_failed: bool) {
+///
+/// A primary that goes out of reach during the handshake is reported. The connection is left for a ping to judge, since a
+/// full accept queue drops probes too.
+async fn wait_while_connecting(
+    sender: &FileSender,
+    lease: &Lease,
+    check: &PrimaryCheck,
+    has_ping_failed: bool,
+) {
+    let (client, version) = (&sender.client, lease.id.version);
     let deadline = runtime::now() + HANDSHAKE_TIMEOUT;
     let mut is_lively = has_ping_failed;
     while !has_moved(sender, version)
@@ -140,7 +149,13 @@ async fn wait_while_connecting(sender: &FileSender, version: Version, has_ping_f
         && (is_lively || !count.connection.is_established())
     {
         let was_established = count.connection.is_established();
-        runtime::sleep(2 * sender.client.config().ping_delay).await;
+        if !was_established
+            && !check.is_within_reach(client, lease.primary()).await
+            && !count.connection.is_established()
+        {
+            return check.report(client, lease.id).await;
+        }
+        runtime::sleep_until(count.at + 2 * client.config().ping_delay).await;
         is_lively = !was_established || !count.is_unchanged();
     }
 }
@@ -155,7 +170,7 @@ async fn check_primary(sender: &FileSender, version: Version) {
     let shared_check = client.shared.primary_checks.get(lease.primary().incarnation);
     let mut before = ReplyCount::of(sender, version);
     let mut failures: u32 = 0;
-    wait_while_connecting(sender, version, false).await;
+    wait_while_connecting(sender, &lease, &shared_check, false).await;
     loop {
         let answers = match shared_check.ping(client, lease.primary(), &mut detector).await {
             PingOutcome::Answered => true,
@@ -180,7 +195,7 @@ async fn check_primary(sender: &FileSender, version: Version) {
             let backoff = Backoff::new(config.stall_timeout, config.ping_interval);
             runtime::sleep(backoff.delay(failures.saturating_sub(QUICK_REPORTS))).await;
             failures = failures.saturating_add(1);
-            wait_while_connecting(sender, version, true).await;
+            wait_while_connecting(sender, &lease, &shared_check, true).await;
         }
         if !was_silent || before.as_ref().is_some_and(|count| count.connection.is_closed()) {
             before = ReplyCount::of(sender, version);

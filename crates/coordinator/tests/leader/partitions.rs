@@ -54,19 +54,18 @@ async fn stall_of_a_new_client(cluster: &Cluster, is_cut_off: bool) -> Duration 
     cluster.world.now() - began
 }
 
-/// The second is what patience with handshakes costs (H1). No other node can tell that anything is wrong.
+/// No other node can tell that anything is wrong with the second.
 #[test]
 fn a_new_client_leaves_a_primary_that_accepts_its_connection_and_then_is_paused_or_cut_off() {
     scripted(6, |cluster| async move {
-        for (is_cut_off, stall_max) in [(false, SECOND), (true, 6 * SECOND)] {
+        for is_cut_off in [false, true] {
             let stall = stall_of_a_new_client(&cluster, is_cut_off).await;
-            assert!(stall < stall_max, "{stall:?}");
+            assert!(stall < SECOND, "{stall:?}");
         }
     });
 }
 
 #[test]
-#[should_panic(expected = "a cut in a handshake stalled a writer")] // Known bug H73
 fn a_client_that_is_cut_off_in_a_handshake_gets_another_primary_within_a_second() {
     scripted(6, |cluster| async move {
         let stall = stall_of_a_new_client(&cluster, true).await;

@@ -170,7 +170,26 @@ impl Network {
         clock: Arc<Clock>,
         addr: String,
     ) -> io::Result<Stream> {
-        let (name, port) = split(&addr)?;
+        let open = |callee, port| {
+            let answer = self.tcp().open(caller, callee, port)?;
+            Some(answer.map(|end| stream(&self, end)))
+        };
+        self.ask_until_answered(caller, &clock, &addr, open).await
+    }
+
+    pub(crate) async fn probe(self, caller: MachineId, clock: Arc<Clock>, addr: String) -> io::Result<()> {
+        let probe = |callee, port| self.tcp().probe(caller, callee, port);
+        self.ask_until_answered(caller, &clock, &addr, probe).await
+    }
+
+    async fn ask_until_answered<T>(
+        &self,
+        caller: MachineId,
+        clock: &Arc<Clock>,
+        addr: &str,
+        ask: impl Fn(MachineId, u16) -> Option<io::Result<T>>,
+    ) -> io::Result<T> {
+        let (name, port) = split(addr)?;
         let callee = self.tcp().resolve(caller, name)?;
         for _ in 0..CONNECT_TRIES {
             let (there, back) = {
@@ -178,11 +197,9 @@ impl Network {
                 (tcp.latency(caller), tcp.latency(callee))
             };
             clock.sleep(there).await;
-            let answer = self.tcp().open(caller, callee, port);
-            if let Some(answer) = answer {
-                let opened = answer.map(|end| stream(&self, end));
+            if let Some(answer) = ask(callee, port) {
                 clock.sleep(back).await;
-                return opened;
+                return answer;
             }
             clock.sleep(CONNECT_RETRY_INTERVAL).await;
         }

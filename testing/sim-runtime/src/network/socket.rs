@@ -90,6 +90,11 @@ impl Listener for Port {
     fn addr(&self) -> String {
         self.addr.clone()
     }
+
+    fn ignore_probes(&self) -> io::Result<()> {
+        self.network.tcp().ignore_probes(self.binding);
+        Ok(())
+    }
 }
 
 impl Drop for Port {

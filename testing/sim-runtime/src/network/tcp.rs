@@ -54,6 +54,7 @@ struct Binding {
     port: u16,
     backlog: VecDeque<(EndId, IpAddr)>,
     acceptor: Option<Waker>,
+    ignores_probes: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -148,7 +149,10 @@ impl TcpState {
             choices.find(|port| self.binding_at(machine, *port).is_none()).ok_or(ErrorKind::AddrInUse)?;
         self.issued += 1;
         let id = BindingId(self.issued);
-        self.bindings.insert(id, Binding { machine, port, backlog: VecDeque::new(), acceptor: None });
+        self.bindings.insert(
+            id,
+            Binding { machine, port, backlog: VecDeque::new(), acceptor: None, ignores_probes: false },
+        );
         Ok((id, format!("{}:{port}", self.interfaces[machine.0].name)))
     }
 
@@ -164,7 +168,7 @@ impl TcpState {
 
     /// The caller's end of a new connection, or `None` if the callee doesn't answer.
     pub fn open(&mut self, caller: MachineId, callee: MachineId, port: u16) -> Option<io::Result<EndId>> {
-        if !(self.can_deliver([caller, callee], 0) && self.can_deliver([caller, callee], 1)) {
+        if !self.can_connect(caller, callee) {
             return None;
         }
         self.issued += 1;
@@ -178,6 +182,24 @@ impl TcpState {
         wake(&mut binding.acceptor);
         self.connections.insert(connection, [End::new(caller), End::new(callee)]);
         Some(Ok(EndId { connection, side: 0 }))
+    }
+
+    /// Like [`open`](Self::open), for a connection that is reset at once.
+    pub fn probe(&mut self, caller: MachineId, callee: MachineId, port: u16) -> Option<io::Result<()>> {
+        if self.binding_at(callee, port).is_some_and(|binding| binding.ignores_probes) {
+            return self.can_connect(caller, callee).then_some(Ok(()));
+        }
+        Some(self.open(caller, callee, port)?.map(|end| self.abort(end)))
+    }
+
+    pub fn ignore_probes(&mut self, id: BindingId) {
+        if let Some(binding) = self.bindings.get_mut(&id) {
+            binding.ignores_probes = true;
+        }
+    }
+
+    fn can_connect(&self, caller: MachineId, callee: MachineId) -> bool {
+        self.can_deliver([caller, callee], 0) && self.can_deliver([caller, callee], 1)
     }
 
     pub fn accept(&mut self, id: BindingId, waker: &Waker) -> Poll<(EndId, IpAddr)> {
