@@ -118,7 +118,9 @@ impl Router {
                         return Ok(());
                     }
                     let kept = recheck.is_needed().then(|| request.clone());
-                    let answering = answer(service, request, payload.freeze(), responder.call());
+                    // Boxed, since each async function that a future is passed to keeps room for two copies of it. The
+                    // task would be several times the size that its request is charged for.
+                    let answering = Box::pin(answer(service, request, payload.freeze(), responder.call()));
                     let answering = if_authorized(kept, recheck, answering);
                     let scheduler = incoming.scheduler.clone();
                     runtime::spawn(async move {

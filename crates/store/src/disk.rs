@@ -375,16 +375,20 @@ impl Disk {
     }
 
     /// Doesn't start `work` on a hung disk, and stops waiting for it if the disk hangs.
-    pub async fn unless_hung<T, E: From<StoreError>>(
+    pub fn unless_hung<T, E: From<StoreError>>(
         &self,
         work: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, E> {
-        let mut liveness = self.liveness.subscribe();
-        let hung = async { drop(liveness.wait_for(|liveness| *liveness == Liveness::Hung).await) };
-        tokio::select! {
-            biased;
-            () = hung => Err(self.describe(&self.hang()).into()),
-            done = work => done,
+    ) -> impl Future<Output = Result<T, E>> {
+        // Boxed, so that a request has room for `work` only once, and only when it has come this far.
+        let work = Box::pin(work);
+        async move {
+            let mut liveness = self.liveness.subscribe();
+            let hung = async { drop(liveness.wait_for(|liveness| *liveness == Liveness::Hung).await) };
+            tokio::select! {
+                biased;
+                () = hung => Err(self.describe(&self.hang()).into()),
+                done = work => done,
+            }
         }
     }
 }

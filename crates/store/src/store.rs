@@ -427,18 +427,18 @@ impl Store {
     }
 
     /// Doesn't start `work` if the disk is hung, and drops it if the disk hangs.
-    pub async fn unless_hung<T, E: From<StoreError>>(
+    pub fn unless_hung<T, E: From<StoreError>>(
         &self,
         work: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, E> {
-        self.disk.unless_hung(work).await
+    ) -> impl Future<Output = Result<T, E>> {
+        self.disk.unless_hung(work)
     }
 
-    async fn run<T: Send + 'static>(
+    fn run<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T, StoreError>> + Send + 'static,
-    ) -> Result<T, StoreError> {
-        self.unless_hung(run_to_completion(work)).await
+    ) -> impl Future<Output = Result<T, StoreError>> {
+        self.unless_hung(run_to_completion(work))
     }
 
     pub fn stats(&self) -> StoreStats {

@@ -17,6 +17,7 @@
 
 mod clock;
 mod disk;
+mod heap;
 mod machine;
 mod network;
 mod process;
@@ -26,6 +27,7 @@ mod timeline;
 mod world;
 
 pub use disk::{DiskLatency, Hang, Image, SECTOR_BYTES, Volume};
+pub use heap::CountingAllocator;
 pub use machine::{CpuQuota, Job, Machine};
 pub use network::{Conditions, Network, TappedBytes};
 pub use random::Random;
