@@ -105,6 +105,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [One checker](one-checker.md) of what clients see, for the simulator, the lab and `bench`, and where each old rule went.
 - [The limits that followed a failure](admitted-limits.md): which were bugs, which promises had no test, and which statements were false.
 - Hunts for new bugs, with what was run and what was only read: [the store's log](hunt-store-log.md), [repair](hunt-repair.md), [readers](hunt-readers.md), [the coordinators](hunt-coordinators.md), [the transport](hunt-transport.md), and [the gateway and Python](hunt-gateway-and-python.md).
+- [The runs at scale, after the fixes](last-runs-at-scale.md): 47 million chunks, 1,000 servers, spinning disks and storms of retries.
 - [Replaced tests](replaced-tests.md): the fault tests that were themselves wrong, and whether the new ones are as strict.
 - [Fuzzing](fuzzing.md): how long each target has run, what it reaches, and the three bugs that were found.
 - [Rereading after a restart](rereading-after-a-restart.md): one piece on the drive at a time, and no scrubbing during a seal.

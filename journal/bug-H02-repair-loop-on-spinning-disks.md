@@ -56,7 +56,7 @@ That was a release build, and the later one was not. Only the last row had cores
 | A second server dies | 657, 650 | 660 | 4,347, 2,644 | 1,212 |
 | As written, but ended at 190 s | 101 | | 277 | |
 
-A release build of `e4a92796` then ran the scenario as written on eight cores of its own, once, and passed: repair took 97 s, and the longest stall was 242 ms. The variant with a second death hasn't had such a run.
+A release build of `e4a92796` then ran the scenario as written on eight cores of its own, once, and passed: repair took 97 s, and the longest stall was 242 ms. [Later runs](last-runs-at-scale.md) of it, and of the variant with a second death, had longest stalls of 412 and 577 ms.
 
 ## Cost
 
