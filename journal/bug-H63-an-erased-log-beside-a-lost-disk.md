@@ -35,6 +35,10 @@ So that rule loses records which still exist, with only two disks damaged, and i
 
 One test is expected to fail, and is the short history. The other runs the command that the alarm names, and then reads every record.
 
+## Cost
+
+None, since no fix was kept.
+
 ## What is left
 
 All of it.

@@ -20,6 +20,10 @@ Two were built, and the seed failed in the same way with each, so neither was ke
 
 The server is up for 1.5 s at a time. With 3 s it takes some replicas back, and with no pauses all.
 
+## Cost
+
+None, since no fix was kept.
+
 ## What is left
 
 All of it, for as long as the server is starved.
