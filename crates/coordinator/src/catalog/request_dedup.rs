@@ -2,11 +2,15 @@
 
 use protocol::{LogIndex, Nonce, Refusal};
 
-use super::quotas::units_for;
+use super::quotas::{Owner, units_for};
 use super::{Answer, Catalog};
 
 /// A retry comes within seconds, and the log can't take this many changes in that time. A long answer counts as several.
 const ANSWERS_KEPT: u64 = 100_000;
+/// Nor can it take this many entries.
+const RETRY_ENTRIES: u64 = ANSWERS_KEPT / 2;
+/// A token that has more answers than this displaces only its own, or those of one that has more.
+const FLOOD_ANSWERS: u64 = ANSWERS_KEPT / 10;
 
 impl Catalog {
     pub fn answer_to(&self, nonce: Nonce) -> Option<&Result<Answer, Refusal>> {
@@ -32,18 +36,26 @@ impl Catalog {
         answer
     }
 
-    /// Evicts the oldest answers of the token that has most, so that one token's flood can't make another's retry
-    /// take effect twice.
     fn evict_old_answers(&mut self) {
         while self.ledgers.answers.total() > ANSWERS_KEPT
-            && let Some(owner) = self.ledgers.answers.largest_owner()
-            && let Some(&entry @ (_, index)) = self.indices.answers_by_owner.get_next(&(owner, LogIndex(0)))
+            && let Some(entry @ (_, index)) = self.answer_to_evict()
             && let Some((nonce, answer)) = self.answers.remove(&index)
         {
             self.ledgers.answers.refund(&index, answer_quota_units(&answer));
             self.indices.answers_by_owner.remove(&entry);
             self.indices.nonces.remove(&nonce);
         }
+    }
+
+    /// The oldest answer of the token that has most, so that one token's flood can't make another's retry go wrong. But if
+    /// no token has many, that may be a moment old, and so the oldest of all goes first, once no retry can want it.
+    fn answer_to_evict(&self) -> Option<(Owner, LogIndex)> {
+        let ledger = &self.ledgers.answers;
+        let (largest, &(oldest, _)) = (ledger.largest_owner()?, self.answers.get_min()?);
+        if ledger.used_by(largest) <= FLOOD_ANSWERS && oldest + RETRY_ENTRIES < self.head.applied {
+            return Some((ledger.owner(&oldest), oldest));
+        }
+        self.indices.answers_by_owner.get_next(&(largest, LogIndex(0))).copied()
     }
 }
 

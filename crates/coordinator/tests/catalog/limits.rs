@@ -249,6 +249,44 @@ fn a_flood_of_long_answers_is_forgotten_before_another_tokens_answer() {
     assert!(log.answer_to(other).is_some());
 }
 
+/// Fills the table of answers with refusals, which these tokens ask for in turn.
+fn fill_answers(log: &mut Log, tokens: std::ops::Range<u64>, count: usize, missing: &str) {
+    for token in tokens.cycle().take(count) {
+        let (nonce, path) = (Nonce(log.entries), path(missing));
+        let remove = Remove { nonce, seen: UP_TO_DATE, path, node: None, recursive: false };
+        log.apply(Command::Remove(remove).by(Some(TokenId(token)))).unwrap_err();
+    }
+}
+
+#[test]
+fn a_retry_gets_its_answer_though_many_tokens_have_filled_the_table_over_the_years() {
+    let mut log = Log::new(0, 1);
+    fill_answers(&mut log, 10..10_010, 100_000, "/missing");
+    let rotate = |number| {
+        let (from, to) = (format!("/{number}"), path(&format!("/{number}.old")));
+        let node = log.create(&from);
+        let (nonce, seen) = (Nonce(log.entries), log.log_position().index);
+        let rename = Rename { nonce, seen, from: path(&from), node, to, replace: None };
+        let rename = Command::Rename(rename).by(Some(OTHER));
+        log.apply(rename.clone()).unwrap();
+        rename
+    };
+    for retry in Vec::from_iter((0..300).map(rotate)) {
+        assert_eq!(log.apply(retry), Ok(Answer::Done));
+    }
+}
+
+#[test]
+fn neither_short_answers_nor_many_tokens_long_ones_displace_a_light_users() {
+    for (tokens, count, missing) in [(10..11, 150_000, "/missing"), (10..210, 10_000, &long_names(16))] {
+        let mut log = Log::new(0, 1);
+        let other = Nonce(log.entries);
+        log.create_by(OTHER, "/file").unwrap();
+        fill_answers(&mut log, tokens, count, missing);
+        assert!(log.answer_to(other).is_some() && log.answer_to(Nonce(other.0 + 1)).is_none());
+    }
+}
+
 #[test]
 fn a_file_gets_no_lease_past_its_last_chunk_index() {
     let mut log = Log::new(3, 3);
