@@ -13,11 +13,11 @@ use protocol::Handle;
 use runtime::disk::{self, Mode};
 
 use crate::disk::{Disk, remove_leftover};
-use crate::layout::{LOG, QUARANTINE, RESERVE, SegmentId};
+use crate::layout::{LOG, RESERVE, SegmentId};
 use crate::log::{Extent, LEAD_BYTES, Table};
 use crate::read::{Share, read_shares};
 use crate::state::{Access, Class};
-use crate::{drain, lengths, scan};
+use crate::{drain, lengths, quarantine, scan};
 
 /// Compacts segments for about one health check's time, and returns whether that freed anything, or more are left to try.
 pub async fn compact_log(disk: &Arc<Disk>) -> bool {
@@ -83,7 +83,7 @@ async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
 
 /// A segment's live frames, unless some can't be read, or quarantine has a link to its file, which must never be overwritten.
 async fn read_if_replaceable(disk: &Arc<Disk>, id: SegmentId) -> io::Result<Option<BTreeMap<Handle, Share>>> {
-    if disk::list(&disk.dir.join(QUARANTINE)).await?.iter().any(|it| it.name.ends_with(&id.to_string())) {
+    if quarantine::list(disk).await?.iter().any(|it| it.name.ends_with(&id.to_string())) {
         return Ok(None);
     }
     let read = async || {

@@ -251,10 +251,29 @@ async fn sync_quarantine(disk: &Disk) -> Result<(), StoreError> {
     disk.write(disk::sync_dir(&disk.dir.join(QUARANTINE))).await
 }
 
+/// Makes the directory again if it has gone. It is usually empty, and an operator is told to clear it.
+pub async fn restore_directory(disk: &Disk) -> io::Result<()> {
+    let dir = disk.dir.join(QUARANTINE);
+    // A listing could take long enough for the disk to count as hung.
+    if disk::sync_dir(&dir).await.is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+        tracing::warn!(dir = %disk.dir.display(), "the quarantine's directory has gone, and is made again");
+        disk::create_dir_all(&dir).await?;
+    }
+    Ok(())
+}
+
+/// A directory that has gone holds nothing.
+pub async fn list(disk: &Disk) -> io::Result<Vec<Entry>> {
+    match disk::list(&disk.dir.join(QUARANTINE)).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries,
+    }
+}
+
 /// Brings the quarantine back within its limits, and lists the late replicas in it.
 pub async fn sweep(disk: &Disk) -> io::Result<()> {
     let dir = disk.dir.join(QUARANTINE);
-    let entries = disk::list(&dir).await?;
+    let entries = list(disk).await?;
     let describe = |entry: &Entry| {
         let (length, name) = entry.name.strip_prefix(LATE)?.split_once('_')?;
         let (handle, path) = (ReplicaName::parse(name)?.handle, dir.join(&entry.name).display().to_string());

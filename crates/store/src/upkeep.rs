@@ -151,6 +151,7 @@ async fn probe(disk: &Disk) -> io::Result<()> {
     // Writing over the old reserve would take no new blocks, and so would pass on a full disk.
     release_reserve(disk).await;
     lengths::restore_directory(disk).await?;
+    quarantine::restore_directory(disk).await?;
     fill_reserve(disk).await?;
     if !disk.check_identity().await? {
         let _saving = disk.saving_identity.lock().await;
