@@ -346,7 +346,16 @@ fn describe_unsealed(catalog: &Catalog, registry: &ServerRegistry, grant: &Grant
             "can't be sealed until {a}, {b} and {c}, which are up, have read back all that was acknowledged"
         )
     } else {
-        format!("can't be sealed until {a}, {b} and {c} are back with their data")
+        // Such a disk's server may be up and healthy, and then nothing else says what the seal is waiting for.
+        let absent = asked.into_iter().filter(|disk| catalog.disk(*disk).state == DiskState::Absent);
+        let describe = |Holder { addr, disk }| {
+            format!(
+                "; disk {disk} is missing from {addr}, so bring it back, or only if it is gone for good run \
+                 `tallyfs server forget {addr} --disk {disk}`"
+            )
+        };
+        let missing: String = absent.filter_map(|disk| catalog.holder(disk)).map(describe).collect();
+        format!("can't be sealed until {a}, {b} and {c} are back with their data{missing}")
     };
     // Where the file was wide, a bare offset is taken only as a seek (W7).
     let seek = if catalog.was_wide_at(file, limit) { " --seek" } else { "" };

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use client::Client;
+use protocol::ReplicaSlot;
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::Forget;
 use protocol::messages::namespace::ListFiles;
 use runtime::sleep;
 use tallyfs_sim::{Node, Settings, Stop};
@@ -230,5 +232,24 @@ fn an_original_that_is_refused_for_its_clone_is_reported_and_gives_its_records_b
         while_down(&replicas[..1], || {});
         sleep(60 * SECOND).await;
         assert_eq!(read(&client).await, (ALPHABET.to_owned(), None));
+    });
+}
+
+/// A disk that has moved in replaces none, so the server's own counts as missing, though the server is up.
+#[test]
+fn a_seal_that_waits_for_a_missing_disk_of_a_running_server_names_the_disk_and_the_command() {
+    tell(async |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, ALPHABET).await;
+        let donor =
+            cluster.servers.iter().find(|it| !replicas.iter().any(|own| Rc::ptr_eq(own, it))).unwrap();
+        donor.stop(Stop::PowerCut);
+        while_down(&replicas, || replicas[0].restore(&donor.images()));
+        sleep(60 * SECOND).await;
+        let ReplicaSlot { addr, disk, .. } = lease.replicas[0].clone();
+        let command = format!("`tallyfs server forget {addr} --disk {disk}`");
+        let alarms = client.call(&Status).await.unwrap().alarms;
+        assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
+        client.change(&Forget { addr, disk: Some(disk) }).await.unwrap();
+        expect_a_healthy_file(&client, ALPHABET).await;
     });
 }
