@@ -129,7 +129,7 @@ def send(node, data):
 def garbage(c, rng):
     """Noise on every port, and well-framed calls with nonsense in them to the methods that clients use."""
     exits(c, 0, "append", "/f", stdin=LINES)
-    hello = b"TLFS" + struct.pack("<HBQ", 7, 0, 0)
+    hello = b"TLFS" + struct.pack("<HBQ", 8, 0, 0)
     fields = [b"\0", b"\1", b"\1", b"\2", b"\x7f", b"\xff" * 4 + b"\x0f", b"\xff" * 9 + b"\1", b"\2/z"]
     for node in c.nodes:
         for prefix in (b"", hello, b"GET /", hello + b"\0" * 4 + b"\xff" * 8):

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use crate::frame::crc;
 use crate::{Access, Authorization, ClusterId, Principal};
 
-pub const WIRE_VERSION: u16 = 7;
+pub const WIRE_VERSION: u16 = 8;
 pub const MAGIC: [u8; 4] = *b"TLFS";
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// The limit in a secured cluster, for anyone but a node or an operator. The longest request names two paths.

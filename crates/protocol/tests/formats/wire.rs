@@ -26,8 +26,8 @@ fn hello(text: &str) -> Result<Hello, BadWire> {
 #[test]
 fn a_hello_is_laid_out_as_documented() {
     for (cluster, text) in [
-        (None, "544c4653 0700 00 0000000000000000"),
-        (Some(ClusterId(0x0102)), "544c4653 0700 01 0201000000000000"),
+        (None, "544c4653 0800 00 0000000000000000"),
+        (Some(ClusterId(0x0102)), "544c4653 0800 01 0201000000000000"),
     ] {
         assert_eq!(Hello { cluster }.encode()[..], hex(text));
         assert_eq!(hello(text), Ok(Hello { cluster }));
@@ -38,9 +38,9 @@ fn a_hello_is_laid_out_as_documented() {
 fn a_bad_hello_says_what_is_wrong_with_it() {
     assert_eq!(Hello::decode(b"GET / HTTP/1.1\r"), Err(BadWire::NotTallyfs));
     assert_eq!(hello("544c4653 0100 07 0000000000000000"), Err(BadWire::Version(1)));
-    assert_eq!(hello("544c4653 0700 02 0000000000000000"), Err(BadWire::Secured));
-    assert_eq!(hello("544c4653 0700 03 0000000000000000"), Err(BadWire::Malformed));
-    assert_eq!(hello("544c4653 0700 00 0100000000000000"), Err(BadWire::Malformed));
+    assert_eq!(hello("544c4653 0800 02 0000000000000000"), Err(BadWire::Secured));
+    assert_eq!(hello("544c4653 0800 03 0000000000000000"), Err(BadWire::Malformed));
+    assert_eq!(hello("544c4653 0800 00 0100000000000000"), Err(BadWire::Malformed));
 }
 
 #[test]
