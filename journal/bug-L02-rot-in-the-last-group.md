@@ -25,7 +25,7 @@ used again for similar records has nearly right sectors after an ordinary power 
 
 ## Test
 
-    cargo test --workspace --test store -- recovery:: damage:: crashes::
+    cargo test --workspace --test store -- recovery:: unsynced:: damage:: crashes::
     cargo test --workspace --test rotten_logs
 
 The test of random crashes now also fails if any torn write passes for rot, for a gap or for an unreadable table. The simulator's random faults reach the last groups' frames and both tables.

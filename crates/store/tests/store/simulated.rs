@@ -96,6 +96,10 @@ pub fn segments(disk: &Volume) -> Vec<SegmentId> {
     disk.files().iter().filter(|(_, bytes)| *bytes > 0).filter_map(|(path, _)| SegmentId::at(path)).collect()
 }
 
+pub fn only_segment(disk: &Volume) -> PathBuf {
+    segments(disk)[0].path(Path::new(DIR))
+}
+
 pub fn log_bytes(disk: &Volume) -> usize {
     files_in(disk, LOG).iter().map(|(_, bytes)| bytes).sum()
 }
