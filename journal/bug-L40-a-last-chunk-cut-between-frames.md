@@ -41,6 +41,7 @@ A replica's file that an operator deletes by hand comes back as a damaged replic
 
 A length is recorded within a second of a full chunk's copy, or of its segment's closing, which comes within a minute of an append or 3 s after the last. A disk that loses bytes before then, or loses a record together with
 its bytes, has gone back to an earlier state of its own, and counts as an old image ([L29](bug-L29-a-seal-from-one-old-image.md)).
+A disk that has no room for a record frees its log all the same, and makes the record at the first health check that finds room.
 
 ## Review
 
@@ -51,3 +52,5 @@ The mutant `skip-copy-name-sync` was no longer caught, since its test needed luc
 It timed one start each way with 200,000 replicas on ext4, with cold inodes, in a development build on a very busy machine. That took 2.7 s and 121 MiB without the records, and 6.1 s and 140 MiB with them. Deleting 10,000 replicas, 100 at a time, took 4.7 s.
 
 A second review showed and fixed two cases that the first had only read: a `lengths/` directory that is deleted ([H69](bug-H69-a-deleted-directory-of-lengths.md)), and a start with no inode for a file that has gone ([H70](bug-H70-no-inode-for-a-missing-file.md)).
+
+A third found that a segment was freed though its lengths had failed to be recorded ([L77](bug-L77-a-segment-freed-before-its-lengths.md)).

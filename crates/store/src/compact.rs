@@ -50,8 +50,8 @@ async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
         return Ok(Some(false));
     };
 
-    // The copy won't show how long the drained replicas are. A full disk must free the segment regardless.
-    let _ = lengths::raise_all(disk).await;
+    // The copy won't show how long the drained replicas are.
+    lengths::raise_all_unless_full(disk).await.map_err(io::Error::other)?;
     let new = old.successor(runtime::random());
     let (extents, mut unwritten) = lay_out(new, shares);
     let length = unwritten.len() as u64;

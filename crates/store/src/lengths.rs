@@ -72,17 +72,13 @@ impl Lengths {
             return Ok(());
         }
         let (from, to) = (path(dir, handle, old), path(dir, handle, length));
-        let changed = match (old, length) {
-            (0, _) => Err(io::ErrorKind::NotFound.into()),
-            (_, 0) => disk::remove(&from).await,
-            _ => disk::rename(&from, &to).await,
+        let had_record = match (old, length) {
+            (0, _) => false,
+            (_, 0) => was_found(disk::remove(&from).await)?,
+            _ => was_found(disk::rename(&from, &to).await)?,
         };
-        match changed {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            Err(_) if length > 0 => {
-                _ = disk::open(&to, Mode::Create).await.inspect_err(|it| self.note(it))?
-            }
-            _ => {}
+        if !had_record && length > 0 {
+            disk::open(&to, Mode::Create).await.inspect_err(|error| self.note(error))?;
         }
         match length {
             0 => self.recorded.remove(&handle),
@@ -91,6 +87,14 @@ impl Lengths {
         self.change_count += 1;
         self.unsynced.insert(handle, self.change_count);
         Ok(())
+    }
+}
+
+/// Another program may have removed a record.
+fn was_found(changed: io::Result<()>) -> io::Result<bool> {
+    match changed {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        changed => changed.map(|()| true),
     }
 }
 
@@ -144,9 +148,19 @@ pub async fn raise_all(disk: &Arc<Disk>) -> Result<(), StoreError> {
         (Ok(()), !lengths.unsynced.is_empty())
     });
     let (raised, needs_sync) = raising.await;
-    let raised = if needs_sync { raised.and(sync(disk).await) } else { raised };
+    let raised = if needs_sync { sync(disk).await.and(raised) } else { raised };
     disk.state().has_unrecorded_lengths |= raised.is_err();
     raised
+}
+
+/// Must succeed before the log stops showing how long its drained replicas are. A disk that has no room for a record is
+/// excused, or it could never free any.
+pub async fn raise_all_unless_full(disk: &Arc<Disk>) -> Result<(), StoreError> {
+    unless_full(raise_all(disk).await)
+}
+
+fn unless_full(recorded: Result<(), StoreError>) -> Result<(), StoreError> {
+    recorded.or_else(|error| if error == StoreError::Full { Ok(()) } else { Err(error) })
 }
 
 /// Durably keeps a replica's record at or below `length` for as long as it is locked. Only then may it be shortened to that.
@@ -164,7 +178,7 @@ pub async fn raise(disk: &Disk, guard: &ReplicaGuard<'_>, length: u32) -> Result
     }
     let recorded = record(disk, guard.handle, |recorded| recorded.max(length)).await;
     disk.state().has_unrecorded_lengths |= recorded.is_err();
-    recorded.or_else(|error| if error == StoreError::Full { Ok(()) } else { Err(error) })
+    unless_full(recorded)
 }
 
 async fn record(disk: &Disk, handle: Handle, change: impl FnOnce(u32) -> u32) -> Result<(), StoreError> {

@@ -177,19 +177,22 @@ async fn prepare_segment(disk: &Disk, id: SegmentId) -> Result<(), StoreError> {
 pub async fn index_and_remove_segments(disk: Arc<Disk>) {
     loop {
         let poll = |state: &mut State| {
-            let dead = state.log.take_for_removal();
+            let dead = state.log.next_to_remove().map(|it| (it.id.number, it.has_released));
             let closed = state.log.next_to_index().map(|it| (it.id, it.path.clone(), state.extents_in(it)));
             (dead.is_some() || closed.is_some()).then_some((dead, closed))
         };
         let (dead, closed) = disk.until_log_work(poll).await;
-        // The segment is about to stop showing how long its drained replicas are. A full disk must free it regardless.
+        // The segment is about to stop showing how long its drained replicas are.
         let omits_extents = |(id, ..): &(SegmentId, _, _)| disk.state().log.get_mut(id.number).has_released;
-        if dead.as_ref().is_some_and(|it| it.has_released) || closed.as_ref().is_some_and(omits_extents) {
-            let _ = lengths::raise_all(&disk).await;
+        if dead.is_some_and(|(_, has_released)| has_released) || closed.as_ref().is_some_and(omits_extents) {
+            if lengths::raise_all_unless_full(&disk).await.is_err() {
+                runtime::sleep(disk.config.check_interval).await;
+                continue;
+            }
         } else {
             disk.state().has_unrecorded_lengths |= closed.is_some();
         }
-        if let Some(dead) = dead {
+        if let Some(dead) = dead.and_then(|(number, _)| disk.state().log.take_if_dead(number)) {
             remove_leftover(&dead.path).await;
             remove_leftover(&dead.id.index_path(&disk.dir)).await;
             // A power cut would bring it back, to be drained again.

@@ -373,8 +373,12 @@ impl Log {
     }
 
     /// A segment with no live bytes. Its file is never used again, since old bytes would make a torn write look like rot.
-    pub fn take_for_removal(&mut self) -> Option<Segment> {
-        let number = self.all().find(|segment| segment.is_dead())?.id.number;
+    pub fn next_to_remove(&self) -> Option<&Segment> {
+        self.all().find(|segment| segment.is_dead())
+    }
+
+    pub fn take_if_dead(&mut self, number: u32) -> Option<Segment> {
+        self.get(number).filter(|segment| segment.is_dead())?;
         self.segments.remove(&number)
     }
 

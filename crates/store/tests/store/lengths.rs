@@ -10,7 +10,7 @@ use runtime::sleep;
 use sim_runtime::{SECTOR_BYTES, Volume};
 use tallyfs_store::{CHUNKS, Config, StoreError};
 
-use crate::sample::{LEASED, SEALED, Sample, TestStore};
+use crate::sample::{LEASED, SEALED, Sample, TestStore, until};
 use crate::simulated::*;
 
 fn sample() -> Sample {
@@ -112,6 +112,59 @@ fn a_closed_segment_that_has_gone_is_not_the_end_of_its_replicas() {
             durable_extents(&disk).iter().filter(|it| it.1.segment == segments(&disk)[0].number).count();
         expect_a_lost_frame(&open().await, frames).await;
     });
+}
+
+/// A fault begins just as a drain has emptied the only segment. The log must keep the frames until their length is recorded.
+fn drain_and_then(fault: impl Fn(&Volume) + Copy + 'static) {
+    let draining = async move |disk: Volume| {
+        let store = open_with(never_draining()).await;
+        sample().append_each(&store).await;
+        store.drain().await.unwrap();
+        fault(&disk);
+        let_upkeep_finish().await;
+    };
+    across_a_power_cut(draining, async |disk| {
+        disk.set_out_of_descriptors(false);
+        disk.fail_syncs(0);
+        shorten_the_file(&disk, Some(3)).await;
+        let rest = open().await.examine_rest(sample().handle, sample().prefixes[3], u32::MAX).await;
+        assert_ne!(rest, Ok(sample().prefixes[3]), "two frames have gone in silence");
+    });
+}
+
+#[test]
+fn a_segment_is_kept_while_a_length_is_unrecorded_for_want_of_descriptors() {
+    drain_and_then(|disk| disk.set_out_of_descriptors(true));
+}
+
+#[test]
+fn a_segment_is_kept_while_a_length_is_unrecorded_for_want_of_a_sync() {
+    drain_and_then(|disk| disk.fail_syncs(u64::MAX));
+}
+
+#[test]
+fn a_segment_is_kept_while_a_length_is_unrecorded_for_want_of_its_directory() {
+    drain_and_then(|disk| disk.remove_tree(Path::new(DIR).join("lengths")));
+}
+
+#[test]
+fn a_segment_is_freed_once_its_lengths_are_recorded_or_if_there_is_no_room_for_them() {
+    for lacks_inodes in [false, true] {
+        in_a_process(async move |disk| {
+            let store = open_with(never_draining()).await;
+            sample().append_each(&store).await;
+            store.drain().await.unwrap();
+            if lacks_inodes {
+                disk.use_up_inodes();
+            } else {
+                disk.set_out_of_descriptors(true);
+                sleep(Duration::from_secs(10)).await;
+                disk.set_out_of_descriptors(false);
+            }
+            until_the_log_is_empty(&disk).await;
+            until("the length is recorded", || files_in(&disk, "lengths").len() == 1).await;
+        });
+    }
 }
 
 #[test]
