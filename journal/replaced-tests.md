@@ -1345,3 +1345,8 @@ The tests of W53 and W54 lost their marks, and gained cases. The first no longer
 ## A cut in a handshake (H73)
 
 `a_new_client_leaves_a_primary…` allowed 6 s for a client that is cut off, and now allows 1 s. The stand-in for a primary in the client's tests now leaves probes to its kernel, as a chunkserver does. The limits of the tests that use it haven't changed.
+
+## The count of copies that mend a replica (W59)
+
+`a_damaged_replica_is_mended_by_one_copy` counted all of repair's copies, and its second seed moves the chunk to a third rack ten seconds before the rot. It now counts the copies made after the rot, and still demands exactly one.
+Its seeds and times are the same. The old count would also have let that move pass for the mending.

@@ -146,6 +146,10 @@ pub async fn copy(
             leader.repair.totals.lock().failed_copies += 1;
             return Err(error);
         }
+        // The disk's report of damage would have the copy made again and again until the next heartbeat.
+        if leader.registry.write().note_mended(to.target, handle) {
+            *leader.repair.status_table.lock() = None;
+        }
         if attempt == 0 {
             let mut totals = leader.repair.totals.lock();
             totals.copies += 1;

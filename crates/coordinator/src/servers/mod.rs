@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, FailedDisk, Heartbeat};
-use protocol::{DiskId, LeaseId};
+use protocol::{DiskId, Handle, LeaseId};
 use runtime::Instant;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -144,6 +144,13 @@ impl ServerRegistry {
     /// From the last heartbeat of the process that now runs the disk.
     pub fn disk_report(&self, disk: DiskNumber) -> Option<&DiskReport> {
         self.disk_entries.get(&disk)?.report.as_ref()
+    }
+
+    /// Takes a replica off its disk's last report of damage, and returns whether it was on it. The next heartbeat puts it back
+    /// if it is still damaged.
+    pub fn note_mended(&mut self, disk: DiskNumber, handle: Handle) -> bool {
+        let report = self.disk_entries.get_mut(&disk).and_then(|entry| entry.report.as_mut());
+        report.is_some_and(|report| report.damaged.extract_if(.., |it| *it == handle).count() > 0)
     }
 
     /// Whether the disk can be read, for all that is known.
