@@ -31,7 +31,6 @@ A copy remembers a bad frame after its source has been destroyed. If no other di
 ## What is left
 
 - Readers still get an error at the lease's end until its absent servers return or are forgotten, since nothing else can show where it ends. They read from a copy only once it stands in for a disk.
-- A sector that the source can't read while it is being copied stays zeros in the copy, even if the source reads it later.
 - A copy stays marked as cut short if a part of its source's log can't be read, if 64 KiB in a row can't, or if three tries fail. It keeps what was copied, but allows no seal.
 
 ## Review

@@ -28,7 +28,7 @@ The field changes the wire format. A target reads the verified part of the last 
 
 ## What is left
 
-Past the last verified frame, a copy has one source's bytes, and isn't merged frame by frame with another's.
+Nothing. Since [L69](bug-L69-a-copy-and-a-source-that-rots.md), the frames past the last verified one are merged too.
 
 ## Review
 

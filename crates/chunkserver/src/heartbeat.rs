@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use protocol::frame::FrameKey;
 use protocol::messages::chunkserver_control::NotifyLease;
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::{Heartbeat, HeartbeatReply, Register, RegisterPartial, Registered};
@@ -37,6 +38,7 @@ pub(crate) struct HeartbeatState {
     last_reply: Mutex<Option<Instant>>,
     /// The coordinators that the last reply named.
     members: Mutex<Vec<Addr>>,
+    frame_key: Mutex<Option<FrameKey>>,
     /// The leader epoch of the last heartbeat reply. That leader has checked that its log includes our newest log
     /// position (S19).
     trusted: Mutex<Option<LeaderEpoch>>,
@@ -67,6 +69,11 @@ impl HeartbeatState {
 
     pub fn members(&self) -> Vec<Addr> {
         self.members.lock().clone()
+    }
+
+    /// `None` before the first reply.
+    pub fn frame_key(&self) -> Option<FrameKey> {
+        *self.frame_key.lock()
     }
 
     pub fn trusts(&self, epoch: LeaderEpoch) -> bool {
@@ -205,6 +212,7 @@ fn apply_reply(
         .filter(|it| it.addr != server.addr)
         .for_each(|peer| server.coordinators.learn_server(&peer.addr));
     server.authorizer.set_rules(reply.file_tokens.take(), asked);
+    *server.heartbeat.frame_key.lock() = Some(reply.frame_key);
     *server.heartbeat.trusted.lock() = Some(reply.log_position.epoch);
     if let Some(last_grant) = reply.last_grant {
         server.note_grant(last_grant);

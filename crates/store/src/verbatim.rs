@@ -30,17 +30,13 @@ impl Verbatim {
         self.draft.write(piece).await.map(|()| self)
     }
 
-    pub fn length(&self) -> u32 {
-        self.length
-    }
-
-    /// Makes the copy this disk's replica, unless it has one that is as long or has been sealed.
+    /// Makes the copy this disk's replica, unless it has one that is longer or has been sealed.
     pub async fn finish(self) -> Result<(), StoreError> {
         let Self { disk, draft, handle, length } = self;
         run_to_completion(async move {
             let (guard, version) = (disk.lock(handle).await, handle.lease.version);
             let ours = disk.state().replicas.get(handle).map(|it| (it.version, it.length));
-            if ours.unwrap_or((version, 0)) >= (version, length) {
+            if ours > Some((version, length)) {
                 return Ok(());
             }
             disk.close(handle).await;

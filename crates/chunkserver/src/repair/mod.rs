@@ -8,6 +8,7 @@ mod chunk_locks;
 mod copy;
 mod copy_jobs;
 mod frame_fetcher;
+mod frame_merge;
 mod scrub;
 mod verbatim;
 

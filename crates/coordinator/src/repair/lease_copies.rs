@@ -21,7 +21,8 @@ use crate::service::Leader;
 
 const CONCURRENT_LEASES: usize = 16;
 const VERBATIM_COPY_ATTEMPTS: usize = 3;
-/// When a copy that was cut short is made again. Its source may have been out of reach, or may never give the rest.
+/// When a copy that was cut short, or has a bad frame, is made again. Its source may have been out of reach, or may never
+/// give the rest.
 const REDO_BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_secs(3600));
 
 /// Each lease has a task of its own, so a slow copy holds up no other while there are permits.
@@ -42,9 +43,24 @@ pub async fn copy_loop(leader: Arc<Leader>) {
 
 async fn keep_copied(leader: Arc<Leader>, lease: LeaseId, permits: Arc<Semaphore>) {
     let (mut cut_short_count, mut redo_at) = (0, runtime::now());
+    let (mut last_routes, mut mend_count, mut mend_at) = (Vec::new(), 0, runtime::now());
     while leader.read(|catalog| catalog.lease(lease).is_some()) {
         let permit = permits.acquire().await;
         let copy = copy_lease(&leader, lease, runtime::now() >= redo_at).await;
+        let routes = mending_routes(&leader, lease);
+        if routes.iter().any(|route| !last_routes.contains(route)) {
+            // A copy that has only just been made has what its source could give.
+            let delay = if copy.is_some() { REDO_BACKOFF.delay(0) } else { Duration::ZERO };
+            (mend_count, mend_at) = (0, runtime::now() + delay);
+        }
+        if runtime::now() >= mend_at {
+            for (source, target) in &routes {
+                mend_copy(&leader, lease, *source, *target).await;
+            }
+            mend_at = runtime::now() + REDO_BACKOFF.delay(mend_count);
+            mend_count += 1;
+        }
+        last_routes = routes;
         drop(permit);
         if copy.is_some_and(|copy| copy.is_cut_short) {
             redo_at = runtime::now() + REDO_BACKOFF.delay(cut_short_count);
@@ -52,6 +68,8 @@ async fn keep_copied(leader: Arc<Leader>, lease: LeaseId, permits: Arc<Semaphore
         }
         runtime::sleep(leader.config.repair.retry_interval / 2).await;
     }
+    // A mending may have outlasted the seal, and left replicas that nothing lists.
+    last_routes.into_iter().for_each(|(_, target)| leader.repair.audits.lock().request_audit(target));
 }
 
 /// Whether disks in these states need another copy, and if so whether it is urgent. As for a recorded chunk, a last copy
@@ -94,10 +112,7 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId, redoes_cut_short: bool
     let (from, to) = (status_table.status(source).location, status_table.status(target).location);
     let transfer = Transfer { from, to: Some(to), urgent: is_urgent };
     let bytes = chunks.iter().map(|chunk| u64::from(chunk.digest.length)).sum();
-    let (next, after) = match last.digest.padded {
-        true => (lease.handle(last.handle.index + 1), ChunkDigest::default()),
-        false => (last.handle, last.digest),
-    };
+    let (next, after) = place_after(last);
     let has_bad_frame = what_follows(leader, &source_holder, next, after).await? != Follows::Nothing;
     // A source that has nothing more can't make up for what another had.
     if let Some(copy) = outdated.iter().find(|copy| copy.disk == target && is_redone(copy))
@@ -139,6 +154,40 @@ async fn copy_lease(leader: &Arc<Leader>, lease: LeaseId, redoes_cut_short: bool
     runtime::cover("an unsealed lease is copied");
     let copy = LeaseCopy { disk: target, end, is_cut_short };
     propose(leader, Housekeeping::AddLeaseCopy { lease, copy }).await.ok().map(|_| copy)
+}
+
+/// The chunk that has the frame after `last`, and what precedes the frame there.
+fn place_after(last: &Chunk) -> (Handle, ChunkDigest) {
+    match last.digest.padded {
+        true => (last.handle.lease.handle(last.handle.index + 1), ChunkDigest::default()),
+        false => (last.handle, last.digest),
+    }
+}
+
+/// Each of a lease's disks that is up, paired with each of its copies that takes writes, while the seal waits for another.
+fn mending_routes(leader: &Leader, lease: LeaseId) -> Vec<(DiskNumber, DiskNumber)> {
+    let (catalog, status_table) = leader.repair.cached_disk_status(leader);
+    let status = |disk| status_table.status(disk);
+    let is_awaited = |disk: &DiskNumber| matches!(status(*disk).liveness, Liveness::InGrace | Liveness::Lost);
+    let Some(grant) = catalog.lease(lease).filter(|it| it.disks.iter().any(is_awaited)) else {
+        return Vec::new();
+    };
+    let sources = grant.disks.into_iter().filter(|disk| status(*disk).liveness.is_up());
+    let targets = || grant.copies.iter().map(|copy| copy.disk).filter(|disk| status(*disk).accepts_copies);
+    sources.flat_map(|source| targets().map(move |target| (source, target))).collect()
+}
+
+/// Gives a copy that has a bad frame the source's frames after that one, which no count of verified bytes shows it to lack.
+/// A copy only gains by this, so the catalog needn't know.
+async fn mend_copy(leader: &Leader, lease: LeaseId, source: DiskNumber, target: DiskNumber) -> Option<()> {
+    let (next, after) = place_after(leader.leases.manager().verified_chunks(lease).last()?);
+    let (catalog, status_table) = leader.repair.cached_disk_status(leader);
+    let (source_holder, holder) = (catalog.holder(source)?, catalog.holder(target)?);
+    drop(catalog);
+    (what_follows(leader, &holder, next, after).await? != Follows::Nothing).then_some(())?;
+    let (from, to) = (status_table.status(source).location, status_table.status(target).location);
+    copy_rest_verbatim(leader, &Transfer { from, to: Some(to), urgent: false }, &source_holder, target, next)
+        .await
 }
 
 /// Copies the source's replicas from `handle` on as they are. `None` unless the target then has all that the source has.

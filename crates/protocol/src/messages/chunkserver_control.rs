@@ -124,9 +124,10 @@ pub enum CopyState {
 }
 
 /// Copies one replica of an unsealed lease's chunk as it is, bad frames and all, with zeros for sectors that can't be read
-/// (S12). The answer is its length, which is 0 if the source has none.
+/// (S12). The answer is the length of the source's replica, which is 0 if it has none.
 ///
-/// A replica that the disk has already is kept if it is as long, or has been sealed. So a late request harms no holder.
+/// A replica that the disk has already keeps its good frames, and is left alone if it has been sealed. So a late request
+/// harms no holder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyVerbatim {
     pub log_position: LogPosition,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
-use protocol::messages::housekeeping::GetRepairInfo;
+use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use runtime::sleep;
 use tallyfs_sim::{Settings, Stop};
 
@@ -254,7 +254,6 @@ fn copy_from_a_survivor_out_of_reach(time: Duration, rots_once_copied: bool) {
 }
 
 #[test]
-#[should_panic(expected = "the copy has lost a frame that it had")] // Known bug L69
 fn a_copy_keeps_a_good_frame_after_a_bad_one_that_is_rotten_at_a_second_source() {
     copy_from_two_sources_in_turn(2);
 }
@@ -281,5 +280,92 @@ fn copy_from_two_sources_in_turn(rotten_at_second: usize) {
         let (letters, error) = read(&client).await;
         assert!(letters.starts_with("ab"), "the second source wasn't copied: {letters}, {error:?}");
         assert!(letters.starts_with("abc"), "the copy has lost a frame that it had: {letters}, {error:?}");
+    });
+}
+
+/// The first source has rot in "b" and "d", and the second in "c".
+#[test]
+fn a_copy_takes_a_frame_after_a_bad_one_from_a_second_source_of_the_same_length() {
+    tell(async move |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "abcd").await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        for (replica, frames) in replicas.iter().zip([&[1, 3][..], &[2]]) {
+            frames.iter().for_each(|frame| rot(replica, lease.id.handle(lease.first), *frame));
+            return_to_be_copied(cluster, replica).await;
+        }
+        forget(&client, &replicas).await;
+        expect_a_healthy_file(&client, "abcd").await;
+    });
+}
+
+/// The copy has "abc", with rot in "b", and can't read its "c" while a longer source is up, which has rot in "c".
+#[test]
+fn a_copy_keeps_a_frame_that_it_cannot_read_for_a_while() {
+    tell(async move |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "abc").await;
+        let (chunk, images) = (lease.id.handle(lease.first), replicas[0].images());
+        append(cluster, &client, "d").await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        replicas[0].restore(&images);
+        rot(&replicas[0], chunk, 1);
+        return_to_be_copied(cluster, &replicas[0]).await;
+
+        let others = cluster.servers.iter().filter(|it| !replicas.iter().any(|own| Rc::ptr_eq(own, it)));
+        let copies: Vec<_> = others.filter_map(|it| it.stored_replica(chunk)).collect();
+        assert!(!copies.is_empty());
+        for copy in &copies {
+            copy.make_bad_sector(2 * FRAME_BYTES + 600);
+            copy.disk.evict();
+        }
+        rot(&replicas[1], chunk, 2);
+        replicas[1].restart();
+        sleep(60 * SECOND).await;
+        copies.iter().for_each(|copy| copy.disk.clear_bad_sectors());
+        sleep(120 * SECOND).await;
+        replicas[1].stop(Stop::PowerCut);
+        forget(&client, &replicas).await;
+        expect_a_healthy_file(&client, "abcd").await;
+    });
+}
+
+/// Both sources have lost the header of "b", so the second verifies no more than the first. Only the second has "c".
+#[test]
+fn a_copy_takes_a_frame_after_a_lost_header_from_a_source_that_verifies_no_further() {
+    tell(async move |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "abcd").await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        let chunk = lease.id.handle(lease.first);
+        for (replica, frame) in replicas.iter().zip([2, 3]) {
+            replica.stored_replica(chunk).unwrap().rot(FRAME_BYTES + 9);
+            rot(replica, chunk, frame);
+            return_to_be_copied(cluster, replica).await;
+        }
+        forget(&client, &replicas).await;
+        sleep(60 * SECOND).await;
+        give_up_as_the_alarm_says(&client).await;
+        expect_a_healthy_file(&client, "acd").await;
+    });
+}
+
+/// The survivor has rot in "b", and can't read "c" until after it has been copied.
+#[test]
+fn a_copy_takes_a_frame_that_its_source_reads_only_later() {
+    tell(async move |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "abcd").await;
+        let (chunk, survivor) = (lease.id.handle(lease.first), &replicas[0]);
+        sleep(10 * SECOND).await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        survivor.stored_replica(chunk).unwrap().make_bad_sector(2 * FRAME_BYTES + 600);
+        rot(survivor, chunk, 1);
+        survivor.restart();
+        sleep(60 * SECOND).await;
+        survivor.disks[0].1.clear_bad_sectors();
+        sleep(120 * SECOND).await;
+        survivor.stop(Stop::PowerCut);
+        forget(&client, &replicas).await;
+        sleep(60 * SECOND).await;
+        let frame = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.remove(0);
+        client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
+        expect_a_healthy_file(&client, "acd").await;
     });
 }
