@@ -12,6 +12,7 @@ The leader went by the disk's last report of damage until the server's next hear
 ## Fix
 
 A copy that succeeds takes the replica off that report, and drops the cached statuses of the disks. The next heartbeat lists the replica again if it is still damaged.
+Until that heartbeat no excess replica of the chunk is discarded, as before. Without that rule, `an_excess_replica_in_an_unreadable_log_saves_a_chunk…` saw one go before a third holder had reported its own rot.
 
 A first attempt at this was dropped because the test's second seed still counted more than one copy. A trace of that seed shows three: the mending, and two moves to a third rack, one of them ten seconds before the rot.
 The test counted every copy since the cluster's start, and [now counts from the rot](replaced-tests.md#the-count-of-copies-that-mend-a-replica-w59).

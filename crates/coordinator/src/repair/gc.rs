@@ -78,6 +78,10 @@ pub fn can_discard(
         ReplicaState::Deleted | ReplicaState::Unknown => true,
         ReplicaState::Undecided | ReplicaState::Counted(_) => false,
         ReplicaState::Excess(row) => {
+            // Rot seldom comes alone, and the other holders may have yet to report theirs.
+            if row.holders.iter().any(|holder| leader.registry.read().is_newly_mended(holder, handle)) {
+                return false;
+            }
             let audits = leader.repair.audits.lock();
             ChunkHealth { status_table, handle, holders: row.holders }.holder_liveness()[2]
                 <= Liveness::Draining

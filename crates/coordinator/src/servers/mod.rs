@@ -101,6 +101,8 @@ struct DiskEntry {
     id: DiskId,
     server: ServerNumber,
     report: Option<DiskReport>,
+    /// The replicas that have been taken off that report.
+    mended: Vec<Handle>,
 }
 
 impl ServerRegistry {
@@ -149,8 +151,17 @@ impl ServerRegistry {
     /// Takes a replica off its disk's last report of damage, and returns whether it was on it. The next heartbeat puts it back
     /// if it is still damaged.
     pub fn note_mended(&mut self, disk: DiskNumber, handle: Handle) -> bool {
-        let report = self.disk_entries.get_mut(&disk).and_then(|entry| entry.report.as_mut());
-        report.is_some_and(|report| report.damaged.extract_if(.., |it| *it == handle).count() > 0)
+        let Some(DiskEntry { report: Some(report), mended, .. }) = self.disk_entries.get_mut(&disk) else {
+            return false;
+        };
+        let earlier_count = mended.len();
+        mended.extend(report.damaged.extract_if(.., |it| *it == handle));
+        mended.len() > earlier_count
+    }
+
+    /// Whether a replica has been mended since its disk last reported.
+    pub fn is_newly_mended(&self, disk: DiskNumber, handle: Handle) -> bool {
+        self.disk_entries.get(&disk).is_some_and(|entry| entry.mended.contains(&handle))
     }
 
     /// Whether the disk can be read, for all that is known.
@@ -195,8 +206,12 @@ impl ServerRegistry {
         };
         for disk in state.server.disks.iter().filter(|disk| catalog.disk(**disk).state == DiskState::Present)
         {
-            let entry =
-                DiskEntry { id: catalog.disk(*disk).id, server: number, report: reports.remove(disk) };
+            let entry = DiskEntry {
+                id: catalog.disk(*disk).id,
+                server: number,
+                report: reports.remove(disk),
+                mended: Vec::new(),
+            };
             self.disk_entries.insert(*disk, entry);
         }
         self.states.insert(number, state);
@@ -226,6 +241,7 @@ impl ServerRegistry {
             if let Some(entry) = self.disk_entries.get_mut(disk) {
                 let report = heartbeat.disks.iter().find(|report| report.disk == entry.id);
                 entry.report = report.cloned().map(DiskReport::clamped);
+                entry.mended.clear();
                 if report.is_none_or(|report| report.health != DiskHealth::Failed) {
                     state.disks_last_up.insert(*disk, now);
                 }
