@@ -1,43 +1,48 @@
-# H55: A server whose log is full can take a little more than 512 MiB (open)
+# H55: A server whose log was full could take more than 512 MiB
 
 ## How it showed
 
-`disk/sustained-slow-many-files` was [restored](replaced-tests.md#the-tests-that-had-been-loosened-by-be4587b). It appends flat out to 300 files, with a log of only 512 MiB, so that every byte has to be drained.
-These runs are of `9aaa8ef`, on 12 cores at a high priority, while the machine had a load average of 70 to 140. None had a failover or broke a rule of safety.
-
-| `disk/sustained-` | MB/s | p99, s | Peak memory in MiB, of 512 allowed |
-|---|---|---|---|
-| `slow-few-files` | 62 | 1.7 | 277 |
-| `slow-many-files` | 32 | 4.0 | **539**, and 484 and 482 in two more runs |
-| `spinning-few-files` | 58 | 2.6 | 251 |
-| `spinning-many-files` | 20, falling to 10 | 9.0 | 445 |
-
-Four more runs of the second, at an ordinary priority, were slower and took 382 to 448 MiB. The scenarios set no limit on the rate, which is low with many files, as [it was known to be](one-log.md#when-to-drain).
+`disk/sustained-slow-many-files` was [restored](replaced-tests.md#the-tests-that-had-been-loosened-by-be4587b). It appends flat out to 300 files, with a log of only 512 MiB, so that every byte has to be drained, and it replaces every file each 5 s.
+At `9aaa8ef` a server took 382 to 539 MiB in seven runs, of 512 allowed. At `335fd04` one run on an idle machine took 684, and at `49f3cdf` all six runs missed the limit, with 519 to 585.
 
 ## Cause
 
-Much of it is memory that has been freed, and that the allocator has yet to return. With `MIMALLOC_PURGE_DELAY=0` a run took 314 MiB, beside one without that took 448.
+It was traced with an allocator that counted the bytes in use, and with a heap profile. At most 285 MiB were in use, while the process had 514. There were two causes.
+
+1. **Requests to adopt a seal took about 90 MiB** whenever 300 leases ended together, since each had a task of hundreds of kilobytes. That is [H98](bug-H98-requests-larger-than-their-charge.md).
+   Without those, about 205 MiB are in use at the peak. The drain's segment is 64 of them, and most of the rest is the cache and the appends that are waiting.
+2. **Each disk thread kept about 4 MiB of free pages in its own heap.** A disk thread gave those back only by exiting, after 2 s without work. But work goes round all the threads, so those that a burst had started never exited while the server was busy.
+   In a run of 200 s, two servers with about 50 threads grew to 588 MiB, and one with 96 grew to 771, while none had more than 230 in use.
 
 ## Fix
 
-Shorter delays were tried, and hardly helped: 100 ms gave 465 and 462 MiB, and 250 ms gave 489 and 456, beside the 484 and 482 above. No delay at all would cost every busy server [a page fault for each buffer](growing-to-size.md), which is worse than this bug.
+H98 is fixed, and a disk thread now frees its heap's unused pages every 2 s, as a network thread already did (`collect_own_heap` in `tallyfs/src/commands/chunkserver.rs`).
+
+These are the peaks in MiB. Each figure is one run, on four or more cores at a high priority, on a machine whose load average was 55 to 120. Those with a star were of release builds.
+
+| | As written, 45 s | For 200 s | The servers' CPU in those 200 s |
+|---|---|---|---|
+| Before | 519 to 585 in six runs\*, and 514 | Not run | |
+| With H98 fixed | 428 to 479 in eight runs\*, and 474 | 604\*, 771 | 150 s |
+| **As chosen** | 359 to 377 in six runs | 411, 405 | 152 and 157 s |
+| A disk thread frees its pages after every task | | 370 | 157 s |
+| The same, with a delay of 100 ms in the allocator | | 304 | 172 s |
+| No freeing, and `MIMALLOC_PURGE_DELAY=0` | 310 | 393 | 167 s |
+| No freeing, and `MIMALLOC_PURGE_DELAY=10` | | 527 | 168 s |
+| No freeing, and `MIMALLOC_ARENA_PURGE_IMMEDIATE_SIZE=4096` | | 410 | 164 s |
+
+Delays of 100 and 250 ms alone had been tried earlier, and hardly helped. Nor did having the allocator collect more often or reclaim pages across threads, which gave 548 MiB in 200 s.
 
 ## Test
 
-    TALLYFS_LAB_DIR=/dev/shm tallyfs-lab run testing/lab/scenarios/disk/sustained-slow-many-files.toml
+    cargo test --workspace --test e2e heavy::sustained_slow_many_files
 
-The suite has no test that is expected to fail, since one run in seven missed the limit, and such a test must always fail. It runs `sustained-slow-few-files`, and judges its memory.
+The suite now runs the scenario and judges its memory. As written it can pass with H98's fix alone, so the second cause shows only with `duration_s = 200`, which the suite doesn't run.
 
-No deterministic test was built, because each that was considered would measure something else.
+## Cost
 
-- The excess is memory that the allocator keeps for a time on the real clock, in the heaps of real threads. The simulator has one thread and its own clock, and its disks are in the same process's memory.
-- A count of the bytes in use would be deterministic, but should pass: with no delay in the allocator the whole process took 314 MiB.
-- A longer delay in the allocator, or a lower limit, would fail every time, but not for what a shipped server does. A fixed sequence of allocations would test the allocator, and no change to the server could make it pass.
+The scenario takes 27 to 29 MB/s, as it did before. A busy server may fault in some pages again that it has freed, which wasn't measured on fast disks. No format changed.
 
 ## What is left
 
-All of it. The shipped log is 1 TiB, so a drain is forced only when the index is full or the disk nearly so.
-
-## Later runs
-
-These were of `335fd04`, which has the second sync of [L33](bug-L33-two-damages-in-the-last-group.md), on an idle machine. One run of `disk/sustained-slow-many-files` took 684 MiB, which is far more than before, and hasn't been traced.
+The bytes in use in small allocations grew from 13 to about 40 MiB over 200 s, in which 12,000 files were made and removed. That wasn't traced.

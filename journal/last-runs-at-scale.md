@@ -13,7 +13,7 @@ Some of the runs on modelled disks shared those cores with each other. **No run 
 | The same for 700 s, with one server lost for good at 60 s and another at 180 s | 78 to 110 | See below | The longest stall was 577 ms, of 1,000 allowed. Every chunk was repaired |
 | `disk/repair-of-small-records-spinning` | 78 to 109 | Passed | Repair took 21 s, of 60 allowed |
 | `disk/scans-of-small-records-spinning` | 78 to 104 | Passed | Readers got 0.53 MB/s, which is all that the files held |
-| `disk/sustained-slow-many-files`, six runs | 78 to 118 | **Missed** | A server took 519 to 585 MiB, of 512 allowed. That is [H55](bug-H55-memory-in-a-forced-drain.md) |
+| `disk/sustained-slow-many-files`, six runs | 78 to 118 | **Missed** | A server took 519 to 585 MiB, of 512 allowed. That was [H55](bug-H55-memory-in-a-forced-drain.md), which has since been fixed |
 | `wide/reshuffle` | 97 to 119 | **Missed** | The p99 was 66 ms before the reshuffle, 92 just after it, and then 63, of 50 allowed. It had no failover. The cause wasn't traced |
 | `retry_storm.py`, three runs | 92 to 111 | Passed | The full rate was back within 10 s of the kill |
 | `retry_storm.py` with `coordinators-and-server`, `servers`, `pause` and `shared-cores`, one run each | 99 to 111 | Passed | The backlog was gone within about 10 s of the end of the fault |

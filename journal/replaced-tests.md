@@ -1233,7 +1233,7 @@ This is an independent reading of 8d3360a1, 87bfef84, 63c4f05d, 4b9d6df3, 98fff8
 | The other tests of 8d3360a1 | They are additions, and were only read |
 | The check's fault `rot` | **As strict.** For seven records of 100 bytes to 256 KiB, the end that it aims at is the same distance from the last record as on 9aaa8ef, to the byte. Without the change it would have been 9 to 82 KB further on, in filler |
 
-[H54](bug-H54-p99-after-a-fault-at-high-load.md#test) now has a marked test, in simulated time. [H55](bug-H55-memory-in-a-forced-drain.md#test) has none, and its file says why.
+[H54](bug-H54-p99-after-a-fault-at-high-load.md#test) now has a marked test, in simulated time. [H55](bug-H55-memory-in-a-forced-drain.md#test) had none, and has since been fixed.
 
 ## A second reading of the reviewer's changes
 

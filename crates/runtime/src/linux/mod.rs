@@ -18,6 +18,7 @@ use rand::TryRng;
 use rustix::time::{ClockId, clock_gettime};
 
 pub use self::direct::release_buffers;
+pub use self::disk::on_thread_done;
 use crate::{Clock, Host, Instant};
 
 pub(crate) struct Linux;
@@ -28,7 +29,7 @@ impl Host for Linux {
     }
 
     fn spawn_on_disk_thread(&self, task: BoxFuture<'static, ()>) {
-        tokio::task::spawn_blocking(move || disk::block_on(task));
+        disk::spawn_blocking(move || disk::block_on(task));
     }
 
     fn wake_later(&self, waker: &Waker) {

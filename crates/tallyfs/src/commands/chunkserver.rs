@@ -15,8 +15,8 @@ use crate::{Global, node, signals, units};
 const THREADS_MAX: NonZero<usize> = NonZero::new(4).unwrap();
 /// How often free memory goes back to the kernel. The allocator does that about as often by itself, while it is busy.
 const PURGE_INTERVAL: Duration = Duration::from_secs(4);
-/// How often a network thread frees its heap's unused pages. A disk thread does so by exiting, once it has been idle
-/// for this long, so this must be less than the time between an idle disk's pings.
+/// How often a thread that has work frees its heap's unused pages. A disk thread that has none does so by exiting, once
+/// it has been idle for this long, so this must be less than the time between an idle disk's pings.
 const HEAP_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Run a storage server, which joins the cluster by itself
@@ -84,6 +84,7 @@ impl Chunkserver {
         let usual = std::thread::available_parallelism().map(|cores| cores.min(wanted));
         let mut builder = node::runtime_builder(self.node.threads.or(usual.ok()));
         builder.thread_keep_alive(HEAP_INTERVAL).on_thread_park(collect_own_heap);
+        runtime::disk::on_thread_done(collect_own_heap);
         node::block_on_with(builder, serve(options))
     }
 }
@@ -111,7 +112,8 @@ async fn return_spare_memory() -> Infallible {
     }
 }
 
-/// Each thread has a heap of its own, whose free pages no other thread can give back.
+/// Each thread has a heap of its own, whose free pages no other thread can give back. Work goes round all the disk
+/// threads that a burst has started, so none of them exits while the server is busy.
 fn collect_own_heap() {
     thread_local! {
         static DUE: Cell<Instant> = const { Cell::new(Instant::BOOT) };

@@ -28,6 +28,7 @@ macro_rules! heavy_scenarios {
 heavy_scenarios! {
     repair_beside_appends: "disk/repair-beside-appends" at "1",
     sustained_slow_few_files: "disk/sustained-slow-few-files" at "1",
+    sustained_slow_many_files: "disk/sustained-slow-many-files" at "1",
     alone_1000_servers: "large/1000-servers" at "0.25",
     ladder: "large/ladder" at "0.25",
     one_file: "large/one-file" at "0.25",
