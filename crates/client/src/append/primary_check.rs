@@ -67,9 +67,7 @@ impl PrimaryCheck {
             runtime::cover("a client can't reach a primary");
             client.deprioritize(&primary.addr);
         }
-        let is_busy = answer == Err(Cause::Silent)
-            && keepalive.was_accepted()
-            && self.is_within_reach(client, primary).await;
+        let is_busy = answer == Err(Cause::Silent) && keepalive.was_accepted();
         let busy_since = is_busy.then(|| last_ping.and_then(|ping| ping.busy_since).unwrap_or(asked_at));
         let outcome = match answer {
             Ok(()) => PingOutcome::Answered,
@@ -85,6 +83,8 @@ impl PrimaryCheck {
 
     /// Whether the primary's machine answers a probe in the time that a ping gets. A probe that is under way, or has only
     /// just ended, will do. Only silence counts against it, since a connection to a process that has gone breaks by itself.
+    ///
+    /// A full accept queue drops probes too. So their silence is a reason to report the primary, but not to close a connection.
     pub async fn is_within_reach(&self, client: &Client, primary: &ReplicaSlot) -> bool {
         let (asked_at, config) = (runtime::now(), client.config());
         let mut last_probe = self.last_probe.lock().await;

@@ -131,8 +131,7 @@ async fn close_if_silent(count: ReplyCount, deadline: Instant) {
 /// been accepted, and is in its handshake or is bringing replies. A ping would take a handshake of its own, which a server
 /// that all clients are connecting to can ill afford. After a failed ping, a connection that is open counts as new.
 ///
-/// A primary that goes out of reach during the handshake is reported. The connection is left for a ping to judge, since a
-/// full accept queue drops probes too.
+/// A primary that goes out of reach during the handshake is reported once, and the wait goes on until the lease has moved.
 async fn wait_while_connecting(
     sender: &FileSender,
     lease: &Lease,
@@ -141,7 +140,7 @@ async fn wait_while_connecting(
 ) {
     let (client, version) = (&sender.client, lease.id.version);
     let deadline = runtime::now() + HANDSHAKE_TIMEOUT;
-    let mut is_lively = has_ping_failed;
+    let (mut is_lively, mut has_reported) = (has_ping_failed, false);
     while !has_moved(sender, version)
         && runtime::now() < deadline
         && let Some(count) = ReplyCount::of(sender, version)
@@ -150,10 +149,12 @@ async fn wait_while_connecting(
     {
         let was_established = count.connection.is_established();
         if !was_established
+            && !has_reported
             && !check.is_within_reach(client, lease.primary()).await
             && !count.connection.is_established()
         {
-            return check.report(client, lease.id).await;
+            check.report(client, lease.id).await;
+            has_reported = true;
         }
         runtime::sleep_until(count.at + 2 * client.config().ping_delay).await;
         is_lively = !was_established || !count.is_unchanged();
@@ -175,7 +176,13 @@ async fn check_primary(sender: &FileSender, version: Version) {
         let answers = match shared_check.ping(client, lease.primary(), &mut detector).await {
             PingOutcome::Answered => true,
             // Its writers have somewhere better to go.
-            PingOutcome::Busy => !has_moved(sender, version),
+            PingOutcome::Busy if has_moved(sender, version) => false,
+            PingOutcome::Busy => {
+                if !shared_check.is_within_reach(client, lease.primary()).await {
+                    shared_check.report(client, lease.id).await;
+                }
+                true
+            }
             PingOutcome::Failed => false,
         };
         let silent = before.as_ref().filter(|count| count.is_unchanged());

@@ -88,6 +88,11 @@ impl Network {
         self.tcp().interfaces[machine.hardware.id.0].delay = delay;
     }
 
+    /// Has each of the machine's ports ignore new callers while this many wait to be accepted, as Linux does.
+    pub fn limit_accept_queue(&self, machine: &Machine, connections: usize) {
+        self.tcp().interfaces[machine.hardware.id.0].accept_queue_max = connections;
+    }
+
     /// Holds back what `from` sends to `to`. No connection can be opened either way, but old ones still carry
     /// bytes the other way. Cuts nest: each needs its own [`heal_link`](Self::heal_link).
     pub fn cut(&self, from: &Machine, to: &Machine) {

@@ -44,6 +44,7 @@ pub(super) struct Interface {
     name: Arc<str>,
     powered: bool,
     pub delay: Duration,
+    pub accept_queue_max: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -133,7 +134,12 @@ impl TcpState {
     }
 
     pub fn attach(&mut self, name: &str) -> MachineId {
-        self.interfaces.push(Interface { name: name.into(), powered: true, delay: Duration::ZERO });
+        self.interfaces.push(Interface {
+            name: name.into(),
+            powered: true,
+            delay: Duration::ZERO,
+            accept_queue_max: usize::MAX,
+        });
         MachineId(self.interfaces.len() - 1)
     }
 
@@ -168,7 +174,7 @@ impl TcpState {
 
     /// The caller's end of a new connection, or `None` if the callee doesn't answer.
     pub fn open(&mut self, caller: MachineId, callee: MachineId, port: u16) -> Option<io::Result<EndId>> {
-        if !self.can_connect(caller, callee) {
+        if !self.can_connect(caller, callee, port) {
             return None;
         }
         self.issued += 1;
@@ -187,7 +193,7 @@ impl TcpState {
     /// Like [`open`](Self::open), for a connection that is reset at once.
     pub fn probe(&mut self, caller: MachineId, callee: MachineId, port: u16) -> Option<io::Result<()>> {
         if self.binding_at(callee, port).is_some_and(|binding| binding.ignores_probes) {
-            return self.can_connect(caller, callee).then_some(Ok(()));
+            return self.can_connect(caller, callee, port).then_some(Ok(()));
         }
         Some(self.open(caller, callee, port)?.map(|end| self.abort(end)))
     }
@@ -198,8 +204,11 @@ impl TcpState {
         }
     }
 
-    fn can_connect(&self, caller: MachineId, callee: MachineId) -> bool {
-        self.can_deliver([caller, callee], 0) && self.can_deliver([caller, callee], 1)
+    fn can_connect(&mut self, caller: MachineId, callee: MachineId, port: u16) -> bool {
+        let queued = self.binding_at(callee, port).map_or(0, |binding| binding.backlog.len());
+        queued < self.interfaces[callee.0].accept_queue_max
+            && self.can_deliver([caller, callee], 0)
+            && self.can_deliver([caller, callee], 1)
     }
 
     pub fn accept(&mut self, id: BindingId, waker: &Waker) -> Poll<(EndId, IpAddr)> {
