@@ -21,3 +21,8 @@ Its last assertion failed before the fix.
 ## Cost
 
 While a secured cluster has no leader, `member list` needs the operator's credentials, as `member forget` does.
+
+## Review
+
+An independent review ran `member list` with a token while leaders were paused or killed, and it succeeded through each election. With no leader it failed without saying what would work, though the alert `TallyfsNoLeader` sends the operator to it.
+It now says to give `operator.pem` and no token. The test checks that, and that the operator's credentials get the list.

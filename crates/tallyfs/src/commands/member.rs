@@ -57,7 +57,15 @@ impl Member {
         let timeout = global.cluster.timeout().unwrap_or(TIMEOUT);
         let client = global.cluster.client_with(Config { timeout, ..Config::default() });
         match self.action {
-            Action::List => list(&client.call(&ListMembers).await?, global.json)?,
+            Action::List => {
+                let has_token = global.cluster.login.credentials().is_some_and(|it| it.token.is_some());
+                let listed = client.call(&ListMembers).await.inspect_err(|error| {
+                    if has_token && error.is_transient() {
+                        say!("Only a leader can check a token. If there is none, give `--credentials operator.pem`, and no token.");
+                    }
+                });
+                list(&listed?, global.json)?;
+            }
             Action::Add { addr } => {
                 client.change(&AddMember { addr: addr.clone() }).await?;
                 let timeout = global.cluster.timeout().unwrap_or(CATCH_UP_TIMEOUT);
