@@ -22,3 +22,7 @@ The cases of the firewall and the descriptors failed before the fix.
 ## Cost
 
 If the copy has a bad sector at that very frame, the operator has to stop its server and forget that disk before giving the frame up.
+
+## Review
+
+An independent review followed the refusal's advice, and found [L100](bug-L100-giving-up-after-one-copy-is-forgotten.md).

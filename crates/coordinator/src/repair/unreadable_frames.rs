@@ -24,8 +24,8 @@ pub struct Awaited {
     /// The disks that can't read the next frame, or one on which it is rotten.
     pub disks: Vec<DiskNumber>,
     pub is_rotten: bool,
-    /// A disk that has a copy of the lease, and so perhaps the frame, but that didn't say.
-    pub silent_copy: Option<DiskNumber>,
+    /// The disks that have a copy of the lease, and so perhaps the frame, but that didn't say.
+    pub silent_copies: Vec<DiskNumber>,
 }
 
 impl UnreadableFrames {
@@ -86,7 +86,9 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
             "no seal is waiting for an unreadable frame of chunk {handle} on disk {disk}; see `repair status`"
         )));
     };
-    if let Some(copy) = found.silent_copy.and_then(|disk| leader.read(|catalog| catalog.holder(disk))) {
+    if let Some(copy) =
+        leader.read(|catalog| found.silent_copies.iter().find_map(|disk| catalog.holder(*disk)))
+    {
         return Err(Refusal::Invalid(format!(
             "{} has a copy of this chunk, which may have the frame, and has yet to answer for it; start or mend it, or \
              stop it and `server forget` its disk if that is destroyed",

@@ -86,7 +86,7 @@ pub async fn follow_good_frames(
         let replies = examine_rest(leader, disks, prefix, request).await;
         let own_disks = leader.read(|catalog| catalog.own_disks(handle.lease));
         let answers = continuations(prefix, disks, &replies, &own_disks);
-        let Copies { longer, silent_copy } = match seal::extend(prefix, &answers) {
+        let Copies { longer, silent_copies } = match seal::extend(prefix, &answers) {
             None => extend_from_copies(leader, handle, disks, prefix, request).await,
             Some(_) => Copies::default(),
         };
@@ -117,7 +117,7 @@ pub async fn follow_good_frames(
                 });
                 unreadable.collect()
             };
-            let found = Awaited { prefix, disks: awaited, is_rotten, silent_copy };
+            let found = Awaited { prefix, disks: awaited, is_rotten, silent_copies };
             leader.repair.unreadable_frames.lock().note(handle, found);
             return None;
         };
@@ -157,8 +157,8 @@ fn continuations(
 struct Copies {
     /// A copy that has it, and how far that copy's good frames go.
     longer: Option<(DiskNumber, ChunkDigest)>,
-    /// A copy that is down, or that failed to answer though it is up.
-    silent_copy: Option<DiskNumber>,
+    /// The copies that are down, or that failed to answer though they are up.
+    silent_copies: Vec<DiskNumber>,
 }
 
 /// How far a copy of the lease, other than those `asked`, carries `prefix`, if any does. Only a copy's good frames count, so
@@ -175,14 +175,14 @@ async fn extend_from_copies(
         copies.into_iter().partition(|disk| leader.registry.read().is_up(*disk));
     up.retain(|disk| !asked.contains(disk));
     let replies = examine_rest(leader, &up, prefix, request).await;
-    let mut found = Copies { longer: None, silent_copy: down.first().copied() };
+    let mut found = Copies { longer: None, silent_copies: down };
     for (disk, reply) in up.into_iter().zip(replies) {
         match reply {
             Some(Ok(Rest::Verified(longer))) if longer.length > prefix.length => {
                 found.longer.get_or_insert((disk, longer));
             }
             Some(Ok(_)) => {}
-            Some(Err(_)) | None => found.silent_copy = found.silent_copy.or(Some(disk)),
+            Some(Err(_)) | None => found.silent_copies.push(disk),
         }
     }
     found
