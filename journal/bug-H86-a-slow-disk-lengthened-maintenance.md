@@ -25,3 +25,7 @@ None.
 ## What is left
 
 Other files' retention and the trash can still wait 20 s for each such entry. That only keeps their space in use for longer.
+
+## Review
+
+An independent review read the fix and ran its test, and found no fault. A proposal that is dropped when a cycle ends names its window, and is made again in the next cycle.

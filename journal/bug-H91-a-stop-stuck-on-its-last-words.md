@@ -21,3 +21,8 @@ The same steps, run by hand, hung before the fix.
 ## Cost
 
 None.
+
+## Review
+
+An independent review stopped `tail --cursor` at 60 random places, with a pipe, a socket or a terminal, with and without stderr on the same consumer, and with one signal or two. Every process ended, and each that got one signal resumed exactly.
+No cursor passed what had been read from a pipe, or written to a socket or a terminal.

@@ -41,4 +41,4 @@ A signal that comes more than 2 s after the first now ends it with exit code 1. 
 
 The test of a stuck consumer fails by noise only if the machine stalls for 8 s. The test of a slow one would fail if its consumer, or the cursor's last sync, stalled for 2 s. Both passed on a busy machine.
 
-A second independent review sent repeated signals with each kind of output stuck, and found [H91](bug-H91-a-stop-stuck-on-its-last-words.md). It also made the change for sockets and terminals, which nobody else has reviewed.
+A second independent review sent repeated signals with each kind of output stuck, and found [H91](bug-H91-a-stop-stuck-on-its-last-words.md). It also made the change for sockets and terminals, which was reviewed with H91.

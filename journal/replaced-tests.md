@@ -1320,6 +1320,9 @@ Another independent review finds the change sound. It adds one step, and alters 
 
 `no_frame_is_given_up_while_a_copy_of_its_lease_is_silent` and `test_an_interrupted_append_has_queued_nothing` now share their steps with new cases. `test_a_coordinator_that_was_removed_lists_no_files_for_a_revoked_token` gains a last assertion, for [W74](bug-W74-member-list-without-a-leader.md). None has lost a step or an expectation.
 
+An independent review compared each with its earlier form, and agrees. The test of W61 now demands a pass of its old case from Python 3.11 on. `test_asyncio_gets_a_signal_that_comes_while_a_scan_looks…` changed with it:
+it raises its signal at the same point, which is now the return of another call. The review moved the set-up of L64's tests into a function that L100's test shares, with the same steps and assertions.
+
 ## A returning disk that proves a loss raises an alarm (L29)
 
 `a_disk_that_returns_with_more_than_a_seal_from_disks_alone…` looked for its sentence among the notices of `status`. It now looks among the alarms, and also demands that the cluster is unhealthy and that `fsck` is told. Its steps are the same.
@@ -1345,6 +1348,8 @@ The tests of W53 and W54 lost their marks, and gained cases. The first no longer
 ## A cut in a handshake (H73)
 
 `a_new_client_leaves_a_primary…` allowed 6 s for a client that is cut off, and now allows 1 s. The stand-in for a primary in the client's tests now leaves probes to its kernel, as a chunkserver does. The limits of the tests that use it haven't changed.
+
+An independent review found both at least as strict as before. A test on a real kernel backs the stand-in's new behaviour. The stand-in's accept queue could never fill, so the review added a test in which it does.
 
 ## The count of copies that mend a replica (W59)
 
