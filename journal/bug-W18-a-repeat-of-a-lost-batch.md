@@ -34,7 +34,7 @@ The counter is for the whole file, so a retry that spans a `repair give-up` is s
 ## What is left
 
 The answer is what the coordinators know. Until three dead servers' lease is skipped, or a finished chunk's disks are forgotten, a repeat gets 200, which is as true as the first answer was.
-If all three disks lose the end of an open chunk, which is sealed short and then trimmed away within the ten minutes, the repeat gets 200 as well.
+A short seal that was followed by a trim also got it 200, until [W96](bug-W96-a-trim-hid-a-lost-batch.md) was fixed.
 
 ## Review
 

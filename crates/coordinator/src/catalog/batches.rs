@@ -1,10 +1,12 @@
 //! The numbered batches of the last ten minutes: the writer of each, and where it was stored (S23).
 
-use imbl::OrdMap;
+use std::ops::Range;
+
+use imbl::{OrdMap, OrdSet};
 use protocol::messages::batches::{
     BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
 };
-use protocol::{LogIndex, Offset, Refusal};
+use protocol::{FileId, LogIndex, Offset, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::quotas::Owner;
@@ -28,12 +30,20 @@ pub(super) struct Batch {
     placement: Option<Placement>,
 }
 
+impl Batch {
+    /// The offset of its last record in each chunk, once it has been acknowledged.
+    fn last_offsets(&self) -> impl Iterator<Item = Offset> {
+        self.placement.iter().flatten().map(|run| *run.end())
+    }
+}
+
 /// Only `by_claim` is in a snapshot.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Batches {
     /// By the entry that claimed each, and so oldest first.
     pub by_claim: OrdMap<LogIndex, Batch>,
     by_id: OrdMap<(Owner, BatchId), LogIndex>,
+    by_last_offset: OrdSet<(FileId, Offset, LogIndex)>,
 }
 
 impl Batches {
@@ -46,12 +56,17 @@ impl Batches {
 
     fn insert(&mut self, index: LogIndex, batch: Batch) {
         self.by_id.insert((batch.owner, batch.id), index);
+        self.by_last_offset.extend(batch.last_offsets().map(|offset| (batch.id.file, offset, index)));
         self.by_claim.insert(index, batch);
     }
 
-    fn remove(&mut self, index: LogIndex) {
-        let Some(batch) = self.by_claim.remove(&index) else { return };
+    fn remove(&mut self, index: LogIndex) -> Option<Batch> {
+        let batch = self.by_claim.remove(&index)?;
         self.by_id.remove(&(batch.owner, batch.id));
+        for offset in batch.last_offsets() {
+            self.by_last_offset.remove(&(batch.id.file, offset, index));
+        }
+        Some(batch)
     }
 
     fn find(&self, owner: Owner, id: BatchId) -> Option<(LogIndex, &Batch)> {
@@ -79,9 +94,17 @@ impl Catalog {
             return Ok(None);
         };
         let Some(placement) = &batch.placement else { return Ok(None) };
-        let last_in_chunks = placement.iter().map(|run| *run.end());
-        let is_stored = self.are_stored(id.file, batch.loss_count, last_in_chunks)?;
+        let is_stored = self.are_stored(id.file, batch.loss_count, batch.last_offsets())?;
         Ok(is_stored.then(|| Claim::Stored { first: batch.first, placement: placement.clone() }))
+    }
+
+    /// A seal has left these offsets empty. If a batch was acknowledged there, that is counted now, since a trim would
+    /// hide it.
+    pub(super) fn note_cut_batches(&mut self, file: FileId, cut: Range<Offset>) {
+        let next = self.batches.by_last_offset.get_next(&(file, cut.start, LogIndex(0)));
+        if next.is_some_and(|&(its_file, offset, _)| its_file == file && offset < cut.end) {
+            self.note_loss(file);
+        }
     }
 
     pub(super) fn claim_batch(&mut self, request: ClaimBatch) -> Result<Claim, Refusal> {
@@ -123,12 +146,18 @@ impl Catalog {
         let Some((index, _)) = self.batches.find(self.caller, id).filter(|(_, it)| it.first == first) else {
             return false;
         };
-        let batch = &mut self.batches.by_claim[&index];
+        let mut batch = self.batches.remove(index).expect("it was just found");
         let is_shared = batch.is_shared;
         batch.placement = batch.placement.take().or(placement);
-        // It has no copy, so a retry can have a new writer, and a bound that is nearer to where it will be stored.
-        if batch.placement.is_none() && !is_shared {
-            self.batches.remove(index);
+        // A seal may have cut it off before this came. With a count that the file has passed, it stays lost after a trim.
+        if batch.placement.is_some()
+            && self.are_stored(id.file, batch.loss_count, batch.last_offsets()) == Ok(false)
+        {
+            batch.loss_count = batch.loss_count.wrapping_sub(1);
+        }
+        // If it has no copy, a retry can have a new writer, and a bound that is nearer to where it will be stored.
+        if batch.placement.is_some() || is_shared {
+            self.batches.insert(index, batch);
         }
         !is_shared
     }

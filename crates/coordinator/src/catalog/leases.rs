@@ -269,6 +269,7 @@ impl Catalog {
         if decision.keeps_range {
             let witnesses = grant.disks.iter().filter(|disk| !self.is_destroyed(**disk)).count();
             self.note_disk_seal(id, witnesses);
+            self.note_cut_batches(id.file, decision.end..self.chunk_size().start_of(limit));
         }
         let sealed = self.raise_version(id.file);
         for (index, chunk) in (from.0..).map(ChunkIndex).zip(&decision.chunks) {

@@ -4,6 +4,7 @@ use protocol::messages::batches::{BatchId, Claim, ClaimBatch, FinishBatch, First
 use protocol::messages::width::Bucket;
 use protocol::{Fingerprint, Sequence, TokenId, WriterId};
 
+use super::leases::seal;
 use super::snapshots::Snapshot;
 use super::*;
 
@@ -50,6 +51,17 @@ impl Attempts {
         let placement = is_stored.then(|| vec![Offset(0)..=Offset(50)]);
         let request = FinishBatch { batch: self.batch(), first: first(writer), placement };
         self.log.apply(Command::FinishBatch(request).by(self.token)) == Ok(Answer::IsSoleSender(true))
+    }
+
+    /// The coordinators start from a snapshot, and seal the lease from its disks alone.
+    fn restart_and_seal(&mut self, end: u64) {
+        let mut snapshot = Snapshot::default();
+        snapshot.update(&self.log);
+        self.log.catalog = snapshot.restore();
+        self.log.end(self.lease).unwrap();
+        let Command::Seal { lease, mut decision, next } = seal(self.lease, 0, 0, end, None) else { panic!() };
+        decision.keeps_range = true;
+        self.log.apply(Command::Seal { lease, decision, next }).unwrap();
     }
 }
 
@@ -100,5 +112,34 @@ fn an_equal_batch_is_new_after_the_window_after_a_loss_and_under_another_token()
         assert_eq!(it.claim(2), stored());
         change(&mut it);
         assert_eq!(it.claim(3), send_as(3, 0));
+    }
+}
+
+/// The batch's last record is at 50, so a seal at 50 lacks it and one at 100 has it. Its sender may say so late.
+#[test]
+fn a_batch_that_a_seal_from_disks_lacks_is_new_though_a_trim_has_since_passed_it() {
+    for (end, is_finished_late) in [(50, false), (50, true), (100, false), (100, true)] {
+        let mut it = Attempts::new();
+        it.claim(1);
+        assert!(is_finished_late || it.finish(1, true));
+        it.restart_and_seal(end);
+        assert!(!is_finished_late || it.finish(1, true));
+        it.log.trim_all(it.lease.file);
+        assert_eq!(it.claim(2) == stored(), end == 100, "sealed at {end}, finished late: {is_finished_late}");
+    }
+}
+
+#[test]
+fn a_batch_that_a_second_seal_lacks_is_new_though_a_trim_has_since_passed_it() {
+    for end in [50, 100] {
+        let mut it = Attempts::new();
+        it.claim(1);
+        it.finish(1, true);
+        it.restart_and_seal(200);
+        let chunk = it.lease.handle(ChunkIndex(0));
+        (0..3).for_each(|disk| it.log.remove_holder(chunk, disk));
+        it.log.reseal(chunk, [Some(end); 3]).unwrap();
+        it.log.trim_all(it.lease.file);
+        assert_eq!(it.claim(2) == stored(), end == 100, "sealed again at {end}");
     }
 }

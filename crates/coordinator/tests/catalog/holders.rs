@@ -47,7 +47,7 @@ impl Log {
         }]))
     }
 
-    fn remove_holder(&mut self, handle: Handle, disk: u64) {
+    pub fn remove_holder(&mut self, handle: Handle, disk: u64) {
         let (version, disk) = (self.row_of(handle).unwrap().version, self.number(disk));
         self.apply_housekeeping(Housekeeping::ChangeHolders(vec![HolderChange::Remove {
             handle,
@@ -71,7 +71,7 @@ impl Log {
     }
 
     /// `ends` are the offsets up to which each of the three disks verifies.
-    fn reseal(&mut self, handle: Handle, ends: [Option<u64>; 3]) -> Result<Answer, Refusal> {
+    pub fn reseal(&mut self, handle: Handle, ends: [Option<u64>; 3]) -> Result<Answer, Refusal> {
         let verified =
             ends.map(|end| Some(chunks(handle.index.0, end?).first().copied().unwrap_or_default()));
         self.apply_housekeeping(Housekeeping::Reseal(Reseal {

@@ -77,8 +77,11 @@ impl Catalog {
         let digest = self.choose_new_end(reseal)?;
         let before = self.row_at_version(handle, reseal.version)?;
         if digest != before.digest() && !digest.padded {
+            let (rows, size) = (self.provisional_rows(lease), self.chunk_size());
+            let until = size.start_of(rows.last().map_or(handle.index, |row| row.index) + 1);
+            self.note_cut_batches(lease.file, size.end_of(handle.index, &digest)..until);
             // The later chunks would leave a hole in their writers' order.
-            for later in self.provisional_rows(lease).iter().filter(|row| row.index > handle.index) {
+            for later in rows.iter().filter(|row| row.index > handle.index) {
                 self.set_row(lease.file, later.index, None);
             }
         }
