@@ -18,7 +18,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::messages::heartbeat::{DiskHealth, DiskReport, FailedDisk, Heartbeat};
+use protocol::messages::heartbeat::{DiskHealth, DiskReport, FailedDisk, Heartbeat, LateReplica};
 use protocol::{DiskId, Handle, LeaseId};
 use runtime::Instant;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -39,6 +39,8 @@ pub struct ServerRegistry {
     states: BTreeMap<ServerNumber, ServerState>,
     /// The disks that are present.
     disk_entries: FxHashMap<DiskNumber, DiskEntry>,
+    /// The disks whose last report had late replicas, so that a reader's request needn't look at every disk.
+    with_late_replicas: BTreeSet<DiskNumber>,
     /// Silence before this says nothing about a server, since this leader wasn't listening, or couldn't yet be found.
     listening_since: Instant,
     last_tick: Instant,
@@ -115,6 +117,7 @@ impl ServerRegistry {
             chunk_bytes: catalog.chunk_size().bytes().into(),
             states: BTreeMap::new(),
             disk_entries: FxHashMap::default(),
+            with_late_replicas: BTreeSet::new(),
             copysets: Copysets::default(),
             excluded: BTreeSet::new(),
             low_on_space: BTreeSet::new(),
@@ -162,6 +165,14 @@ impl ServerRegistry {
     /// Whether a replica has been mended since its disk last reported.
     pub fn is_newly_mended(&self, disk: DiskNumber, handle: Handle) -> bool {
         self.disk_entries.get(&disk).is_some_and(|entry| entry.mended.contains(&handle))
+    }
+
+    /// The replicas that have turned up with more than their seals, on the disks that are up (S11).
+    pub fn late_replicas(&self) -> impl Iterator<Item = (DiskNumber, &LateReplica)> {
+        let up = self.with_late_replicas.iter().copied().filter(|disk| self.is_up(*disk));
+        up.flat_map(|disk| {
+            self.disk_report(disk).into_iter().flat_map(|it| &it.late_replicas).map(move |it| (disk, it))
+        })
     }
 
     /// Whether the disk can be read, for all that is known.
@@ -241,6 +252,10 @@ impl ServerRegistry {
             if let Some(entry) = self.disk_entries.get_mut(disk) {
                 let report = heartbeat.disks.iter().find(|report| report.disk == entry.id);
                 entry.report = report.cloned().map(DiskReport::clamped);
+                match report.is_some_and(|report| !report.late_replicas.is_empty()) {
+                    true => self.with_late_replicas.insert(*disk),
+                    false => self.with_late_replicas.remove(disk),
+                };
                 entry.mended.clear();
                 if report.is_none_or(|report| report.health != DiskHealth::Failed) {
                     state.disks_last_up.insert(*disk, now);

@@ -226,16 +226,12 @@ impl Alarms {
     }
 }
 
-/// The replicas that have turned up with more than their seals, on the disks that are up, each with its server (S11).
+/// Each late replica, with its server.
 pub fn late_replicas<'a>(
     catalog: &'a Catalog,
     registry: &'a ServerRegistry,
 ) -> impl Iterator<Item = (Addr, &'a LateReplica)> {
-    let up = catalog.disks().map(|(disk, _)| disk).filter(|disk| registry.is_up(*disk));
-    up.flat_map(move |disk| {
-        let late = registry.disk_report(disk).into_iter().flat_map(|it| &it.late_replicas);
-        late.filter_map(move |it| Some((catalog.holder(disk)?.addr, it)))
-    })
+    registry.late_replicas().filter_map(|(disk, late)| Some((catalog.holder(disk)?.addr, late)))
 }
 
 /// Whether a late replica is cause for alarm: its tags prove a loss, all three disks were destroyed, or history was lost.

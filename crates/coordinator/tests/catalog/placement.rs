@@ -530,3 +530,19 @@ fn a_server_that_has_just_registered_has_the_usual_time_to_be_heard() {
         assert_eq!(harness.advance(2, &[0, 1, 2]), [harness.number(3)]);
     });
 }
+
+/// Any reader's `ListFiles` does this, and heartbeats wait meanwhile. The best of many tries is proof against a busy machine.
+#[test]
+#[allow(clippy::disallowed_methods, reason = "it measures real work")]
+fn finding_the_late_replicas_takes_no_longer_in_a_large_cluster() {
+    let [small, large] = [3, 3000].map(|servers| {
+        let registry = ServerRegistry::new(&Log::new(servers, 3), Config::default(), Instant::BOOT);
+        let time = |_| {
+            let began = std::time::Instant::now();
+            (0..100).for_each(|_| assert_eq!(std::hint::black_box(&registry).late_replicas().count(), 0));
+            began.elapsed()
+        };
+        (0..50).map(time).min().unwrap()
+    });
+    assert!(large < 30 * small, "{large:?} with 3,000 servers, and {small:?} with three");
+}

@@ -1,0 +1,28 @@
+# H119: Each `ListFiles` looked at every disk of the cluster, while heartbeats waited
+
+## How it showed
+
+An independent review of [L29](bug-L29-a-seal-from-one-old-image.md)'s alarm timed the search for late replicas. It took 0.3 ms with 3,000 disks in a development build, and 56 ns with three.
+Any token that may read one file could ask for that search without pause. It holds the lock that each heartbeat needs, and lies outside the queue of searches, so in a large cluster it could have delayed heartbeats. That flood wasn't run.
+
+## Cause
+
+The search went through every disk's report, though nearly always none has a late replica.
+
+## Fix
+
+The leader keeps the set of disks whose last report had one, and looks only at those.
+
+## Test
+
+    cargo test --workspace --test catalog finding_the_late_replicas
+
+It failed before the fix.
+
+## Cost
+
+A heartbeat updates that set for each of its disks.
+
+## What is left
+
+Nothing.
