@@ -28,3 +28,7 @@ The first call that misses the directory still fails the disk for a second or tw
 ## What is left
 
 Nothing.
+
+## Review
+
+An independent review ran these tests, and found no fault. By reading, the new directory is synced into its parent before the disk is used again, so a power cut can't take away what is then moved into it.

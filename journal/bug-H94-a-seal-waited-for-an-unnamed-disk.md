@@ -27,3 +27,7 @@ None.
 ## What is left
 
 The operator still has to say that the disk is gone, since no node can know it.
+
+## Review
+
+An independent review ran the test and read the alarm's other cases, and found no fault.

@@ -35,3 +35,7 @@ There is one more allocation for each request that has a task, and for each call
 ## What is left
 
 A `Tail` that has stopped sleeping and is reading from the disk holds what a `Read` does, which is about twice its charge. Long polls that a follower relays, and `AwaitLease`, get the same fix but weren't measured.
+
+## Review
+
+An independent review ran these tests, and found no fault. By reading, `unless_hung` still starts no work on a hung disk, since boxing a future doesn't poll it.

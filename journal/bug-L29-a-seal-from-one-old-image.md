@@ -66,3 +66,7 @@ With such a mount point bound onto itself, it made a new disk there, which has s
 A second independent review found that the report, which was then an alarm, broke promise 17. A primary had a frame that was never acknowledged, the power was cut, and its disk and one other were mounted late. Nothing was lost, but the cluster stayed unhealthy until an operator came.
 The black box's fault `former_disks` can do the same. It is now a notice, and the test is `a_disk_that_returns_with_a_frame_that_was_never_acknowledged…`.
 The two of 200 random seeds that kept such a replica had another cause. Each kept a verbatim copy of a lease with a bad sector, and neither does since [that copy stopped making up zeros](bug-L19-last-replica-of-an-unsealed-lease.md#review).
+
+An independent review of the commit mark ran these tests, and found no false alarm. A tag from before there were marks proves nothing, which `tags_without_a_commit_mark…` now shows. By reading, a void can only hide a proof, and so can a rotten frame, at which the search stops. No code compares whole tags any more.
+It found that each `ListFiles` looked at every disk, which is fixed as [H119](bug-H119-a-listing-looked-at-every-disk.md). It agrees that the disk format stays 5, since a new number would refuse directories that are read correctly.
+But `49f3cdf` would open a newer directory, and find no frame after a lost header, so the changelog now says not to go back to it.

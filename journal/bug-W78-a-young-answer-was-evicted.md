@@ -29,3 +29,7 @@ A light user's answer is no longer kept for ever: it may go after 50,000 entries
 ## What is left
 
 The table is bounded, so a retry can still outlive its answer. That takes 10,000 changes by its own token between two tries, or 50,000 log entries, or a table that is full of answers younger than that.
+
+## Review
+
+An independent review ran these tests, and read the rule against floods by one token and by many. It found no fault. Coordinators that replay a log of `49f3cdf` from different snapshots may keep different old answers, if the table was full, and no retry outlives that upgrade.

@@ -19,6 +19,20 @@ const LETTERS: &str = "abcdefghijklmn";
 /// The lease's three servers are out of touch during the backup, which therefore knows of none of its records. They are
 /// then drained, and the coordinators go back to the backup. `story` is given the three, and the other servers.
 fn restore_after_a_drain(story: impl AsyncFn(&Cluster, &Client, &[Rc<Node>], &[Rc<Node>]) + Copy + 'static) {
+    restore_after_a_drain_to(Others::Known, story);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Others {
+    Known,
+    /// They join the cluster after the backup.
+    New,
+}
+
+fn restore_after_a_drain_to(
+    others_are: Others,
+    story: impl AsyncFn(&Cluster, &Client, &[Rc<Node>], &[Rc<Node>]) + Copy + 'static,
+) {
     for seed in 0..3 {
         sim_runtime::run(seed, move |world| async move {
             let settings = Settings { disks_by_server: vec![1; 9], ..Settings::plain(4096) };
@@ -26,17 +40,31 @@ fn restore_after_a_drain(story: impl AsyncFn(&Cluster, &Client, &[Rc<Node>], &[R
             let operator = cluster.operator.clone();
             let telling = async move {
                 let client = cluster.client();
+                let joining = if others_are == Others::New { &cluster.servers[3..] } else { &[] };
+                for server in joining {
+                    sleep(SECOND).await;
+                    server.stop(Stop::PowerCut);
+                    sleep(10 * SECOND).await;
+                    client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
+                    server.disks[0].1.wipe();
+                }
                 let appender = client.appender(PATH).await.unwrap();
                 for letter in LETTERS.bytes() {
                     appender.append(vec![letter; 950]).await.unwrap().await.unwrap();
                 }
                 let lease = cluster.lease(cluster.files()[0].id).unwrap();
                 let drained = cluster.replicas(&lease);
+                let mut others = cluster.servers.clone();
+                others.retain(|server| !drained.iter().any(|it| Rc::ptr_eq(it, server)));
                 let machines = |nodes: &[Rc<Node>]| Vec::from_iter(nodes.iter().map(|it| it.machine.clone()));
                 cluster.world.network().partition(&machines(&drained), &machines(&cluster.coordinators));
                 client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
                 let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
                 cluster.world.network().heal();
+                for server in joining {
+                    server.restart();
+                    sleep(SECOND).await;
+                }
                 for server in &drained {
                     client
                         .change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining })
@@ -48,8 +76,6 @@ fn restore_after_a_drain(story: impl AsyncFn(&Cluster, &Client, &[Rc<Node>], &[R
 
                 cluster.restore_coordinators(&backup);
                 sleep(10 * SECOND).await;
-                let mut others = cluster.servers.clone();
-                others.retain(|server| !drained.iter().any(|it| Rc::ptr_eq(it, server)));
                 story(&cluster, &client, &drained, &others).await;
                 sleep(60 * SECOND).await;
                 assert_eq!(
@@ -119,4 +145,23 @@ fn a_new_leader_finds_them_again_before_any_has_a_holder() {
         cluster.coordinators.iter().for_each(|node| node.stop(Stop::Crash));
         cluster.coordinators.iter().for_each(|node| node.restart());
     });
+}
+
+/// The restored catalog has never heard of the servers that have the chunks, so it doesn't wait for them.
+#[test]
+#[should_panic(expected = "a reader gets Ok(\"\"), with the alarms []")] // Known bug L104
+fn the_seal_waits_for_servers_that_joined_after_the_backup() {
+    restore_after_a_drain_to(Others::New, async |_, client, _, others| {
+        others.iter().for_each(|server| server.stop(Stop::PowerCut));
+        accept_loss(client).await;
+        sleep(60 * SECOND).await;
+        let (letters, alarms) = (read(client).await, alarms(client).await);
+        assert!(letters.is_err(), "a reader gets {letters:?}, with the alarms {alarms:?}");
+        others.iter().for_each(|server| server.restart());
+    });
+}
+
+#[test]
+fn they_are_found_on_servers_that_joined_after_the_backup_if_those_are_up() {
+    restore_after_a_drain_to(Others::New, async |_, client, _, _| accept_loss(client).await);
 }

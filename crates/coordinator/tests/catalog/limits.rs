@@ -336,3 +336,22 @@ fn no_token_is_made_while_ten_thousand_revocations_are_in_every_heartbeats_reply
     refused(apply_at(&mut log, 100 + 15 * 60 - 1, create(10_000)), "revoked in the last 15 minutes");
     apply_at(&mut log, 100 + 15 * 60, create(10_000)).unwrap();
 }
+
+/// One token has a wide file's lease moved again and again, and stores nothing. The ranges are longer than a leader's, which
+/// makes this take 256 moves and not half a million.
+#[test]
+#[should_panic(expected = "the file has used up its")] // Known bug X26
+fn a_token_that_keeps_moving_a_files_lease_leaves_the_file_to_other_tokens() {
+    let (mut log, file, [_, mut lease]) = super::width::wide_file();
+    let terms = LeaseTerms { chunk_allowance: 1 << 24, ..terms([0, 1, 2]) };
+    for _ in 0..=256 {
+        log.end(lease).unwrap();
+        log.seal_empty(lease, Some(terms.clone()));
+        lease = *log.current(file).last().unwrap();
+    }
+    for lease in log.current(file) {
+        log.end(lease).unwrap();
+        log.seal_empty(lease, None);
+    }
+    log.apply(Command::Grant { file, past: Version(0), terms: vec![terms] }.by(Some(OTHER))).unwrap();
+}
