@@ -1,6 +1,6 @@
 """Scripted faults and requests behind the bugs that were found after the first rounds of fixes. Each names its bug."""
-import collections, itertools, os, random, select, signal, time
-from cluster import Cluster, Node, sh, spawn, until
+import collections, http.client, itertools, os, pathlib, random, select, signal, socket, time
+from cluster import Cluster, Node, now, sh, spawn, until
 from drills import LOUD, expect_no_hidden_loss, one_by_one, read
 from load import BIG, Appender, identify, parse
 from probes import fill, probe
@@ -279,3 +279,135 @@ def clone_in_a_pause(p):
     states = {s["addr"]: s["state"] for s in c.json("server", "list")}
     what = f"a clone starts while its original is paused for 10 s. The clone is then {states.get(clone.addr)}, and the original {states.get(original.addr)}"
     p.expect(73, states.get(original.addr) == states[c.servers[c.servers.index(original) - 1].addr] != states.get(clone.addr), what)
+
+
+@probe
+def busy_last(p):
+    """W53. `tail -n` and `last=` read a busy file through failovers, with and without following. 50 of its records are over 8 MiB."""
+    c = Cluster(p, 6, 3, chunk="4MiB")
+    c.must("append", "/f"), c.must("width", "/f", "--max", 1)
+    writers, reads, stop = {writer.name: writer for writer in (one_by_one(c, "/f", 20, 200_000) for _ in range(3))}, [], []
+
+    def write(writer):
+        while not stop:
+            writer.send(200_000, 2).wait(), time.sleep(0.25)
+
+    def name(line):
+        writer, seq, _ = line[1:line.index(b">")].decode().split(".")
+        assert line == writers[writer].record(int(seq)) + b"\n", f"a torn record: {line[:40]}"
+        return writer, int(seq)
+
+    def take(lines, most):
+        return [name(line) for line in itertools.islice(lines, most) if line.endswith(b"\n")]
+
+    def by_cli(count, follows):
+        with c.popen("tail", "-n", count, "/f", *["-f"] * follows) as tail:
+            got = take(tail.stdout, count + 5)
+            if len(got) == count + 5:
+                return tail.kill() or 0, got, ""
+            return tail.wait(), got, tail.stderr.read()[-200:]
+
+    def by_http(count, follows):
+        got = []
+        try:
+            with c.request("GET", f"/v1/files/f?last={count}" + "&follow=true" * follows) as response:
+                if response.status != 200:
+                    return 3 if response.status in (429, 503) else response.status, got, response.read()
+                got = take(response if follows else response.read().splitlines(True), count + 5)
+                return 3 * (follows and len(got) < count + 5), got, ""
+        except (OSError, http.client.HTTPException) as error:
+            return 3, got, repr(error)
+
+    def ask(how, count, follows):
+        while not stop:
+            reads.append((f"{how.__name__}, {'following' if follows else 'reading'} the last {count}", count, follows, now(), *how(count, follows), now())), time.sleep(0.4)
+    threads = [spawn(write, writer) for writer in writers.values()]
+    readers = [spawn(ask, *case) for case in itertools.product((by_cli, by_http), (4, 50), (False, True))]
+    time.sleep(6)
+    calm_until, pause = now(), lambda node: node.tell(signal.SIGSTOP)
+    for fault in [lambda: c.holders("/f")[0].stop(), lambda: pause(c.holders("/f")[-1]), lambda: pause(c.holders("/f")[0]), lambda: c.leader().stop(),
+                  lambda: c.kill(c.holders("/f")[:2]), lambda: c.cut(c.holders("/f")[-1:], c.servers)] * 2:
+        fault(), time.sleep(2), c.heal(), until(c.whole, 30), time.sleep(0.5)
+    stop.append(True), [thread.join() for thread in threads]
+    for _ in itertools.takewhile(lambda _: any(reader.is_alive() for reader in readers), range(300)):  # Followers wait for five more.
+        [writer.send(200_000).wait() for writer in writers.values()], time.sleep(0.2)
+    p.expect(28, not any(reader.is_alive() for reader in readers), "a reader of the last records is stuck a minute after the last fault")
+    sent = {(writer.name, seq): (t0, t1 or 1e18) for writer in writers.values() for seq, _, t0, t1, _ in writer.sent}
+    for what, count, follows, t0, rc, got, said, t1 in reads:
+        p.expect(32 if t1 < calm_until else 51, rc == 0 or rc in (3, 4) and t1 > calm_until, f"{what} ends with {rc}: {said}")
+        by_writer = [[seq for who, seq in got if who == writer] for writer in writers]
+        p.expect(32, all(b == a + 1 for seqs in by_writer for a, b in itertools.pairwise(seqs)), f"{what} has a gap or a repeat: {got}")
+        if rc == 0:
+            oldest = min((sent[key][1] for key in got), default=0)
+            missing = [key for key, times in sent.items() if oldest < times[0] and times[1] < t0 and key not in got[:count]]
+            p.expect(32, len(got) == count + 5 * follows and not missing, f"{what} gives {len(got)} records, and not the newer {missing}")
+    if len(ended := collections.Counter(r[0] for r in reads if r[4] == 0)) < 8 or min(ended.values()) < 5:
+        p.unchecked(32, f"too few reads ended well: {ended}")
+
+
+@probe
+def deleted_quarantine(p):
+    """H93. `quarantine/` is deleted under running servers, and a restore then gives them replicas to set aside."""
+    c = Cluster(p, 4, 1)
+    fill(c, "/f"), c.must("backup", "catalog"), fill(c, "/later"), [sh(f"rm -r {node.dir}/quarantine") for node in c.servers]
+    c.kill(c.coordinators), (only := c.coordinators[0]).wipe(), c.must("restore", "catalog", "--dir", only.dir, "--advertise", only.addr), c.start()
+    p.expect(79, until(lambda: c.cli("accept-loss", "--yes").rc == 0, 60, 2), "`accept-loss` fails after a restore")
+    if not until(lambda: any(list(node.dir.glob("quarantine/*")) for node in c.servers), 60):
+        p.unchecked(67, "no replica was set aside in 60 s")
+    p.expect(67, until(c.clean, 60), "with `quarantine/` deleted, the cluster isn't clean 60 s after a restore")
+    p.expect(12, Appender(c, "/f").send(100, 3).wait(15), "with `quarantine/` deleted, an append waits for 15 s")
+    p.expect(79, (got := read(c, "/f")) == (0, [*range(40), 0, 1, 2]), f"with `quarantine/` deleted, cat gives {got}")
+
+
+@probe
+def returning_disk(p):
+    """L29. A chunk is sealed while two of its disks are away, and they return with more. That must be loud if it was acknowledged, and need nobody if not."""
+    for acknowledged in (True, False):
+        c = Cluster(p, 3, 1)
+        appender, (*away, third) = one_by_one(c, "/f", 10), c.holders("/f")
+        c.coordinators[0].tell(signal.SIGSTOP)
+        old = third.image()
+        if acknowledged:
+            assert all(appender.send(1000).wait(8) for _ in range(10))
+        else:
+            third.tell(signal.SIGSTOP), until(third.is_still, 1, 0.002), appender.send(1000)
+            assert until(lambda: away[0].holding([appender.head(10)]), 5, 0.01)
+        appender.process.kill(), c.kill()
+        disks = [node.image() for node in away]
+        [node.wipe() for node in away], acknowledged and third.restore(old), c.start(), until(c.clean, 30)
+        if (got := read(c, "/f")) != (0, list(range(10))):
+            p.unchecked(70, f"the chunk was to be sealed after ten records, but cat gives {got}"), c.discard()
+            continue
+        c.kill(away), [node.restore(disk) for node, disk in zip(away, disks)], c.start()
+        codes = lambda: [c.cli(command).rc for command in ("status", "fsck")]
+        until(c.whole, 30), time.sleep(10)
+        if acknowledged:
+            named = until(lambda: "quarantine/late" in str(c.json("status").get("alarms")), 30)
+            case = "two disks return with ten acknowledged records that their seal lacks"
+            p.expect(70, named, f"{case}, and no alarm names them"), p.expect(76, (got := codes()) == [3, 3], f"{case}. status and fsck exit {got}")
+            p.expect(70, any(files_with(node, appender.record(19), "quarantine") for node in away), f"{case}, and neither keeps them")
+        else:
+            p.expect(17, until(lambda: codes() == [0, 0], 60), "two disks return with a record that was never acknowledged, and the cluster stays unhealthy")
+        p.expect(8, (got := read(c, "/f")) == (0, list(range(10))), f"after two disks return with more than their seal, cat gives {got}"), c.discard()
+
+
+@probe
+def broken_handshakes(p):
+    """H73. New writers' connections to their primary are accepted, and then their link is cut, or the primary is paused."""
+    for secure, fault, count in itertools.product((False, True), ("cut", "paused"), (1, 20)):
+        c = Cluster(p, 6, 1, secure=secure, disk="400m")
+        first, primary = fill(c, "/f", 1, 100), c.holders("/f")[0]
+        c.ruled.add(primary)  # Only the first packet of a connection gets through, which holds each writer in its handshake.
+        nft = lambda rules: sh(" ".join(primary.host) + " nft -f -", rules)
+        nft(f"table ip hold {{ chain i {{ type filter hook input priority 0; ip saddr {c.ip} tcp flags & syn == 0 drop; }}\n}}\n")
+        writers = [Appender(c, "/f").send() for _ in range(count)]
+        established = f" {socket.inet_aton(primary.ip)[::-1].hex().upper()}:{7400:04X} 01 "
+        if not until(lambda: established in pathlib.Path("/proc/net/tcp").read_text(), 10, 0.002):
+            p.unchecked(81, "no writer connected to the primary")
+        c.cut([primary], [c]) if fault == "cut" else (primary.tell(signal.SIGSTOP), nft("delete table ip hold\n"))
+        t0, case = now(), f"the primary is {fault} during the handshakes of {count} writers, with{'' if secure else 'out'} TLS"
+        p.expect(12, all(writer.wait(30) for writer in writers), f"{case}, and one waits for 30 s")
+        p.expect(81, now() - t0 < 5, f"{case}, and the last is acknowledged after {now() - t0:.1f} s")
+        c.heal(), [writer.close() for writer in writers]
+        got = sorted(identify(frame)[0] for frame in parse(c.must("cat", "/f", "--format", "json")))
+        p.expect(6, got == sorted(writer.name for writer in [first, *writers]), f"{case}, and cat gives the records of {got}"), c.discard()
