@@ -210,3 +210,32 @@ fn a_reader_that_has_forgotten_a_writer_notices_that_its_open_lease_was_cut() {
         assert_eq!(follower.next().await, Err(Error::MayRepeat { offset }));
     });
 }
+
+/// The reader forgets writers up to a frame that a second seal then cuts. That frame was a duplicate, so no record
+/// that it gave and can't name is gone.
+#[test]
+fn a_reader_that_has_forgotten_writers_goes_on_when_only_provisional_frames_were_cut() {
+    on_wide_cluster(async |cluster| {
+        let cluster = cluster.with_config(Config { remembered_writers: 1, ..Config::default() });
+        let [first] = cluster.grant();
+        let (first_sent, second) = {
+            let mut file = cluster.file();
+            let first_sent = file.append(first, "x0");
+            file.seal(first);
+            let second = file.grant();
+            file.store(second, "x0", Some(first_sent));
+            file.store(second, "y0", None);
+            file.end(second, Stage::Provisional);
+            (first_sent, second)
+        };
+        let mut follower = cluster.follower(Start::Beginning).await;
+        assert_eq!(given(&mut follower).await, "x0 y0");
+        {
+            let mut file = cluster.file();
+            file.seal_without_tail(second);
+            let third = file.grant();
+            ["x0", "x1", "y0", "y1"].into_iter().for_each(|it| file.resend(third, it, first_sent));
+        }
+        assert_eq!(given(&mut follower).await, "x1 y1");
+    });
+}

@@ -18,6 +18,7 @@ use super::recent_writers::RecentWriters;
 use super::sequence_set::SequenceSet;
 use crate::Record;
 use crate::read::offset_set::OffsetSet;
+use crate::read::plan::Finality;
 
 /// The table of writers. Its hash is seeded, since clients choose the ids and could make them collide.
 #[expect(clippy::disallowed_types, reason = "nothing here depends on the order of its entries")]
@@ -57,7 +58,9 @@ pub struct DuplicateFilter {
     holes: Holes,
     /// Where the frames that are being classified are from.
     provenance: Provenance,
-    /// What they delivered from provisional chunks, which a look-back may not find.
+    /// They are in a provisional chunk.
+    is_provisional: bool,
+    /// What earlier readers and this one delivered from provisional chunks, which a look-back may not find.
     provisional_deliveries: ProvisionalDeliveries,
     /// What the earlier readers delivered of some writers, which counts where a look-back finds a hole.
     recent_writers: RecentWriters,
@@ -88,6 +91,8 @@ pub(super) struct WriterHistory {
     newest_delivered: Option<(Sequence, Provenance)>,
     /// The writer's last frame is no later than this.
     last_offset: Offset,
+    /// A frame was seen there, and was committed or finalized, so that only a loss of acknowledged records can cut it.
+    is_last_committed: bool,
     /// This writer's frames are accounted for from here, even where those of other writers aren't.
     covered_from: Option<Offset>,
 }
@@ -102,10 +107,11 @@ impl WriterHistory {
     }
 
     /// Returns how many extra runs that adds.
-    fn add(&mut self, sequence: Sequence, offset: Offset) -> usize {
+    fn add(&mut self, sequence: Sequence, offset: Offset, is_provisional: bool) -> usize {
         let before = self.seen.extra_runs();
         self.seen.insert(sequence);
         self.last_offset = offset;
+        self.is_last_committed = !is_provisional;
         self.seen.extra_runs().saturating_sub(before)
     }
 
@@ -114,7 +120,8 @@ impl WriterHistory {
         let before = self.seen.extra_runs();
         self.seen.merge(found.seen);
         self.newest_delivered = self.newest_delivered.max(found.newest_delivered);
-        self.last_offset = self.last_offset.max(found.last_offset);
+        (self.last_offset, self.is_last_committed) =
+            (self.last_offset, self.is_last_committed).max((found.last_offset, found.is_last_committed));
         self.seen.extra_runs().saturating_sub(before)
     }
 }
@@ -133,6 +140,8 @@ pub struct LookBack {
     pub(super) lease_floor: Offset,
     /// It has given up waiting for a seal, and left out what that covers.
     pub(super) is_shortened: bool,
+    /// Those frames are in a provisional chunk.
+    pub(super) is_provisional: bool,
     writers: Writers,
     capacity: usize,
     extra_runs: usize,
@@ -177,7 +186,7 @@ impl LookBack {
             let provenance = Provenance { lease_floor: self.lease_floor, may_be_cut: false };
             history.newest_delivered = history.newest_delivered.max(Some((header.sequence, provenance)));
         }
-        self.extra_runs += history.add(header.sequence, offset);
+        self.extra_runs += history.add(header.sequence, offset, self.is_provisional);
         if self.extra_runs > EXTRA_RUNS_MAX {
             self.writers.retain(|writer, _| *writer == self.resender);
             self.extra_runs = 0;
@@ -207,6 +216,7 @@ impl DuplicateFilter {
             start: Offset(0),
             holes: Holes::default(),
             provenance: Provenance::default(),
+            is_provisional: false,
             provisional_deliveries,
             recent_writers: RecentWriters::default(),
             uncovered: passed,
@@ -230,8 +240,9 @@ impl DuplicateFilter {
     }
 
     /// Says where the next frames are from, and where the holes end that the reader has passed so far.
-    pub(super) fn begin_batch(&mut self, lease_floor: Offset, may_be_cut: bool, holes_end: Offset) {
-        self.provenance = Provenance { lease_floor, may_be_cut };
+    pub(super) fn begin_batch(&mut self, lease_floor: Offset, finality: Finality, holes_end: Offset) {
+        self.provenance = Provenance { lease_floor, may_be_cut: finality != Finality::Final };
+        self.is_provisional = finality == Finality::Provisional;
         self.holes.handle_passed(holes_end);
     }
 
@@ -297,7 +308,7 @@ impl DuplicateFilter {
         if classification == Classification::First {
             history.newest_delivered = history.newest_delivered.max(Some((header.sequence, self.provenance)));
         }
-        self.extra_runs += history.add(header.sequence, offset);
+        self.extra_runs += history.add(header.sequence, offset, self.is_provisional);
         self.credit_bytes = LOOK_BACK_CREDIT_BYTES.min(self.credit_bytes + header.frame_bytes() as i64);
         if self.extra_runs > EXTRA_RUNS_MAX {
             self.evict_all();
@@ -345,6 +356,7 @@ impl DuplicateFilter {
             holes,
             lease_floor: Offset(0),
             is_shortened: false,
+            is_provisional: false,
             writers: Writers::default(),
             capacity,
             extra_runs: 0,
@@ -405,11 +417,10 @@ impl DuplicateFilter {
         runtime::cover("a reader forgets writers");
         self.has_evicted = true;
         // An ordinary seal may cut a provisional frame, and what was delivered before that has its own last offset.
-        let ends_at_committed_frame = self.writers.iter().any(|(writer, history)| {
-            history.last_offset == evicted_to
-                && history.seen.has_any()
-                && self.provisional_deliveries.newest(*writer).is_none()
-        });
+        let ends_at_committed_frame = self
+            .writers
+            .values()
+            .any(|history| history.last_offset == evicted_to && history.is_last_committed);
         self.eviction_ends.retain(|end| *end > evicted_to);
         self.eviction_ends.extend(ends_at_committed_frame.then_some(evicted_to));
         self.writers.retain(|_, history| history.last_offset > evicted_to);

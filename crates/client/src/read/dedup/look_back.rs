@@ -15,6 +15,7 @@ use super::first_lease::FirstLease;
 use super::memory::TableCharge;
 use crate::Error;
 use crate::read::offset_set::OffsetSet;
+use crate::read::plan::Finality;
 use crate::read::position::{Place, Position};
 use crate::read::scan::FrameScanner;
 use crate::read::source_file::SourceFile;
@@ -280,6 +281,7 @@ impl LookBacks {
             match scan.next().await {
                 Ok(Some(frames)) => {
                     found.lease_floor = scan.lease_floor;
+                    found.is_provisional = scan.finality() == Finality::Provisional;
                     let wanted = frames.iter().filter(|frame| frame.offset >= range.start);
                     wanted.for_each(|frame| found.observe(frame.offset, &frame.header));
                     if let (Some(first), Some(last)) = (frames.first(), frames.last()) {

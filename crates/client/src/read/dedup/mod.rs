@@ -137,7 +137,7 @@ impl DedupReader {
             self.unclassified = frames.into();
             self.lease = lease;
             self.finality = finality;
-            self.filter.begin_batch(lease_floor, finality != Finality::Final, self.scan.holes_end());
+            self.filter.begin_batch(lease_floor, finality, self.scan.holes_end());
         }
         self.filter_charge.cover(self.filter.writers(), self.unclassified.len())?;
         let (mut records, mut resent) = (Vec::with_capacity(self.unclassified.len()), Vec::new());

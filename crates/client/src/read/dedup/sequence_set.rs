@@ -18,10 +18,6 @@ impl SequenceSet {
         self.0.get(self.0.partition_point(|run| run.1 < number)).is_some_and(|run| run.0 <= number)
     }
 
-    pub fn has_any(&self) -> bool {
-        !self.0.is_empty()
-    }
-
     pub fn insert(&mut self, Sequence(number): Sequence) {
         match self.0.last_mut() {
             Some((_, last)) if last.checked_add(1) == Some(number) => *last = number,
