@@ -44,6 +44,15 @@ impl UnreadableFrames {
         self.0.remove(&handle);
     }
 
+    /// Forgets a chunk, and the later ones of its lease.
+    pub fn forget_from(&mut self, first: Handle) {
+        self.0.retain(|handle, _| handle.lease != first.lease || handle.index < first.index);
+    }
+
+    pub fn is_awaited(&self, handle: Handle) -> bool {
+        self.0.contains_key(&handle)
+    }
+
     /// Also forgets the chunks that have since been sealed or trimmed.
     pub fn list(&mut self, catalog: &Catalog) -> Vec<UnreadableFrame> {
         self.0.retain(|handle, awaited| catalog.is_committed_after(*handle, &awaited.prefix).is_some());

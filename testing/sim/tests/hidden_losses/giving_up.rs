@@ -125,6 +125,28 @@ fn giving_up_on_one_rotten_frame_gives_up_on_no_other() {
     });
 }
 
+/// The operator sees all the harm before consenting to any loss, and may give the frames up in any order.
+#[test]
+fn a_seal_names_every_chunk_of_its_lease_that_it_will_wait_for() {
+    tell(async |cluster, client| {
+        let (first, replicas) = append_unreported(cluster, &client).await;
+        let chunks = [0, 1, 3, 5].map(|nth| first.lease.handle(first.index + nth));
+        while_down(&replicas, || {
+            chunks.into_iter().zip([2, 0, 3, 1]).for_each(|(chunk, frame)| rot(&replicas[0], chunk, frame));
+            replicas[1..].iter().for_each(|replica| replica.disks[0].1.wipe());
+        });
+        heal_and_lose_heartbeats(cluster);
+        sleep(60 * SECOND).await;
+        let frames = client.call(&GetRepairInfo).await.unwrap().unreadable_frames;
+        assert_eq!(Vec::from_iter(frames.iter().map(|frame| frame.handle)), chunks);
+        for frame in frames.iter().rev() {
+            client.change(&frame.give_up()).await.unwrap();
+            sleep(5 * SECOND).await;
+        }
+        expect_a_healthy_file(&client, &ALPHABET.replace(['c', 'e', 'p', 'v'], "")).await;
+    });
+}
+
 /// One disk goes back to an image that ends before "c", and `kept` of the others have the records from "d" on.
 fn give_up_beside_an_old_image(kept: usize) {
     tell(async move |cluster, client| {
@@ -222,7 +244,9 @@ fn random_rot_in_mid_lease_is_reported_and_costs_only_the_records_that_no_disk_h
             heal_and_lose_heartbeats(cluster);
             sleep(20 * SECOND).await;
             if expected != ALPHABET {
-                give_up_as_the_alarm_says(&client).await;
+                let is_harmed = |chunk: &&[u8]| chunk.iter().any(|it| !expected.as_bytes().contains(it));
+                give_up_as_the_alarms_say(&client, ALPHABET.as_bytes().chunks(4).filter(is_harmed).count())
+                    .await;
                 sleep(5 * SECOND).await;
             }
             // Neighbouring frames whose headers are gone are given up on together.

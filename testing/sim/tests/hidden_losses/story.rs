@@ -104,13 +104,21 @@ pub fn heal_and_lose_heartbeats(cluster: &Cluster) {
 
 /// Expects a reader's error and an alarm, and then runs the one command that the alarm names.
 pub async fn give_up_as_the_alarm_says(client: &Client) {
+    give_up_as_the_alarms_say(client, 1).await;
+}
+
+/// Likewise, for exactly `count` frames that are awaited at once.
+pub async fn give_up_as_the_alarms_say(client: &Client, count: usize) {
     let (letters, error) = read(client).await;
     assert!(error.is_some(), "a reader gets {letters}, and no error");
-    let [frame] = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.try_into().unwrap();
-    let command = format!("`tallyfs repair give-up {} --disk {}`", frame.handle, frame.disk);
+    let frames = client.call(&GetRepairInfo).await.unwrap().unreadable_frames;
+    assert_eq!(frames.len(), count, "{frames:?}");
+    let command = format!("`tallyfs repair give-up {} --disk {}`", frames[0].handle, frames[0].disk);
     let alarms = client.call(&Status).await.unwrap().alarms;
     assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
-    client.change(&frame.give_up()).await.unwrap();
+    for frame in frames {
+        client.change(&frame.give_up()).await.unwrap();
+    }
 }
 
 /// Lets the seal begin, and a minute later gives up on the one frame that it waits for.

@@ -26,15 +26,54 @@ pub async fn merge_chunks(
     disks: &[DiskNumber],
 ) -> Option<Vec<ChunkDigest>> {
     while input.merged.last().is_none_or(|chunk| chunk.padded) {
-        let handle = lease.handle(input.index(input.merged.len()));
-        let (others, stray) = strays::examine(leader, handle, disks, u32::MAX).await?;
-        let prefixes = input.longest_of(input.merged.len()).into_iter().chain(others.first().map(|_| stray));
-        let Some(prefix) = prefixes.max_by_key(|digest| digest.length) else { break };
-        input
-            .merged
-            .push(combined_prefix(leader, handle, &[disks, &others].concat(), prefix, u32::MAX).await?);
+        let nth = input.merged.len();
+        let handle = lease.handle(input.index(nth));
+        let merged = match find_prefix(leader, handle, input.longest_of(nth), disks).await {
+            Some((Some(prefix), disks)) => combined_prefix(leader, handle, &disks, prefix, u32::MAX).await,
+            Some((None, _)) => break,
+            None => None,
+        };
+        let Some(merged) = merged else {
+            note_later_frames(leader, lease, &input, disks).await;
+            return None;
+        };
+        input.merged.push(merged);
     }
+    leader.repair.unreadable_frames.lock().forget_from(lease.handle(input.index(input.merged.len())));
     Some(input.merged)
+}
+
+/// The longest prefix of a chunk that one disk has verified, if any has the chunk, and the disks to ask for the rest. `None`
+/// while those aren't known.
+async fn find_prefix(
+    leader: &Leader,
+    handle: Handle,
+    reported: Option<ChunkDigest>,
+    disks: &[DiskNumber],
+) -> Option<(Option<ChunkDigest>, Vec<DiskNumber>)> {
+    let (others, stray) = strays::examine(leader, handle, disks, u32::MAX).await?;
+    let prefixes = reported.into_iter().chain(others.first().map(|_| stray));
+    Some((prefixes.max_by_key(|digest| digest.length), [disks, &others].concat()))
+}
+
+/// If the first chunk that isn't merged waits for an operator, notes what the later ones will wait for too, so that the alarm
+/// shows all the harm at once. It changes no replica. What it can't confirm of an earlier round's notes is forgotten.
+async fn note_later_frames(leader: &Leader, lease: LeaseId, input: &SealInput, disks: &[DiskNumber]) {
+    let (frames, handle) = (&leader.repair.unreadable_frames, |nth| lease.handle(input.index(nth)));
+    let mut nth = input.merged.len();
+    let mut may_go_on = frames.lock().is_awaited(handle(nth));
+    nth += 1;
+    while may_go_on
+        && let Some((Some(prefix), disks)) =
+            find_prefix(leader, handle(nth), input.longest_of(nth), disks).await
+    {
+        may_go_on = match follow_good_frames(leader, handle(nth), &disks, prefix, u32::MAX).await {
+            Some(walk) => walk.prefix.padded || walk.hole.is_some(),
+            None => frames.lock().is_awaited(handle(nth)),
+        };
+        nth += 1;
+    }
+    frames.lock().forget_from(handle(nth));
 }
 
 /// Extends a verified prefix through whichever of `disks` has the next frame, and past the frames that an operator has given
