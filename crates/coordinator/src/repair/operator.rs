@@ -24,6 +24,12 @@ async fn current_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
     Ok(leader.read(Catalog::clone))
 }
 
+/// Like [`current_catalog`], for a request that an operator can do without while no chunkserver is up (S19).
+async fn checked_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
+    leader.confirm_for_reader().await?;
+    Ok(leader.read(Catalog::clone))
+}
+
 pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Result<Vec<ServerInfo>, Refusal> {
     let catalog = current_catalog(&leader).await?;
     let holdings = catalog.holdings();
@@ -104,7 +110,7 @@ pub async fn set_mode(
 }
 
 async fn check_mode(leader: &Leader, SetMode { addr, mode }: SetMode) -> Result<Command, Refusal> {
-    let catalog = current_catalog(leader).await?;
+    let catalog = checked_catalog(leader).await?;
     let number = catalog.find_server(&addr)?;
     let is_working = |disk: &DiskNumber| leader.registry.read().is_up(*disk);
     let others = catalog.servers().filter(|(other, it)| *other != number && it.mode == Mode::InService);
@@ -270,7 +276,7 @@ pub async fn get_retention(
     leader: Arc<Leader>,
     request: GetRetention,
 ) -> Result<Option<RetentionInfo>, Refusal> {
-    let catalog = current_catalog(&leader).await?;
+    let catalog = checked_catalog(&leader).await?;
     Ok(catalog.retention_of(catalog.resolve(&request.path)?).map(|(node, retention)| RetentionInfo {
         retention,
         set_on: catalog.path_of(node).parse().unwrap_or_else(|_| FilePath::root()),
@@ -281,7 +287,7 @@ pub async fn list_trash(
     leader: Arc<Leader>,
     ListTrash { within, after }: ListTrash,
 ) -> Result<TrashPage, Refusal> {
-    leader.confirm().await?;
+    leader.confirm_for_reader().await?;
     let limit = leader.config.entries_per_page;
     let (now, time_of_day) = (leader.clock.uptime(), runtime::wall_time());
     let page = move |catalog: Catalog| {
@@ -297,7 +303,7 @@ pub async fn undelete(
     Undelete { nonce, seen, path, node, to }: Undelete,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
-    leader.confirm().await?;
+    leader.confirm_for_reader().await?;
     if let Some(answer) = leader.read(|catalog| catalog.answer_to(nonce).cloned()) {
         return answer.map(drop);
     }
@@ -318,7 +324,7 @@ pub async fn empty_trash(
     if entries.len() > EmptyTrash::ENTRIES_MAX {
         return Err(Refusal::Invalid(format!("name at most {} entries at once", EmptyTrash::ENTRIES_MAX)));
     }
-    let catalog = current_catalog(&leader).await?;
+    let catalog = checked_catalog(&leader).await?;
     let named = entries.iter().filter(move |key| catalog.was_removed_within(key.node, &within));
     let trash: Vec<_> = named.map(|key| (Uptime(key.expires), key.node)).collect();
     expiry::purge(&leader, &trash).await

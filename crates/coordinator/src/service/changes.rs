@@ -26,9 +26,16 @@ impl Leader {
         }
     }
 
+    /// Commits a change once the chunkservers have had their say, since one that is made to an old catalog is gone when the
+    /// newest is put back (S19).
+    pub async fn propose_change(self: &Arc<Self>, command: Command) -> Result<Answer, Refusal> {
+        self.await_history_check().await?;
+        self.commit_change(command).await
+    }
+
     /// Commits a change that no chunkserver will act on, so that none could show it to be lost (S19). The leader's
     /// directory has to be able to (S17).
-    pub async fn propose_change(self: &Arc<Self>, command: Command) -> Result<Answer, Refusal> {
+    async fn commit_change(self: &Arc<Self>, command: Command) -> Result<Answer, Refusal> {
         let answer = self.propose(command).await?;
         self.leadership.save_commit_index().await;
         Ok(answer)
@@ -36,6 +43,8 @@ impl Leader {
 
     /// Commits the command that `decide` makes of a change. If `decide` finds the change invalid, that is committed
     /// instead, so that a copy which arrives when things are different is refused too.
+    ///
+    /// It is for `decide` to wait for the chunkservers (S19), since forgetting a server is the way out if none ever reports.
     pub async fn change_once<C, F: Future<Output = Result<Command, Refusal>>>(
         self: &Arc<Self>,
         Once { nonce, seen, change }: Once<C>,
@@ -49,7 +58,7 @@ impl Leader {
             decided @ (Ok(_) | Err(Refusal::Invalid(_))) => decided.map(Box::new),
             Err(refusal) => return Err(refusal),
         };
-        self.propose_change(Command::Once { nonce, seen, command }.by(token)).await
+        self.commit_change(Command::Once { nonce, seen, command }.by(token)).await
     }
 
     /// Like [`change_once`](Self::change_once), for a change that the leader has nothing to check in.

@@ -93,7 +93,7 @@ impl Leader {
     }
 
     /// While every server is missing the caller does the waiting, so that it can say why when it gives up.
-    async fn await_history_check(&self) -> Result<(), Refusal> {
+    pub(super) async fn await_history_check(&self) -> Result<(), Refusal> {
         let done = &self.history_check.done;
         while !done.initialized() {
             if self.history_check.heard.lock().is_empty() && self.are_all_servers_missing() {

@@ -156,6 +156,11 @@ impl CoordinatorService {
             self.server_calls.fetch_add(1, Ordering::Relaxed);
         }
         let leader = self.leader()?;
+        // An old catalog takes tokens that have since been revoked (S19). An operator's certificate needs no catalog.
+        if principal.token().is_some() && request.access() != Access::Anyone {
+            let checking = leader.during_epoch(leader.await_history_check());
+            checking.await.ok_or_else(|| self.not_leader())??;
+        }
         let answering = answer(leader.clone(), request, principal);
         leader.during_epoch(answering).await.unwrap_or(Err(Refusal::InDoubt))
     }

@@ -40,7 +40,7 @@ impl Leader {
     }
 
     pub async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenInfo>, Refusal> {
-        self.confirm().await?;
+        self.confirm_for_reader().await?;
         Ok(self.read(Catalog::clone).tokens().cloned().collect())
     }
 
@@ -68,7 +68,7 @@ impl Leader {
     }
 
     pub async fn get_quotas(self: Arc<Self>, _: GetQuotas) -> Result<QuotaReport, Refusal> {
-        self.confirm().await?;
+        self.confirm_for_reader().await?;
         Ok(self.read(Catalog::quota_report))
     }
 
