@@ -23,7 +23,7 @@ It fails without the fix, with the record repeated, and so did the seed.
 
 ## Cost
 
-If an eviction ends at a duplicate in a provisional chunk, and a second seal cuts that, the reader may stop with `MayRepeat` needlessly. No format or message changed.
+At first a reader could stop needlessly after a second seal, which was [H106](bug-H106-a-needless-stop-after-a-second-seal.md). No format or message changed.
 
 ## Review
 

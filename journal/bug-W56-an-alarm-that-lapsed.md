@@ -24,7 +24,7 @@ If two registered servers raise the alarm by mistake, it lasts until they report
 
 ## What is left
 
-The alarm is in one leader's memory. The next leader has it again as soon as one of those servers reports, and refuses readers while no server at all has. It does take changes meanwhile, which is [W73](bug-W73-changes-on-an-unchecked-history.md). If only servers that know nothing of the loss are up, this is [W21](bug-W21-false-end-with-three-servers-down.md).
+The alarm is in one leader's memory. The next leader has it again as soon as one of those servers reports, and refuses readers and changes while no server at all has ([W73](bug-W73-changes-on-an-unchecked-history.md)). If only servers that know nothing of the loss are up, this is [W21](bug-W21-false-end-with-three-servers-down.md).
 
 ## Review
 

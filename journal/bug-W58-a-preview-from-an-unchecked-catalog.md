@@ -24,7 +24,7 @@ After every coordinator has restarted, a command that shows a preview needs a ch
 
 ## What is left
 
-Settings, tokens and the trash are still listed unchecked, and a backup is still taken, since an operator needs those while the servers are down ([W73](bug-W73-changes-on-an-unchecked-history.md)). A backup doesn't replace a newer one.
+A backup is still taken unchecked, since an operator needs one while the servers are down. Settings, tokens and the trash now wait ([W73](bug-W73-changes-on-an-unchecked-history.md)). A backup doesn't replace a newer one.
 
 ## Review
 

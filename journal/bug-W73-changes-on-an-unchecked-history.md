@@ -1,20 +1,40 @@
-# W73: Coordinators on old images take changes until a chunkserver has reported (open)
+# W73: Coordinators on old images took changes and revoked tokens until a chunkserver had reported (partly open)
 
 ## How it showed
 
-Every coordinator restarted on an old image while all the chunkservers were down. Readers were refused, but `mkdir` succeeded. Such a change is gone once the newest directories are put back. Settings, the trash and tokens are
-the old catalog's too, so a token that was revoked after the image was taken works again. [W56](bug-W56-an-alarm-that-lapsed.md) and [W58](bug-W58-a-preview-from-an-unchecked-catalog.md) had noted this, but it wasn't listed as a bug.
+Every coordinator restarted on an old image while all the chunkservers were down. Readers were refused, but `mkdir` succeeded. Such a change is gone once the newest directories are put back. Settings, the trash and tokens were
+the old catalog's too, so a token that was revoked after the image was taken worked again. [W56](bug-W56-an-alarm-that-lapsed.md) and [W58](bug-W58-a-preview-from-an-unchecked-catalog.md) had noted this, but it wasn't listed as a bug.
 
 ## Cause
 
-Only a chunkserver can show that history was lost (S19), and only readers and previews wait for one.
+Only a chunkserver can show that history was lost (S19), and only readers and previews waited for one.
+
+## Fix
+
+These now wait for the same check of the history, and are refused with `NotYet` while every chunkserver is missing:
+
+- every request to the leader that is made with a token;
+- every change to a name, a setting, a token or the trash, except `server forget`;
+- the listings of the trash, of tokens, of quotas, of a retention rule and of a limit on width.
+
+An operator's certificate depends on no catalog. With it, or in a cluster without credentials, `status`, `server list`, `server forget`, `backup` and the `member` commands work as before.
 
 ## Test
 
-    cargo test --workspace --test rolled_back_coordinators no_change_is_taken    # expected to fail
+    cargo test --workspace --test rolled_back_coordinators is_taken_on_old_images
+    cargo test --workspace --test rolled_back_coordinators takes_no_revoked_token    # expected to fail
+
+The first two tests failed before the fix.
+
+## Cost
+
+After every coordinator has restarted, changes and tokens wait as readers do: about a heartbeat if the chunkservers are running, and until one is started if none is. If all the chunkservers of a secured cluster are destroyed, forgetting them takes the operator's certificate.
+A new cluster and an ordinary failover wait for nothing. No format or message changed.
 
 ## What is left
 
-All of it, and no fix was built. The coordinators' disks hold just what they would after an ordinary power cut from which no chunkserver has yet returned. An operator then has to be able to use tokens, revoke them and run `server forget`, so not every request can wait.
-Changes to names alone could wait, as readers do. That would leave the rest, and the case of [W21](bug-W21-false-end-with-three-servers-down.md), in which the servers that are up know nothing of the loss.
-Old images on a majority of the coordinators are beyond the limit of promise 17 of [the frozen list](../testing/promises/PROMISES.md), but promise 75 states no limit.
+`server forget` and changes of members are still taken on old images, and are gone once the newest directories are put back. The coordinators' disks hold just what they would after a power cut that destroyed the chunkservers or a coordinator, and those commands are the only way on from there.
+
+A token that was revoked after the images were made can still list the members, which any coordinator answers by itself. Once the alarm is raised, such a token can also read the status and the extent of the loss, though it can read no file and change nothing.
+Refusing every token then would hide the alarm from the monitors that use one. If only servers that know nothing of the loss are up, this is [W21](bug-W21-false-end-with-three-servers-down.md).
+Old images on a majority of the coordinators are beyond the limit of promise 17 of [the frozen list](../testing/promises/PROMISES.md), but promises 75 and 86 state no limit.

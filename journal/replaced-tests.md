@@ -1358,3 +1358,7 @@ An independent review found both at least as strict as before. A test on a real 
 
 `a_damaged_replica_is_mended_by_one_copy` counted all of repair's copies, and its second seed moves the chunk to a third rack ten seconds before the rot. It now counts the copies made after the rot, and still demands exactly one.
 Its seeds and times are the same. The old count would also have let that move pass for the mending.
+
+## A seal names all its lease's lost frames (H107)
+
+`random_rot_in_mid_lease_is_reported…` expected exactly one frame in the first alarm. It now expects exactly one for each chunk that has lost a record. Its seeds, its waits and what it must read at the end haven't changed.
