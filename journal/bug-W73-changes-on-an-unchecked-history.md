@@ -13,7 +13,7 @@ Only a chunkserver can show that history was lost (S19), and only readers and pr
 
 These now wait for the same check of the history, and are refused with `NotYet` while every chunkserver is missing:
 
-- every request to the leader that is made with a token;
+- every request to the leader that is made with a token, changes of members included;
 - every change to a name, a setting, a token or the trash, except `server forget`;
 - the listings of the trash, of tokens, of quotas, of a retention rule and of a limit on width.
 
@@ -28,12 +28,12 @@ The first two tests failed before the fix.
 
 ## Cost
 
-After every coordinator has restarted, changes and tokens wait as readers do: about a heartbeat if the chunkservers are running, and until one is started if none is. If all the chunkservers of a secured cluster are destroyed, forgetting them takes the operator's certificate.
+After every coordinator has restarted, changes and tokens wait as readers do: about a heartbeat if the chunkservers are running, and until one is started if none is. If all the chunkservers of a secured cluster are destroyed, forgetting them takes the operator's certificate. A coordinator's `/metrics` and status page take only a certificate meanwhile.
 A new cluster and an ordinary failover wait for nothing. No format or message changed.
 
 ## What is left
 
-`server forget` and changes of members are still taken on old images, and are gone once the newest directories are put back. The coordinators' disks hold just what they would after a power cut that destroyed the chunkservers or a coordinator, and those commands are the only way on from there.
+`server forget` and changes of members are still taken on old images if no token is needed, and are gone once the newest directories are put back. The coordinators' disks hold just what they would after a power cut that destroyed the chunkservers or a coordinator, and those commands are the only way on from there.
 
 A token that was revoked after the images were made can still list the members, which any coordinator answers by itself. Once the alarm is raised, such a token can also read the status and the extent of the loss, though it can read no file and change nothing.
 Refusing every token then would hide the alarm from the monitors that use one. If only servers that know nothing of the loss are up, this is [W21](bug-W21-false-end-with-three-servers-down.md).

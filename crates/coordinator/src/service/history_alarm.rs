@@ -84,6 +84,14 @@ impl HistoryCheck {
     }
 }
 
+fn unchecked() -> Refusal {
+    Refusal::NotYet(
+        "no chunkserver has been heard from since the coordinators restarted, so they can't tell whether they have \
+         their newest data; start the chunkservers"
+            .to_owned(),
+    )
+}
+
 impl Leader {
     /// Like [`confirm`](Self::confirm), for an answer that tells a reader what exists or where a file ends. After all
     /// the coordinators have restarted, it also waits until the servers have had their say.
@@ -97,15 +105,17 @@ impl Leader {
         let done = &self.history_check.done;
         while !done.initialized() {
             if self.history_check.heard.lock().is_empty() && self.are_all_servers_missing() {
-                return Err(Refusal::NotYet(
-                    "no chunkserver has been heard from since the coordinators restarted, so they can't tell whether \
-                     they have their newest data; start the chunkservers"
-                        .to_owned(),
-                ));
+                return Err(unchecked());
             }
             let _ = runtime::timeout(self.config.heartbeat_interval, done.wait()).await;
         }
         Ok(())
+    }
+
+    /// Refuses, without waiting, unless the servers have had their say and raised no alarm.
+    pub(super) fn require_checked_history(&self) -> Result<(), Refusal> {
+        self.history_check.done.get().ok_or_else(unchecked)?;
+        self.check_history()
     }
 
     fn are_all_servers_missing(&self) -> bool {

@@ -227,6 +227,9 @@ impl Authorizer for CoordinatorService {
         let authorise = |catalog: &Catalog| catalog.authorise(key, access, runtime::wall_time());
         let outcome = self.consensus.read().as_ref().ok_or(Refusal::InDoubt)?.read(authorise);
         // A follower may not have heard of the token yet, so only the leader's refusal is final.
-        outcome.map_err(|refusal| self.leader().err().unwrap_or(refusal))
+        outcome.map_err(|refusal| self.leader().err().unwrap_or(refusal))?;
+        // Changes of members take an admin's token, and don't go through `answer`.
+        let leader = (access == Access::Admin).then(|| self.leader.read().clone()).flatten();
+        leader.map_or(Ok(()), |leader| leader.require_checked_history())
     }
 }
