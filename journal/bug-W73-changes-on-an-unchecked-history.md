@@ -29,6 +29,7 @@ The first two tests failed before the fix.
 ## Cost
 
 After every coordinator has restarted, changes and tokens wait as readers do: about a heartbeat if the chunkservers are running, and until one is started if none is. If all the chunkservers of a secured cluster are destroyed, forgetting them takes the operator's certificate. A coordinator's `/metrics` and status page take only a certificate meanwhile.
+An open cluster that is being secured gets its first token only once its chunkservers have started, so `dev` now starts them first.
 A new cluster and an ordinary failover wait for nothing. No format or message changed.
 
 ## What is left

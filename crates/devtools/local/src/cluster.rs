@@ -31,8 +31,9 @@ impl LocalCluster {
             cluster.run_until(&init, START_TIMEOUT, |output| output.status.success())?;
             cluster.plan.note_initialised()?;
         }
-        cluster.make_token()?;
         cluster.start_all(Role::Chunkserver)?;
+        // Coordinators that have restarted make no token until a chunkserver has reported (S19).
+        cluster.make_token()?;
         cluster.start_all(Role::Gateway)?;
         cluster.await_ready(START_TIMEOUT)?;
         let planned = cluster.indices(Role::Coordinator).len() as u64;
