@@ -11,6 +11,8 @@ The same happens with no fault. A consumer that took 4 KiB every 50 ms got half 
 
 ## Fix
 
+[W98](bug-W98-a-stopped-tail-and-a-pause.md) has since removed the timer that is described here, with its test and its small writes.
+
 The 2 s apply only to a pipe that holds unread output. They begin again whenever either of two counts changes: the bytes written, and the bytes that the pipe holds (`FIONREAD`).
 The second alone would miss a blocked write, which refills the pipe at once. A large record is written 4 KiB at a time, so that the first count moves during it.
 

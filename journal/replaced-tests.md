@@ -1362,3 +1362,9 @@ Its seeds and times are the same. The old count would also have let that move pa
 ## A seal names all its lease's lost frames (H107)
 
 `random_rot_in_mid_lease_is_reported…` expected exactly one frame in the first alarm. It now expects exactly one for each chunk that has lost a record. Its seeds, its waits and what it must read at the end haven't changed.
+
+## A stopped `tail` and a stuck pipe (W98)
+
+`a_stopped_tail_gives_up_on_a_consumer_that_is_stuck` demanded that one signal ends a `tail` whose pipe stands still, and that the record is then repeated. That was [the bug](bug-W98-a-stopped-tail-and-a-pause.md): promise 29 forbids the repeat.
+`a_later_signal_ends_a_tail_whose_consumer_is_stuck` has the same records, the same limit of 10 s and the same exit code, and repeats the signal.
+`a_stopped_tail_ends_though_its_errors_go_to_the_same_stuck_consumer` now repeats the signal for its pipe, as it already did for its socket.

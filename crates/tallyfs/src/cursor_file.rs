@@ -68,16 +68,12 @@ impl CursorFile {
         Ok(())
     }
 
-    pub fn is_stdout_a_pipe(&self) -> bool {
-        self.stdout == FileType::Fifo
-    }
-
     /// Whether stdout is a pipe that nobody can read any longer.
     pub fn has_lost_consumer(&self) -> bool {
         let stdout = io::stdout();
         let mut polled = [PollFd::new(&stdout, PollFlags::empty())];
         _ = rustix::event::poll(&mut polled, Some(&Timespec::default()));
-        self.is_stdout_a_pipe() && polled[0].revents().contains(PollFlags::ERR)
+        self.stdout == FileType::Fifo && polled[0].revents().contains(PollFlags::ERR)
     }
 
     fn write(&self, cursor: &Cursor) -> io::Result<()> {

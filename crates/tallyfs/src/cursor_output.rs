@@ -1,7 +1,5 @@
 //! Printing records while saving a cursor, for `cat --cursor` and `tail --cursor`.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -15,8 +13,8 @@ use crate::signals;
 
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// How long a stop waits for a pipe that nobody is reading.
-const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Signals this close to the first count as the same request.
+const SAME_STOP_WINDOW: Duration = Duration::from_secs(2);
 /// How long the reason for giving up may take to write.
 const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The size of the output buffer. The cursor can't be saved until what is buffered has been written, so a slow consumer needs that to be little.
@@ -26,11 +24,6 @@ const UNSAVED_BYTES: usize = 4 << 10;
 pub async fn print_and_save(reader: &mut Reader, format: Format, mut file: CursorFile) -> Result<bool> {
     let stop = signals::stop_requested()?.shared();
     let mut printer = Printer::with_buffer(UNSAVED_BYTES, format, false);
-    // The kernel shows each byte that is read from a pipe. A slow consumer of a socket or a terminal looks like a stuck one.
-    if file.is_stdout_a_pipe() {
-        let written_bytes = printer.share_written_bytes();
-        tokio::spawn(stop.clone().then(|()| exit_once_stuck(written_bytes)));
-    }
     tokio::spawn(stop.clone().then(|()| exit_if_stopped_again()));
     file.checkpoint(0, reader.cursor());
     let mut more = Ok(true);
@@ -52,36 +45,35 @@ pub async fn print_and_save(reader: &mut Reader, format: Format, mut file: Curso
     }
 }
 
-/// Ends the process once a pipe has held unread output, and none of it has moved, for [`STOP_TIMEOUT`].
-async fn exit_once_stuck(written_bytes: Arc<AtomicU64>) {
-    // Neither is enough alone: a blocked write refills the pipe at once, and small reads don't unblock a write.
-    let look = || (written_bytes.load(Ordering::Relaxed), rustix::io::ioctl_fionread(std::io::stdout()));
-    let (mut seen, mut moved_at) = (look(), runtime::now());
-    while runtime::now() < moved_at + STOP_TIMEOUT {
-        runtime::sleep(DRAIN_POLL_INTERVAL).await;
-        let latest = look();
-        if latest != seen || latest.1 == Ok(0) {
-            (seen, moved_at) = (latest, runtime::now());
-        }
-    }
-    give_up("nobody is reading the output")
-}
-
-/// A consumer may keep a stop waiting for hours, so a later signal ends the process.
+/// A stop waits for its consumer, since one that pauses looks like one that is stuck. So a later signal ends the process.
 async fn exit_if_stopped_again() -> Result<()> {
     // One request often comes as two signals: `timeout` sends one to its child, and one to the process group.
-    runtime::sleep(STOP_TIMEOUT).await;
-    signals::stop_requested()?.await;
-    give_up("stopped again")
+    runtime::sleep(SAME_STOP_WINDOW).await;
+    let stopped_again = signals::stop_requested()?;
+    // On the same stream the notice could land inside a record. It has its own thread because stderr may be stuck.
+    if is_stderr_apart_from_stdout() {
+        _ = std::thread::Builder::new().spawn(|| {
+            say!("tallyfs: waiting for the output to be read; signal again to exit now, and repeat records on resuming");
+        });
+    }
+    stopped_again.await;
+    give_up()
+}
+
+fn is_stderr_apart_from_stdout() -> bool {
+    match (rustix::fs::fstat(std::io::stdout()), rustix::fs::fstat(std::io::stderr())) {
+        (Ok(stdout), Ok(stderr)) => (stdout.st_dev, stdout.st_ino) != (stderr.st_dev, stderr.st_ino),
+        _ => false,
+    }
 }
 
 /// Exits even if the reason can't be written, as when stderr goes to the same consumer as stdout.
-fn give_up(reason: &str) -> ! {
+fn give_up() -> ! {
     _ = std::thread::Builder::new().spawn(|| {
         std::thread::sleep(LAST_WORDS_TIMEOUT);
         std::process::exit(1)
     });
-    say!("tallyfs: {reason}, so the last records will be repeated on resuming");
+    say!("tallyfs: stopped again, so the last records will be repeated on resuming");
     std::process::exit(1)
 }
 

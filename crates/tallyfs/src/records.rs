@@ -1,8 +1,6 @@
 //! Records on their way to stdout.
 
 use std::io::{self, BufWriter, Write};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -29,15 +27,13 @@ impl Format {
 
 /// Stdout without the standard library's line buffer, which would make the count run ahead of the kernel.
 struct CountingStdout {
-    written_bytes: Arc<AtomicU64>,
-    /// The most that one write takes, so that the count moves while a large record goes out slowly.
-    piece_bytes: usize,
+    written_bytes: u64,
 }
 
 impl Write for CountingStdout {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let count = rustix::io::write(io::stdout(), &bytes[..bytes.len().min(self.piece_bytes)])?;
-        self.written_bytes.fetch_add(count as u64, Ordering::Relaxed);
+        let count = rustix::io::write(io::stdout(), bytes)?;
+        self.written_bytes += count as u64;
         Ok(count)
     }
 
@@ -59,7 +55,7 @@ impl Printer {
     }
 
     pub fn with_buffer(bytes: usize, format: Format, kinds: bool) -> Self {
-        let stdout = CountingStdout { written_bytes: Arc::default(), piece_bytes: bytes };
+        let stdout = CountingStdout { written_bytes: 0 };
         Self { stdout: BufWriter::with_capacity(bytes, stdout), format, kinds }
     }
 
@@ -90,12 +86,7 @@ impl Printer {
 
     /// How much the kernel has taken.
     pub fn written_bytes(&self) -> u64 {
-        self.stdout.get_ref().written_bytes.load(Ordering::Relaxed)
-    }
-
-    /// The same count, for another thread to watch while this one is blocked in a write.
-    pub fn share_written_bytes(&self) -> Arc<AtomicU64> {
-        self.stdout.get_ref().written_bytes.clone()
+        self.stdout.get_ref().written_bytes
     }
 
     pub fn print(&mut self, record: &Record) -> io::Result<()> {

@@ -122,7 +122,6 @@ fn a_tail_whose_output_is_read_slowly_still_resumes_exactly() {
     let mut follower = cluster.tallyfs(&format!("{tail} -f")).start();
     let mut lines = vec![follower.read_line()];
     follower.send(Signal::TERM);
-    // At this pace a large buffer can't drain in the 2 s that a stop waits.
     while let Some(line) = Some(follower.read_line()).filter(|line| !line.is_empty()) {
         lines.push(line);
         std::thread::sleep(std::time::Duration::from_millis(12));
@@ -181,7 +180,28 @@ fn a_later_signal_ends_a_tail_that_is_waiting_for_a_slow_consumer() {
 }
 
 #[test]
-fn a_stopped_tail_gives_up_on_a_consumer_that_is_stuck() {
+fn a_stopped_tail_waits_for_a_consumer_that_pauses() {
+    let cluster = Cluster::small();
+    // The first fits in a pipe, and the second leaves `tail` blocked in a write.
+    for (length, shares_stderr) in [(100, false), (LARGEST - 1, false), (LARGEST - 2, true)] {
+        cluster.tallyfs(&format!("append /{length}")).feed("x".repeat(length)).ok();
+        let tail = format!("tail /{length} --from 0 --cursor {}/{length}", cluster.dir.path().display());
+        let (mut consumer, output) = std::io::pipe().unwrap();
+        let command = cluster.tallyfs(&format!("{tail} -f"));
+        let command = if shares_stderr { command.write_all_to(output) } else { command.write_to(output) };
+        let follower = command.start();
+        consumer.read_exact(&mut [0]).unwrap();
+        follower.send(Signal::TERM);
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        let rest = std::io::read_to_string(consumer).unwrap();
+        follower.finish().ok();
+        assert!(rest == "x".repeat(length - 1) + "\n", "the record of {length} bytes was changed");
+        assert_eq!(cluster.tallyfs(&tail).run().ok(), "");
+    }
+}
+
+#[test]
+fn a_later_signal_ends_a_tail_whose_consumer_is_stuck() {
     let cluster = Cluster::small();
     // The first fits in a pipe, and the second leaves `tail` blocked in a write.
     for length in [100, LARGEST - 1] {
@@ -191,14 +211,26 @@ fn a_stopped_tail_gives_up_on_a_consumer_that_is_stuck() {
         let mut follower = cluster.tallyfs(&format!("{tail} -f")).start();
         follower.read_unbuffered(1);
         let stopped_at = std::time::Instant::now();
-        follower.send(Signal::TERM);
         while follower.is_alive() {
             assert!(stopped_at.elapsed().as_secs() < 10, "it is still waiting");
+            follower.send(Signal::TERM);
             std::thread::sleep(std::time::Duration::from_millis(20));
         }
-        follower.finish().fails(1, "nobody is reading the output");
+        follower.finish().fails(1, "the last records will be repeated");
         assert!(cluster.tallyfs(&tail).run().ok() == record);
     }
+}
+
+#[test]
+fn a_stopped_tail_says_that_it_is_waiting_for_its_consumer() {
+    let cluster = Cluster::small();
+    let mut follower = cluster.tallyfs(&tail_of_the_largest_record(&cluster)).start();
+    follower.read_unbuffered(1);
+    follower.send(Signal::TERM);
+    follower.await_stderr("signal again to exit now");
+    follower.send(Signal::TERM);
+    eventually("it has ended", || (!follower.is_alive()).then_some(()));
+    assert_eq!(follower.finish().code, Some(1));
 }
 
 /// The kernel shows nothing of this consumer's first 4 s, so it looks just like one that is stuck.
@@ -227,14 +259,12 @@ fn a_stopped_tail_ends_though_its_errors_go_to_the_same_stuck_consumer() {
     let (pipe, socket) = (std::io::pipe().unwrap(), UnixStream::pair().unwrap());
     rustix::net::sockopt::set_socket_send_buffer_size(&socket.1, 16 << 10).unwrap();
     let pipe: (OwnedFd, OwnedFd) = (pipe.0.into(), pipe.1.into());
-    for ((consumer, output), repeats_signal) in [(pipe, false), ((socket.0.into(), socket.1.into()), true)] {
+    for (consumer, output) in [pipe, (socket.0.into(), socket.1.into())] {
         let follower = cluster.tallyfs(&format!("{tail} -f")).write_all_to(output).start();
         rustix::io::read(&consumer, &mut [0]).unwrap();
         follower.send(Signal::TERM);
         eventually("it has ended", || {
-            if repeats_signal {
-                follower.send(Signal::TERM);
-            }
+            follower.send(Signal::TERM);
             (!follower.is_alive()).then_some(())
         });
         assert_eq!(follower.finish().code, Some(1));

@@ -49,6 +49,11 @@ impl Invocation {
         self
     }
 
+    pub fn write_to(mut self, output: impl Into<OwnedFd>) -> Self {
+        self.0.stdout(output.into());
+        self
+    }
+
     /// Sends both its stdout and its stderr there.
     pub fn write_all_to(mut self, output: impl Into<OwnedFd>) -> Self {
         let output = output.into();
