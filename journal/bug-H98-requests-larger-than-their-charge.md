@@ -39,3 +39,8 @@ A `Tail` that has stopped sleeping and is reading from the disk holds what a `Re
 ## Review
 
 An independent review ran these tests, and found no fault. By reading, `unless_hung` still starts no work on a hung disk, since boxing a future doesn't poll it.
+
+## Review
+
+An independent review judged the tests' smallest margin, which is that of `Watch`: about 4,290 bytes of 5,120. The tests count the bytes that are asked for, in the simulator, so the machine's load can't change them.
+In a release build, on four seeds, `Watch` held 4,283 to 4,288 bytes, `AwaitFence` 4,251 to 4,256, and `Tail` 3,483 to 3,493. Those are within 10 bytes of the debug build's figures. Only a change of the code, a dependency or the compiler can use up the margin.

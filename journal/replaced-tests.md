@@ -1368,3 +1368,11 @@ Its seeds and times are the same. The old count would also have let that move pa
 `a_stopped_tail_gives_up_on_a_consumer_that_is_stuck` demanded that one signal ends a `tail` whose pipe stands still, and that the record is then repeated. That was [the bug](bug-W98-a-stopped-tail-and-a-pause.md): promise 29 forbids the repeat.
 `a_later_signal_ends_a_tail_whose_consumer_is_stuck` has the same records, the same limit of 10 s and the same exit code, and repeats the signal.
 `a_stopped_tail_ends_though_its_errors_go_to_the_same_stuck_consumer` now repeats the signal for its pipe, as it already did for its socket.
+
+## H54's test shares its load with H126's
+
+The set-up of `appends_are_within_their_p99_a_second_after_the_busiest_primary_pauses` moved into a function that takes the load as a value. Its load, seeds, times and limits are the same, and so are its three figures: 49, 106 and 101 ms.
+
+## The failovers of a run with a second lost server
+
+That run is made by hand, and its limit on failovers was wrong. [An independent review](last-runs-at-scale.md#a-second-lost-server) found the corrected one as strict, apart from the three seconds around the second kill.
