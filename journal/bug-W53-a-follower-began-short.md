@@ -32,6 +32,7 @@ The scripted case failed before the fix. The second test is [a model](hunt-reade
 
 - The first record comes only once all have been read. Records that don't fit in memory are read three times, where it was twice. Speed was not measured.
 - A follower that reads twice gives nothing while one of its last records is provisional, however long that lasts. If acknowledged records are lost or trimmed during its second read, it can stop with "read again", and its cursor goes on from there.
+- If a resend among the last records has to wait for a slow seal, the records before it now wait too.
 - A follower of a wide file gives no newer record until it has given its last records.
 - `AmbiguousLast` can now come in place of the first record, if a seal has moved the start into an overlapping lease. `tail -f` with no `-n` falls back to the end then too.
 
@@ -40,3 +41,14 @@ No format or message changed.
 ## What is left
 
 Nothing is known.
+
+## Review
+
+An independent review found [W92](bug-W92-the-whole-file-lacked-its-first-record.md), and that one of the changed tests [no longer caught its bug](replaced-tests.md#the-reader-of-the-last-records-rehearses-w53).
+
+- It ran real processes, with 500 writers on one file, and killed one primary and paused the next. Meanwhile `tail -n` and `last=` read 10 records 246 times, and 12 MB of records 135 times. Each gave the exact number, the slowest in 1.7 s, and none said to read again.
+  Thirteen followers, of which eight began during a failover and one was in offset order, each gave exactly an end of what `cat` gave. That file had one lease at a time.
+- It ran both models on new seeds, and logged each `AmbiguousLast` that came in place of a first record. Every one followed a rehearsal that had found another number of records than was asked for, so none took the place of a right answer. A scripted test now shows such a refusal.
+- It injected that refusal into `tail -f`, which fell back to the end without `-n` and failed with it, with or without `--cursor`. The suite has no test of that.
+- The 18 mutants of the readers are still caught.
+- It only read how a gateway charges the records that are kept. They count against the token's share beyond their first MiB, and a reader that is refused reads twice instead.

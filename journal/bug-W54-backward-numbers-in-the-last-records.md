@@ -32,3 +32,7 @@ Such a writer makes the reader rehearse once more. If it does so in a provisiona
 
 Where frames are gone, or a look-back was shortened, the hostile writer can't be told from an honest one whose record is late ([X11](bug-X11-backward-numbers.md)). The reader then leaves that writer's record out, as
 [the guide](../docs/guide/client.md#duplicates) says of a late one, and begins one record sooner.
+
+## Review
+
+An independent review ran the model on new seeds, with [W53](bug-W53-a-follower-began-short.md#review)'s. It read every place that shortens a look-back, and found that each one says so. It found no fault in this fix.

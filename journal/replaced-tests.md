@@ -1343,6 +1343,12 @@ The model of readers has always let a reader be refused with `AmbiguousLast` on 
 
 The tests of W53 and W54 lost their marks, and gained cases. The first no longer accepts an error.
 
+An independent review finds the first two changes sound, and made the others stricter.
+
+- The third test passed with W50's fix taken out, since the record that was out of order made the count wrong, and the reader then read again. In its new steps that record would make up the count. It fails without that fix, with record 2 after record 3.
+- The late `AmbiguousLast` takes the place only of a wrong number of records, but both models allowed it too freely. The model of readers now allows it only to a reader of the last records, after a trim or a cut.
+  The model of the last records allows it only before the first record, and only if a record has gone since the reader was opened, or a writer has lied.
+
 ## The tests of a server's excess replicas share their steps with H82's
 
 `return_with_excess_replicas` now calls `return_in_spells` with one spell, which takes the same steps for the same time. It gains one assertion, which the last one already implied.

@@ -30,6 +30,11 @@ impl Estimate {
         end.clone().intersection(Position::new(Place::boundary(self.start)))
     }
 
+    /// The estimate for a file that has too few records, of which the first is at `start`.
+    fn of_whole_file(self, start: Offset) -> Self {
+        Self { start, is_whole_file: true, ..self }
+    }
+
     /// Stops counting the resent records that come after this later record of their writer. A reader that keeps order
     /// won't give those of an honest writer: each is a duplicate whose first copy is provisional or gone, or it stops the reader.
     fn uncount_resends_below(&mut self, (writer, sequence): (WriterId, Sequence)) {
@@ -47,7 +52,8 @@ impl SourceFile {
         keeps_order: bool,
     ) -> Result<Estimate, Error> {
         let (mut found, passed) = (Estimate { start: end.head.offset, ..Default::default() }, end.passed());
-        let mut until = end.head.offset;
+        // `lowest` is below `found.start` if the lowest record that has been met was counted by its resend.
+        let (mut until, mut lowest) = (end.head.offset, end.head.offset);
         while found.records < count
             && let Some((from, lease)) = self.chunk_before(passed.end_below(until)).await?
         {
@@ -62,7 +68,7 @@ impl SourceFile {
                 let RecordBatch { records, resent, .. } = match dedup.next().await {
                     Ok(Some(batch)) => batch,
                     Ok(None) => break,
-                    Err(Error::Trimmed { .. }) => return Ok(Estimate { is_whole_file: true, ..found }),
+                    Err(Error::Trimmed { .. }) => return Ok(found.of_whole_file(lowest)),
                     Err(error) => return Err(error),
                 };
                 for Record { offset, writer, sequence, .. } in records {
@@ -74,6 +80,7 @@ impl SourceFile {
             while found.records < count
                 && let Some((offset, id, is_resent)) = last.pop_back()
             {
+                lowest = offset;
                 if keeps_order {
                     found.uncount_resends_below(id);
                 }
@@ -87,7 +94,7 @@ impl SourceFile {
             found.resent.extend(resent);
             until = from;
         }
-        Ok(Estimate { is_whole_file: found.records < count, ..found })
+        Ok(if found.records < count { found.of_whole_file(lowest) } else { found })
     }
 
     /// Fails unless the estimate's records are known to be the newest before `end`.

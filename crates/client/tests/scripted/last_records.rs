@@ -167,26 +167,45 @@ fn the_last_records_are_not_reordered_in_silence_after_a_trim_of_a_forgotten_wri
     });
 }
 
+/// A provisional chunk has five records, of which the first is a writer's record 2, and the third its record 3. Only two can be seen yet.
+fn add_short_seal(cluster: &FakeCluster) {
+    let frames = [(1, 2), (4, 7), (1, 3), (2, 8), (3, 9)];
+    cluster.add_frames(0, |_| frames.map(|(writer, sequence)| frame(writer, first(sequence))).into());
+    seal_first_chunk(&mut cluster.script(), 2, true);
+}
+
+fn seal_first_chunk(script: &mut Script, frames: u32, is_provisional: bool) {
+    let chunk = &mut script.layout.chunks[0];
+    (chunk.digest.length, chunk.provisional) = (frames * FRAME_BYTES as u32, is_provisional);
+}
+
 /// Record 2 is counted by its second copy, before record 3 can be seen. The reader passes record 3 and forgets it, and a
-/// later seal then cuts it. Record 2 must not follow record 3, and the last two are again those that were counted.
+/// later seal then cuts it. Record 2 must not follow record 3. Three other records go as record 3 appears, so that it
+/// would make up the count if it did.
 #[test]
 fn the_last_records_are_not_reordered_in_silence_after_a_cut_of_a_forgotten_writers_record() {
     on_fake_cluster(async |cluster| {
-        let frames = [(1, 2), (4, 7), (1, 3), (2, 8), (3, 9)];
-        cluster.add_frames(0, |_| frames.map(|(writer, sequence)| frame(writer, first(sequence))).into());
+        add_short_seal(&cluster);
+        cluster.add_frames(1, |_| (20..23).map(|sequence| frame(5, first(sequence))).collect());
+        cluster.script().layout.chunks[1].provisional = true;
+        cluster.add_chunk(2, [resent(2)]);
+        let mut reader = forgetful_reader(5).await;
+        seal_first_chunk(&mut cluster.script(), 5, true);
+        cluster.script().layout.chunks.remove(1);
+        cluster.later(10 * SECOND, |script| seal_first_chunk(script, 2, false));
+        assert_eq!(drain(&mut reader).await, (vec![2, 7], Ok(())));
+    });
+}
+
+/// Record 2 is counted by its second copy, and so is left out by a reader that begins after its first and meets record 3.
+#[test]
+fn a_reader_of_more_records_than_the_file_has_begins_at_its_start() {
+    on_fake_cluster(async |cluster| {
+        add_short_seal(&cluster);
         cluster.add_chunk(1, [resent(2)]);
-        let seal = |frames: u32, is_provisional| {
-            let chunk = &mut cluster.script().layout.chunks[0];
-            (chunk.digest.length, chunk.provisional) = (frames * FRAME_BYTES as u32, is_provisional);
-        };
-        seal(2, true);
-        let mut reader = forgetful_reader(2).await;
-        seal(5, true);
-        cluster.later(10 * SECOND, |script| {
-            let chunk = &mut script.layout.chunks[0];
-            (chunk.digest.length, chunk.provisional) = (2 * FRAME_BYTES as u32, false);
-        });
-        assert_eq!(drain(&mut reader).await, (vec![7, 2], Ok(())));
+        let mut reader = cluster.reader(Start::Last(10)).await;
+        seal_first_chunk(&mut cluster.script(), 5, false);
+        assert_eq!(drain(&mut reader).await, (vec![2, 7, 3, 8, 9], Ok(())));
     });
 }
 

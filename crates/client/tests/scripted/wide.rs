@@ -478,6 +478,24 @@ fn the_end_and_the_last_records_leave_out_nothing_that_a_lower_lease_takes_later
     });
 }
 
+/// The last two records were in one lease. With one of them cut, the other is from one of two leases that overlap.
+#[test]
+fn the_last_records_are_refused_in_place_of_the_first_if_a_cut_makes_them_unknown() {
+    on_wide_cluster(async |cluster| {
+        let [a, b] = cluster.grant();
+        cluster.file().append(a, "y0");
+        cluster.file().append(b, "x0");
+        [a, b].into_iter().for_each(|lease| cluster.file().seal(lease));
+        let c = cluster.file().grant();
+        cluster.file().append(c, "z0");
+        cluster.file().store(c, "z1", None);
+        cluster.file().end(c, Stage::Provisional);
+        let mut follower = cluster.follower(Start::Last(2)).await;
+        cluster.file().seal_without_tail(c);
+        assert_eq!(follower.next().await, Err(Error::AmbiguousLast));
+    });
+}
+
 async fn read_last(cluster: &WideCluster, count: u64) -> Result<String, Error> {
     let mut reader = cluster.open(ReadOptions { from: Start::Last(count), ..Default::default() }).await?;
     Ok(given(&mut reader).await)

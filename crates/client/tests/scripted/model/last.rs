@@ -29,7 +29,7 @@ impl Run {
         }
     }
 
-    fn has_hole(&self) -> bool {
+    pub(super) fn has_hole(&self) -> bool {
         self.start() > Offset(0) || !self.copies(|copy, file| !copy.is_kept(file)).is_empty()
     }
 
@@ -119,7 +119,12 @@ impl LastRead {
             }
             Error::OutOfOrder { .. } | Error::MayRepeat { .. } => run.has_hole() || !self.was_at_rest,
             Error::Trimmed { .. } => run.has_hole(),
-            Error::AmbiguousLast => run.cluster.file().leases.iter().any(FakeLease::is_concurrent),
+            // It was opened, so the last records were known then. Only a loss or a lie can have changed which they are.
+            Error::AmbiguousLast => {
+                self.given.is_empty()
+                    && run.cluster.file().leases.iter().any(FakeLease::is_concurrent)
+                    && self.copies.values().any(|copy| !run.is_left(copy) || copy.id.0 == LIAR)
+            }
             _ => error.is_transient() && !self.options.follow,
         };
         let has_loss = !run.copies(Copy::is_lost).is_empty();

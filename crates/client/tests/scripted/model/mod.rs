@@ -170,8 +170,13 @@ impl Run {
                 Ok(Err(error)) if self.is_at_loss(&error) => return,
                 Err(_) if was_over => break,
                 Err(_) => draw(resume_odds.max(20)) == 0,
-                // A read of the last records may have to be made again, or be refused late. `last` judges those errors.
-                Ok(Err(Error::AmbiguousLast)) if chain.is_empty() => return,
+                // A trim or a cut can change which records are the last, to some that aren't known to be the newest.
+                Ok(Err(Error::AmbiguousLast))
+                    if matches!(from, Start::Last(_)) && chain.is_empty() && self.has_hole() =>
+                {
+                    return;
+                }
+                // A bounded read of the last records may have to be made again.
                 Ok(Err(Error::Unavailable(reason))) if reason.ends_with("read again") => return,
                 Ok(Err(error)) if error.is_transient() && !was_over => false,
                 Ok(Err(error)) => {
