@@ -41,7 +41,6 @@ A replica's file that an operator deletes by hand comes back as a damaged replic
 
 A length is recorded within a second of a full chunk's copy, or of its segment's closing, which comes within a minute of an append or 3 s after the last. A disk that loses bytes before then, or loses a record together with
 its bytes, has gone back to an earlier state of its own, and counts as an old image ([L29](bug-L29-a-seal-from-one-old-image.md)).
-A disk that has no room for a record frees its log all the same, and makes the record at the first health check that finds room.
 
 ## Review
 

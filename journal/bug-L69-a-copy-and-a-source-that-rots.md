@@ -19,7 +19,7 @@ It looks for a frame only where the last one ended, or, if both have lost a head
 
 The result is installed if it is longer or has gained a frame. If the target can't read a frame that the source can't give either, the copy fails and changes nothing, since that read may succeed later.
 
-While a lease's seal waits for an absent disk, the leader repeats this for each copy that has a bad frame, from each of the lease's disks that is up. It does so when one comes up, and then at intervals that grow from 10 s to an hour.
+While a lease's seal waits for an absent disk, the leader repeats this for each copy, from each of the lease's disks that is up, unless both end where the verified frames do. It does so when one comes up, and then at intervals that grow from 10 s to an hour.
 
 ## Test
 
@@ -43,3 +43,6 @@ Nothing that is known.
 An independent review of the first fix ran the tests of lease copies, and wrote the test of a second source.
 It found no way for a copy to mix two versions, though it only read this. A frame's checksum covers its file, lease version, chunk and position, and a verbatim copy never replaces a sealed replica.
 A disk that has frames of a lost history under the same name also remembers that history's log position, which stops the leader (S19).
+
+A review of the second fix compared the merge with a model, on 3,000 pairs of replicas with random cuts, flipped bits and zeros, forged frames and commit marks in their tags. It lost no frame and chose no forged one.
+The review found and fixed [L108](bug-L108-a-copy-that-was-not-mended.md), [H125](bug-H125-a-copy-undid-a-give-up.md) and [W100](bug-W100-a-copy-hid-its-damage.md). It only read the race with a seal: a copy holds the chunk's lock, which taking a seal's version needs, and never replaces a newer version.

@@ -11,13 +11,13 @@ A full disk must free a segment even if it has no room for a record. The code al
 
 ## Fix
 
-Only a full disk is excused. After any other error the segment is neither removed, indexed nor compacted, and it is tried again at the next health check. A failed sync is no longer hidden by a lack of room in the same pass.
+Only a full disk is excused, and since [L109](bug-L109-a-log-freed-with-no-inode-for-a-length.md) only where that hides no length. After any other error the segment is neither removed, indexed nor compacted, and it is tried again at the next health check. A failed sync is no longer hidden by a lack of room in the same pass.
 
 ## Test
 
     cargo test --workspace --test store lengths::a_segment_is
 
-The three tests of a kept segment failed before the fix. The fourth shows that the log is freed once the fault has passed, and on a disk with no inodes. Compacting has the same rule, and no test of its own for it.
+The three tests of a kept segment failed before the fix. The fourth shows that the log is freed once the fault has passed. Compacting has the same rule, and no test of its own for it.
 
 ## Cost
 
@@ -26,3 +26,8 @@ The log doesn't shrink, and gets no new indexes, while such a fault lasts.
 ## What is left
 
 Nothing beyond what L40 leaves.
+
+## Review
+
+An independent review scripted a lasting failure of `lengths/`, and a disk with no inodes. It found and fixed [H124](bug-H124-a-disk-that-cannot-record-lengths.md) and [L109](bug-L109-a-log-freed-with-no-inode-for-a-length.md).
+It only read compaction, which calls the same function before it writes anything.

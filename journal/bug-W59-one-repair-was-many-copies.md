@@ -30,3 +30,8 @@ The table of the disks' statuses is built once more for each replica that is men
 ## What is left
 
 A report that was made just before the copy ended, and is used just after, can still cause a copy that moves no data.
+
+## Review
+
+An independent review ran the changed test and both tests of an excess replica in an unreadable log. It only read the rule for discards. Every discard of an excess replica passes `can_discard`, and a replica leaves the report only after a copy has verified it.
+So an excess replica goes no sooner than it did before the fix.

@@ -1364,6 +1364,7 @@ An independent review found both at least as strict as before. A test on a real 
 
 `a_damaged_replica_is_mended_by_one_copy` counted all of repair's copies, and its second seed moves the chunk to a third rack ten seconds before the rot. It now counts the copies made after the rot, and still demands exactly one.
 Its seeds and times are the same. The old count would also have let that move pass for the mending.
+An independent review agrees: a copy made before the rot can't be one of those that mend it, and every copy after the rot still counts.
 
 ## A seal names all its lease's lost frames (H107)
 
@@ -1382,3 +1383,8 @@ The set-up of `appends_are_within_their_p99_a_second_after_the_busiest_primary_p
 ## The failovers of a run with a second lost server
 
 That run is made by hand, and its limit on failovers was wrong. [An independent review](last-runs-at-scale.md#a-second-lost-server) found the corrected one as strict, apart from the three seconds around the second kill.
+
+## Freeing the log of a disk with no inodes (L109)
+
+`a_segment_is_freed_once_its_lengths_are_recorded_or_if_there_is_no_room_for_them` demanded the very behaviour that lost a length. Its case with no inodes now deletes another replica first, and also demands that the disk becomes healthy.
+No second person has checked this change.

@@ -51,7 +51,7 @@ async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
     };
 
     // The copy won't show how long the drained replicas are.
-    lengths::raise_all_unless_full(disk).await.map_err(io::Error::other)?;
+    lengths::raise_for_drained(disk).await.map_err(io::Error::other)?;
     let new = old.successor(runtime::random());
     let (extents, mut unwritten) = lay_out(new, shares);
     let length = unwritten.len() as u64;

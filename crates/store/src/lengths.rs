@@ -15,7 +15,7 @@ use crate::StoreError;
 use crate::disk::{Disk, ReplicaGuard};
 use crate::error::is_out_of_space;
 use crate::layout::{LENGTHS, ReplicaName};
-use crate::state::Access;
+use crate::state::{Access, Replica};
 
 /// What is in the directory of lengths. A replica that has no record counts as having one of 0.
 #[derive(Default)]
@@ -154,13 +154,24 @@ pub async fn raise_all(disk: &Arc<Disk>) -> Result<(), StoreError> {
 }
 
 /// Must succeed before the log stops showing how long its drained replicas are. A disk that has no room for a record is
-/// excused, or it could never free any.
-pub async fn raise_all_unless_full(disk: &Arc<Disk>) -> Result<(), StoreError> {
-    unless_full(raise_all(disk).await)
+/// excused while the log still has that replica's end, so that deleting other replicas frees their part of it.
+pub async fn raise_for_drained(disk: &Arc<Disk>) -> Result<(), StoreError> {
+    match raise_all(disk).await {
+        Err(StoreError::Full) if covers_drained(disk).await => Ok(()),
+        raised => raised,
+    }
 }
 
-fn unless_full(recorded: Result<(), StoreError>) -> Result<(), StoreError> {
-    recorded.or_else(|error| if error == StoreError::Full { Ok(()) } else { Err(error) })
+/// Whether each unsealed replica whose end has been drained has a durable record of that length.
+async fn covers_drained(disk: &Disk) -> bool {
+    let (lengths, state) = (disk.lengths.lock().await, disk.state());
+    let is_covered = |it: &Replica| {
+        let handle = it.name.handle;
+        it.name != ReplicaName::first(handle)
+            || it.extents().last().map_or(0, |last| last.end()) >= it.length
+            || lengths.get(handle) >= it.length && !lengths.unsynced.contains_key(&handle)
+    };
+    state.replicas.all().all(is_covered)
 }
 
 /// Durably keeps a replica's record at or below `length` for as long as it is locked. Only then may it be shortened to that.
@@ -178,7 +189,7 @@ pub async fn raise(disk: &Disk, guard: &ReplicaGuard<'_>, length: u32) -> Result
     }
     let recorded = record(disk, guard.handle, |recorded| recorded.max(length)).await;
     disk.state().has_unrecorded_lengths |= recorded.is_err();
-    unless_full(recorded)
+    recorded.or_else(|error| if error == StoreError::Full { Ok(()) } else { Err(error) })
 }
 
 async fn record(disk: &Disk, handle: Handle, change: impl FnOnce(u32) -> u32) -> Result<(), StoreError> {

@@ -131,6 +131,11 @@ async fn check(disk: &Arc<Disk>, lacks_inodes: bool) -> io::Result<()> {
         }
     }
     disk.watch_syncs(4, probe(disk)).await?;
+    // The log isn't freed while lengths can't be recorded, so it mustn't be filled either.
+    let is_refusing_writes = disk.state().write_error.is_some();
+    if is_refusing_writes && lengths::raise_all(disk).await.is_err() {
+        return Ok(());
+    }
     if *disk.liveness.borrow() != Liveness::Hung {
         let write_error = disk.change(|state| {
             state.has_read_error = false;

@@ -8,7 +8,7 @@ use protocol::Handle;
 use crate::StoreError;
 use crate::disk::{Disk, run_to_completion};
 use crate::receive::Draft;
-use crate::state::Class;
+use crate::state::{Class, Damage};
 
 /// An unverified copy on its way in. Nobody sees it until it is [finished](Self::finish), and dropping it discards it.
 pub struct Verbatim {
@@ -16,13 +16,16 @@ pub struct Verbatim {
     draft: Draft,
     handle: Handle,
     length: u32,
+    /// That of the replica which the disk had when the copy began, if it had one.
+    generation: Option<u64>,
 }
 
 impl Verbatim {
     pub(crate) async fn begin(disk: Arc<Disk>, handle: Handle) -> Result<Self, StoreError> {
         disk.state().check_writable()?;
         let draft = Draft::create(&disk, handle, Class::Repair).await?;
-        Ok(Self { disk, draft, handle, length: 0 })
+        let generation = disk.state().replicas.get(handle).map(|it| it.generation);
+        Ok(Self { disk, draft, handle, length: 0, generation })
     }
 
     pub async fn write(mut self, piece: Bytes) -> Result<Self, StoreError> {
@@ -30,17 +33,27 @@ impl Verbatim {
         self.draft.write(piece).await.map(|()| self)
     }
 
-    /// Makes the copy this disk's replica, unless it has one that is longer or has been sealed.
+    /// Makes the copy this disk's replica, unless it has one that is longer or has been sealed. It fails if the replica
+    /// has been replaced meanwhile, since it would undo an operator's giving up on a frame.
     pub async fn finish(self) -> Result<(), StoreError> {
-        let Self { disk, draft, handle, length } = self;
+        let Self { disk, draft, handle, length, generation } = self;
         run_to_completion(async move {
             let (guard, version) = (disk.lock(handle).await, handle.lease.version);
             let ours = disk.state().replicas.get(handle).map(|it| (it.version, it.length));
             if ours > Some((version, length)) {
                 return Ok(());
             }
+            if disk.state().replicas.get(handle).map(|it| it.generation) != generation {
+                return Err(StoreError::Failed(format!("replica {handle} has changed while it was copied")));
+            }
             disk.close(handle).await;
-            draft.install(&guard, version, length).await
+            let was_damaged = disk.state().replicas.is_damaged(handle);
+            let installed = draft.install(&guard, version, length).await;
+            if was_damaged {
+                // Nothing has verified the copy. This lists it until a scan has.
+                disk.change(|state| state.replicas.note_damage(handle, Damage::Unreadable));
+            }
+            installed
         })
         .await
     }

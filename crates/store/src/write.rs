@@ -185,7 +185,7 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
         // The segment is about to stop showing how long its drained replicas are.
         let omits_extents = |(id, ..): &(SegmentId, _, _)| disk.state().log.get_mut(id.number).has_released;
         if dead.is_some_and(|(_, has_released)| has_released) || closed.as_ref().is_some_and(omits_extents) {
-            if lengths::raise_all_unless_full(&disk).await.is_err() {
+            if lengths::raise_for_drained(&disk).await.is_err() {
                 runtime::sleep(disk.config.check_interval).await;
                 continue;
             }

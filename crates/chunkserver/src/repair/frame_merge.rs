@@ -98,7 +98,8 @@ mod tests {
         lengths.iter().fold(Vec::new(), |mut bytes, length| {
             let forged = frame_at(bytes.len() + length - HEADER_BYTES - 1, 0, b"f");
             let payload = [vec![1; length - HEADER_BYTES - forged.len()], forged].concat();
-            bytes.extend(frame_at(bytes.len(), key().tag(HANDLE, bytes.len() as u32), &payload));
+            let tag = key().tag_with_commit(HANDLE, bytes.len() as u32, bytes.len() as u32 % 7);
+            bytes.extend(frame_at(bytes.len(), tag, &payload));
             bytes
         })
     }
@@ -136,6 +137,46 @@ mod tests {
             let mut chosen = choices(&replica(&own), &replica(&source));
             chosen.retain(|it| !matches!(it, Neither(_)));
             assert_eq!(chosen, Vec::from_iter(expected), "{own:?} and {source:?}");
+        }
+    }
+
+    /// Frames of any length, in replicas that are cut anywhere, and have flipped bits and runs of zeros.
+    #[test]
+    fn no_frame_is_lost_from_replicas_that_are_spoiled_at_random() {
+        let mut state = 12_100_000_u64;
+        let mut below = |limit: usize| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (state >> 33) as usize % limit
+        };
+        for round in 0..3000 {
+            let lengths = Vec::from_iter((0..=below(8)).map(|_| 2 * HEADER_BYTES + 1 + below(200)));
+            let sound = chunk(&lengths);
+            let [own, source] = [(); 2].map(|()| {
+                let mut bytes = sound.clone();
+                for _ in 0..below(5) {
+                    let at = below(bytes.len());
+                    match below(2) {
+                        0 => bytes[at] ^= 1 << below(8),
+                        _ => bytes[at..].iter_mut().take(below(300)).for_each(|it| *it = 0),
+                    }
+                }
+                bytes.truncate(below(2 * sound.len()));
+                bytes
+            });
+            let (mut chosen, mut expected, mut start) = (Vec::new(), Vec::new(), 0);
+            for choice in choices(&own, &source) {
+                let (Own(length) | Source(length) | Neither(length)) = choice;
+                chosen.extend((choice != Neither(length)).then_some((start, choice)));
+                start += length;
+            }
+            assert_eq!(std::mem::take(&mut start), own.len().max(source.len()));
+            for length in lengths {
+                let has = |bytes: &[u8]| bytes.get(start..start + length) == sound.get(start..start + length);
+                let choice = has(&own).then_some(Own(length)).or(has(&source).then_some(Source(length)));
+                expected.extend(choice.map(|choice| (start, choice)));
+                start += length;
+            }
+            assert_eq!(chosen, expected, "round {round}");
         }
     }
 

@@ -177,14 +177,17 @@ fn mending_routes(leader: &Leader, lease: LeaseId) -> Vec<(DiskNumber, DiskNumbe
     sources.flat_map(|source| targets().map(move |target| (source, target))).collect()
 }
 
-/// Gives a copy that has a bad frame the source's frames after that one, which no count of verified bytes shows it to lack.
+/// Gives a copy the source's frames after a bad one on either disk, which no count of verified bytes shows it to lack.
 /// A copy only gains by this, so the catalog needn't know.
 async fn mend_copy(leader: &Leader, lease: LeaseId, source: DiskNumber, target: DiskNumber) -> Option<()> {
     let (next, after) = place_after(leader.leases.manager().verified_chunks(lease).last()?);
     let (catalog, status_table) = leader.repair.cached_disk_status(leader);
     let (source_holder, holder) = (catalog.holder(source)?, catalog.holder(target)?);
     drop(catalog);
-    (what_follows(leader, &holder, next, after).await? != Follows::Nothing).then_some(())?;
+    let ends_there = async |holder| what_follows(leader, holder, next, after).await == Some(Follows::Nothing);
+    if ends_there(&holder).await && ends_there(&source_holder).await {
+        return Some(());
+    }
     let (from, to) = (status_table.status(source).location, status_table.status(target).location);
     copy_rest_verbatim(leader, &Transfer { from, to: Some(to), urgent: false }, &source_holder, target, next)
         .await

@@ -1,6 +1,6 @@
 //! A file that has been cut between two frames, or has gone, isn't taken for the end of its replica (S10).
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use protocol::Version;
@@ -147,24 +147,68 @@ fn a_segment_is_kept_while_a_length_is_unrecorded_for_want_of_its_directory() {
     drain_and_then(|disk| disk.remove_tree(Path::new(DIR).join("lengths")));
 }
 
+/// Another program takes each inode that is freed.
 #[test]
-fn a_segment_is_freed_once_its_lengths_are_recorded_or_if_there_is_no_room_for_them() {
+fn a_segment_is_kept_while_a_length_is_unrecorded_for_want_of_an_inode() {
+    drain_and_then(|disk| {
+        let disk = disk.clone();
+        disk.use_up_inodes();
+        runtime::spawn(async move {
+            loop {
+                sleep(Duration::from_micros(10)).await;
+                disk.use_up_inodes();
+            }
+        });
+    });
+}
+
+#[test]
+fn a_segment_is_freed_once_its_lengths_are_recorded() {
     for lacks_inodes in [false, true] {
         in_a_process(async move |disk| {
-            let store = open_with(never_draining()).await;
+            let (store, other) = (open_with(never_draining()).await, Sample::small(2));
+            other.copy(&store, SEALED, 5).await.unwrap();
             sample().append_each(&store).await;
             store.drain().await.unwrap();
             if lacks_inodes {
                 disk.use_up_inodes();
+                until_health_is(&store, DiskHealth::Full).await;
             } else {
                 disk.set_out_of_descriptors(true);
                 sleep(Duration::from_secs(10)).await;
                 disk.set_out_of_descriptors(false);
             }
+            store.delete(other.handle).await.unwrap();
             until_the_log_is_empty(&disk).await;
             until("the length is recorded", || files_in(&disk, "lengths").len() == 1).await;
+            until_health_is(&store, DiskHealth::Healthy).await;
         });
     }
+}
+
+/// Has each try to record the sample's length fail, until the result is removed.
+async fn obstruct_the_record(sample: &Sample) -> PathBuf {
+    let record = Path::new(DIR).join(format!("lengths/{}.{}", sample.handle, sample.whole().length));
+    disk::create_dir_all(&record).await.unwrap();
+    record
+}
+
+#[test]
+fn a_disk_that_cannot_record_a_length_has_failed_until_it_can() {
+    in_a_process(async |disk| {
+        let store = open_with(never_draining()).await;
+        sample().append_each(&store).await;
+        let obstacle = obstruct_the_record(&sample()).await;
+        store.drain().await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        for _ in 0..100 {
+            sleep(Duration::from_millis(100)).await;
+            assert_eq!(store.report().health, DiskHealth::Failed, "it would fill a log that it can't free");
+        }
+        disk.remove_tree(obstacle);
+        until_health_is(&store, DiskHealth::Healthy).await;
+        until_the_log_is_empty(&disk).await;
+    });
 }
 
 #[test]

@@ -286,10 +286,21 @@ fn copy_from_two_sources_in_turn(rotten_at_second: usize) {
 /// The first source has rot in "b" and "d", and the second in "c".
 #[test]
 fn a_copy_takes_a_frame_after_a_bad_one_from_a_second_source_of_the_same_length() {
+    copy_from_sources_with_rot_in(&[&[1, 3], &[2]]);
+}
+
+/// The copy verifies further than the third source, which alone has "d".
+#[test]
+fn a_copy_takes_a_frame_from_a_third_source_that_has_rot_earlier() {
+    copy_from_sources_with_rot_in(&[&[1, 3], &[2, 3], &[1]]);
+}
+
+/// Each source has "abcd", with rot in these frames. No two are up together.
+fn copy_from_sources_with_rot_in(rotten: &'static [&[usize]]) {
     tell(async move |cluster, client| {
         let (lease, replicas) = append(cluster, &client, "abcd").await;
         replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
-        for (replica, frames) in replicas.iter().zip([&[1, 3][..], &[2]]) {
+        for (replica, frames) in replicas.iter().zip(rotten) {
             frames.iter().for_each(|frame| rot(replica, lease.id.handle(lease.first), *frame));
             return_to_be_copied(cluster, replica).await;
         }
@@ -364,6 +375,28 @@ fn a_copy_takes_a_frame_that_its_source_reads_only_later() {
         survivor.stop(Stop::PowerCut);
         forget(&client, &replicas).await;
         sleep(60 * SECOND).await;
+        let frame = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.remove(0);
+        client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
+        expect_a_healthy_file(&client, "acd").await;
+    });
+}
+
+/// The first source is an old image, with only "a". The second has "abcd", with rot in "b", so it verifies no more.
+#[test]
+fn a_copy_with_no_bad_frame_takes_the_frames_after_a_second_sources_rot() {
+    tell(async move |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "a").await;
+        let images = replicas[0].images();
+        append(cluster, &client, "bcd").await;
+        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        replicas[0].restore(&images);
+        rot(&replicas[1], lease.id.handle(lease.first), 1);
+        for replica in &replicas[..2] {
+            return_to_be_copied(cluster, replica).await;
+        }
+        forget(&client, &replicas).await;
+        sleep(60 * SECOND).await;
+        assert!(read(&client).await.1.is_some(), "three records have gone in silence");
         let frame = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.remove(0);
         client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
         expect_a_healthy_file(&client, "acd").await;
