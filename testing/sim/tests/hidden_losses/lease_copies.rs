@@ -3,11 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use client::Client;
+use protocol::Handle;
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use runtime::sleep;
-use tallyfs_sim::{Settings, Stop};
+use tallyfs_sim::{Cluster, Node, Settings, Stop};
 
 use crate::story::*;
 
@@ -263,14 +265,24 @@ fn a_copy_is_mended_and_extended_from_a_second_source_that_has_rot_beyond_it() {
     copy_from_two_sources_in_turn(3);
 }
 
+/// Stops a lease's servers, and puts the first on an image that lacks the `later` letters.
+async fn stop_with_an_old_image(
+    cluster: &Cluster,
+    client: &Client,
+    [earlier, later]: [&str; 2],
+) -> (Handle, [Rc<Node>; 3]) {
+    let (lease, replicas) = append(cluster, client, earlier).await;
+    let images = replicas[0].images();
+    append(cluster, client, later).await;
+    replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+    replicas[0].restore(&images);
+    (lease.id.handle(lease.first), replicas)
+}
+
 /// The first source has "abc", with rot in "b". The second has "abcd", with rot in one frame. They are never up together.
 fn copy_from_two_sources_in_turn(rotten_at_second: usize) {
     tell(async move |cluster, client| {
-        let (lease, replicas) = append(cluster, &client, "abc").await;
-        let (chunk, images) = (lease.id.handle(lease.first), replicas[0].images());
-        append(cluster, &client, "d").await;
-        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
-        replicas[0].restore(&images);
+        let (chunk, replicas) = stop_with_an_old_image(cluster, &client, ["abc", "d"]).await;
         for (replica, frame) in replicas.iter().zip([1, rotten_at_second]) {
             rot(replica, chunk, frame);
             return_to_be_copied(cluster, replica).await;
@@ -313,11 +325,7 @@ fn copy_from_sources_with_rot_in(rotten: &'static [&[usize]]) {
 #[test]
 fn a_copy_keeps_a_frame_that_it_cannot_read_for_a_while() {
     tell(async move |cluster, client| {
-        let (lease, replicas) = append(cluster, &client, "abc").await;
-        let (chunk, images) = (lease.id.handle(lease.first), replicas[0].images());
-        append(cluster, &client, "d").await;
-        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
-        replicas[0].restore(&images);
+        let (chunk, replicas) = stop_with_an_old_image(cluster, &client, ["abc", "d"]).await;
         rot(&replicas[0], chunk, 1);
         return_to_be_copied(cluster, &replicas[0]).await;
 
@@ -385,12 +393,8 @@ fn a_copy_takes_a_frame_that_its_source_reads_only_later() {
 #[test]
 fn a_copy_with_no_bad_frame_takes_the_frames_after_a_second_sources_rot() {
     tell(async move |cluster, client| {
-        let (lease, replicas) = append(cluster, &client, "a").await;
-        let images = replicas[0].images();
-        append(cluster, &client, "bcd").await;
-        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
-        replicas[0].restore(&images);
-        rot(&replicas[1], lease.id.handle(lease.first), 1);
+        let (chunk, replicas) = stop_with_an_old_image(cluster, &client, ["a", "bcd"]).await;
+        rot(&replicas[1], chunk, 1);
         for replica in &replicas[..2] {
             return_to_be_copied(cluster, replica).await;
         }
