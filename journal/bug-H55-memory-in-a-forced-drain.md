@@ -41,7 +41,7 @@ The suite now runs the scenario and judges its memory. As written it can pass wi
 
 ## Cost
 
-The scenario takes 27 to 29 MB/s, as it did before. A busy server may fault in some pages again that it has freed, which wasn't measured on fast disks. No format changed.
+The scenario takes 27 to 29 MB/s, as it did before. A busy server may fault in some pages again that it has freed, but [that didn't show on fast disks](#review). No format changed.
 
 ## What is left
 
@@ -55,3 +55,4 @@ An independent review read the fix, and changed nothing. The fix has no `unsafe`
 - **The growth of small allocations, from 13 to about 40 MiB in 200 s, is no leak.** In a run of 420 s they stayed between 34 and 40 MiB from 180 s on. A heap profile of one server had 70,826 live allocations at 185 s, and 69,399 at 410 s.
   The largest holder of small ones is the state of each lease and its tasks, which was 23 MiB and then 22. The scenario starts 60 leases a second, and a lease is kept until it has been idle for a minute.
   That run peaked at 444 MiB. It missed the limit on failovers, with 10, which the suite doesn't judge. One of its servers ran under the profiler, at a load average of up to 250, and the failovers weren't traced.
+- **Its cost on fast disks is within the noise.** One debug build took 150 MB/s for 14 s, with its disks in memory, twice with the hook and twice without. The servers used 48.3 and 48.9 s of CPU with it, and 48.2 and 48.1 without. The p99 was 9.8 and 10.3 ms, against 9.1 and 11.1.
