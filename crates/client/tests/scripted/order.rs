@@ -239,3 +239,39 @@ fn a_reader_that_has_forgotten_writers_goes_on_when_only_provisional_frames_were
         assert_eq!(given(&mut follower).await, "x1 y1");
     });
 }
+
+/// The reader forgets writers up to a provisional frame, and the second seal also cuts records that it gave before that.
+#[test]
+fn a_reader_that_has_forgotten_writers_repeats_nothing_after_a_cut_below_the_provisional_frames() {
+    for provisional in [&["w0"][..], &["w0", "z0"], &["z0", "w0"], &["z0", "v0"], &["w0", "z0", "v0"]] {
+        on_wide_cluster(async move |cluster| {
+            let cluster = cluster.with_config(Config { remembered_writers: 1, ..Config::default() });
+            let [first] = cluster.grant();
+            let oldest = cluster.file().append(first, "w0");
+            cluster.file().seal(first);
+            let [second] = cluster.grant();
+            let [first_sent, _] = ["x0", "y0"].map(|it| cluster.file().append(second, it));
+            let mut follower = cluster.follower(Start::Beginning).await;
+            assert_eq!(given(&mut follower).await, "w0 x0 y0");
+            for record in provisional {
+                cluster.file().store(second, record, (*record == "w0").then_some(oldest));
+            }
+            cluster.file().end(second, Stage::Provisional);
+            given(&mut follower).await;
+            let offset = {
+                let mut file = cluster.file();
+                file.leases[second].committed = 0;
+                file.seal_without_tail(second);
+                let third = file.grant();
+                file.resend(third, "x0", first_sent);
+                file.append(third, "u0");
+                file.leases[third].offset_of(0)
+            };
+            // The look-back for a duplicate may have brought writer x back into the table.
+            match follower.next().await {
+                Ok(record) => assert_eq!(name(&record.unwrap()), "u0", "{provisional:?}"),
+                Err(error) => assert_eq!(error, Error::MayRepeat { offset }),
+            }
+        });
+    }
+}
