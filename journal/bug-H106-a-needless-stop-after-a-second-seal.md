@@ -27,3 +27,8 @@ Each remembered writer has one more flag. No format or message changed.
 ## What is left
 
 Nothing is known.
+
+## Review
+
+An independent review looked for a silent repeat, and found none. An eviction that ends at a provisional frame also covers the last offset that was delivered while that lease was open, so a look-back still expects a frame there.
+It added `…repeats_nothing_after_a_cut_below_the_provisional_frames`, in which the second seal cuts those deliveries too.

@@ -28,3 +28,8 @@ While a seal waits for an operator, each of its tries also reads the lease's lat
 ## What is left
 
 Two lost frames of one chunk are still named in turn, since the end of the first may be known only once it is given up. So are the chunks of a second seal (S13).
+
+## Review
+
+An independent review gave frames up in a random order in 40 runs of random rot, with restarts in between and every old command sent again at the end. Each run lost only the records that no disk had.
+It added `no_frame_of_a_later_chunk_is_given_up_while_a_copy_of_its_lease_is_silent`, which passed.

@@ -22,3 +22,7 @@ It failed before the fix.
 ## Cost
 
 None.
+
+## Review
+
+An independent review read the change, ran its test, and tried the same refusal on a lease's later chunks ([H107](bug-H107-lost-frames-were-named-one-at-a-time.md)). It found nothing.

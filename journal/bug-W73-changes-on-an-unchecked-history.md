@@ -39,3 +39,11 @@ A new cluster and an ordinary failover wait for nothing. No format or message ch
 A token that was revoked after the images were made can still list the members, which any coordinator answers by itself. Once the alarm is raised, such a token can also read the status and the extent of the loss, though it can read no file and change nothing.
 Refusing every token then would hide the alarm from the monitors that use one. If only servers that know nothing of the loss are up, this is [W21](bug-W21-false-end-with-three-servers-down.md).
 Old images on a majority of the coordinators are beyond the limit of promise 17 of [the frozen list](../testing/promises/PROMISES.md), but promises 75 and 86 state no limit.
+
+## Review
+
+An independent review restarted the coordinators of a secured cluster of real processes with all five chunkservers down. Changes and tokens worked again once one chunkserver was started, once blank ones were, and once three were forgotten. `status`, `server list` and `backup` worked meanwhile with the operator's certificate.
+It read the code for a deadlock and found none: a node is known by its certificate, and neither registering nor a heartbeat waits for the check.
+It found one more test that relied on the old behaviour, which [was mended](replaced-tests.md#changes-with-every-chunkserver-stopped-w73).
+
+A change that is sent in the leader's first seconds waits there, and its try may time out. The command then exits 5, saying that the change may have been made, and doesn't say to start the chunkservers.

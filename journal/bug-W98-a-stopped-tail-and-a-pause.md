@@ -31,3 +31,7 @@ If a pipe's consumer really is stuck, one signal no longer ends the process. It 
 ## What is left
 
 Nothing is known.
+
+## Review
+
+An independent review read the change, ran the tests of consumers, and found nothing.

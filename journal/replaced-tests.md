@@ -1369,12 +1369,14 @@ An independent review agrees: a copy made before the rot can't be one of those t
 ## A seal names all its lease's lost frames (H107)
 
 `random_rot_in_mid_lease_is_reported…` expected exactly one frame in the first alarm. It now expects exactly one for each chunk that has lost a record. Its seeds, its waits and what it must read at the end haven't changed.
+An independent review found it as strict: the count is still exact, and comes from the damage that the test made.
 
 ## A stopped `tail` and a stuck pipe (W98)
 
 `a_stopped_tail_gives_up_on_a_consumer_that_is_stuck` demanded that one signal ends a `tail` whose pipe stands still, and that the record is then repeated. That was [the bug](bug-W98-a-stopped-tail-and-a-pause.md): promise 29 forbids the repeat.
 `a_later_signal_ends_a_tail_whose_consumer_is_stuck` has the same records, the same limit of 10 s and the same exit code, and repeats the signal.
 `a_stopped_tail_ends_though_its_errors_go_to_the_same_stuck_consumer` now repeats the signal for its pipe, as it already did for its socket.
+An independent review agrees that the old expectation was wrong, since a pause can't be told from a stuck consumer. Neither test still demands that one signal is enough, which is the fix's cost. In all else they are as strict.
 
 ## H54's test shares its load with H126's
 
@@ -1388,3 +1390,23 @@ That run is made by hand, and its limit on failovers was wrong. [An independent 
 
 `a_segment_is_freed_once_its_lengths_are_recorded_or_if_there_is_no_room_for_them` demanded the very behaviour that lost a length. Its case with no inodes now deletes another replica first, and also demands that the disk becomes healthy.
 No second person has checked this change.
+
+## The shared set-up of refused give-ups (L100)
+
+`refuse_to_give_up_a_frame` now shares its set-up with L100's test. An independent review found its seeds, waits and assertions unchanged.
+
+## Changes with every chunkserver stopped (W73)
+
+`LocalCluster::start` now starts the chunkservers before it makes a token. An independent review found that legitimate. It is the order that the guides give, and the test of securing an open cluster is unchanged and passes.
+
+`test_a_backup_of_coordinators_on_an_old_image_does_not_replace_a_newer_one` lengthened an old image's log with 60 `mkdir`s while all four chunkservers were stopped, which W73's fix refuses.
+That case now forgets two of the chunkservers first. It makes the same 60 directories, no chunkserver reports, and its assertions are the same.
+
+## The second pass of the check on 8bb4695
+
+An independent review compared [the account of the two passes](../testing/promises/verdicts/README.md#the-two-passes-on-8bb4695) with the saved verdicts of the probes and of the four seeds that broke a promise. The account is honest: both passes are kept, and it says what changed and what is only inferred.
+
+The second pass is as strict as the earlier verdicts. Its limits and rules are theirs. It ran nine probes at once, where they ran five to nine, and at a load average of 200 to 255, where theirs stayed below 160. Its random runs made 14 to 20 faults each, where the first pass made 1 to 9.
+
+But it is a second try with more CPU, so it doesn't clear the first. Of the first pass's further failures, only W98 has been traced and fixed. Those of promises 12, 28, 29, 67 and 89 have no proven cause and no test, and the README's known issues now list them.
+Neither pass covers a fix that came after 8bb4695.
