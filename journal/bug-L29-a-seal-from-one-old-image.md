@@ -16,6 +16,14 @@ That directory counts as one that hasn't opened, so its disk is absent and not d
 
 A directory that is bound onto itself, as a systemd unit's `ReadWritePaths` does, doesn't count as mounted.
 
+A writer that outlives the three servers knows what was acknowledged, and now says so. Each acknowledgement has a keyed tag over the lease, the primary's incarnation and the commit mark.
+The writer sends its highest mark with `CannotReach`, which it already repeats while its primary doesn't answer. No seal ends below a mark with a good tag, so the seal waits with an alarm, and has every record once a real disk returns.
+
+- The key is the one for frames' tags. A mark's tag is a hash of 32 bytes and a frame's of 20, so a client learns no frame's tag.
+- A good tag is only ever on a true mark, which a heartbeat could have brought as well. So a replay does nothing, and a hostile writer can't hold up a seal.
+- While the lease is open, the mark stays in the leader's memory. It comes without the chunks' digests, so in the catalog it would let a writer have the primary's own reports ignored.
+- Once the lease is being failed over, the mark binds the seal at once. It reaches the log in the batch that all heartbeats share, so writers can't add to the rate of entries that heartbeats may cause.
+
 The return of a disk with more than the seal can be told. The catalog remembers each file's last 128 seals that had no live replica. A replica of such a lease that has frames beyond the seal is copied to `quarantine/late_…` before it is cut or deleted.
 No timer and no limit on the quarantine's size removes that file. Its server reports it in every heartbeat, and `status` has a notice that names the file and the `tallyfs inspect` command that prints its records, until an operator moves it away.
 It is an alarm, and `fsck` isn't clean, if the frames prove a loss, if none of the lease's own disks answered the seal, or if the lease was open when history was lost. Otherwise the disk may only have been mounted late, with a last batch that was never acknowledged, and promise 17 demands that the cluster then recovers by itself.
@@ -30,13 +38,16 @@ No seal lacks such a record unless all three were harmed, so the alarm is never 
     python -m pytest testing/interop -k bound_onto_itself
     cargo test --workspace --test hidden_losses -- a_disk_that_returns_with_more proves_the_loss never_committed
     cargo test --workspace --test e2e status_and_fsck_exit_3
+    cargo test --workspace --test hidden_losses surviving_writers
     cargo test --workspace --test hidden_losses two_disks_that_return    # expected to fail
 
-`a_disk_that_returns_with_more…` and `one_frame_after_the_first…` fail if the commit marks are ignored.
+`a_disk_that_returns_with_more…` and `one_frame_after_the_first…` fail if the commit marks are ignored. Of the six stories in `surviving_writers`, four fail if the writer's mark is ignored, two if it never reaches the log, and one if its tag isn't checked. The test that is expected to fail has no writer left.
 
 ## Cost
 
 Opening a disk reads two small tables. A directory below a listed mount point that is meant to stay unmounted is refused until its line is removed.
+
+Each acknowledgement costs the primary one keyed hash, and is about 9 bytes longer. `CannotReach` has one more field. A frame that only a writer knew to be committed now needs `--acknowledged` to be given up on.
 
 The commit mark takes 16 of the tag's 64 bits, and no space or sync. Older tags stay valid, and prove nothing. `Adopt`, `Discard`, a disk's report and the reply to `ListFiles` each carry one more value for it, and each `ListFiles` looks at every disk's report.
 
@@ -46,13 +57,14 @@ That takes a stop of all three servers, a disk that is missing or damaged at the
 ## What is left
 
 Until a real disk returns, the records are missing with no word of it. No mark on a disk can help there, since a frame's mark is below that frame, and an old image has only the marks that it had when it was taken.
-The coordinators' marks already count, since no seal ends below one. So the loss is of what was acknowledged after the primary's last heartbeat. A disk that isn't in `/etc/fstab`, on a mount point that the server can write to, still looks replaced.
+The coordinators' marks already count, since no seal ends below one. So the loss is of what was acknowledged after the primary's last heartbeat, and after the highest mark that a writer reports before the seal.
+A writer reports nothing if it has finished, has died too, or has no record outstanding. Its report can also come too late, as when the coordinators were down as well and seal the lease as soon as they are back. The seal doesn't wait for writers, since it can't know that there are any.
+A disk that isn't in `/etc/fstab`, on a mount point that the server can write to, still looks replaced.
 
 When a disk returns, `status` still exits 0, with a notice and an alert, if no good frame of the same chunk was placed after the first lost record was committed. That is so when only the chunk's last batches were lost, and `one_frame_after_the_first…` shows both sides of it.
 Those batches are the same bytes whether or not the third disk ever got them. So a second disk that returns with them proves no more, and nor does a later frame with no mark, since a primary sends batches without waiting for earlier ones.
 
-Two things would narrow this further, and neither closes it. A second round of syncs before each acknowledgement would leave a mark after every acknowledged batch. That doubles the latency of every append, only to turn a notice into an alarm.
-And a writer that outlives the three servers knows a later commit mark than the coordinators do, which it could report if the primary signed it. That does nothing for a writer that has finished, or that lost its power too. Neither was built.
+One thing would narrow this further, and doesn't close it. A second round of syncs before each acknowledgement would leave a mark after every acknowledged batch. That doubles the latency of every append, only to turn a notice into an alarm, so it wasn't built.
 
 The records aren't put back in their file, because that would lose records in the innocent history. There the frames were never acknowledged, and their writers have sent them again under a later lease.
 A reader that had passed the seal would meet such a resent record, look back, find the first copy that had just been put behind it, and drop the only copy that it would ever get. Promise 4 of the frozen list forbids that.

@@ -1,4 +1,4 @@
-# L55: Two old images and an erased log are sealed short (open)
+# L55: Two old images and an erased log are sealed short (partly open)
 
 ## How it showed
 
@@ -18,13 +18,16 @@ Three old images lose the same records as silently, under any rule.
 
 The seal still waits unless both witnesses are the lease's own disks, the third has no bad sector in that segment, and nothing at all is left after the last group that has a sound table.
 
+A writer that was appending when the servers stopped does tell the two histories apart. It [passes on the primary's commit mark](bug-L29-a-seal-from-one-old-image.md#fix), and the seal then waits with an alarm. L29 has the cost.
+
 ## Test
 
+    cargo test --workspace --test hidden_losses surviving_writers
     cargo test --workspace --test hidden_losses two_old_images_do_not_end_a_chunk_beside_a_zeroed_log    # expected to fail
 
 ## What is left
 
-All of it. As after any seal with no live replica, no offset is given out twice, and a real disk that returns with more is kept and reported ([L29](bug-L29-a-seal-from-one-old-image.md)).
+All of it, if no writer reports a mark before the seal: each had finished, died too or had no record outstanding, or its report came too late. As after any seal with no live replica, no offset is given out twice, and a real disk that returns with more is kept and reported ([L29](bug-L29-a-seal-from-one-old-image.md)).
 
 ## Review
 
@@ -33,4 +36,4 @@ The log may be cut off within a group whose table still lists the frame. And the
 In both, something shows that the frame was once written, but not that it was acknowledged. One damaged disk with an unacknowledged frame looks the same, so the argument above covers them.
 
 A second independent review found no fix. A commit mark on the disks is lost with the frames that carry it, and promise 22 forbids waiting for a coordinator to hear of a commit before it is acknowledged.
-A real disk that returns can now prove the loss and raise an alarm, and [L29](bug-L29-a-seal-from-one-old-image.md#what-is-left) says what a writer that is still running could add.
+A real disk that returns can now prove the loss and raise an alarm.

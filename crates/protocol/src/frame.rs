@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkDigest, Handle, Offset, Secret, Sequence, WriterId};
+use crate::{ChunkDigest, Handle, Incarnation, LeaseId, Offset, Secret, Sequence, WriterId};
 
 pub const HEADER_BYTES: usize = 48;
 pub const MAX_RECORD_BYTES: usize = 256 << 10;
@@ -90,6 +90,14 @@ impl FrameKey {
     /// What [`tag_with_commit`](Self::tag_with_commit) was given, if the header says.
     pub fn uncommitted_before(&self, header: &Header, handle: Handle, position: u32) -> Option<u32> {
         self.commit_code(header, handle, position)?.checked_sub(1).map(u32::from)
+    }
+
+    /// A primary's proof that its commit mark has reached `commit`, for a writer to pass on to the coordinator (S10).
+    ///
+    /// Clients see these. What is hashed is longer than a frame's place, so none of them is any frame's tag.
+    pub fn commit_tag(&self, lease: LeaseId, primary: Incarnation, commit: Offset) -> u64 {
+        let words = [lease.file.0, lease.version.0.into(), primary.0, commit.0];
+        self.0.hash(words.map(u64::to_le_bytes).as_flattened())
     }
 
     fn commit_code(&self, header: &Header, handle: Handle, position: u32) -> Option<u16> {

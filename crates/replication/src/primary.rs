@@ -46,6 +46,7 @@ pub(crate) struct Primary<A> {
     lease: LeaseId,
     replicas: [Incarnation; 3],
     chunk_size: ChunkSize,
+    frame_key: FrameKey,
     config: Config,
     stage: Stage,
     live_until: Instant,
@@ -96,6 +97,7 @@ impl<A> Primary<A> {
             lease: lease.id,
             replicas: lease.replicas.each_ref().map(|slot| slot.incarnation),
             chunk_size,
+            frame_key,
             config,
             stage: Stage::Serving,
             live_until: Instant::default(),
@@ -128,8 +130,7 @@ impl<A> Primary<A> {
         }
         self.last_append = now;
         let Some(writer) = records.headers.first().map(|header| header.writer) else {
-            let appended = Appended { offsets: Vec::new(), commit: self.inflights.commit() };
-            return out.push(Action::Answer(call, Ok(appended)));
+            return out.push(Action::Answer(call, Ok(self.appended(Vec::new()))));
         };
         let bytes = records.frames.len();
         match self.sequencer.place(records, pool) {
@@ -218,7 +219,16 @@ impl<A> Primary<A> {
                 "an acknowledged record is committed"
             );
             self.unanswered_bytes -= append.bytes;
-            out.push(Action::Answer(append.call, Ok(Appended { offsets: append.offsets, commit })));
+            out.push(Action::Answer(append.call, Ok(self.appended(append.offsets))));
+        }
+    }
+
+    fn appended(&self, offsets: Vec<Offset>) -> Appended {
+        let commit = self.inflights.commit();
+        Appended {
+            offsets,
+            commit,
+            commit_tag: self.frame_key.commit_tag(self.lease, self.replicas[OWN], commit),
         }
     }
 

@@ -37,7 +37,7 @@ async fn report_unreachable(owner: &Client, reporter: &Client, file_count: usize
             if let Some(LeaseOffer { lease, .. }) =
                 owner.call(&AwaitLease { file, past: Version(0) }).await.unwrap().pop()
             {
-                let _ = reporter.call(&CannotReach { lease: lease.id }).await;
+                let _ = reporter.call(&CannotReach { lease: lease.id, commit: None }).await;
             }
         }
         runtime::sleep(SECOND / 2).await;

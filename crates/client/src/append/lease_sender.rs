@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use protocol::WriterId;
 use protocol::messages::data::{Append, Appended};
-use protocol::messages::layout::LeaseOffer;
+use protocol::messages::layout::{LeaseOffer, TaggedCommit};
 use rpc::{CallError, Connection, Payload};
 use runtime::Instant;
 use tokio::sync::Notify;
@@ -137,8 +137,8 @@ impl LeaseSender {
             return;
         }
         let reply = match reply {
-            Ok(Appended { offsets, commit }) => {
-                self.route.handle_commit_mark(commit, now);
+            Ok(Appended { offsets, commit, commit_tag }) => {
+                self.route.handle_commit_mark(TaggedCommit { mark: commit, tag: commit_tag }, now);
                 self.flood.handle_reply(commit, sent.at, self.queue.wire_bytes(), now, config);
                 if !offsets.is_empty() {
                     self.route.handle_progress(now);

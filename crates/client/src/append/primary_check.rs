@@ -9,9 +9,9 @@
 //! just as silent, so meanwhile the client probes the machine, which costs the server's process nothing.
 
 use coordinator_client::Purpose;
+use protocol::ReplicaSlot;
 use protocol::messages::heartbeat::Cause;
 use protocol::messages::layout::CannotReach;
-use protocol::{LeaseId, ReplicaSlot};
 use rpc::{GRACE, HANDSHAKE_TIMEOUT, Keepalive};
 use runtime::{FailureDetector, Instant};
 use tokio::sync::Mutex;
@@ -108,9 +108,8 @@ impl PrimaryCheck {
         is_answered
     }
 
-    pub async fn report(&self, client: &Client, lease: LeaseId) {
+    pub async fn report(&self, client: &Client, report: CannotReach) {
         let _turn = self.reporting.lock().await;
-        let _ =
-            client.call_as(Purpose::Background, &CannotReach { lease }, 2 * client.config().ping_delay).await;
+        let _ = client.call_as(Purpose::Background, &report, 2 * client.config().ping_delay).await;
     }
 }

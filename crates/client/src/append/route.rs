@@ -1,7 +1,7 @@
 //! What a client knows of one lease: its commit mark, the back-off after failures, whether it has stalled, and where
 //! its writers go once it has ended. All of the client's writers on that lease share it.
 
-use protocol::messages::layout::LeaseOffer;
+use protocol::messages::layout::{LeaseOffer, TaggedCommit};
 use protocol::{ChunkSize, Lease, Offset, Version};
 use runtime::Instant;
 
@@ -17,6 +17,8 @@ pub struct Route {
     /// The highest commit mark heard from this lease. Another lease's mark says nothing of where this one puts a
     /// record (W6).
     mark: Offset,
+    /// The highest that came from the primary itself, to tell the coordinator if the primary fails (S10).
+    tagged_commit: Option<TaggedCommit>,
     /// When a commit mark last arrived. It is `None` after a failure, so that an empty request finds out whether the
     /// primary is back.
     mark_received_at: Option<Instant>,
@@ -56,6 +58,7 @@ impl Route {
         Self {
             mark: offer.as_ref().map_or(Offset(0), |offer| chunk_size.start_of(offer.lease.unrecorded)),
             offer,
+            tagged_commit: None,
             mark_received_at: Some(now),
             backoff_until: None,
             failures: 0,
@@ -70,6 +73,10 @@ impl Route {
 
     pub fn version(&self) -> Version {
         self.lease().map_or(NO_LEASE, |lease| lease.id.version)
+    }
+
+    pub fn tagged_commit(&self) -> Option<TaggedCommit> {
+        self.tagged_commit
     }
 
     pub fn successors(&self) -> Option<&Successors> {
@@ -108,8 +115,9 @@ impl Route {
         is_news
     }
 
-    pub fn handle_commit_mark(&mut self, mark: Offset, now: Instant) {
-        self.mark = self.mark.max(mark);
+    pub fn handle_commit_mark(&mut self, commit: TaggedCommit, now: Instant) {
+        self.mark = self.mark.max(commit.mark);
+        self.tagged_commit = self.tagged_commit.max(Some(commit));
         self.mark_received_at = Some(now);
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use coordinator_client::Purpose;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
-use protocol::messages::layout::{AwaitBucketLease, AwaitFence, AwaitLease};
+use protocol::messages::layout::{AwaitBucketLease, AwaitFence, AwaitLease, CannotReach};
 use protocol::{Lease, LeaseId, Version};
 use rpc::{Connection, HANDSHAKE_TIMEOUT};
 use runtime::{Backoff, FailureDetector, Instant};
@@ -101,6 +101,10 @@ async fn await_lease(sender: &FileSender, past: Version) -> Option<ReplyCount> {
     None
 }
 
+fn cannot_reach(sender: &FileSender, lease: LeaseId) -> CannotReach {
+    CannotReach { lease, commit: sender.inspect(lease.version, |it| it.route.tagged_commit()) }
+}
+
 fn has_moved(sender: &FileSender, version: Version) -> bool {
     sender.inspect(version, |lease| lease.route.successors().is_some())
 }
@@ -153,7 +157,7 @@ async fn wait_while_connecting(
             && !check.is_within_reach(client, lease.primary()).await
             && !count.connection.is_established()
         {
-            check.report(client, lease.id).await;
+            check.report(client, cannot_reach(sender, lease.id)).await;
             has_reported = true;
         }
         runtime::sleep_until(count.at + 2 * client.config().ping_delay).await;
@@ -179,7 +183,7 @@ async fn check_primary(sender: &FileSender, version: Version) {
             PingOutcome::Busy if has_moved(sender, version) => false,
             PingOutcome::Busy => {
                 if !shared_check.is_within_reach(client, lease.primary()).await {
-                    shared_check.report(client, lease.id).await;
+                    shared_check.report(client, cannot_reach(sender, lease.id)).await;
                 }
                 true
             }
@@ -197,7 +201,7 @@ async fn check_primary(sender: &FileSender, version: Version) {
             failures = 0;
             runtime::sleep(config.ping_interval).await;
         } else {
-            shared_check.report(client, lease.id).await;
+            shared_check.report(client, cannot_reach(sender, lease.id)).await;
             // The leader acts on a second report soon after the first. If that hasn't helped, more of them won't.
             let backoff = Backoff::new(config.stall_timeout, config.ping_interval);
             runtime::sleep(backoff.delay(failures.saturating_sub(QUICK_REPORTS))).await;

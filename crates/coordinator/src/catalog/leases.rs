@@ -32,7 +32,7 @@ pub struct Grant {
     pub stage: Stage,
     /// Its primary takes no more appends, and has said where they end. It may still be committing them (W9).
     pub is_closed: bool,
-    /// The highest commit mark that the primary has reported.
+    /// The highest commit mark that the primary has reported, or once the lease is ending, that a writer has passed on.
     pub commit: Offset,
     /// What the chunk `unrecorded` holds below that mark.
     pub open_chunk: ChunkDigest,

@@ -5,7 +5,8 @@
 use std::time::Duration;
 
 use protocol::messages::chunkserver_control::{Fence, FenceReply};
-use protocol::{Chunk, ChunkDigest, ChunkIndex, Incarnation, ReplicaSlot};
+use protocol::messages::heartbeat::Progress;
+use protocol::{Chunk, ChunkDigest, ChunkIndex, Incarnation, Offset, ReplicaSlot};
 use runtime::Instant;
 
 use super::seal::{self, ReplicaReport, SealInput};
@@ -19,6 +20,8 @@ pub struct Failover {
     pub began: Instant,
     /// What the replicas have verified, once the lease is skipped.
     pub verified: Vec<Chunk>,
+    /// The highest commit mark that a writer has passed on. It binds the seal at once, before the catalog has it.
+    pub writers_commit: Offset,
     /// The disk that each fence was sent to.
     disks: [DiskNumber; 3],
     fences: [FenceState; 3],
@@ -60,7 +63,7 @@ enum Step {
 }
 
 impl Failover {
-    pub fn start(grant: &Grant, cx: Context, actions: &mut Vec<LeaseAction>) -> Self {
+    pub fn start(grant: &Grant, writers_commit: Offset, cx: Context, actions: &mut Vec<LeaseAction>) -> Self {
         let disks = cx.catalog.seal_disks(grant);
         let is_expected = |slot: usize| {
             grant.suspect() != Some(&grant.lease.replicas[slot]) && cx.servers.is_responsive(disks[slot])
@@ -68,6 +71,7 @@ impl Failover {
         Self {
             began: cx.now,
             verified: Vec::new(),
+            writers_commit,
             disks,
             fences: std::array::from_fn(|slot| fence(grant, disks, slot, 0, cx, actions)),
             is_expected: std::array::from_fn(is_expected),
@@ -142,6 +146,13 @@ impl Failover {
 
     pub fn handle_decision_refused(&mut self, now: Instant) {
         self.keep_collecting(now);
+    }
+
+    /// The report that puts the writers' commit mark in the catalog for later leaders, if the catalog would take it.
+    pub fn unrecorded_progress(&self, grant: &Grant, cx: Context) -> Option<Progress> {
+        let (lease, commit) = (&grant.lease, self.writers_commit);
+        let is_news = grant.commit < commit && commit <= cx.catalog.chunk_size().start_of(lease.limit);
+        is_news.then(|| Progress { lease: lease.id, commit, first: lease.unrecorded, chunks: Vec::new() })
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -245,7 +256,7 @@ impl Failover {
         SealInput {
             chunk_size,
             from: grant.lease.unrecorded,
-            commit: cx.catalog.least_seal_end(grant),
+            commit: cx.catalog.least_seal_end(grant).max(self.writers_commit),
             reports,
             merged: Vec::new(),
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::{Cause, ReportFailure};
+use protocol::messages::layout::TaggedCommit;
 use protocol::{FileId, Incarnation, LeaseId, Principal, Refusal};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
@@ -69,6 +70,21 @@ impl LeaseManager {
             }
             _ => Ok(Some(Command::End { lease: report.lease, reason, suspect: Some(report.suspect) })),
         }
+    }
+
+    /// Takes a commit mark from a writer, if this lease's primary gave it out.
+    pub fn handle_writers_commit(
+        &mut self,
+        lease: LeaseId,
+        TaggedCommit { mark, tag }: TaggedCommit,
+        cx: Context,
+    ) {
+        self.step(lease, cx, |lifecycle, grant| {
+            let primary = grant.lease.primary().incarnation;
+            if cx.catalog.frame_key().is_some_and(|key| key.commit_tag(lease, primary, mark) == tag) {
+                lifecycle.handle_writers_commit(mark);
+            }
+        });
     }
 
     /// Returns the command that moves a lease whose primary a client can't reach. That is a hand-over, since the fault

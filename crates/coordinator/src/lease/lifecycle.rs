@@ -12,7 +12,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use protocol::messages::admin::Reason;
-use protocol::{Incarnation, LeaseId};
+use protocol::{Incarnation, LeaseId, Offset};
 use runtime::Instant;
 use rustc_hash::FxBuildHasher;
 
@@ -44,6 +44,9 @@ pub struct Lifecycle {
     pub is_draining: bool,
     /// The first cause that was given.
     pub hand_over_cause: Option<HandOverCause>,
+    /// The highest commit mark that a writer has passed on. It counts only once the lease is failed over, since it comes
+    /// without the chunks that a heartbeat has, and would have the catalog ignore that heartbeat.
+    writers_commit: Offset,
     phase: Phase,
     /// What [`poll_actions`](Self::poll_actions) has yet to give out.
     actions: Vec<LeaseAction>,
@@ -83,6 +86,7 @@ impl Lifecycle {
             unreachable_at: None,
             is_draining: false,
             hand_over_cause: None,
+            writers_commit: Offset(0),
             phase: Phase::New { is_inherited: false },
             actions: Vec::new(),
         }
@@ -152,6 +156,13 @@ impl Lifecycle {
                 failover.handle_decision_refused(cx.now)
             }
             _ => {}
+        }
+    }
+
+    pub fn handle_writers_commit(&mut self, mark: Offset) {
+        self.writers_commit = self.writers_commit.max(mark);
+        if let Phase::FailingOver(failover) = &mut self.phase {
+            failover.writers_commit = self.writers_commit;
         }
     }
 
@@ -266,7 +277,8 @@ impl Lifecycle {
         {
             self.penalize(grant, suspect, cx);
         }
-        self.phase = Phase::FailingOver(Box::new(Failover::start(grant, cx, &mut self.actions)));
+        self.phase =
+            Phase::FailingOver(Box::new(Failover::start(grant, self.writers_commit, cx, &mut self.actions)));
     }
 
     fn propose_end(&mut self, grant: &Grant, reason: Reason, suspect: Option<Incarnation>) {

@@ -219,6 +219,9 @@ impl LeaseManager {
         let output = input(&mut entry.lifecycle, grant);
         self.actions
             .extend(entry.lifecycle.poll_actions().into_iter().map(|action| Action::Lease(id, action)));
+        if let Some(progress) = entry.lifecycle.failover().and_then(|it| it.unrecorded_progress(grant, cx)) {
+            self.progress.handle_report(progress);
+        }
 
         let timer = entry.lifecycle.poll_timeout();
         if timer != entry.timer {

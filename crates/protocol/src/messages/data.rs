@@ -48,6 +48,8 @@ pub struct Appended {
     pub offsets: Vec<Offset>,
     /// A frame boundary. Whatever is first sent from now on will land at or after it (S9).
     pub commit: Offset,
+    /// The primary's proof of `commit`, which a writer passes on in [`CannotReach`](super::layout::CannotReach).
+    pub commit_tag: u64,
 }
 
 /// Reads part of a replica that is at exactly `version` (S14). The reply's payload is the raw bytes, for the

@@ -180,6 +180,15 @@ pub struct Watch {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CannotReach {
     pub lease: LeaseId,
+    /// The highest that the primary has given this writer. The lease isn't sealed below it, if its tag is good (S10).
+    pub commit: Option<TaggedCommit>,
+}
+
+/// The commit mark of an [`Appended`](super::data::Appended), and its tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TaggedCommit {
+    pub mark: Offset,
+    pub tag: u64,
 }
 
 /// A reader gets no answer from this lease's primary, and has the leader send its [`Tail`](super::data::Tail) for it.

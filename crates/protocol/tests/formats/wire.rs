@@ -63,8 +63,9 @@ fn a_request_is_laid_out_as_documented() {
 #[test]
 fn a_reply_is_laid_out_as_documented() {
     let reply = |text| decode_message::<Result<data::Appended, Refusal>>(&hex(text));
-    let appended = data::Appended { offsets: vec![Offset(0), Offset(128)], commit: Offset(255) };
-    assert_eq!(reply("00 02 00 8001 ff01"), Ok(Ok(appended)));
+    let appended =
+        data::Appended { offsets: vec![Offset(0), Offset(128)], commit: Offset(255), commit_tag: 7 };
+    assert_eq!(reply("00 02 00 8001 ff01 07"), Ok(Ok(appended)));
     assert_eq!(reply("01 00"), Ok(Err(Refusal::InDoubt)));
     assert_eq!(reply("01 01 02 6e6f"), Ok(Err(Refusal::Invalid("no".to_owned()))));
     assert_eq!(reply("01 0d"), Ok(Err(Refusal::NoLease)));

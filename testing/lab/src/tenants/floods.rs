@@ -94,7 +94,7 @@ pub fn all() -> Result<Vec<Flood>> {
         Watch => it.call(Watch { file: data_file(it), past: Version(0) }).await;
         CannotReach => {
             let offer = it.call(AwaitLease { file: any_file(it), past: Version(0) }).await?.pop()?;
-            it.call(CannotReach { lease: offer.lease.id }).await
+            it.call(CannotReach { lease: offer.lease.id, commit: None }).await
         };
         AwaitBucketLease => it.call(AwaitBucketLease { file: any_file(it), past: Version(0), bucket: client::Bucket::of(b"key") }).await;
         ClaimBatch => it.call(new_claim(it)).await;

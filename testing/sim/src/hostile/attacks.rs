@@ -97,7 +97,7 @@ impl Attacker {
         let sequence = Sequence((1 << 40) + self.cluster.world.steps());
         self.append_to_victim(&lease, writer, sequence, [Kind::Record]).await?;
         // The next primary has never heard of the forgery, and takes the honest writer's records again.
-        self.queues.client.call(&CannotReach { lease: lease.id }).await
+        self.queues.client.call(&CannotReach { lease: lease.id, commit: None }).await
     }
 
     /// Whether its forgeries stay in order if the next goes to this lease (W2). Nobody else's depend on that, but the
@@ -164,8 +164,9 @@ impl Attacker {
                 break;
             }
         }
-        let fail_over =
-            async |file| client.call(&CannotReach { lease: self.home.lease(file).await?.id }).await;
+        let fail_over = async |file| {
+            client.call(&CannotReach { lease: self.home.lease(file).await?.id, commit: None }).await
+        };
         try_join_all(files.into_iter().map(fail_over)).await?;
         sleep(HOLD_DURATION).await;
         Ok(())
@@ -182,7 +183,7 @@ impl Attacker {
                 socket.send(&ReportDamage { disk: replica.disk, handle }, &[]).await?;
                 socket.send(&Check { disk: replica.disk, handle }, &[]).await?;
             }
-            self.queues.client.call(&CannotReach { lease: lease.id }).await?;
+            self.queues.client.call(&CannotReach { lease: lease.id, commit: None }).await?;
             self.cluster.sleep_between_ms(20, 200).await;
         }
     }

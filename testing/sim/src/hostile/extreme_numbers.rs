@@ -60,7 +60,7 @@ impl Attacker {
                 2 => send_mutated(random, &mut leader, AwaitLease { file, past }).await,
                 3 => send_mutated(random, &mut leader, Locate { file, from: ChunkIndex(0), limit: 1 }).await,
                 4 => send_mutated(random, &mut leader, Watch { file, past }).await,
-                5 => send_mutated(random, &mut leader, CannotReach { lease: id }).await,
+                5 => send_mutated(random, &mut leader, CannotReach { lease: id, commit: None }).await,
                 6 => send_mutated(random, &mut leader, TrimTo { nonce, path, file, start: from }).await,
                 7 => {
                     let trim = Trim { path, file, keep: Keep::From(from) };

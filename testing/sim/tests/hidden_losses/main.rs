@@ -6,5 +6,6 @@ mod late_disks;
 mod lease_copies;
 mod recorded_chunks;
 mod story;
+mod surviving_writers;
 mod voids;
 mod zeroed_logs;

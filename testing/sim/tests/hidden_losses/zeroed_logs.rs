@@ -12,10 +12,10 @@ use tallyfs_sim::{Cluster, Node};
 
 use crate::story::*;
 
-const ALL: Range<usize> = 0..usize::MAX;
+pub const ALL: Range<usize> = 0..usize::MAX;
 
 /// Zeroes these bytes of the log, which are counted from the start of the group that has a frame.
-fn zero_log(server: &Node, handle: Handle, frame: usize, bytes: Range<usize>) {
+pub fn zero_log(server: &Node, handle: Handle, frame: usize, bytes: Range<usize>) {
     let replica = server.stored_replica(handle).unwrap();
     let (segment, position) = replica.places(frame * FRAME_BYTES).remove(0);
     let sectors = bytes.step_by(512).map(|at| position / BLOCK_BYTES * BLOCK_BYTES + at);
@@ -53,7 +53,7 @@ async fn go_back_on_two_disks(cluster: &Cluster, client: &Client, damage: impl F
     sleep(60 * SECOND).await;
 }
 
-async fn expect_no_hidden_loss(client: &Client) {
+pub async fn expect_no_hidden_loss(client: &Client) {
     let ((letters, error), status) = (read(client).await, client.call(&Status).await.unwrap());
     assert!(error.is_some() && !status.alarms.is_empty(), "the file ends in silence after {letters}");
 }

@@ -168,13 +168,17 @@ pub async fn report_failure(leader: Arc<Leader>, report: ReportFailure) -> Resul
 
 pub async fn cannot_reach(
     leader: Arc<Leader>,
-    CannotReach { lease }: CannotReach,
+    CannotReach { lease, commit }: CannotReach,
     principal: Principal,
 ) -> Result<(), Refusal> {
     if leader.authorise(principal.token(), Access::File(Rights::APPEND, lease.file)).is_err() {
         return Ok(());
     }
-    match step(&leader, |manager, cx| manager.handle_cannot_reach(lease, principal, cx)) {
+    let command = step(&leader, |manager, cx| {
+        commit.inspect(|commit| manager.handle_writers_commit(lease, *commit, cx));
+        manager.handle_cannot_reach(lease, principal, cx)
+    });
+    match command {
         Some(command) => unless_ended(leader.propose(command).await),
         None => Ok(()),
     }

@@ -136,7 +136,10 @@ impl Attacker {
 
     /// Says that a healthy primary can't be reached, and that sound replicas are damaged.
     async fn report_falsely(&self, lease: &Lease) -> Result<()> {
-        self.open_to_leader().await?.call_as::<CannotReach>(&CannotReach { lease: lease.id }).await?;
+        self.open_to_leader()
+            .await?
+            .call_as::<CannotReach>(&CannotReach { lease: lease.id, commit: None })
+            .await?;
         for replica in &lease.replicas {
             let report = ReportDamage { disk: replica.disk, handle: lease.id.handle(lease.first) };
             self.open(&replica.addr).await?.call_as::<ReportDamage>(&report).await?;
@@ -164,7 +167,7 @@ impl Attacker {
             if let Some(LeaseOffer { lease, .. }) =
                 self.client.call(&AwaitLease { file, past: Version(0) }).await?.pop()
             {
-                connection.call_as::<CannotReach>(&CannotReach { lease: lease.id }).await?;
+                connection.call_as::<CannotReach>(&CannotReach { lease: lease.id, commit: None }).await?;
             }
         }
         for round in 0_u32.. {
