@@ -134,6 +134,10 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L8](bug-L08-disk-mounted-late.md) | Fixed | A disk that was mounted beneath a running server had its identity overwritten |
 | [L9](bug-L09-init-through-one-address.md) | Fixed | `init` through one address started a second cluster, or a cluster of one |
 | [L10](bug-L10-restore-over-running-coordinators.md) | Fixed | `restore` overwrote coordinators that had their data |
+| [L100](bug-L100-giving-up-after-one-copy-is-forgotten.md) | Fixed | A frame could be given up just after one of two silent copies was forgotten |
+| [L104](bug-L104-servers-newer-than-a-backup.md) | **Open** | A restore seals a lease short if its chunks are on servers that are newer than the backup, and down |
+| [L108](bug-L108-a-copy-that-was-not-mended.md) | Fixed | A lease's copy missed frames that a returning disk had after a bad one |
+| [L109](bug-L109-a-log-freed-with-no-inode-for-a-length.md) | Fixed | A disk with no room for a record freed the log that showed a replica's length |
 | [L11](bug-L11-backup-replaces-other-files.md) | Fixed | `backup` replaced another cluster's backup, a link or a device |
 | [L12](bug-L12-restore-drops-earlier-records.md) | Fixed | A restore silently dropped records from before the backup |
 | [L13](bug-L13-mv-into-a-missing-directory.md) | Fixed | `mv FILE /missing/` made a file |
@@ -166,12 +170,14 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L51](bug-L51-a-lease-copy-was-listed-though-it-failed.md) | Fixed | The copy of an unsealed lease was listed though it had failed |
 | [L52](bug-L52-two-histories-leapt-to-one-term.md) | Fixed | Two histories leapt to the same term if each coordinator had two names |
 | [L54](bug-L54-a-segment-shorter-than-its-index.md) | Fixed | A segment that was shorter than its index lost its last frames in silence |
-| [L55](bug-L55-two-old-images-and-an-erased-log.md) | **Open** | Two old images and an erased log are sealed short |
+| [L55](bug-L55-two-old-images-and-an-erased-log.md) | **Partly open** | Two old images and an erased log are sealed short |
 | [L60](bug-L60-a-vote-from-the-other-history.md) | Fixed | A coordinator's newer directory passed for a follower of a stale history |
 | [L63](bug-L63-a-frame-that-a-copy-had.md) | Fixed | An operator was told to give up a frame that a copy of the lease had |
 | [L64](bug-L64-giving-up-beside-a-silent-copy.md) | Fixed | A frame could be given up while a copy that had it was down |
-| [L69](bug-L69-a-copy-and-a-source-that-rots.md) | **Partly open** | A source that rotted again either spoiled the copy of a lease, or never completed it |
+| [L69](bug-L69-a-copy-and-a-source-that-rots.md) | Fixed | A source that rotted again either spoiled the copy of a lease, or never completed it |
 | [L75](bug-L75-no-leap-beside-a-running-member.md) | Fixed | Two histories got one term if a member that was cut off kept running |
+| [L77](bug-L77-a-segment-freed-before-its-lengths.md) | Fixed | A segment was freed though its replicas' lengths had failed to be recorded |
+| [L87](bug-L87-giving-up-beside-a-copy-that-failed-to-answer.md) | Fixed | A frame could be given up while a copy that had it was up, but failed to answer |
 
 | Wrong answers | State | What happened |
 |---|---|---|
@@ -185,6 +191,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W8](bug-W08-gateway-restart-reorders.md) | Fixed | A gateway's restart reordered one shipper's batches on a wide file |
 | [W9](bug-W09-look-back-budgets.md) | Fixed | The limits on look-backs let repeats through |
 | [W10](bug-W10-cursors-after-a-second-seal.md) | Fixed | A cursor repeated records after a second seal or damage |
+| [W100](bug-W100-a-copy-hid-its-damage.md) | Fixed | A copy that still had a rotten frame took its replica off the list of damage |
 | [W11](bug-W11-zeros-for-hidden-frames.md) | Fixed | A bad sector gave zeros and not an error |
 | [W12](bug-W12-a-frame-in-a-payload.md) | Fixed | `cat --at` gave a record that nobody appended |
 | [W13](bug-W13-planted-frames.md) | Fixed | A torn write could give a replica a frame that a client planted |
@@ -215,14 +222,20 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W50](bug-W50-a-cut-hid-a-forgotten-record.md) | Fixed | A reader of the last records gave a resent record out of order, after a seal cut a record that it had forgotten |
 | [W51](bug-W51-a-cut-behind-a-forgotten-writer.md) | Fixed | A reader that had forgotten a writer repeated a record that an open lease then lost |
 | [W52](bug-W52-the-last-records-counted-a-late-resend.md) | Fixed | The last records counted a resend that the reader then left out |
-| [W53](bug-W53-a-follower-began-short.md) | **Open** | A follower of the last records can begin short, in silence |
-| [W54](bug-W54-backward-numbers-in-the-last-records.md) | **Open** | A writer that numbers its resends backwards adds to the last records |
+| [W53](bug-W53-a-follower-began-short.md) | Fixed | A follower of the last records began short, in silence |
+| [W54](bug-W54-backward-numbers-in-the-last-records.md) | Fixed | A writer that numbered its resends backwards added to the last records |
 | [W56](bug-W56-an-alarm-that-lapsed.md) | Fixed | The alarm for lost history ended when the chunkservers were stopped |
 | [W57](bug-W57-a-loss-that-was-not-accepted.md) | Fixed | `accept-loss` could succeed without accepting anything |
 | [W58](bug-W58-a-preview-from-an-unchecked-catalog.md) | Fixed | A preview was answered from a catalog that no chunkserver had checked |
-| [W59](bug-W59-one-repair-was-many-copies.md) | **Open** | One damaged replica is mended many times over |
+| [W59](bug-W59-one-repair-was-many-copies.md) | Fixed | One damaged replica was mended many times over |
 | [W61](bug-W61-an-interrupted-append.md) | **Partly open** | A Python `append` that is interrupted may have queued its record |
 | [W62](bug-W62-a-stop-cuts-off-a-slow-consumer.md) | Fixed | A stopped `tail --cursor` gives up on a consumer that is still reading |
+| [W73](bug-W73-changes-on-an-unchecked-history.md) | **Partly open** | Coordinators on old images took changes and revoked tokens until a chunkserver had reported |
+| [W74](bug-W74-member-list-without-a-leader.md) | Fixed | A coordinator that found no leader listed the members for a revoked token |
+| [W78](bug-W78-a-young-answer-was-evicted.md) | Fixed | A resent change was reported as refused, since its answer had been evicted at once |
+| [W92](bug-W92-the-whole-file-lacked-its-first-record.md) | Fixed | A read of more records than the file had could leave out its first |
+| [W96](bug-W96-a-trim-hid-a-lost-batch.md) | Fixed | A batch that a seal had lost was taken for a repeat once a trim had passed it |
+| [W98](bug-W98-a-stopped-tail-and-a-pause.md) | Fixed | A stopped `tail --cursor` repeats records to a consumer that pauses for 2 s |
 
 | Hangs and crashes | State | What happened |
 |---|---|---|
@@ -236,8 +249,14 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H8](bug-H08-bad-sector-with-no-data.md) | Fixed | One bad sector that held no data blocked a file |
 | [H9](bug-H09-one-call-that-never-returns.md) | Fixed | A disk stayed healthy though one of its calls never returned |
 | [H10](bug-H10-full-disk-stays-full.md) | Fixed | A full disk stayed full after its data was purged |
+| [H106](bug-H106-a-needless-stop-after-a-second-seal.md) | Fixed | A reader that had forgotten writers stopped for no reason after a second seal |
+| [H107](bug-H107-lost-frames-were-named-one-at-a-time.md) | Fixed | A seal named its lease's lost frames one at a time |
 | [H11](bug-H11-a-dead-name-server-stopped-elections.md) | Fixed | One dead name server stopped elections |
+| [H119](bug-H119-a-listing-looked-at-every-disk.md) | Fixed | Each `ListFiles` looked at every disk of the cluster, while heartbeats waited |
 | [H12](bug-H12-callers-that-hung-up-kept-their-places.md) | Fixed | Callers that had hung up kept their places, and locked live ones out |
+| [H124](bug-H124-a-disk-that-cannot-record-lengths.md) | Fixed | A disk that could never record a length seemed healthy, and never freed its log |
+| [H125](bug-H125-a-copy-undid-a-give-up.md) | Fixed | A copy that was under way could undo an operator's giving up on a frame |
+| [H126](bug-H126-p99-of-a-skewed-load.md) | **Open** | The scenario `wide/reshuffle` misses its p99, even before its reshuffle |
 | [H13](bug-H13-a-dropped-connection-hung-a-writer.md) | Fixed | A writer hung when its lease moved to the connection for floods |
 | [H14](bug-H14-a-primarys-memory-grew-with-its-leases.md) | Fixed | A primary's memory grew with its leases, past its limit |
 | [H15](bug-H15-wiped-coordinator-never-catches-up.md) | Fixed | A wiped coordinator never caught up under load |
@@ -274,7 +293,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H52](bug-H52-a-slow-lease-copy-held-up-the-others.md) | Fixed | A slow copy of one unsealed lease held up the copies of all others |
 | [H53](bug-H53-newcomers-behind-a-flood.md) | Fixed | An overdue turn put newcomers behind a flood |
 | [H54](bug-H54-p99-after-a-fault-at-high-load.md) | **Open** | After a server is lost at high load, appends' p99 can pass 50 ms |
-| [H55](bug-H55-memory-in-a-forced-drain.md) | **Open** | A server whose log is full can take a little more than 512 MiB |
+| [H55](bug-H55-memory-in-a-forced-drain.md) | Fixed | A server whose log was full could take more than 512 MiB |
 | [H56](bug-H56-two-candidates-in-one-term.md) | Fixed | Two candidates that stood together cost a second election |
 | [H57](bug-H57-small-records-p99.md) | **Open** | Small records on slow disks have twice the p99 that they had |
 | [H60](bug-H60-a-second-sync-beside-scans.md) | **Open** | A commit group's second sync slows appends beside scans |
@@ -290,8 +309,15 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H70](bug-H70-no-inode-for-a-missing-file.md) | Fixed | A disk with no free inode couldn't start if a replica's file had gone |
 | [H71](bug-H71-starved-in-a-crowd.md) | Fixed | One slow turn left a principal behind all the work of a crowd |
 | [H72](bug-H72-starved-by-light-users.md) | Fixed | A stream of light users kept a heavier one waiting |
-| [H73](bug-H73-a-cut-in-a-handshake.md) | **Open** | A cut in the middle of a handshake stalls a writer for 5.8 s |
+| [H73](bug-H73-a-cut-in-a-handshake.md) | Fixed | A cut in the middle of a handshake stalled a writer for 5.8 s |
 | [H76](bug-H76-zeros-at-the-end-of-one-log.md) | Fixed | Zeros at the end of one disk's log held up a seal, though the other two were sound |
+| [H82](bug-H82-a-starved-server-that-keeps-going-missing.md) | **Open** | A starved server that keeps missing heartbeats keeps its excess replicas |
+| [H86](bug-H86-a-slow-disk-lengthened-maintenance.md) | Fixed | A slow disk lengthened other servers' maintenance windows |
+| [H90](bug-H90-a-signal-on-another-thread.md) | **Open** | Opening a scan can cost an asyncio program a signal that another thread takes |
+| [H91](bug-H91-a-stop-stuck-on-its-last-words.md) | Fixed | A stopped `tail --cursor` never ended if its stderr was stuck too |
+| [H93](bug-H93-a-deleted-quarantine.md) | Fixed | Disks whose `quarantine/` directory was deleted kept failing, and appends stopped |
+| [H94](bug-H94-a-seal-waited-for-an-unnamed-disk.md) | Fixed | A seal waited for a missing disk, and its alarm named only servers that were up |
+| [H98](bug-H98-requests-larger-than-their-charge.md) | Fixed | A waiting request held up to 18 times the memory that it was charged for |
 
 | Security | State | What happened |
 |---|---|---|
@@ -307,3 +333,4 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [X10](bug-X10-a-flood-of-challenges.md) | **Partly open** | A sustained flood of new connections still delays nodes' and operators' own |
 | [X11](bug-X11-backward-numbers.md) | **Partly open** | A writer that numbers its records backwards can stop readers |
 | [X14](bug-X14-member-list-for-a-revoked-token.md) | Fixed | A removed coordinator listed the members for a revoked token |
+| [X26](bug-X26-a-token-uses-up-a-files-indices.md) | **Open** | One token can use up the chunk indices of a file that it shares |
