@@ -11,8 +11,8 @@ A trimmed offset counts as stored unless the file has had a loss since the batch
 
 ## Fix
 
-They can tell when they know of a batch that was acknowledged beyond the seal. A seal from disks alone, and a second seal, now count a loss if they leave out such an offset (`note_cut_batches`).
-A batch whose sender reports its offsets only after the seal is checked then, and is marked if it is lost. A seal that keeps every batch counts no loss, so a power cut has nothing stored twice.
+They can tell when they know of a batch that was acknowledged beyond the seal. A seal from disks alone, and a second seal, now mark each batch whose offset they leave out as lost (`note_cut_batches`).
+A batch whose sender reports its offsets only after the seal is checked then, and is marked if it is lost. No batch that the seal keeps is marked, so a power cut has nothing stored twice.
 
 ## Test
 
@@ -22,8 +22,16 @@ Both tests failed before the fix. They restore the catalog from a snapshot befor
 
 ## Cost
 
-The catalog has an index of the batches' offsets, which is in memory only, with an entry of 24 bytes for each chunk that a batch is in. No format changed. After such a loss, a retry of any of that file's earlier batches is stored again, as after `repair give-up`.
+The catalog has an index of the batches' offsets, which is in memory only, with an entry of 24 bytes for each chunk that a batch is in. No format changed.
 
 ## What is left
 
 If the first sender is so slow that it reports the offsets only after both the seal and the trim, the batch counts as stored. The repeat's 200 is then as true as the first, which that sender gives just as late.
+
+## Review
+
+An independent review found that the first fix counted a loss for the whole file. A retry of any other batch, which the seal had kept, was then stored twice, against promise 58. Now only the batches that were cut are marked
+(`a_batch_is_still_stored_though_a_seal_lacks_a_later_one`).
+
+The rest was only read. The index is rebuilt from the batches when a snapshot is restored, and every change of a batch's offsets goes through the two functions that also change the index, so `apply` stays deterministic.
+It has at most `FinishBatch::CHUNKS_MAX` entries for a batch, which go when the batch expires. An ordinary power cut or second seal keeps every acknowledged offset, and so marks nothing.

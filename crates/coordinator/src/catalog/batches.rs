@@ -35,6 +35,11 @@ impl Batch {
     fn last_offsets(&self) -> impl Iterator<Item = Offset> {
         self.placement.iter().flatten().map(|run| *run.end())
     }
+
+    /// With a count that the file has passed, it stays lost after a trim.
+    fn mark_lost(&mut self) {
+        self.loss_count = self.loss_count.wrapping_sub(1);
+    }
 }
 
 /// Only `by_claim` is in a snapshot.
@@ -98,12 +103,13 @@ impl Catalog {
         Ok(is_stored.then(|| Claim::Stored { first: batch.first, placement: placement.clone() }))
     }
 
-    /// A seal has left these offsets empty. If a batch was acknowledged there, that is counted now, since a trim would
-    /// hide it.
+    /// A seal has left these offsets empty. A batch that was acknowledged there is marked now, since a trim would hide that.
+    /// The file's other batches are still stored.
     pub(super) fn note_cut_batches(&mut self, file: FileId, cut: Range<Offset>) {
-        let next = self.batches.by_last_offset.get_next(&(file, cut.start, LogIndex(0)));
-        if next.is_some_and(|&(its_file, offset, _)| its_file == file && offset < cut.end) {
-            self.note_loss(file);
+        let Batches { by_claim, by_last_offset, .. } = &mut self.batches;
+        let later = by_last_offset.range((file, cut.start, LogIndex(0))..);
+        for (.., index) in later.take_while(|(its_file, offset, _)| *its_file == file && *offset < cut.end) {
+            by_claim[index].mark_lost();
         }
     }
 
@@ -149,11 +155,11 @@ impl Catalog {
         let mut batch = self.batches.remove(index).expect("it was just found");
         let is_shared = batch.is_shared;
         batch.placement = batch.placement.take().or(placement);
-        // A seal may have cut it off before this came. With a count that the file has passed, it stays lost after a trim.
+        // A seal may have cut it off before this came.
         if batch.placement.is_some()
             && self.are_stored(id.file, batch.loss_count, batch.last_offsets()) == Ok(false)
         {
-            batch.loss_count = batch.loss_count.wrapping_sub(1);
+            batch.mark_lost();
         }
         // If it has no copy, a retry can have a new writer, and a bound that is nearer to where it will be stored.
         if batch.placement.is_some() || is_shared {

@@ -143,3 +143,22 @@ fn a_batch_that_a_second_seal_lacks_is_new_though_a_trim_has_since_passed_it() {
         assert_eq!(it.claim(2) == stored(), end == 100, "sealed again at {end}");
     }
 }
+
+/// The seal keeps our batch, at 50, and lacks another, at 150.
+#[test]
+fn a_batch_is_still_stored_though_a_seal_lacks_a_later_one() {
+    let mut it = Attempts::new();
+    it.claim(1);
+    it.finish(1, true);
+    let batch = BatchId { digest: Fingerprint::of(b"later"), ..it.batch() };
+    let claim =
+        |writer| Command::ClaimBatch(ClaimBatch { batch, bucket: Bucket::of(b""), proposed: first(writer) });
+    it.log.apply(claim(8)).unwrap();
+    let placement = Some(vec![Offset(100)..=Offset(150)]);
+    it.log.apply(Command::FinishBatch(FinishBatch { batch, first: first(8), placement })).unwrap();
+    it.restart_and_seal(100);
+    assert_eq!(it.claim(2), stored());
+    it.log.trim_all(it.lease.file);
+    assert_eq!(it.claim(2), stored());
+    assert!(matches!(it.log.apply(claim(9)), Ok(Answer::Claim(Claim::Send { .. }))));
+}
