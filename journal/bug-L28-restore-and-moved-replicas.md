@@ -32,7 +32,7 @@ No format changed. In a cluster of thousands, more than two servers are always d
 
 ## What is left
 
-The restored catalog can't wait for a server that joined after the backup and is down, since it has never heard of that server. If three such servers have a chunk, and the backup also lacks its commit mark, the lease is sealed short. That is the open bug [L104](bug-L104-servers-newer-than-a-backup.md).
+The restored catalog can't wait for a server that joined after the backup and is down, since it has never heard of that server. If three such servers have a chunk, and the backup also lacks its commit mark, the lease is sealed short. That is [L104](bug-L104-servers-newer-than-a-backup.md), which is partly open.
 When one of them returns, its replica is kept and raises [the alarm of L29](bug-L29-a-seal-from-one-old-image.md).
 
 ## Review

@@ -109,10 +109,14 @@ class Operator:
         self.run("backup", self.dir / "catalog")
         return self.dir / "catalog"
 
-    def lose_coordinators_and_restore(self, backup):
-        """Steps 1 to 5 of the guide's restore."""
+    def lose_coordinators_and_start_from(self, backup):
+        """Steps 1 to 3 of the guide's restore."""
         first = self.coordinators[0]
         self.destroy(*self.coordinators)
         self.run("restore", backup, "--dir", self.node(first)["dir"], "--advertise", first)
         self.start(*self.coordinators)
+
+    def lose_coordinators_and_restore(self, backup):
+        """Steps 1 to 5 of the guide's restore."""
+        self.lose_coordinators_and_start_from(backup)
         self.run("accept-loss", "--yes", "--timeout", "1m")

@@ -250,7 +250,7 @@ pub fn first_few(sentences: impl IntoIterator<Item = String>, what: &str) -> Vec
     describe_first_few(sentences.into_iter(), |sentence| sentence, what)
 }
 
-fn describe_first_few<T>(
+pub fn describe_first_few<T>(
     mut problems: impl Iterator<Item = T>,
     describe: impl Fn(T) -> String,
     what: &str,

@@ -11,7 +11,8 @@ use runtime::Instant;
 use tokio::sync::SetOnce;
 
 use super::Leader;
-use crate::catalog::{Catalog, Command};
+use super::alarms::describe_first_few;
+use crate::catalog::{Catalog, Command, Grant, Stage};
 
 /// With no more servers silent than this, one of every lease's three servers has reported.
 const UNREPORTED_SERVERS_MAX: usize = 2;
@@ -90,6 +91,36 @@ fn unchecked() -> Refusal {
          their newest data; start the chunkservers"
             .to_owned(),
     )
+}
+
+fn describe_silent(silent: &[Addr]) -> Option<String> {
+    (silent.len() > UNREPORTED_SERVERS_MAX).then(|| {
+        format!(
+            "{} servers, such as {}, haven't said how far the lost history went; start them, or give \
+             --without-silent if they are gone for good",
+            silent.len(),
+            silent[0]
+        )
+    })
+}
+
+/// A backup may lack the last commit mark of a lease that was skipped in it. If the lost history moved that lease's chunks to
+/// servers that joined later, nothing would wait for those, and only the operator knows of them (S19).
+fn describe_unreported(catalog: &Catalog) -> Option<String> {
+    catalog.is_restored().then_some(())?;
+    let is_unreported =
+        |grant: &&Grant| grant.stage == Stage::Skipped && !catalog.is_abandoned(grant.lease.id);
+    let files =
+        BTreeSet::from_iter(catalog.unsealed_leases().filter(is_unreported).map(|it| it.lease.id.file));
+    let paths = describe_first_few(files.into_iter(), |file| catalog.path_of(file).to_string(), "files");
+    (!paths.is_empty()).then(|| {
+        format!(
+            "the backup doesn't say how many records were acknowledged in {}, since a lease's servers were out of touch; \
+             those records may now be on servers that joined after the backup, which nothing waits for, so see that \
+             every such server is running, and then run `tallyfs accept-loss --without-silent`",
+            paths.join(", ")
+        )
+    })
 }
 
 impl Leader {
@@ -217,13 +248,10 @@ impl Leader {
                     .to_owned(),
             ));
         }
-        if silent.len() > UNREPORTED_SERVERS_MAX && !accept.without_silent {
-            return Err(Refusal::Invalid(format!(
-                "{} servers, such as {}, haven't said how far the lost history went; start them, or give \
-                 --without-silent if they are gone for good",
-                silent.len(),
-                silent[0]
-            )));
+        let doubts = [describe_silent(&silent), self.read(describe_unreported)];
+        let doubts = Vec::from_iter(doubts.into_iter().flatten());
+        if !doubts.is_empty() && !accept.without_silent {
+            return Err(Refusal::Invalid(doubts.join("; also, ")));
         }
         self.history_alarm.lock().get_or_insert_with(|| HistoryAlarm::new(true)).is_latched = true;
         let command = Command::AcceptLoss(newest_shown.unwrap_or_default());

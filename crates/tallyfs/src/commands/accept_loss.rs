@@ -16,7 +16,7 @@ If a newer backup or coordinator's directory exists anywhere, restore that inste
 /// Carry on after a restore, or after the alarm that history has been lost
 #[derive(clap::Args)]
 pub struct AcceptLoss {
-    /// Go ahead even though more than two servers are silent. They may know of more that was lost
+    /// Go ahead even though more than two servers are silent, or may be. They may know of more that was lost
     #[arg(long)]
     without_silent: bool,
     #[command(flatten)]
