@@ -41,7 +41,7 @@ No seal lacks such a record unless all three were harmed, so the alarm is never 
     cargo test --workspace --test hidden_losses surviving_writers
     cargo test --workspace --test hidden_losses two_disks_that_return    # expected to fail
 
-`a_disk_that_returns_with_more…` and `one_frame_after_the_first…` fail if the commit marks are ignored. Of the six stories in `surviving_writers`, four fail if the writer's mark is ignored, two if it never reaches the log, and one if its tag isn't checked. The test that is expected to fail has no writer left.
+`a_disk_that_returns_with_more…` and `one_frame_after_the_first…` fail if the commit marks are ignored. Of the first six stories in `surviving_writers`, four fail if the writer's mark is ignored, two if it never reaches the log, and one if its tag isn't checked. The test that is expected to fail has no writer left.
 
 ## Cost
 
@@ -59,6 +59,7 @@ That takes a stop of all three servers, a disk that is missing or damaged at the
 Until a real disk returns, the records are missing with no word of it. No mark on a disk can help there, since a frame's mark is below that frame, and an old image has only the marks that it had when it was taken.
 The coordinators' marks already count, since no seal ends below one. So the loss is of what was acknowledged after the primary's last heartbeat, and after the highest mark that a writer reports before the seal.
 A writer reports nothing if it has finished, has died too, or has no record outstanding. Its report can also come too late, as when the coordinators were down as well and seal the lease as soon as they are back. The seal doesn't wait for writers, since it can't know that there are any.
+A report that comes after `accept-loss` is ignored, since the catalog then no longer has the incarnation that its tag covers.
 A disk that isn't in `/etc/fstab`, on a mount point that the server can write to, still looks replaced.
 
 When a disk returns, `status` still exits 0, with a notice and an alert, if no good frame of the same chunk was placed after the first lost record was committed. That is so when only the chunk's last batches were lost, and `one_frame_after_the_first…` shows both sides of it.
@@ -82,3 +83,13 @@ The two of 200 random seeds that kept such a replica had another cause. Each kep
 An independent review of the commit mark ran these tests, and found no false alarm. A tag from before there were marks proves nothing, which `tags_without_a_commit_mark…` now shows. By reading, a void can only hide a proof, and so can a rotten frame, at which the search stops. No code compares whole tags any more.
 It found that each `ListFiles` looked at every disk, which is fixed as [H119](bug-H119-a-listing-looked-at-every-disk.md). It agrees that the disk format stays 5, since a new number would refuse directories that are read correctly.
 But `49f3cdf` would open a newer directory, and find no frame after a lost header, so the changelog now says not to go back to it.
+
+An independent review of the writer's mark found no fault. It ran these stories in the simulator, and kept the first two as tests.
+
+- On ten seeds, it closed in to 50 µs on the last moment at which a mark counts. The lease was either held with an alarm until a real disk returned, or sealed as if there had been no mark.
+- A trim gets rid of a lease that only a writer's mark holds up, and a later report of that mark does nothing. Removing the file works too, but the alarm was still there a minute later.
+- On 300 seeds, it took marks under pipelined load, with padding and reset connections, and then cut the power and wiped two disks. In a third of them the last server stopped within 100 ms of a failover's start. The one disk always sufficed for a seal with no alarm.
+- In 24 runs the coordinators went back to old images, from before or after the lease's grant, while a writer repeated its mark. No seal was held up. No run was made to reuse a lease's id: by reading, `accept-loss` skips those ids, and the tag also covers the primary's incarnation.
+- 3,000 reports of 24 rising marks, over 16 s, came with 18 entries of the log. The largest mark and tag fit a client's request.
+
+It only read the case of a closed lease, where a mark is treated as a heartbeat's is.

@@ -28,3 +28,7 @@ None is known. No format or message changed.
 ## What is left
 
 Nothing is known.
+
+## Review
+
+An independent review read the fix, and saw its test fail without it. It found no fault.

@@ -1349,6 +1349,9 @@ An independent review finds the first two changes sound, and made the others str
 - The late `AmbiguousLast` takes the place only of a wrong number of records, but both models allowed it too freely. The model of readers now allows it only to a reader of the last records, after a trim or a cut.
   The model of the last records allows it only before the first record, and only if a record has gone since the reader was opened, or a writer has lied.
 
+A second independent review checked those three changes. Each model's change only adds conditions to an error that it allows. The third test fails with W50's fix taken out, and passes with or without W92's.
+W92's test fails without W92's fix. That fix only lowers the start of an estimate that is already of the whole file, and the rehearsal still decides which records are given.
+
 ## The tests of a server's excess replicas share their steps with H82's
 
 `return_with_excess_replicas` now calls `return_in_spells` with one spell, which takes the same steps for the same time. It gains one assertion, which the last one already implied.
@@ -1381,6 +1384,7 @@ An independent review agrees that the old expectation was wrong, since a pause c
 ## H54's test shares its load with H126's
 
 The set-up of `appends_are_within_their_p99_a_second_after_the_busiest_primary_pauses` moved into a function that takes the load as a value. Its load, seeds, times and limits are the same, and so are its three figures: 49, 106 and 101 ms.
+An independent review compared the two versions line by line, and found the same shape, load, disks, order of steps, windows and limit. It didn't run them.
 
 ## The failovers of a run with a second lost server
 
@@ -1389,7 +1393,7 @@ That run is made by hand, and its limit on failovers was wrong. [An independent 
 ## Freeing the log of a disk with no inodes (L109)
 
 `a_segment_is_freed_once_its_lengths_are_recorded_or_if_there_is_no_room_for_them` demanded the very behaviour that lost a length. Its case with no inodes now deletes another replica first, and also demands that the disk becomes healthy.
-No second person has checked this change.
+An independent review agrees that the old expectation was wrong. But the deletion had also been added to the case with no descriptors, which has to recover without one. Only the case with no inodes now has the other replica, so the other case takes its old steps again. That replica has a record of its own, so both cases now demand the sample's record by name, and no other.
 
 ## The shared set-up of refused give-ups (L100)
 

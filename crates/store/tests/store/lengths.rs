@@ -167,28 +167,35 @@ fn a_segment_is_freed_once_its_lengths_are_recorded() {
     for lacks_inodes in [false, true] {
         in_a_process(async move |disk| {
             let (store, other) = (open_with(never_draining()).await, Sample::small(2));
-            other.copy(&store, SEALED, 5).await.unwrap();
+            if lacks_inodes {
+                other.copy(&store, SEALED, 5).await.unwrap();
+            }
             sample().append_each(&store).await;
             store.drain().await.unwrap();
             if lacks_inodes {
                 disk.use_up_inodes();
                 until_health_is(&store, DiskHealth::Full).await;
+                store.delete(other.handle).await.unwrap();
             } else {
                 disk.set_out_of_descriptors(true);
                 sleep(Duration::from_secs(10)).await;
                 disk.set_out_of_descriptors(false);
             }
-            store.delete(other.handle).await.unwrap();
             until_the_log_is_empty(&disk).await;
-            until("the length is recorded", || files_in(&disk, "lengths").len() == 1).await;
+            until("the length is recorded", || files_in(&disk, "lengths") == [(record_of(&sample()), 0)])
+                .await;
             until_health_is(&store, DiskHealth::Healthy).await;
         });
     }
 }
 
+fn record_of(sample: &Sample) -> PathBuf {
+    Path::new(DIR).join(format!("lengths/{}.{}", sample.handle, sample.whole().length))
+}
+
 /// Has each try to record the sample's length fail, until the result is removed.
 async fn obstruct_the_record(sample: &Sample) -> PathBuf {
-    let record = Path::new(DIR).join(format!("lengths/{}.{}", sample.handle, sample.whole().length));
+    let record = record_of(sample);
     disk::create_dir_all(&record).await.unwrap();
     record
 }

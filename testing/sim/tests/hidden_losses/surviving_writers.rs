@@ -1,11 +1,13 @@
 //! A writer that outlives its lease's three servers tells the leader how far the lease was committed (S10).
 
 use std::rc::Rc;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use client::Client;
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::data::Append;
-use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
+use protocol::messages::housekeeping::{GetRepairInfo, GiveUp, Keep, Trim};
 use protocol::messages::layout::{CannotReach, TaggedCommit};
 use protocol::{Lease, Sequence, WriterId};
 use rpc::{Connection, Identity};
@@ -41,6 +43,19 @@ impl Outage {
         sleep(2 * SECOND).await;
         let real = servers.each_ref().map(|server| server.images());
         Self { lease, servers, old, real }
+    }
+
+    /// Likewise, but the writer has finished. Returns the report that it would have made.
+    async fn begin_unreported(cluster: &Cluster, client: &Client) -> (Self, CannotReach) {
+        let (lease, servers) = append(cluster, client, "ab").await;
+        let old = servers.each_ref().map(|server| server.images());
+        stop_reports(cluster, &servers[0]);
+        append(cluster, client, &ALPHABET[2..]).await;
+        let report = CannotReach { lease: lease.id, commit: Some(tagged_commit(&lease).await) };
+        servers.iter().for_each(|server| server.stop(Stop::PowerCut));
+        heal_and_lose_heartbeats(cluster);
+        let real = servers.each_ref().map(|server| server.images());
+        (Self { lease, servers, old, real }, report)
     }
 
     async fn end(&self, cluster: &Cluster) {
@@ -153,5 +168,54 @@ fn a_writers_commit_mark_holds_up_no_seal_that_has_every_record() {
         outage.servers[..2].iter().for_each(|server| server.disks[0].1.wipe());
         outage.end(cluster).await;
         expect_a_healthy_file(&client, &format!("{ALPHABET}!")).await;
+    });
+}
+
+/// Whether a mark that comes this long after the servers are back keeps the lease from being sealed short.
+fn is_in_time(delay: Duration) -> bool {
+    let (outcome, was_in_time) = mpsc::channel();
+    tell(async move |cluster, client| {
+        let (outage, report) = Outage::begin_unreported(cluster, &client).await;
+        outage.leave_one_old_image();
+        outage.servers.iter().for_each(|server| server.restart());
+        sleep(delay).await;
+        client.call(&report).await.unwrap();
+        sleep(60 * SECOND).await;
+        let is_held = read(&client).await.1.is_some();
+        if is_held {
+            expect_no_hidden_loss(&client).await;
+            outage.return_real_disk(1);
+        }
+        append(cluster, &client, "!").await;
+        expect_a_healthy_file(&client, &format!("{}!", if is_held { ALPHABET } else { "ab" })).await;
+        outcome.send(is_held).unwrap();
+    });
+    was_in_time.recv().unwrap()
+}
+
+/// The search closes in on the moment at which the seal is proposed.
+#[test]
+fn a_commit_mark_that_races_the_seal_binds_it_or_does_nothing() {
+    let (mut early, mut late) = (Duration::ZERO, 8 * SECOND);
+    assert!(is_in_time(early) && !is_in_time(late));
+    while late - early > Duration::from_millis(1) {
+        let middle = (early + late) / 2;
+        (early, late) = if is_in_time(middle) { (middle, late) } else { (early, middle) };
+    }
+}
+
+#[test]
+fn a_trim_gets_rid_of_a_lease_that_only_a_writers_commit_mark_holds_up() {
+    tell(async |cluster, client| {
+        let (outage, report) = Outage::begin_unreported(cluster, &client).await;
+        client.call(&report).await.unwrap();
+        outage.leave_one_old_image();
+        outage.end(cluster).await;
+        append(cluster, &client, "!").await;
+        expect_no_hidden_loss(&client).await;
+        let keep = Keep::From(cluster.chunk_size().start_of(outage.lease.limit));
+        client.change(&Trim { path: PATH.parse().unwrap(), file: report.lease.file, keep }).await.unwrap();
+        client.call(&report).await.unwrap();
+        expect_a_healthy_file(&client, "!").await;
     });
 }
