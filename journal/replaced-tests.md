@@ -1404,7 +1404,7 @@ An independent review agrees that the old expectation was wrong. But the deletio
 `LocalCluster::start` now starts the chunkservers before it makes a token. An independent review found that legitimate. It is the order that the guides give, and the test of securing an open cluster is unchanged and passes.
 
 `test_a_backup_of_coordinators_on_an_old_image_does_not_replace_a_newer_one` lengthened an old image's log with 60 `mkdir`s while all four chunkservers were stopped, which W73's fix refuses.
-That case now forgets two of the chunkservers first. It makes the same 60 directories, no chunkserver reports, and its assertions are the same.
+That case now forgets two of the chunkservers first. It makes the same 60 directories, no chunkserver reports, and its assertions are the same. A second person read that change, and agrees.
 
 ## The second pass of the check on 8bb4695
 
@@ -1414,3 +1414,8 @@ The second pass is as strict as the earlier verdicts. Its limits and rules are t
 
 But it is a second try with more CPU, so it doesn't clear the first. Of the first pass's further failures, only W98 has been traced and fixed. Those of promises 12, 28, 29, 67 and 89 have no proven cause and no test, and the README's known issues now list them.
 Neither pass covers a fix that came after 8bb4695.
+
+## A probe without a sync (H124)
+
+Since H124's fix, a failed disk must also record its replicas' lengths before it is healthy again. That takes a sync too, so `a_disk_whose_syncs_keep_failing_stays_failed` no longer caught the mutant `probe-without-a-sync`.
+The test keeps its case, and gains one with no replica, which catches the mutant.
