@@ -135,7 +135,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L9](bug-L09-init-through-one-address.md) | Fixed | `init` through one address started a second cluster, or a cluster of one |
 | [L10](bug-L10-restore-over-running-coordinators.md) | Fixed | `restore` overwrote coordinators that had their data |
 | [L100](bug-L100-giving-up-after-one-copy-is-forgotten.md) | Fixed | A frame could be given up just after one of two silent copies was forgotten |
-| [L104](bug-L104-servers-newer-than-a-backup.md) | **Open** | A restore seals a lease short if its chunks are on servers that are newer than the backup, and down |
+| [L104](bug-L104-servers-newer-than-a-backup.md) | **Partly open** | A restore seals a lease short if its chunks are on servers that are newer than the backup, and down |
 | [L108](bug-L108-a-copy-that-was-not-mended.md) | Fixed | A lease's copy missed frames that a returning disk had after a bad one |
 | [L109](bug-L109-a-log-freed-with-no-inode-for-a-length.md) | Fixed | A disk with no room for a record freed the log that showed a replica's length |
 | [L11](bug-L11-backup-replaces-other-files.md) | Fixed | `backup` replaced another cluster's backup, a link or a device |
