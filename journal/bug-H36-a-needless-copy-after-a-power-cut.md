@@ -38,6 +38,7 @@ A member that is about to keep a copy may first poll the others, which takes up 
 
 The slow member still draws another term if some member restarted between two members' polls, or if one of five answered only some of them. If a member is then also silent or has restarted, it may have been on an old image, and the copy is kept.
 The simulator's operator removes a copy only after a coordinator's old image or rot, so a random seed that meets this case fails with the alarm's text.
+A leader that is cut off while others restart can keep a needless copy too, which is [H134](bug-H134-a-needless-copy-at-a-leader-that-was-cut-off.md).
 
 ## Review
 

@@ -129,7 +129,37 @@ fn return_slowly(is_one_silent: bool) {
     }
 }
 
-/// Its own process took the command, as in the test above, but the others have restarted since.
+#[test]
+fn two_restarts_while_the_leader_is_cut_off_keep_nothing_aside() {
+    restart_two_while_the_leader_is_cut_off(Config::default());
+}
+
+#[test]
+#[should_panic(expected = "a needless copy")] // Known bug H134
+fn two_restarts_while_the_leader_is_cut_off_keep_nothing_aside_if_one_old_image_is_tolerated() {
+    restart_two_while_the_leader_is_cut_off(Config { old_images_tolerated: 1, ..Config::default() });
+}
+
+/// The leader and two followers, which are a quorum, run throughout.
+fn restart_two_while_the_leader_is_cut_off(config: Config) {
+    sim_runtime::run(1, move |world| async move {
+        let cluster = Cluster::blank(&world, "m", 5, config);
+        cluster.init().await;
+        cluster.converge().await;
+        let [deposed, _, _, restarted @ ..] = cluster.roles::<5>().await;
+        restarted.iter().for_each(|node| node.machine.cut_power());
+        cluster.isolate(&deposed);
+        cluster.commit_at(&deposed).await.unwrap_err();
+        cluster.start_all();
+        runtime::sleep(seconds(20)).await;
+        world.network().heal();
+        cluster.commit(1).await;
+        cluster.converge().await;
+        assert!(copies_kept_by(&deposed).is_empty(), "a needless copy");
+    });
+}
+
+/// Its own process took the command, as in the tests above, but the others have restarted since.
 #[test]
 fn a_member_that_runs_on_while_the_others_go_back_to_old_images_keeps_a_copy() {
     for seed in 0..10 {

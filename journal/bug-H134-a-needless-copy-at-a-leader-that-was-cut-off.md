@@ -1,0 +1,32 @@
+# H134: A leader that was cut off while two others restarted keeps a needless copy (open)
+
+## How it showed
+
+Seed 13004049 failed on `c49e7ad7`, because `status` never became healthy. It has five coordinators with `--old-images-tolerated 1`. Read errors stopped two of them, and the leader was then cut off with four entries that it couldn't commit.
+The two restarted, and elected a leader with the other two. The old leader kept a copy of its directory in `replaced-TIME/`, whose alarm stays until an operator removes the copy. No disk of a coordinator had gone back.
+Nothing was lost, and the cluster served. The alarm says that most or all coordinators had restarted, though only two had.
+
+## Cause
+
+The two that restart hear from only two members that are running Raft. The silent leader may have restarted too, for all that they know, and those three are a quorum. So they leap to a random term (`may_lack_terms` in `consensus/src/restart_recovery.rs`).
+The old leader sees only that a leader from after a leap replaces its entries, and so keeps a copy, as [L27](bug-L27-last-second-of-a-newer-directory.md) requires. That file lists the case among its costs: the others go on without the member that has the newest log.
+[H36](bug-H36-a-needless-copy-after-a-power-cut.md)'s exception doesn't apply, since it needs every member to have run since the entry was made.
+
+With the default of two old images, the two wait for the leader instead ([H23](bug-H23-four-of-five-after-a-power-cut.md)), and then don't leap.
+
+## Fix
+
+None was built. The old leader could do without the copy if it knew that a quorum, itself included, had run since before the entry was made. It records the others' processes only when it restarts, so it would have to keep that record up to date, and the rule would need a proof for changes of membership.
+A mistake in that rule would overwrite the only copy of a confirmed change, whereas this bug costs an operator one removal. The simulator's operator is unchanged, so a random seed that meets this case still fails.
+
+## Test
+
+```sh
+cargo test --workspace --test simulated two_restarts_while_the_leader
+```
+
+The test with one old image tolerated is expected to fail. The same story with the default passes.
+
+## What is left
+
+All of it. If no coordinator was started on an old image, remove the copy that the alarm names.
