@@ -131,17 +131,28 @@ fn return_slowly(is_one_silent: bool) {
 
 #[test]
 fn two_restarts_while_the_leader_is_cut_off_keep_nothing_aside() {
-    restart_two_while_the_leader_is_cut_off(Config::default());
+    restart_two_without_the_leader(Config::default(), false);
+}
+
+#[test]
+fn two_restarts_while_the_leader_is_down_keep_nothing_aside() {
+    restart_two_without_the_leader(Config::default(), true);
 }
 
 #[test]
 #[should_panic(expected = "a needless copy")] // Known bug H134
 fn two_restarts_while_the_leader_is_cut_off_keep_nothing_aside_if_one_old_image_is_tolerated() {
-    restart_two_while_the_leader_is_cut_off(Config { old_images_tolerated: 1, ..Config::default() });
+    restart_two_without_the_leader(Config { old_images_tolerated: 1, ..Config::default() }, false);
 }
 
-/// The leader and two followers, which are a quorum, run throughout.
-fn restart_two_while_the_leader_is_cut_off(config: Config) {
+#[test]
+#[should_panic(expected = "a needless copy")] // Known bug H134
+fn two_restarts_while_the_leader_is_down_keep_nothing_aside_if_one_old_image_is_tolerated() {
+    restart_two_without_the_leader(Config { old_images_tolerated: 1, ..Config::default() }, true);
+}
+
+/// The leader has a command that no other member has. Two followers run throughout.
+fn restart_two_without_the_leader(config: Config, is_leader_down: bool) {
     sim_runtime::run(1, move |world| async move {
         let cluster = Cluster::blank(&world, "m", 5, config);
         cluster.init().await;
@@ -150,9 +161,13 @@ fn restart_two_while_the_leader_is_cut_off(config: Config) {
         restarted.iter().for_each(|node| node.machine.cut_power());
         cluster.isolate(&deposed);
         cluster.commit_at(&deposed).await.unwrap_err();
-        cluster.start_all();
+        if is_leader_down {
+            deposed.machine.cut_power();
+        }
+        restarted.iter().for_each(|node| cluster.start(node));
         runtime::sleep(seconds(20)).await;
         world.network().heal();
+        cluster.start_all();
         cluster.commit(1).await;
         cluster.converge().await;
         assert!(copies_kept_by(&deposed).is_empty(), "a needless copy");
