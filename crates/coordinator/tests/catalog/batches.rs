@@ -53,11 +53,16 @@ impl Attempts {
         self.log.apply(Command::FinishBatch(request).by(self.token)) == Ok(Answer::IsSoleSender(true))
     }
 
-    /// The coordinators start from a snapshot, and seal the lease from its disks alone.
-    fn restart_and_seal(&mut self, end: u64) {
+    /// The coordinators start from a snapshot.
+    fn restart(&mut self) {
         let mut snapshot = Snapshot::default();
         snapshot.update(&self.log);
         self.log.catalog = snapshot.restore();
+    }
+
+    /// They then seal the lease from its disks alone.
+    fn restart_and_seal(&mut self, end: u64) {
+        self.restart();
         self.log.end(self.lease).unwrap();
         let Command::Seal { lease, mut decision, next } = seal(self.lease, 0, 0, end, None) else { panic!() };
         decision.keeps_range = true;
@@ -161,4 +166,20 @@ fn a_batch_is_still_stored_though_a_seal_lacks_a_later_one() {
     it.log.trim_all(it.lease.file);
     assert_eq!(it.claim(2), stored());
     assert!(matches!(it.log.apply(claim(9)), Ok(Answer::Claim(Claim::Send { .. }))));
+}
+
+/// Each further report of its offsets marks it again, and the file's count of losses starts at 0.
+#[test]
+fn a_lost_batch_stays_lost_however_many_marks_and_losses_follow() {
+    for (reports, losses) in (0..4).flat_map(|reports| (0..4).map(move |losses| (reports, losses))) {
+        let mut it = Attempts::new();
+        it.claim(1);
+        it.finish(1, true);
+        it.restart_and_seal(50);
+        (0..reports).for_each(|_| _ = it.finish(1, true));
+        (0..losses).for_each(|_| _ = it.log.apply(Command::NoteLoss(it.lease.file)).unwrap());
+        it.restart();
+        it.log.trim_all(it.lease.file);
+        assert!(matches!(it.claim(2), Claim::Send { .. }), "{reports} reports, {losses} losses");
+    }
 }

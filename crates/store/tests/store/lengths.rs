@@ -428,3 +428,29 @@ fn a_file_that_borrows_its_records_inode_is_drained_and_sealed_across_a_power_cu
         });
     }
 }
+
+/// Three replicas have been drained with no record. So many are then deleted, and the others are sealed.
+#[test]
+fn a_disk_with_no_inode_for_lengths_recovers_once_its_replicas_are_deleted_or_sealed() {
+    for deleted in 0..=3 {
+        in_a_process(async move |disk| {
+            let (store, samples) = (open_with(never_draining()).await, [0, 1, 2].map(Sample::small));
+            for sample in &samples {
+                sample.append_each(&store).await;
+            }
+            store.drain().await.unwrap();
+            disk.use_up_inodes();
+            until_health_is(&store, DiskHealth::Full).await;
+            for sample in &samples[..deleted] {
+                store.delete(sample.handle).await.unwrap();
+            }
+            for sample in &samples[deleted..] {
+                assert_eq!(store.adopt(sample.handle, SEALED, sample.whole()).await, Ok(true));
+            }
+            until_the_log_is_empty(&disk).await;
+            if deleted > 0 {
+                until_health_is(&store, DiskHealth::Healthy).await;
+            }
+        });
+    }
+}

@@ -229,10 +229,8 @@ fn copy_from_a_survivor_out_of_reach(time: Duration, rots_once_copied: bool) {
     let mut settings = Settings::plain(CHUNK_BYTES);
     settings.coordinator.repair.scrub_bytes_per_second = 1;
     tell_on(settings, async move |cluster, client| {
-        let (lease, replicas) = append(cluster, &client, "abc").await;
-        let (chunk, survivor, network) =
-            (lease.id.handle(lease.first), &replicas[0], cluster.world.network());
-        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        let (chunk, replicas) = append_and_stop(cluster, &client, "abc").await;
+        let (survivor, network) = (&replicas[0], cluster.world.network());
         rot(survivor, chunk, 1);
         let others = cluster.servers.iter().filter(|it| !Rc::ptr_eq(it, survivor));
         others.for_each(|it| network.cut(&it.machine, &survivor.machine));
@@ -263,6 +261,13 @@ fn a_copy_keeps_a_good_frame_after_a_bad_one_that_is_rotten_at_a_second_source()
 #[test]
 fn a_copy_is_mended_and_extended_from_a_second_source_that_has_rot_beyond_it() {
     copy_from_two_sources_in_turn(3);
+}
+
+/// Cuts the power of a lease's servers once it has these letters. Returns its first chunk, and those servers.
+async fn append_and_stop(cluster: &Cluster, client: &Client, letters: &str) -> (Handle, [Rc<Node>; 3]) {
+    let (lease, replicas) = append(cluster, client, letters).await;
+    replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+    (lease.id.handle(lease.first), replicas)
 }
 
 /// Stops a lease's servers, and puts the first on an image that lacks the `later` letters.
@@ -310,10 +315,9 @@ fn a_copy_takes_a_frame_from_a_third_source_that_has_rot_earlier() {
 /// Each source has "abcd", with rot in these frames. No two are up together.
 fn copy_from_sources_with_rot_in(rotten: &'static [&[usize]]) {
     tell(async move |cluster, client| {
-        let (lease, replicas) = append(cluster, &client, "abcd").await;
-        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+        let (chunk, replicas) = append_and_stop(cluster, &client, "abcd").await;
         for (replica, frames) in replicas.iter().zip(rotten) {
-            frames.iter().for_each(|frame| rot(replica, lease.id.handle(lease.first), *frame));
+            frames.iter().for_each(|frame| rot(replica, chunk, *frame));
             return_to_be_copied(cluster, replica).await;
         }
         forget(&client, &replicas).await;
@@ -351,9 +355,7 @@ fn a_copy_keeps_a_frame_that_it_cannot_read_for_a_while() {
 #[test]
 fn a_copy_takes_a_frame_after_a_lost_header_from_a_source_that_verifies_no_further() {
     tell(async move |cluster, client| {
-        let (lease, replicas) = append(cluster, &client, "abcd").await;
-        replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
-        let chunk = lease.id.handle(lease.first);
+        let (chunk, replicas) = append_and_stop(cluster, &client, "abcd").await;
         for (replica, frame) in replicas.iter().zip([2, 3]) {
             replica.stored_replica(chunk).unwrap().rot(FRAME_BYTES + 9);
             rot(replica, chunk, frame);
@@ -364,6 +366,11 @@ fn a_copy_takes_a_frame_after_a_lost_header_from_a_source_that_verifies_no_furth
         give_up_as_the_alarm_says(&client).await;
         expect_a_healthy_file(&client, "acd").await;
     });
+}
+
+async fn give_up_an_acknowledged_frame(client: &Client) {
+    let frame = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.remove(0);
+    client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
 }
 
 /// The survivor has rot in "b", and can't read "c" until after it has been copied.
@@ -383,8 +390,7 @@ fn a_copy_takes_a_frame_that_its_source_reads_only_later() {
         survivor.stop(Stop::PowerCut);
         forget(&client, &replicas).await;
         sleep(60 * SECOND).await;
-        let frame = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.remove(0);
-        client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
+        give_up_an_acknowledged_frame(&client).await;
         expect_a_healthy_file(&client, "acd").await;
     });
 }
@@ -401,8 +407,7 @@ fn a_copy_with_no_bad_frame_takes_the_frames_after_a_second_sources_rot() {
         forget(&client, &replicas).await;
         sleep(60 * SECOND).await;
         assert!(read(&client).await.1.is_some(), "three records have gone in silence");
-        let frame = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.remove(0);
-        client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
+        give_up_an_acknowledged_frame(&client).await;
         expect_a_healthy_file(&client, "acd").await;
     });
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use client::Client;
 use protocol::frame::HEADER_BYTES;
+use protocol::messages::admin::Status;
 use protocol::messages::data::Append;
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp, Keep, Trim};
 use protocol::messages::layout::{CannotReach, TaggedCommit};
@@ -218,4 +219,31 @@ fn a_trim_gets_rid_of_a_lease_that_only_a_writers_commit_mark_holds_up() {
         client.call(&report).await.unwrap();
         expect_a_healthy_file(&client, "!").await;
     });
+}
+
+/// A file in the trash can be brought back, so its lease is still awaited.
+#[test]
+fn the_alarm_of_a_removed_files_lease_lasts_until_the_file_is_purged() {
+    for are_servers_back in [true, false] {
+        tell(async move |cluster, client| {
+            let (outage, report) = Outage::begin_unreported(cluster, &client).await;
+            client.call(&report).await.unwrap();
+            outage.leave_one_old_image();
+            if are_servers_back {
+                outage.end(cluster).await;
+            }
+            let is_named_later = async || {
+                sleep(60 * SECOND).await;
+                client.call(&Status).await.unwrap().alarms.iter().any(|alarm| alarm.contains(PATH))
+            };
+            client.remove(PATH, false).await.unwrap();
+            assert!(is_named_later().await);
+            client.empty_trash("/", &client.list_trash("/").await.unwrap()).await.unwrap();
+            assert!(!is_named_later().await);
+            if !are_servers_back {
+                outage.end(cluster).await;
+            }
+            assert_eq!(client.call(&Status).await.unwrap().alarms, Vec::<String>::new());
+        });
+    }
 }
