@@ -31,3 +31,5 @@ Nothing.
 
 The test compares times, so an independent review ran it 1,000 times, 24 at once on eight busy cores, and it always passed. It takes the best of 50 tries of a few microseconds each, and allows a factor of 30, so load fails it only by interrupting all 50.
 It would fail on a clock too coarse to measure one try. It was kept, since a count would see only the loops that had been given a counter.
+
+A second independent review read the fix, and found no fault. Each heartbeat brings the set up to date for each of its disks, and a disk that is no longer up is left out when the set is read.

@@ -25,3 +25,7 @@ One pass over the disk's replicas in memory when a disk recovers.
 ## What is left
 
 Nothing that is known.
+
+## Review
+
+An independent review read the fix, and found no fault. It also checked [the test that the fix had weakened](replaced-tests.md#a-probe-without-a-sync-h124).

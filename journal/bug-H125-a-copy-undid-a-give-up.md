@@ -25,3 +25,7 @@ None.
 ## What is left
 
 Nothing that is known.
+
+## Review
+
+An independent review read the fix, and found no fault.

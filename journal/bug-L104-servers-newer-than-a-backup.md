@@ -50,3 +50,8 @@ The lease is still sealed short if `--without-silent` is given while the newer s
 - The lease was left unsealed by an earlier `accept-loss`.
 
 When such a server returns later, its replica is kept and reported, as in [L29](bug-L29-a-seal-from-one-old-image.md).
+
+## Review
+
+An independent review found that an ordinary restore doesn't meet the refusal. It ran one with a server down during the backup, and two whose chunkservers started 30 s after the coordinators, and none needed `--without-silent`.
+A restored leader proposes nothing until the loss is accepted, so it can't skip a lease meanwhile. The end-to-end tests of restores still pass. The check of the promises wasn't run again, but by reading, its backups are taken with every server up.

@@ -27,3 +27,7 @@ A copy that is longer than a lease's disk is compared with it too, at intervals 
 ## What is left
 
 Nothing that is known.
+
+## Review
+
+An independent review read the fix and ran the tests of leases' copies, and found no fault.

@@ -87,7 +87,7 @@ But `49f3cdf` would open a newer directory, and find no frame after a lost heade
 An independent review of the writer's mark found no fault. It ran these stories in the simulator, and kept the first two as tests.
 
 - On ten seeds, it closed in to 50 µs on the last moment at which a mark counts. The lease was either held with an alarm until a real disk returned, or sealed as if there had been no mark.
-- A trim gets rid of a lease that only a writer's mark holds up, and a later report of that mark does nothing. Removing the file works too, but the alarm was still there a minute later.
+- A trim gets rid of a lease that only a writer's mark holds up, and a later report of that mark does nothing. Removing the file leaves the alarm for as long as the file is in the trash, from which it can be brought back. A purge ends it, which `the_alarm_of_a_removed_files_lease…` shows.
 - On 300 seeds, it took marks under pipelined load, with padding and reset connections, and then cut the power and wiped two disks. In a third of them the last server stopped within 100 ms of a failover's start. The one disk always sufficed for a seal with no alarm.
 - In 24 runs the coordinators went back to old images, from before or after the lease's grant, while a writer repeated its mark. No seal was held up. No run was made to reuse a lease's id: by reading, `accept-loss` skips those ids, and the tag also covers the primary's incarnation.
 - 3,000 reports of 24 rising marks, over 16 s, came with 18 entries of the log. The largest mark and tag fit a client's request.

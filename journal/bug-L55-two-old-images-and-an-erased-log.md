@@ -18,12 +18,16 @@ Three old images lose the same records as silently, under any rule.
 
 The seal still waits unless both witnesses are the lease's own disks, the third has no bad sector in that segment, and nothing at all is left after the last group that has a sound table.
 
-A writer that was appending when the servers stopped does tell the two histories apart. It [passes on the primary's commit mark](bug-L29-a-seal-from-one-old-image.md#fix), and the seal then waits with an alarm. L29 has the cost.
+A writer that was appending when the servers stopped does tell the two histories apart. It [passes on the primary's commit mark](bug-L29-a-seal-from-one-old-image.md#fix), and the seal then waits with an alarm.
 
 ## Test
 
     cargo test --workspace --test hidden_losses surviving_writers
     cargo test --workspace --test hidden_losses two_old_images_do_not_end_a_chunk_beside_a_zeroed_log    # expected to fail
+
+## Cost
+
+Nothing beyond [the cost of the writer's commit mark](bug-L29-a-seal-from-one-old-image.md#cost).
 
 ## What is left
 

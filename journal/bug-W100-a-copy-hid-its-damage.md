@@ -25,3 +25,7 @@ One scan of the replica.
 ## What is left
 
 Nothing that is known.
+
+## Review
+
+An independent review read the fix. The replica is off the list between its installation and its listing, for about one sync. A crash just then can leave it unlisted until a read, a seal or a scrub verifies it, each of which checks every frame that it uses. That wasn't run.

@@ -27,4 +27,4 @@ None, since the fix for [W52](bug-W52-the-last-records-counted-a-late-resend.md)
 
 ## Review
 
-An independent review found that this fix turned an ordinary failover into an error, left a follower short, and could fail for good on a file at rest. That is [W52](bug-W52-the-last-records-counted-a-late-resend.md). The check remains, for records that [don't fit in memory](bug-W53-a-follower-began-short.md).
+An independent review found that this fix turned an ordinary failover into an error, left a follower short, and could fail for good on a file at rest. That is [W52](bug-W52-the-last-records-counted-a-late-resend.md). [W53](bug-W53-a-follower-began-short.md) has since fixed the case of records that don't fit in memory.

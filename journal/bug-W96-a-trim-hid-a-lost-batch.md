@@ -35,3 +35,6 @@ An independent review found that the first fix counted a loss for the whole file
 
 The rest was only read. The index is rebuilt from the batches when a snapshot is restored, and every change of a batch's offsets goes through the two functions that also change the index, so `apply` stays deterministic.
 It has at most `FinishBatch::CHUNKS_MAX` entries for a batch, which go when the batch expires. An ordinary power cut or second seal keeps every acknowledged offset, and so marks nothing.
+
+A second independent review marked a batch up to four times from a count of 0, and then had up to three further losses, a restart from a snapshot and a trim. The batch stayed lost (`a_lost_batch_stays_lost…`, which fails if the mark adds one).
+By reading, every entry of the index has its batch, so the look-up in `note_cut_batches` can't panic.

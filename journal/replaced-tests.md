@@ -1394,6 +1394,7 @@ That run is made by hand, and its limit on failovers was wrong. [An independent 
 
 `a_segment_is_freed_once_its_lengths_are_recorded_or_if_there_is_no_room_for_them` demanded the very behaviour that lost a length. Its case with no inodes now deletes another replica first, and also demands that the disk becomes healthy.
 An independent review agrees that the old expectation was wrong. But the deletion had also been added to the case with no descriptors, which has to recover without one. Only the case with no inodes now has the other replica, so the other case takes its old steps again. That replica has a record of its own, so both cases now demand the sample's record by name, and no other.
+A second independent review finds that edit stricter than what it replaced. The case with no descriptors gets no help, and one named record implies the count of one that was demanded before.
 
 ## The shared set-up of refused give-ups (L100)
 
@@ -1419,3 +1420,8 @@ Neither pass covers a fix that came after 8bb4695.
 
 Since H124's fix, a failed disk must also record its replicas' lengths before it is healthy again. That takes a sync too, so `a_disk_whose_syncs_keep_failing_stays_failed` no longer caught the mutant `probe-without-a-sync`.
 The test keeps its case, and gains one with no replica, which catches the mutant.
+An independent review finds it as strict, since the old case has the same steps and assertions. It applied the mutant by hand, and the test failed.
+
+## The shared set-up of leases' copies
+
+Three tests in `lease_copies.rs` now call `append_and_stop`, and two call `give_up_an_acknowledged_frame`. The lines moved as they were, so their steps, waits and assertions are the same.
