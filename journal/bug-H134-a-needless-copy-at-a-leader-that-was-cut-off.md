@@ -29,6 +29,10 @@ cargo test --workspace --test simulated two_restarts_while_the_leader
 
 The two tests with one old image tolerated are expected to fail. The same stories with the default pass.
 
+## Cost
+
+None, since nothing was changed.
+
 ## What is left
 
 All of it. If no coordinator was started on an old image, remove the copy that the alarm names.

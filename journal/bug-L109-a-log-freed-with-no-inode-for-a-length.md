@@ -29,5 +29,5 @@ Nothing beyond what [L40](bug-L40-a-last-chunk-cut-between-frames.md) leaves.
 
 ## Review
 
-An independent review filled a disk's inodes beside drained replicas that had no record, and then deleted each subset of them, with and without sealing the rest. The log was freed whenever a replica was deleted or all were sealed (`…recovers_once_its_replicas_are_deleted_or_sealed`).
+An independent review filled a disk's inodes beside two drained replicas that had no record, and then deleted each subset of them, with and without sealing the rest. The log was freed whenever a replica was deleted or all were sealed (`…recovers_once_its_replicas_are_deleted_or_sealed`).
 With nothing deleted or sealed, the disk stays full. So it does while another program takes each inode that is freed. A disk that has no block for a new name is still untested.
