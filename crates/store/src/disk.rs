@@ -262,18 +262,35 @@ impl Disk {
     }
 
     async fn watch_steps<T>(&self, access: Access, step_count: u32, call: impl Future<Output = T>) -> T {
-        let number = self.state().watchdog.begin_steps(access, step_count);
-        self.call_begun.notify_one();
-        let mut pending = Pending { disk: self, access, number, has_returned: false };
+        let mut pending = self.begin_call(access, step_count);
         let outcome = call.await;
         pending.has_returned = true;
         drop(pending);
         outcome
     }
 
+    fn begin_call(&self, access: Access, step_count: u32) -> Pending<'_> {
+        let number = self.state().watchdog.begin_steps(access, step_count);
+        self.call_begun.notify_one();
+        Pending { disk: self, access, number, has_returned: false }
+    }
+
     /// Makes a call that changes the disk, and marks the disk as full or failed if it fails.
     pub async fn write<T>(&self, call: impl Future<Output = io::Result<T>>) -> Result<T, StoreError> {
         self.watch(Access::Write, call).await.map_err(|error| self.write_failed(&error))
+    }
+
+    /// Like [`write`](Self::write), for a call that makes no sync. The page cache takes that whatever the drive does, so
+    /// its return doesn't end the silence of another write.
+    pub async fn write_unsynced<T>(
+        &self,
+        call: impl Future<Output = io::Result<T>>,
+    ) -> Result<T, StoreError> {
+        let mut pending = self.begin_call(Access::Write, 1);
+        let outcome = call.await;
+        pending.has_returned = !self.state().watchdog.has_other_writes();
+        drop(pending);
+        outcome.map_err(|error| self.write_failed(&error))
     }
 
     /// Makes every create, rename and removal of a replica so far durable.

@@ -199,7 +199,7 @@ pub async fn give_up(disk: Arc<Disk>, handle: Handle, after: ChunkDigest) -> Res
     if !is_rotten || name.is_whole {
         // A link, so that the replica's name always leads to the original or to the copy. After a crash that left
         // neither, the seal would go on without the frames that can be read.
-        disk.write(disk::hard_link(&name.path(&disk.dir), &kept)).await?;
+        disk.write_unsynced(disk::hard_link(&name.path(&disk.dir), &kept)).await?;
     }
     link_unreadable_segments(&disk, &guard).await?;
     sync_quarantine(&disk).await?;
@@ -230,7 +230,7 @@ async fn link_unreadable_segments(disk: &Disk, guard: &ReplicaGuard<'_>) -> Resu
         unreadable.map(|segment| (segment.id, segment.path.clone())).collect()
     };
     for (id, path) in segments {
-        disk.write(disk::hard_link(&path, &lasting_path(disk, id))).await?;
+        disk.write_unsynced(disk::hard_link(&path, &lasting_path(disk, id))).await?;
     }
     Ok(())
 }

@@ -122,7 +122,7 @@ pub async fn create_replica_files(disk: Arc<Disk>) {
             }
             Ok(())
         });
-        let result = match disk.write(creating).await {
+        let result = match disk.write_unsynced(creating).await {
             Ok(()) => disk.sync_chunks_directory().await,
             failed => failed,
         };

@@ -163,10 +163,9 @@ fn liveness(
     let has_failed = registry.disk_report(disk).is_some_and(|report| report.health == DiskHealth::Failed);
     let silence = state.silence(clocks.now);
     let has_grace_ended = silence >= catalog.settings().repair_delay;
-    // An election doesn't lengthen a grace period that was already running.
-    let may_be_finding_leader = state.last_heard.is_none()
-        && silence < clocks.rediscovery_timeout
-        && !(state.was_down_before_election() && has_grace_ended);
+    // An election doesn't lengthen a grace period. The server has had its time to find this leader before going missing.
+    let may_be_finding_leader =
+        state.last_heard.is_none() && silence < clocks.rediscovery_timeout && !has_grace_ended;
     match mode {
         _ if may_be_finding_leader => Liveness::Unknown,
         Mode::Maintenance { until } if clocks.wall < until => Liveness::InGrace,

@@ -75,6 +75,8 @@ pub fn sources(health: &ChunkHealth) -> Vec<DiskNumber> {
             !status_table.status(*disk).liveness.is_up(),
             !status_table.status(*disk).has_failed,
             status_table.is_damaged(handle, *disk),
+            // Just after an election, a dead server counts as up, but has made no report.
+            status_table.status(*disk).total_bytes == 0,
             runtime::random(),
         )
     });

@@ -74,6 +74,17 @@ fn a_chunk_that_is_damaged_everywhere_is_still_worth_a_try() {
 }
 
 #[test]
+fn a_copy_first_asks_a_holder_that_this_leader_has_heard_from() {
+    sim_runtime::run(0, |_| async {
+        let mut status_table = status_table([Up, Up, Lost]);
+        status_table.statuses[1].total_bytes = 0;
+        for _ in 0..20 {
+            assert_eq!(super::plan::sources(&held_by(&status_table, [1, 2, 3])), [2, 1, 3].map(disk));
+        }
+    });
+}
+
+#[test]
 fn the_worst_holder_is_replaced() {
     for (holder_liveness, replaced) in [
         ([InGrace, Lost, Up], Some(2)),

@@ -125,7 +125,7 @@ impl<'a> Planner<'a> {
         // As a sick disk's slowness is forgotten, it first has room for a light lease, so that is what tries it again.
         let is_too_slow = |disk| registry.expected_delay(disk, 0.0) > registry.even_delay();
         self.request.grantor.is_some_and(|(catalog, token)| catalog.lease_room_on(incarnation, token) == 0)
-            || registry.disks_with_space(server).all(is_too_slow)
+            || registry.disks_with_space(server).all(|disk| is_too_slow(disk) || registry.is_stalled(disk))
     }
 
     /// Takes each server's best disk, and puts first the one that makes the cheapest primary.

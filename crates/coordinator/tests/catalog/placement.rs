@@ -490,6 +490,23 @@ fn a_further_copy_goes_to_another_rack_or_failing_that_another_server() {
 }
 
 #[test]
+fn a_lease_avoids_a_stalled_disk_that_is_the_last_of_its_rack() {
+    // Server 2 is alone in its rack.
+    with_servers(5, 3, |harness| {
+        harness.stalled = vec![2];
+        harness.advance(1, &[0, 1, 2, 3, 4]);
+        for file in 0..20 {
+            let servers = harness.place(file);
+            assert!(!servers.contains(&2), "a lease is on the stalled disk: {servers:?}");
+        }
+        // It is still used for the sake of a second rack.
+        harness.stalled = vec![1, 2, 4];
+        harness.advance(1, &[0, 1, 2, 3, 4]);
+        assert!(harness.place(20).iter().any(|server| server % 3 != 0));
+    });
+}
+
+#[test]
 fn a_copy_goes_to_a_stalled_disk_only_for_a_second_rack_or_as_a_last_resort() {
     with_servers(12, 3, |harness| {
         let everyone: Vec<_> = (0..12).collect();

@@ -64,6 +64,17 @@ fn an_election_does_not_lengthen_a_short_grace_period() {
 }
 
 #[test]
+fn a_short_grace_period_holds_for_a_server_that_dies_with_the_leader() {
+    scripted_with_repair_delay(4, SECOND, |cluster| async move {
+        let [_, dead, _] = cluster.holders().await;
+        dead.crash();
+        cluster.restart(&cluster.leader().await.0);
+        runtime::sleep(12 * SECOND).await;
+        assert_eq!(replicas_on(&cluster.leader().await.1, &dead), 0);
+    });
+}
+
+#[test]
 fn a_copy_to_a_disk_that_turns_out_to_be_slow_is_made_elsewhere() {
     scripted_with_repair_delay(6, SECOND, |cluster| async move {
         let [_, dead, _] = cluster.holders().await;

@@ -90,6 +90,11 @@ impl Watchdog {
             u64::from(has_returned && access == Access::Write);
     }
 
+    /// Whether more writes than one are pending.
+    pub fn has_other_writes(&self) -> bool {
+        self.calls[Access::Write as usize].pending.len() > 1
+    }
+
     /// Keeps reads of neighbouring extents short enough that a slow drive doesn't pass for a hung one. A quick read never
     /// lowers the limit, since its time may have been all seek.
     pub fn note_read(&mut self, bytes: usize, time: Duration, config: &Config) {

@@ -1,0 +1,28 @@
+# H140: A new lease went to a stalled disk if that was the last of its rack
+
+## How it showed
+
+With [H139](bug-H139-a-new-file-hid-an-overdue-sync.md) fixed, 2 of 86 runs of `endless-faults` still left records unacknowledged. In both, the disk with syncs of 2 s was the only usable one in its rack, and files were widened
+just as its exclusion of a second ended. The logs don't name the successors' servers, so it is an inference that they were placed on it.
+
+## Cause
+
+Placement preferred the copyset with the fewest stalled disks, but every copyset in three racks had this one. Only a disk that was already known to be slow was stepped round.
+
+## Fix
+
+Copysets also step round a server whose disks are all stalled. As for a slow server, they settle for two racks, and never for one.
+
+## Test
+
+    cargo test --workspace --test catalog last_of_its_rack
+
+It failed before the fix.
+
+## Cost
+
+A lease that is placed during such a stall is in two racks, and its chunks are spread later.
+
+## What is left
+
+A slow disk that is idle, or has only just finished a sync, isn't stalled.
