@@ -1425,3 +1425,12 @@ An independent review finds it as strict, since the old case has the same steps 
 ## The shared set-up of leases' copies
 
 Three tests in `lease_copies.rs` now call `append_and_stop`, and two call `give_up_an_acknowledged_frame`. The lines moved as they were, so their steps, waits and assertions are the same.
+
+
+## A replica that moved while the lab counted
+
+At the end of a scenario the lab reads the table, and then looks for each listed replica on the disks. `endless-faults` once reported a chunk as repaired too late that had had three replicas for 16 s.
+Its logs show a move for the sake of a third rack, which was committed 93 ms before the lab missed the replica that the move had replaced. Such moves begin 15 s after an election, which in that scenario is just before the count.
+
+The count now reads the table again if anything is lacking. It excuses a chunk only if the first table had it sealed on three servers that are within reach, the second has replaced one of them, and all three of the second's replicas are on the disks.
+A chunk that the first table had on fewer, or on a server that is gone, fails as before. What could newly pass is a listed replica that really was missing or damaged, and was replaced elsewhere during the count itself. No scenario, limit or seed changed, and no test scripts the race.

@@ -40,7 +40,39 @@ impl ReplicationCheck<'_> {
     pub async fn lacking_at_end(&self, earlier: Placements) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
         let mut placements = self.placements().await?;
         Placement::keep_open(&mut placements, earlier);
-        Ok(self.count(&placements, |server| self.injector.final_state(server) == ServerState::Here, |_| true))
+        let counts = |server| self.injector.final_state(server) == ServerState::Here;
+        let mut lacking = self.count(&placements, counts, |_| true);
+        // The table is read before the disks, so a replica that is moved in between is found in neither place.
+        if !lacking.is_empty()
+            && let Ok(later) = self.placements().await
+        {
+            let still_lacking = self.count(&later, counts, |_| true);
+            lacking
+                .retain(|it| still_lacking.contains(it) || !self.has_moved(*it, &placements, &later, counts));
+        }
+        Ok(lacking)
+    }
+
+    /// Whether the table had the chunk sealed on three servers that count, and has since replaced one of them.
+    fn has_moved(
+        &self,
+        (file, index): (FileId, ChunkIndex),
+        before: &Placements,
+        after: &Placements,
+        counts: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let servers = |placements: &Placements| {
+            let placement =
+                placements.get(&file).filter(|it| !it.unsealed.values().any(|it| *it == index))?;
+            let holders = &placement.chunks.get(&index).filter(|chunk| !chunk.provisional)?.holders;
+            let holds = |server: &NodeId| {
+                holders.iter().any(|holder| self.rig.nodes[*server].addr.as_ref() == Some(&holder.addr))
+            };
+            Some(self.rig.servers.clone().filter(holds).filter(|it| counts(*it)).collect::<Vec<_>>())
+        };
+        servers(before)
+            .zip(servers(after))
+            .is_some_and(|(before, after)| before.len() >= 3 && before != after)
     }
 
     async fn placements(&self) -> Result<Placements> {
