@@ -40,3 +40,9 @@ None was seen.
 
 A disk whose syncs are steadily slow is still not silent, [by design](failure-detector.md), and its leases drain slowly.
 The pieces of a copy that aren't synced, and a turn of the drain that finds its replica locked, still count as finished writes.
+
+## Review
+
+An independent review had a healthy disk create 400 replicas' files in 20 s, with syncs of up to 150 ms, and then idle for 40 s. It was never silent (`keeps_creating_files`).
+By reading: a call that makes no sync still leaves the pending set, and each is followed by a directory's sync, which counts. A silence can now span a creation and an overlapping sync, where it spanned only the longer of them.
+The last row of the table above was run before the review made the lab's count stricter.

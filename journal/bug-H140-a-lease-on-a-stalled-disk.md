@@ -26,3 +26,8 @@ A lease that is placed during such a stall is in two racks, and its chunks are s
 ## What is left
 
 A slow disk that is idle, or has only just finished a sync, isn't stalled.
+
+## Review
+
+An independent review stalled every subset of the disks of 3 to 6 servers in three racks. A lease was always placed, in at least two racks, and in three once no disk was stalled (`whichever_disks_are_stalled`).
+It reran the test that spreads the chunks of a lease in two racks, which gets there by a crash and not by a stall. By reading, only a lease in one rack is handed over for its racks, so the fix starts no loop of hand-overs.

@@ -20,7 +20,7 @@ A copy asks the holders that have reported to this leader first.
     cargo test --workspace --test leader dies_with_the_leader
     cargo test --workspace --lib has_heard_from
 
-The first failed before the fix. The second wasn't run without it.
+Both fail without the fix.
 
 ## Cost
 
@@ -29,3 +29,9 @@ With `--repair-delay` under 15 s, a server that takes longer than that, and over
 ## What is left
 
 Nothing.
+
+## Review
+
+An independent review saw the test of the sources' order fail without its fix, and reran the tests of elections, among them that of a cluster that comes back bit by bit.
+By reading: with a delay of 15 s or more, a silence of under 15 s has never ended the grace period, so the old and the new conditions are the same, and the default copies nothing more.
+The order drops no source, and its new key only breaks what were ties.

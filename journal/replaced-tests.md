@@ -1432,5 +1432,11 @@ Three tests in `lease_copies.rs` now call `append_and_stop`, and two call `give_
 At the end of a scenario the lab reads the table, and then looks for each listed replica on the disks. `endless-faults` once reported a chunk as repaired too late that had had three replicas for 16 s.
 Its logs show a move for the sake of a third rack, which was committed 93 ms before the lab missed the replica that the move had replaced. Such moves begin 15 s after an election, which in that scenario is just before the count.
 
-The count now reads the table again if anything is lacking. It excuses a chunk only if the first table had it sealed on three servers that are within reach, the second has replaced one of them, and all three of the second's replicas are on the disks.
-A chunk that the first table had on fewer, or on a server that is gone, fails as before. What could newly pass is a listed replica that really was missing or damaged, and was replaced elsewhere during the count itself. No scenario, limit or seed changed, and no test scripts the race.
+The first remedy read the table and the disks again, and excused a chunk whose listed replica had been replaced. **An independent review found that less strict, and replaced it:** a replica that really was missing passed if it was repaired at any time before the second count, which can be over 5 s later.
+
+Now the disks are counted only once, as before. On missing a replica, the count notes at once which servers do have a good one, listed or not. Only the table is read again.
+A chunk is excused only if the first table had it sealed on three servers that count, and the second lists another three, all of which had it when it was counted.
+So a chunk without three good replicas on the disks at the count always fails, as does one that the first table had on too few, or whose third replica is a stray. The deadline, the scenarios, their limits and their seeds are unchanged.
+
+One difference is left, which the disks can't tell from a move: a missing replica whose replacement was already on another disk when the chunk was counted. The old count passed the same repair if it was made in place.
+`only_a_chunk_that_had_three_replicas_when_it_was_counted_is_excused` tests the rule. No test scripts the race itself, and the review ran no scenario.

@@ -507,6 +507,26 @@ fn a_lease_avoids_a_stalled_disk_that_is_the_last_of_its_rack() {
 }
 
 #[test]
+fn whichever_disks_are_stalled_a_lease_is_granted_in_two_racks_and_afterwards_in_three() {
+    for count in 3..=6 {
+        with_servers(count, 3, move |harness| {
+            let all: Vec<_> = (0..count).collect();
+            // The last round has no stalled disk.
+            for mask in (0..1 << count).rev() {
+                harness.stalled = (0..count).filter(|server| mask >> server & 1 == 1).collect();
+                harness.advance(1, &all);
+                let servers = harness.place(mask);
+                let spans = |rack: &u64| servers.iter().any(|server| server % 3 == *rack);
+                assert!(
+                    (0..3).filter(spans).count() >= if mask == 0 { 3 } else { 2 },
+                    "{mask:b}: {servers:?}"
+                );
+            }
+        });
+    }
+}
+
+#[test]
 fn a_copy_goes_to_a_stalled_disk_only_for_a_second_rack_or_as_a_last_resort() {
     with_servers(12, 3, |harness| {
         let everyone: Vec<_> = (0..12).collect();

@@ -17,6 +17,9 @@ use crate::rig::{NodeId, Rig};
 /// How long to wait for the table, which is long enough for an election.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
+/// For each chunk that lacks a listed replica, the servers that had a good one at that moment, listed or not.
+type Found = BTreeMap<(FileId, ChunkIndex), Vec<NodeId>>;
+
 pub struct ReplicationCheck<'a> {
     pub rig: &'a Rig,
     pub injector: &'a FaultInjector<'a>,
@@ -32,7 +35,8 @@ impl ReplicationCheck<'_> {
     /// on a disk that was restored.
     pub async fn lacking(&self) -> Result<BTreeSet<(FileId, ChunkIndex)>> {
         let is_here = |server| !self.injector.is_away(server);
-        Ok(self.count(&self.placements().await?, is_here, |server| self.injector.may_be_restored(server)))
+        let reads_log = |server| self.injector.may_be_restored(server);
+        Ok(self.count(&self.placements().await?, is_here, reads_log, None))
     }
 
     /// The same at the end of `settle_s`, when a server that is rightly still being waited for counts too.
@@ -41,38 +45,35 @@ impl ReplicationCheck<'_> {
         let mut placements = self.placements().await?;
         Placement::keep_open(&mut placements, earlier);
         let counts = |server| self.injector.final_state(server) == ServerState::Here;
-        let mut lacking = self.count(&placements, counts, |_| true);
-        // The table is read before the disks, so a replica that is moved in between is found in neither place.
+        let mut found = Found::new();
+        let mut lacking = self.count(&placements, counts, |_| true, Some(&mut found));
+        // The table is read before the disks, so a replica that is moved in between isn't where the table had it.
+        // Only the table is read again, so a copy that ends after the count is still late.
         if !lacking.is_empty()
             && let Ok(later) = self.placements().await
         {
-            let still_lacking = self.count(&later, counts, |_| true);
-            lacking
-                .retain(|it| still_lacking.contains(it) || !self.has_moved(*it, &placements, &later, counts));
+            lacking.retain(|chunk| {
+                let [before, after] = [&placements, &later].map(|it| self.listed(it, *chunk, counts));
+                !found.get(chunk).is_some_and(|found| has_moved(&before, found, &after))
+            });
         }
         Ok(lacking)
     }
 
-    /// Whether the table had the chunk sealed on three servers that count, and has since replaced one of them.
-    fn has_moved(
+    /// The servers that count among those that the table lists for the chunk. There are none until it is sealed.
+    fn listed(
         &self,
+        placements: &Placements,
         (file, index): (FileId, ChunkIndex),
-        before: &Placements,
-        after: &Placements,
         counts: impl Fn(NodeId) -> bool,
-    ) -> bool {
-        let servers = |placements: &Placements| {
-            let placement =
-                placements.get(&file).filter(|it| !it.unsealed.values().any(|it| *it == index))?;
-            let holders = &placement.chunks.get(&index).filter(|chunk| !chunk.provisional)?.holders;
-            let holds = |server: &NodeId| {
-                holders.iter().any(|holder| self.rig.nodes[*server].addr.as_ref() == Some(&holder.addr))
-            };
-            Some(self.rig.servers.clone().filter(holds).filter(|it| counts(*it)).collect::<Vec<_>>())
+    ) -> Vec<NodeId> {
+        let placement = placements.get(&file).filter(|it| !it.unsealed.values().any(|it| *it == index));
+        let chunk = placement.and_then(|it| it.chunks.get(&index)).filter(|chunk| !chunk.provisional);
+        let is_listed = |server: &NodeId| {
+            let addr = self.rig.nodes[*server].addr.as_ref();
+            chunk.is_some_and(|chunk| chunk.holders.iter().any(|holder| addr == Some(&holder.addr)))
         };
-        servers(before)
-            .zip(servers(after))
-            .is_some_and(|(before, after)| before.len() >= 3 && before != after)
+        self.rig.servers.clone().filter(is_listed).filter(|it| counts(*it)).collect()
     }
 
     async fn placements(&self) -> Result<Placements> {
@@ -90,6 +91,7 @@ impl ReplicationCheck<'_> {
         placements: &Placements,
         counts: impl Fn(NodeId) -> bool,
         reads_log: impl Fn(NodeId) -> bool,
+        mut found: Option<&mut Found>,
     ) -> BTreeSet<(FileId, ChunkIndex)> {
         let by_addr = |server: NodeId| {
             (self.rig.nodes[server].addr.as_ref(), (server, reads_log(server).then(OnceCell::new)))
@@ -99,15 +101,15 @@ impl ReplicationCheck<'_> {
         let mut lacking = BTreeSet::new();
         for (&file, placement) in placements {
             for (&index, chunk) in &placement.chunks {
+                let holding = |(server, lengths): &(NodeId, Option<_>)| {
+                    self.holds(*server, lengths.as_ref(), chunk).then_some(*server)
+                };
                 let servers = chunk.holders.iter().filter_map(|holder| by_addr.get(&Some(&holder.addr)));
-                if servers
-                    .filter(|(server, lengths)| self.holds(*server, lengths.as_ref(), chunk))
-                    .map(|it| it.0)
-                    .collect::<BTreeSet<_>>()
-                    .len()
-                    < 3
-                {
+                if servers.filter_map(holding).collect::<BTreeSet<_>>().len() < 3 {
                     lacking.insert((file, index));
+                    if let Some(found) = &mut found {
+                        found.insert((file, index), by_addr.values().filter_map(holding).collect());
+                    }
                 }
             }
             lacking.extend(placement.unsealed.values().map(|&index| (file, index)));
@@ -136,5 +138,25 @@ impl ReplicationCheck<'_> {
             };
             length >= chunk.digest.length.into() && !self.injector.is_damaged(server, chunk, &path, is_whole)
         })
+    }
+}
+
+/// Whether a chunk was listed on three servers `before` the count, and is listed `after` it on another three, all of
+/// which the count `found` it on.
+fn has_moved(before: &[NodeId], found: &[NodeId], after: &[NodeId]) -> bool {
+    before.len() >= 3 && before != after && after.iter().filter(|it| found.contains(it)).count() >= 3
+}
+
+#[cfg(test)]
+mod tests {
+    use super::has_moved;
+
+    #[test]
+    fn only_a_chunk_that_had_three_replicas_when_it_was_counted_is_excused() {
+        assert!(has_moved(&[1, 2, 3], &[1, 2, 4], &[1, 2, 4]));
+        assert!(!has_moved(&[1, 2, 3], &[1, 2], &[1, 2, 4]), "it was repaired after the count");
+        assert!(!has_moved(&[1, 2], &[1, 2, 4], &[1, 2, 4]), "the table had too few in time");
+        assert!(!has_moved(&[1, 2, 3], &[1, 2, 4], &[1, 2, 3]), "the third is a stray");
+        assert!(!has_moved(&[1, 2, 3], &[1, 2, 3], &[1, 2, 3]), "it was mended where it was");
     }
 }
