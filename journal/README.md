@@ -257,9 +257,12 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H124](bug-H124-a-disk-that-cannot-record-lengths.md) | Fixed | A disk that could never record a length seemed healthy, and never freed its log |
 | [H125](bug-H125-a-copy-undid-a-give-up.md) | Fixed | A copy that was under way could undo an operator's giving up on a frame |
 | [H126](bug-H126-p99-of-a-skewed-load.md) | **Open** | The scenario `wide/reshuffle` misses its p99, even before its reshuffle |
-| [H134](bug-H134-a-needless-copy-at-a-leader-that-was-cut-off.md) | **Open** | A leader that was cut off or down while two others restarted keeps a needless copy |
 | [H13](bug-H13-a-dropped-connection-hung-a-writer.md) | Fixed | A writer hung when its lease moved to the connection for floods |
+| [H134](bug-H134-a-needless-copy-at-a-leader-that-was-cut-off.md) | **Open** | A leader that was cut off or down while two others restarted keeps a needless copy |
+| [H139](bug-H139-a-new-file-hid-an-overdue-sync.md) | Fixed | Creating a replica's file hid a disk's overdue sync, and appends waited for 15 s |
 | [H14](bug-H14-a-primarys-memory-grew-with-its-leases.md) | Fixed | A primary's memory grew with its leases, past its limit |
+| [H140](bug-H140-a-lease-on-a-stalled-disk.md) | Fixed | A new lease went to a stalled disk if that was the last of its rack |
+| [H141](bug-H141-late-repair-after-an-election.md) | Fixed | After an election, repair outwaited a short grace period, and asked a dead holder first |
 | [H15](bug-H15-wiped-coordinator-never-catches-up.md) | Fixed | A wiped coordinator never caught up under load |
 | [H16](bug-H16-unelectable-member-blocks-elections.md) | Fixed | A member that could not be elected blocked every election |
 | [H17](bug-H17-flood-fills-followers-logs.md) | Fixed | One client's flood held up seals when followers' logs filled |

@@ -7,6 +7,7 @@ The two restarted, and elected a leader with the other two. The old leader kept 
 Nothing was lost, and the cluster served. The alarm says that most or all coordinators had restarted, though only two had.
 
 Seed 13017068 failed in the same way, with the same option. The leader and two followers lost power, and the leader alone had its last entry. It returned just after the other two had polled without it, so they elected a leader that lacked that entry.
+Seed 13034458 ended with the same alarm and the same option, after a power cut of all five. It was not traced further.
 
 ## Cause
 

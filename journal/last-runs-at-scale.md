@@ -43,3 +43,12 @@ No test is marked for it, because such a test must always fail.
 | [Reshuffles left records unacknowledged, or collapsed](early-hand-overs.md) | Neither happened in the run above, at the full rate |
 | [Writers stalled for 40 to 50 s after a power cut](sealing-from-the-log.md) | They stalled for 12.9 s in `restart-with-a-gigabyte-open` |
 | [A tenant stalled for 33 s](sharing-the-leader.md), and five overloaded runs broke the lab's fifth rule | These weren't run again |
+
+## The last sweeps of the simulator
+
+| Build | Seeds | Failed |
+|---|---|---|
+| `49f3cdf` | 15,000, from 11000000 | Two, which were H106 and H107. Both are fixed |
+| `c49e7ad` | 36,000, from 13000000 | 13004049, 13017068 and 13034458, which all end in the needless alarm of [H134](bug-H134-a-needless-copy-at-a-leader-that-was-cut-off.md). They stop there, so their records weren't read back |
+
+`cargo xtask sim sweep 36000 --from 13000000` repeats the second. The fixes of H139, H140, H141 and L104, and the last of W96, came after it.

@@ -1440,3 +1440,4 @@ So a chunk without three good replicas on the disks at the count always fails, a
 
 One difference is left, which the disks can't tell from a move: a missing replica whose replacement was already on another disk when the chunk was counted. The old count passed the same repair if it was made in place.
 `only_a_chunk_that_had_three_replicas_when_it_was_counted_is_excused` tests the rule. No test scripts the race itself, and the review ran no scenario.
+A second person read the replacement, and agrees that it excuses no chunk that had fewer than three good replicas on the disks when it was counted.
