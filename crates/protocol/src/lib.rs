@@ -9,6 +9,7 @@ pub mod frame;
 mod ids;
 pub mod inventory;
 mod lease;
+pub mod level;
 pub mod messages;
 mod path;
 mod principal;

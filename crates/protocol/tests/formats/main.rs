@@ -4,6 +4,7 @@
 //! does a format's version.
 
 mod frames;
+mod levels;
 mod paths;
 mod wire;
 

@@ -1,0 +1,163 @@
+//! The cluster's level, which says what its nodes may send and store.
+//!
+//! Each release adds one level, and also runs at the level before its own. A cluster stays at the older level until an
+//! operator finalizes the upgrade, so that its nodes can be upgraded one at a time, and taken back.
+//!
+//! Postcard has no tags, so a decoder must know which fields are there. Serde has no way to pass that down, so it is held
+//! in a thread-local while a value is encoded or decoded.
+
+use std::cell::Cell;
+use std::fmt;
+use std::ops::{Deref, DerefMut};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+use crate::Refusal;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Level(pub u8);
+
+impl Level {
+    /// The previous release's level.
+    pub const OLDEST: Self = Self(0);
+    /// This release's level, at which a new cluster starts.
+    pub const NEWEST: Self = Self(1);
+
+    pub fn has(self, feature: Feature) -> bool {
+        self >= feature.level()
+    }
+
+    /// Refuses a feature that this level lacks, with the command that turns it on.
+    pub fn require(self, feature: Feature) -> Result<(), Refusal> {
+        if self.has(feature) {
+            return Ok(());
+        }
+        Err(Refusal::Invalid(format!(
+            "{feature} can't be used until the cluster's upgrade is finished; run `tallyfs upgrade finalize`"
+        )))
+    }
+}
+
+impl fmt::Display for Level {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Everything that waits for [`Level::NEWEST`]. The next release deletes these variants, and the compiler then finds each gate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Feature {
+    /// Chunkservers save the log position of each confirmed change (S19).
+    #[error("witnesses")]
+    Witnesses,
+
+    /// The catalog records how new each disk is, and so knows an old image of it (S10).
+    #[error("the ages of disks")]
+    DiskAges,
+
+    /// A disk that was given to its clone goes back to the process that had it.
+    #[error("giving a disk back")]
+    DisplacedDisks,
+}
+
+impl Feature {
+    fn level(self) -> Level {
+        Level::NEWEST
+    }
+}
+
+thread_local!(static CURRENT: Cell<Level> = const { Cell::new(Level::NEWEST) });
+
+/// Runs `work`, which encodes or decodes values, at `level`.
+pub fn at<T>(level: Level, work: impl FnOnce() -> T) -> T {
+    let outer = CURRENT.replace(level);
+    let result = work();
+    CURRENT.set(outer);
+    result
+}
+
+fn has_reached(level: u8) -> bool {
+    CURRENT.get() >= Level(level)
+}
+
+/// A field that level `N` added. Below that level it takes no bytes and decodes as its default, and encoding any other
+/// value fails.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Since<const N: u8, T>(pub T);
+
+/// Like [`Since`], but below level `N` any value is dropped. It suits statistics, and whatever else an older program
+/// can do without.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Hint<const N: u8, T>(pub T);
+
+/// Marks a variant or a request that level `N` added. It takes no bytes, and can't be encoded or decoded below that level.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Added<const N: u8>;
+
+impl<const N: u8, T: Serialize + Default + PartialEq> Serialize for Since<N, T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if !has_reached(N) && self.0 != T::default() {
+            return Added::<N>.serialize(serializer);
+        }
+        Hint::<N, _>(&self.0).serialize(serializer)
+    }
+}
+
+impl<const N: u8, T: Serialize> Serialize for Hint<N, T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if has_reached(N) { self.0.serialize(serializer) } else { serializer.serialize_unit() }
+    }
+}
+
+impl<const N: u8> Serialize for Added<N> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if !has_reached(N) {
+            return Err(ser::Error::custom(format_args!("the value needs level {N}")));
+        }
+        serializer.serialize_unit()
+    }
+}
+
+impl<'de, const N: u8> Deserialize<'de> for Added<N> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !has_reached(N) {
+            return Err(de::Error::custom(format_args!("the value needs level {N}")));
+        }
+        <()>::deserialize(deserializer).map(|()| Self)
+    }
+}
+
+macro_rules! added_field {
+    ($($wrapper:ident),*) => {$(
+        impl<'de, const N: u8, T: Deserialize<'de> + Default> Deserialize<'de> for $wrapper<N, T> {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if has_reached(N) {
+                    return T::deserialize(deserializer).map(Self);
+                }
+                <()>::deserialize(deserializer).map(|()| Self::default())
+            }
+        }
+
+        impl<const N: u8, T> From<T> for $wrapper<N, T> {
+            fn from(value: T) -> Self {
+                Self(value)
+            }
+        }
+
+        impl<const N: u8, T> Deref for $wrapper<N, T> {
+            type Target = T;
+
+            fn deref(&self) -> &T {
+                &self.0
+            }
+        }
+
+        impl<const N: u8, T> DerefMut for $wrapper<N, T> {
+            fn deref_mut(&mut self) -> &mut T {
+                &mut self.0
+            }
+        }
+    )*};
+}
+
+added_field!(Since, Hint);
