@@ -20,4 +20,4 @@ nothing to raise an alarm about. The time of day is still recorded for people, a
 maintenance end, which deletes nothing.
 
 The price is that data is kept longer by however long the cluster had no leader. An idle log gets an empty entry every 30 s, or an
-election would also lose all the time since the last append. `crates/coordinator/tests/leader/ages.rs` checks both sides.
+election would also lose all the time since the last append. `crates/coordinator/tests/coordinator/leader/ages.rs` checks both sides.

@@ -18,7 +18,7 @@ ended the wait. A killed process's kernel resets the connection. A power cut doe
 | The server's kernel acknowledged the fence, and then the power went | Nothing. It has nothing to send again, so it never provokes a reset from the rebooted machine | Appends stalled for 6.4 s after all three were back, at 3.5 s |
 | The fence went unacknowledged | It sends it again at doubling intervals, which outlast the outage | Sealed 10.0 s after the fence, with the back-off held beyond that |
 
-Meanwhile the servers had registered, over connections of their own, so the leader knew that they were back. `crates/coordinator/tests/leader/power_cuts.rs`
+Meanwhile the servers had registered, over connections of their own, so the leader knew that they were back. `crates/coordinator/tests/coordinator/leader/power_cuts.rs`
 has both, and allows 3 s and 5 s. The same pools carry the notices of new leases and repair's orders, which could wait 3 s and 20 s, so they are dropped too.
 
 **It isn't certain that this is what the VMs met.** No log of that run was traced, and the fix hasn't been run on VMs. The first case fits well: the machines

@@ -2,13 +2,13 @@
 
 ## What was run
 
-**Readers against a model** (`crates/client/tests/scripted/model`). One to twelve honest writers lose sends, pause and give up on records. Their file is widened, narrowed, handed over, trimmed, sealed twice, given voids, and cut below its commit marks.
+**Readers against a model** (`crates/client/tests/client/scripted/model`). One to twelve honest writers lose sends, pause and give up on records. Their file is widened, narrowed, handed over, trimmed, sealed twice, given voids, and cut below its commit marks.
 Some fifty chains of readers start from the beginning, an offset, the end or the last records. They follow or read in rounds, are cancelled, go through a cursor's text as often as at every record, and remember as few as one writer. Splits and incremental scans run beside them.
 The model forbids a silent repeat, a silent gap, disorder, and a stop that no hole explains. At rest, it compares the last records with a whole read, and `read_at` with each frame.
 
 Over 2,000 seeds were run as the model grew. The suite keeps 16. With rules of the filter taken out, it noticed six of eight. It missed the two for voids under a split and for cuts before a reader's start, which scripted tests cover.
 
-**Appenders' outcomes** (`crates/client/tests/cluster/outcomes.rs`), in 40 seeds of pauses and one-way cuts, found nothing. **Forks of the coordinators' history** were drawn at random: 736 before the fix below, and 1,124 after it.
+**Appenders' outcomes** (`crates/client/tests/client/cluster/outcomes.rs`), in 40 seeds of pauses and one-way cuts, found nothing. **Forks of the coordinators' history** were drawn at random: 736 before the fix below, and 1,124 after it.
 
 ### The last records
 

@@ -851,7 +851,7 @@ An independent reading found both as strict.
 
 ## Demotion among three coordinators
 
-Two tests in `crates/consensus/tests/simulated/lost_state/` waited for one of three members to be demoted, which [no longer happens](bug-L15-demotion-shrinks-the-quorum.md).
+Two tests in `crates/consensus/tests/consensus/lost_state/` waited for one of three members to be demoted, which [no longer happens](bug-L15-demotion-shrinks-the-quorum.md).
 
 | Was | Is |
 |---|---|

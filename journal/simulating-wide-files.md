@@ -22,7 +22,7 @@ Of 3,500 seeds from 130,000:
 
 ## Breaches
 
-Each has a story in [`traps/wide.rs`](../testing/sim/tests/traps/wide.rs). This is how many of seeds 0 to 199 also catch it in a named checker, before cursors were passed between kinds of reader or seals shrunk on purpose.
+Each has a story in [`traps/wide.rs`](../testing/sim/tests/stories/traps/wide.rs). This is how many of seeds 0 to 199 also catch it in a named checker, before cursors were passed between kinds of reader or seals shrunk on purpose.
 
 | Rule | Mutant | Seeds | First |
 |---|---|---|---|

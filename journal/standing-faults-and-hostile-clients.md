@@ -22,7 +22,7 @@ Bad sectors do last through the first liveness phase, since they count as losses
 
 ## Do they bite?
 
-These are the tests of `testing/sim/tests/permanent_faults_and_attacks.rs`, on the code before its fixes.
+These are the tests of `testing/sim/tests/stories/permanent_faults_and_attacks.rs`, on the code before its fixes.
 
 | Fault or attack | What failed |
 |---|---|
@@ -66,4 +66,4 @@ The seed was replayed at 837e3bd with the limit lifted, to confirm that:
 | As it failed: the leader keeps its first term throughout | About 5 a second | 176 s |
 | The leader is paused for 2 s, 20 s into its starvation, and starves on as a follower | Over 1,000 in the 3 s after the election | 17 s, which was 2.7 s after the election |
 
-[`starved_coordinators.rs`](../testing/sim/tests/starved_coordinators.rs) scripts it, and [a starved leader now hands over](starved-leader.md).
+[`starved_coordinators.rs`](../testing/sim/tests/stories/starved_coordinators.rs) scripts it, and [a starved leader now hands over](starved-leader.md).

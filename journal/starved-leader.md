@@ -16,7 +16,7 @@ Only the last option was built. The others fail by reasoning.
 | The time that a fixed piece of work takes on each member | The leader's shares the CPU with its load, so a flood would still move it |
 | The CPU time that the whole process gets while it wants more | Load can only raise it. Members with equal quotas measure the same |
 
-[`starved_coordinators.rs`](../testing/sim/tests/starved_coordinators.rs) has both sides. 2,000 look-ups through a starved leader now finish within the test's 120 s. Three members
+[`starved_coordinators.rs`](../testing/sim/tests/stories/starved_coordinators.rs) has both sides. 2,000 look-ups through a starved leader now finish within the test's 120 s. Three members
 that all get 7.5% of a core keep their leader through 90 s of look-ups, though it makes the comparison.
 
 The first version transferred leadership only to a follower that had answered a heartbeat sent in the last 250 ms, as other transfers do. A starved leader reads replies later than that,

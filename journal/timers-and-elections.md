@@ -5,7 +5,7 @@
 ## The problem
 
 Each leader counted grace periods from its own election. With an election every 3 s, no server was ever missed, and a dead one's chunks kept two copies for good.
-A search for timers of the same kind found two more that never ran out. `crates/coordinator/tests/leader/elections.rs` restarts the leader every 3 s, and the first three
+A search for timers of the same kind found two more that never ran out. `crates/coordinator/tests/coordinator/leader/elections.rs` restarts the leader every 3 s, and the first three
 rows each failed there before.
 
 | Timer | Now |

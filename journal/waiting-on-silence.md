@@ -37,4 +37,4 @@ Nobody reports a dead server that holds no lease, and being idle it is the first
 bench the rest until their next heartbeats, as long as two other racks are left. On killing 40 of 200 servers, 35 of 147 failovers had
 been of new leases. In two runs afterwards, 0 of 120 and 1 of 124 were.
 
-`crates/coordinator/tests/leader/partitions.rs` has the first three, in simulated time.
+`crates/coordinator/tests/coordinator/leader/partitions.rs` has the first three, in simulated time.

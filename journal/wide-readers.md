@@ -74,7 +74,7 @@ I had guessed that the cost would be for each batch. It was for each record: one
 
 ## Tests
 
-[`wide.rs`](../crates/client/tests/scripted/wide.rs) plays the model's traces to the real reader. [`wide_random.rs`](../crates/client/tests/scripted/wide_random.rs) skips, seals and reseals leases at random under five readers at once, and passed 2,000 seeds; it runs 40.
+[`wide.rs`](../crates/client/tests/client/scripted/wide.rs) plays the model's traces to the real reader. [`wide_random.rs`](../crates/client/tests/client/scripted/wide_random.rs) skips, seals and reseals leases at random under five readers at once, and passed 2,000 seeds; it runs 40.
 Of 21 bugs put into the reader by hand, these caught 15, and 4 more once tests were added for them. One of the other two only leaves a finished lease in a cursor.
 The last drops the check for a trim in `await_leases_from`, and now has a test too.
 

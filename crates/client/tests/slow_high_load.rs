@@ -3,7 +3,7 @@
 //! The simulated disks take up to 7 GB of memory.
 
 #[allow(dead_code)]
-#[path = "cluster/cluster.rs"]
+#[path = "client/cluster/nodes.rs"]
 mod cluster;
 
 use std::ops::Range;

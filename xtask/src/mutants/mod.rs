@@ -23,7 +23,7 @@ const CHECKERS: &str = "testing/sim/src/promises";
 /// The cargo command that builds the mutants' tests. A second command would build the crates again, with other features.
 const TEST_BUILD: &str =
     "test --no-run -p tallyfs-sim -p tallyfs-client -p tallyfs-coordinator -p tallyfs-consensus -p tallyfs-store
-    --lib --test traps --test limits --test scripted --test catalog --test simulated --test store";
+    --lib --test stories --test client --test coordinator --test consensus --test store";
 
 #[derive(clap::Args)]
 pub struct Options {

@@ -1,6 +1,6 @@
-use tallyfs_protocol::level::{self, Added, Hint, Level, Since};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tallyfs_protocol::level::{self, Added, Hint, Level, Since};
 
 fn encode(level: u8, value: &impl Serialize) -> Option<Vec<u8>> {
     level::at(Level(level), || postcard::to_stdvec(value).ok())

@@ -1,0 +1,4 @@
+//! Histories that are spoiled in one way each, and what the checker says of them.
+
+mod rules;
+mod wide;

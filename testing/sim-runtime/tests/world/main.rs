@@ -1,0 +1,4 @@
+//! The simulator's machines, network and disks.
+
+mod disk;
+mod machines;

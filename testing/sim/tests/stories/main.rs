@@ -1,0 +1,32 @@
+//! Scripted runs of the whole cluster in simulated time, arranged by subject.
+
+mod buckets;
+mod cloned_disks;
+mod crowded_seals;
+mod dead_disks;
+mod ended_tokens;
+mod exhausted_servers;
+mod failover_limits;
+mod failure_detection;
+mod failures;
+mod hidden_losses;
+mod hung_disks;
+mod known_faults;
+mod late_changes;
+mod limits;
+mod numbered_batches;
+mod operators;
+mod permanent_faults_and_attacks;
+mod readers;
+mod repair_beside_appends;
+mod restarts;
+mod restored_leases;
+mod retry_storms;
+mod rolled_back_coordinators;
+mod rotten_logs;
+mod slow_sources;
+mod stale_leader_hints;
+mod starved_coordinators;
+mod tokens;
+mod traps;
+mod unreadable_frames;
