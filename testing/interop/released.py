@@ -1,0 +1,142 @@
+"""The secured cluster whose killed directories each release commits to `releases/`.
+
+`make_released_cluster.py` makes it with that release's binary, and `test_released_data.py` starts this build on it.
+"""
+
+import contextlib
+import http.client
+import json
+import signal
+import socket
+import ssl
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from harness import TIMEOUT, eventually, running
+
+# The nodes' addresses are part of what they store. No other test uses this loopback address.
+HOST = "127.84.70.1"
+COORDINATORS = [f"{HOST}:{port}" for port in range(7400, 7403)]
+SERVERS = [f"{HOST}:{port}" for port in range(7410, 7415)]
+GATEWAY = f"{HOST}:7480"
+NODES = [*COORDINATORS, *SERVERS, GATEWAY]
+LOCK_PORT = 7399
+
+
+@contextlib.contextmanager
+def sole_use_of_the_addresses() -> Iterator[None]:
+    """Clusters take turns, even across checkouts. A port is the lock, since it is shared exactly as the addresses are."""
+    deadline = time.monotonic() + 10 * TIMEOUT
+    with socket.socket() as lock:
+        while True:
+            try:
+                lock.bind((HOST, LOCK_PORT))
+                break
+            except OSError:
+                assert time.monotonic() < deadline, f"something else keeps {HOST}:{LOCK_PORT}"
+                time.sleep(0.1)
+        yield
+
+
+class ReleasedCluster:
+    def __init__(self, binary: str, directory: Path, stack: contextlib.ExitStack) -> None:
+        self.binary = binary
+        self.dir = directory
+        self.stack = stack
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    @classmethod
+    @contextlib.contextmanager
+    def open(cls, binary: str, directory: Path) -> Iterator["ReleasedCluster"]:
+        """Starts nothing, but kills whatever is running when the block ends."""
+        with sole_use_of_the_addresses(), contextlib.ExitStack() as stack:
+            (directory / "logs").mkdir()
+            yield cls(binary, directory, stack)
+
+    def dirs_of(self, addr: str) -> list[Path]:
+        """The first chunkserver has two disks."""
+        home = self.dir / "nodes" / addr.rpartition(":")[2]
+        if addr in SERVERS:
+            return [home / "disk1", home / "disk2"] if addr == SERVERS[0] else [home / "disk1"]
+        return [home] if addr in COORDINATORS else []
+
+    def log_of(self, addr: str) -> Path:
+        return self.dir / "logs" / addr
+
+    def command(self, *arguments: object, role: str = "operator") -> list[str]:
+        login = ["--cluster", ",".join(COORDINATORS), "--credentials", self.dir / f"keys/{role}.pem"]
+        return [str(word) for word in [self.binary, *login, *arguments]]
+
+    def start(self, *addrs: str) -> None:
+        for addr in addrs:
+            role = "coordinator" if addr in COORDINATORS else "chunkserver" if addr in SERVERS else "gateway"
+            argv = self.command(role, "--listen", addr, "--threads", 2, role=role)
+            for directory in self.dirs_of(addr):
+                directory.mkdir(parents=True, exist_ok=True)
+                argv += ["--dir", str(directory)]
+            if addr in SERVERS:
+                argv += ["--rack", f"rack{SERVERS.index(addr) % 3}"]
+            with self.log_of(addr).open("a") as log:
+                self.processes[addr] = self.stack.enter_context(running(argv, stderr=log))
+
+    def kill(self, *addrs: str) -> None:
+        """Stops them all first, so that none reacts to another's death."""
+        for number in [signal.SIGSTOP, signal.SIGKILL]:
+            for addr in addrs:
+                self.processes[addr].send_signal(number)
+        for addr in addrs:
+            self.processes.pop(addr).wait()
+
+    def attempt(self, *arguments: object, input: str = "") -> "subprocess.CompletedProcess[str]":
+        argv = self.command(*arguments)
+        return subprocess.run(argv, input=input, capture_output=True, encoding="utf-8", timeout=TIMEOUT, check=False)
+
+    def run(self, *arguments: object, input: str = "") -> str:
+        ended = self.attempt(*arguments, "--timeout", "100s", input=input)
+        assert ended.returncode == 0, f"{arguments}: {ended.stdout[-2000:]}{ended.stderr}"
+        return ended.stdout
+
+    def json(self, *arguments: object) -> Any:
+        return json.loads(self.run(*arguments, "--json"))
+
+    def json_lines(self, *arguments: object, input: str = "") -> list[Any]:
+        return [json.loads(line) for line in self.run(*arguments, input=input).splitlines()]
+
+    def await_health(self) -> None:
+        eventually("the cluster is healthy", lambda: self.attempt("status").returncode == 0)
+
+    def post_batch(self, token: str, path: str, sequence: int, lines: list[str]) -> tuple[list[int], bool]:
+        """Sends a numbered batch through the gateway. Returns its offsets, and whether it was taken for a retry."""
+        context = ssl.create_default_context(cafile=self.dir / "keys/ca.pem")
+        context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        headers = {
+            "Authorization": f"Bearer {token}",
+            "Content-Type": "text/plain",
+            "Tallyfs-Producer": "till",
+            "Tallyfs-Sequence": str(sequence),
+        }
+        with contextlib.closing(http.client.HTTPSConnection(GATEWAY, context=context, timeout=TIMEOUT)) as connection:
+            connection.request("POST", f"/v1/files{path}", "\n".join(lines).encode(), headers)
+            response = connection.getresponse()
+            body = response.read()
+        assert response.status == 200, body
+        return json.loads(body)["offsets"], response.getheader("Tallyfs-Repeat") == "true"
+
+    def force_snapshot(self) -> None:
+        """Fills the coordinators' log with long names, until each member has written a new snapshot."""
+
+        def snapshots() -> list[bytes | None]:
+            paths = [self.dirs_of(addr)[0] / "snapshot" for addr in COORDINATORS]
+            return [path.read_bytes() if path.exists() else None for path in paths]
+
+        def fill() -> bool:
+            deep = "/filler" + ("/" + "n" * 250) * 14
+            self.run("mkdir", *(f"{deep}/{number}" for number in range(20)))
+            self.run("rm", "--recursive", "--purge", "--yes", "/filler")
+            return all(now != earlier for now, earlier in zip(snapshots(), before, strict=True))
+
+        before = snapshots()
+        eventually("every coordinator has a new snapshot", fill)

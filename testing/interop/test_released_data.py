@@ -1,0 +1,145 @@
+"""This build, started on the killed cluster that each release has left in `releases/`."""
+
+import base64
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BINARY
+from released import COORDINATORS, NODES, ReleasedCluster
+
+ARCHIVES = sorted((Path(__file__).parent / "releases").glob("*.tar.xz"))
+assert ARCHIVES
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda archive: archive.name)
+def released(request, tmp_path):
+    subprocess.run(["tar", "--extract", "--file", request.param, "--directory", tmp_path], check=True)
+    with ReleasedCluster.open(BINARY, tmp_path) as cluster:
+        yield cluster
+        for log in sorted((tmp_path / "logs").iterdir()):
+            print(f"--- {log.name}\n{log.read_text()[-3000:]}")
+    shutil.rmtree(tmp_path)
+
+
+@pytest.fixture
+def expected(released):
+    return json.loads((released.dir / "expected.json").read_text())
+
+
+def read(cluster, path, *options):
+    found = cluster.json_lines("cat", path, "--format", "json", *options)
+    return [[record["offset"], base64.b64decode(record["data"]).decode()] for record in found]
+
+
+def by_writer(records):
+    """A wide file keeps only each writer's order. The sort is stable, so it hides no change to that."""
+    return sorted(records, key=lambda record: record[1].split()[0])
+
+
+def assert_same_records(path, found, wanted):
+    is_same = by_writer(found) == by_writer(wanted) if path.startswith("/wide/") else found == wanted
+    assert is_same, f"the {len(found)} records read from {path} aren't the {len(wanted)} that were acknowledged"
+
+
+def has_fields(found, wanted):
+    return wanted.items() <= found.items()
+
+
+def check_names_and_rules(cluster, expected):
+    assert [[it["path"], it.get("id"), it["created"]] for it in cluster.json("ls", "--recursive")] == expected["names"]
+    assert {what: [it["quota"], it["per_token"]] for what, it in cluster.json("quota").items()} == expected["quotas"]
+    for query, wanted in expected["queries"].items():
+        assert has_fields(cluster.json(*query.split()), wanted), query
+
+
+def check_tokens(cluster, expected):
+    listed = {token["name"]: token for token in cluster.json("token", "list")}
+    assert all(has_fields(listed[token["name"]], token) for token in expected["good_tokens"])
+
+    def attempt(token, *arguments):
+        return cluster.attempt(*arguments, "--token", expected["tokens"][token], input="by token\n")
+
+    assert attempt("writer", "append", "/queues/by token").returncode == 0
+    assert attempt("reader", "cat", "/queues/by token").stdout == "by token\n"
+    assert attempt("admin", "token", "list").returncode == 0
+    assert "allow" in attempt("reader", "append", "/queues/by token").stderr
+    assert "allow" in attempt("reader", "cat", "/wide/clicks").stderr
+    refused = attempt("revoked", "cat", "/queues/by token")
+    assert (refused.returncode, refused.stdout) == (1, "") and "token" in refused.stderr
+
+
+def undelete_trash(cluster, expected):
+    assert [[it["path"], it["removed"]] for it in cluster.json("trash", "list")] == expected["trash"]
+    for path, _ in expected["trash"]:
+        cluster.run("undelete", path)
+
+
+def check_retried_batches(cluster, expected):
+    for batch in expected["batches"]:
+        answer = cluster.post_batch(expected["tokens"]["writer"], batch["path"], batch["sequence"], batch["lines"])
+        assert answer == (batch["offsets"], True)
+
+
+def check_records_and_cursors(cluster, expected):
+    for path, records in expected["records"].items():
+        assert_same_records(path, read(cluster, path), records)
+    for path in expected["duplicated"]:
+        assert "duplicate" in [frame["kind"] for frame in cluster.json_lines("cat", path, "--frames")]
+    for name, cursor in expected["cursors"].items():
+        copy = shutil.copy(cluster.dir / "cursors" / name, cluster.dir / "cursor")
+        unread = expected["records"][cursor["path"]][cursor["records_read"] :]
+        assert_same_records(cursor["path"], read(cluster, cursor["path"], "--cursor", copy), unread)
+        assert read(cluster, cursor["path"], "--cursor", copy) == []
+
+
+def append_to_every_file(cluster, expected):
+    for path, records in expected["records"].items():
+        line = f"new{len(records)} record"
+        [ack] = cluster.json_lines("append", path, "--acks", "--no-create", input=line)
+        records.append([ack["offset"], line])
+
+
+def check_replicas(cluster):
+    cluster.run("repair", "status", "--wait")
+    assert cluster.json("fsck")["clean"]
+    cluster.await_health()
+
+
+def check_everything(cluster, expected):
+    check_names_and_rules(cluster, expected)
+    undelete_trash(cluster, expected)
+    check_records_and_cursors(cluster, expected)
+    check_retried_batches(cluster, expected)
+    check_tokens(cluster, expected)
+    append_to_every_file(cluster, expected)
+    check_records_and_cursors(cluster, expected)
+    check_replicas(cluster)
+
+
+def test_all_that_a_release_stored_is_read_back_and_appended_to(released, expected):
+    released.start(*NODES)
+    check_everything(released, expected)
+
+
+@pytest.mark.parametrize("source", ["backup", "directory"])
+def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expected, source):
+    assert has_fields(released.json("restore", released.dir / "backup"), expected["backup"])
+    first, *others = [released.dirs_of(addr)[0] for addr in COORDINATORS]
+    first.rename(released.dir / "directory")
+    for directory in others:
+        shutil.rmtree(directory)
+    released.run("restore", released.dir / source, "--dir", first, "--advertise", COORDINATORS[0])
+    released.start(*NODES)
+    released.run("accept-loss", "--yes")
+
+    undelete_trash(released, expected)
+    if source == "backup":
+        # The leases that were open at the backup are kept whole, so only a file that was made later is lost.
+        expected["records"] = {path: expected["records"][path] for path in expected["files_at_backup"]}
+    check_tokens(released, expected)
+    append_to_every_file(released, expected)
+    check_records_and_cursors(released, expected)
+    check_replicas(released)
