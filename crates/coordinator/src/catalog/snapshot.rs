@@ -97,7 +97,18 @@ impl StateMachine for Catalog {
             .chain(changed(self, earlier, |it| &it.batches.by_claim, |index| PartId(BATCH, index.0, 0)))
     }
 
-    fn restore_part(&mut self, PartId(kind, major, minor): PartId, bytes: &[u8]) -> Result<(), BadPart> {
+    fn restore_part(&mut self, id: PartId, bytes: &[u8]) -> Result<(), BadPart> {
+        self.restore_from(id, bytes)
+    }
+
+    fn restored(&mut self) {
+        self.rebuild_indices();
+    }
+}
+
+impl Catalog {
+    pub fn restore_from(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        let PartId(kind, major, minor) = id;
         let lease = LeaseId { file: FileId(major), version: Version(minor as u32) };
         let disk = || {
             (major as u32).try_into().map(DiskNumber).map_err(|_| BadPart("a disk is numbered 0".to_owned()))
@@ -112,7 +123,7 @@ impl StateMachine for Catalog {
             BATCH => _ = self.batches.by_claim.insert(LogIndex(major), decode(bytes)?),
             LEASE => _ = self.leases.insert(lease, decode(bytes)?),
             PROVISIONAL => _ = self.provisional.insert(lease, decode(bytes)?),
-            PAGE => self.restore_page((FileId(major), minor as u32), page_format::decode(bytes)?)?,
+            PAGE => self.restore_page((FileId(major), minor as u32), page_format::decode(bytes.raw())?)?,
             LAST_DISCARD => _ = self.last_discards.insert(disk()?, decode(bytes)?),
             RETENTION => _ = self.retentions.insert(FileId(major), decode(bytes)?),
             TOKEN => _ = self.tokens.insert(TokenId(major), decode(bytes)?),
@@ -138,7 +149,7 @@ impl StateMachine for Catalog {
         Ok(())
     }
 
-    fn restored(&mut self) {
+    fn rebuild_indices(&mut self) {
         let mut indices = Indices::default();
         self.servers.iter().for_each(|(number, server)| indices.insert_server(*number, server));
         self.nodes.iter().for_each(|(id, node)| indices.insert_node(*id, &node.location));
@@ -231,6 +242,22 @@ pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("everything in the catalog can be encoded")
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, BadPart> {
-    decode_message(bytes).map_err(|error| BadPart(error.to_string()))
+fn decode<T: Serialize + DeserializeOwned>(bytes: impl PartBytes) -> Result<T, BadPart> {
+    bytes.decode()
+}
+
+/// The bytes of one part. The golden test stands in for them to learn each part's type, so it needs no list of its own.
+pub trait PartBytes {
+    fn raw(&self) -> &[u8];
+    fn decode<T: Serialize + DeserializeOwned>(self) -> Result<T, BadPart>;
+}
+
+impl PartBytes for &[u8] {
+    fn raw(&self) -> &[u8] {
+        self
+    }
+
+    fn decode<T: DeserializeOwned>(self) -> Result<T, BadPart> {
+        decode_message(self).map_err(|error| BadPart(error.to_string()))
+    }
 }

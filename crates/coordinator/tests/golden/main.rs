@@ -1,0 +1,55 @@
+//! Golden layouts and bytes for everything that nodes and clients send, and for the catalog's commands and snapshots.
+//!
+//! `level-N.txt` has those of level N. A released level's file changes only where something is renamed.
+
+#![allow(clippy::disallowed_methods)]
+
+mod formats;
+mod trace;
+
+use std::collections::BTreeSet;
+
+use protocol::level::Level;
+
+use crate::formats::describe;
+
+/// New methods that are sent at the previous level on purpose. Their callers expect the previous release to refuse them.
+const PROBES: &[u16] = &[510, 511, 650, 790, 791, 792, 793, 794];
+
+fn path_of(level: Level) -> String {
+    format!("{}/tests/golden/level-{level}.txt", env!("CARGO_MANIFEST_DIR"))
+}
+
+fn golden(level: Level) -> BTreeSet<String> {
+    std::fs::read_to_string(path_of(level)).unwrap().lines().map(str::to_owned).collect()
+}
+
+fn has_root(lines: &BTreeSet<String>, root: &str) -> bool {
+    lines.iter().any(|line| line.split_once(" is ").is_some_and(|(name, _)| name == root))
+}
+
+#[track_caller]
+fn assert_same(golden: &BTreeSet<String>, found: &BTreeSet<String>, advice: &str) {
+    let describe = |line| format!("{} {line}\n", if golden.contains(line) { "was:" } else { "now:" });
+    let differences = String::from_iter(golden.symmetric_difference(found).map(describe));
+    assert!(differences.is_empty(), "{advice}\n{differences}");
+}
+
+#[test]
+fn the_previous_level_is_encoded_as_it_was_released() {
+    let golden = golden(Level::OLDEST);
+    let advice = "The previous release can't read this. A new field is a `Since` or a `Hint`, and a new variant goes last \
+                  and holds an `Added`. If you have only renamed something, rename it in the golden file too.";
+    assert_same(&golden, &describe(Level::OLDEST, &|root| has_root(&golden, root)), advice);
+}
+
+#[test]
+fn a_new_request_cannot_be_encoded_at_the_previous_level() {
+    let golden = golden(Level::OLDEST);
+    let is_new_request = |root: &str| {
+        let method = root.strip_prefix("request ").map(|method| method.parse().unwrap());
+        method.is_some_and(|method| !PROBES.contains(&method)) && !has_root(&golden, root)
+    };
+    let advice = "A new request holds an `Added`, unless it is one of `PROBES`.";
+    assert_same(&BTreeSet::new(), &describe(Level::OLDEST, &is_new_request), advice);
+}
