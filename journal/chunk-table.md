@@ -22,7 +22,7 @@ after a clone copies the whole file's rows.
 
 ## Figures
 
-`cargo run --release -p tallyfs-coordinator --example full_table`, once, at commit "Measure the catalog alone at 47
+`cargo run --release -p tallyfs-coordinator --example full_table` (commit `444491b` has that program), once, at commit "Measure the catalog alone at 47
 million chunks", on a 32-core VM with a load average near 40. That is the catalog and placement alone, with no Raft,
 no connections and no repair: 47,010,000 chunks in 300 files on 4,000 servers.
 

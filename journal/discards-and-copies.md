@@ -41,7 +41,7 @@ deleted on its word, and each strike is followed by another audit.
 
 ## Planning at 47 million chunks
 
-`cargo run --release -p tallyfs-coordinator --example full_table`, on a busy machine, for a rack with 1.38 million replicas:
+`cargo run --release -p tallyfs-coordinator --example full_table` (commit `444491b` has that program), on a busy machine, for a rack with 1.38 million replicas:
 
 | | |
 |---|---|

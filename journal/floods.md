@@ -68,7 +68,7 @@ A server pushes back by not reading a connection, so a quiet file also waits beh
 sockets, and the batching of small records. Instead a file moves to a second connection when its answers take over 100 ms *and* it is busy. The commit mark in every
 answer already says how fast the whole file grows, so the protocol didn't change (`client/src/append/flood.rs`).
 
-`cargo run --release --example beside_a_flood` on slow disks, on a busy VM, with the first answer, one run each: the quiet files' p50 and p99 were 223 and 358 ms on one
+`cargo run --release --example beside_a_flood` (commit `444491b` has that program) on slow disks, on a busy VM, with the first answer, one run each: the quiet files' p50 and p99 were 223 and 358 ms on one
 connection, and 60 and 190 ms on two.
 
 ## Stuck readers

@@ -9,7 +9,7 @@ In an open loop, latency counts from when a record was *meant* to be sent, or a 
 holding up the generator. But then any lateness of the generator is charged to the system, and a whole append can take
 less than a millisecond. The Java harness sleeps with `parkNanos`, which has no coarse tick.
 
-`cargo run -p tallyfs-load --example lateness` has 3,000 producers do nothing but wake. On 32 cores that were busy with
+`cargo run -p tallyfs-load --example lateness` (commit `444491b` has that program) has 3,000 producers do nothing but wake. On 32 cores that were busy with
 other work:
 
 | Records/s in all | tokio's timer, p50 / p99 | A thread of our own, p50 / p99 |

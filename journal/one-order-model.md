@@ -1,5 +1,7 @@
 # A model of one order for every file
 
+This design lost to numbering each file's records from counts that the catalog already has, which needs no clocks and no stamps in frames. Its model has been deleted, and commit `444491b` has it.
+
 **Chosen:** every record has a *position*, which is one integer and also its time, and readers merge a file's leases by position, up to a watermark. That idea held in
 the model. Three of its twelve rules, as first written, could lose or repeat a record or delete data early, and several stalled writers or gave wrong times. [The rules below](#the-rules) are the mended ones. **None of this is built yet.**
 
@@ -22,7 +24,7 @@ Two more traps are easy to fall into when building O6. A reader must learn of a 
 
 ### Stalls and wrong times
 
-The model trusts no clock, so these come from [a second test](../testing/model/tests/order_clocks.rs), which runs the same clocks a millisecond at a time.
+The model trusts no clock, so these come from a second test, which runs the same clocks a millisecond at a time.
 
 | As first written | What goes wrong | Now |
 |---|---|---|
@@ -112,7 +114,7 @@ W9 can be relaxed: a closed primary may go on giving commit marks and promises t
 
 ## What was explored
 
-[`testing/model/src/order`](../testing/model/src/order) runs the decisions that are to ship, which are in its `rules/`: the clocks, the stamper and its lanes, the promise, the final ceiling, the floor, the watermark, the merge and the seek.
+`testing/model/src/order` runs the decisions that are to ship, which are in its `rules/`: the clocks, the stamper and its lanes, the promise, the final ceiling, the floor, the watermark, the merge and the seek.
 Around them are a catalog, three replicas for each lease, writers with packs, and one of seven kinds of reader. Any of them may take its next step at any moment, and a primary's clock may show anything up to its ceiling.
 
 | The reader | Every state of two leases, one pack of two records, and a time that stands still | Of 300,000 random walks, those in which a look-back found a copy |

@@ -27,7 +27,7 @@ just-deposed leader's work could do the same. So the old machine now stays if an
 
 ## Figures
 
-`cargo run --release -p tallyfs-consensus --example measure_consensus -- DIR`: three members in one process and on **one** ext4
+`cargo run --release -p tallyfs-consensus --example measure_consensus -- DIR` (commit `444491b` has that program): three members in one process and on **one** ext4
 disk, with 2 GiB of state each. Two runs on a 32-core VM whose load average was 70 to 200, so these are pessimistic. No run had an election.
 
 | | Rate | p50 | p99 | Most |

@@ -1,5 +1,7 @@
 # How long a machine's slow spells last
 
+The commands `probe` and `spells` took this one measurement and have been deleted. Commit `444491b` has them.
+
 ## What was found
 
 Nothing in Tallyfs was changed. This is the measurement that a detector of slow machines should take its times from. On 32 VMs, for 25 minutes:

@@ -21,7 +21,6 @@ pub mod rig;
 pub mod run;
 pub mod scale;
 pub mod scenario;
-pub mod spells;
 pub mod supervise;
 pub mod synthetic;
 pub mod tenants;

@@ -17,7 +17,7 @@ use tallyfs_lab::report::Report;
 use tallyfs_lab::rig::{SkippedSyncs, workspace};
 use tallyfs_lab::scenario::{Place, Scenario};
 use tallyfs_lab::synthetic::fake_chunkserver;
-use tallyfs_lab::{random_scenario, remote, run, scale, spells, supervise, tenants};
+use tallyfs_lab::{random_scenario, remote, run, scale, supervise, tenants};
 
 /// Runs scenarios of load and faults on real processes, and checks every promise.
 ///
@@ -55,10 +55,6 @@ enum Cli {
         #[command(flatten)]
         options: tenants::Options,
     },
-    /// Records this machine's syncs, scheduling delay and round trips under a steady load, for `spells`
-    Probe(spells::probe::Probe),
-    /// Says how often machines were slower than their peers, and for how long, from what `probe` recorded
-    Spells(spells::Spells),
     /// Brings the binary under test up to date, and prints its path
     Build(Machine),
     #[command(hide = true)]
@@ -214,8 +210,6 @@ fn main() -> ExitCode {
         Cli::Tenants { machine, options } => {
             machine.binary().and_then(|binary| options.run(&binary, &machine.dir()))
         }
-        Cli::Probe(probe) => probe.run().map(|()| true),
-        Cli::Spells(spells) => spells.report().map(|text| print!("{text}")).map(|()| true),
         Cli::Build(machine) => machine.binary().map(|path| println!("{}", path.display())).map(|()| true),
         Cli::Work { orders } => worker::work(&orders).map(|()| true),
         Cli::FakeChunkservers { orders } => fake_chunkserver::serve(&orders).map(|()| true),

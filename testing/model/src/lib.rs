@@ -10,7 +10,6 @@
 
 mod log;
 mod machines;
-pub mod order;
 mod promises;
 mod state;
 mod steps;
