@@ -164,6 +164,39 @@ fn mix_is_safe(seed: u64) {
     is_safe(&dir.path().join("mix.toml"));
 }
 
+/// Without a leader the lab can't learn which leases overlapped, and a wide file would seem to have had two primaries.
+#[test]
+fn a_cluster_with_no_leader_is_reported_as_that() {
+    let dir = tempfile::tempdir().unwrap();
+    let text = r#"
+        name = "no-leader"
+        duration_s = 5
+        settle_s = 2
+        cluster = { servers = 6, racks = 3, coordinators = 3, chunk_mib = 4 }
+        files = [{ name = "queue", min_width = 2 }]
+        readers = [{ name = "tails", kind = "tail", files = "queue" }]
+        faults = [{ at_s = 4, do = "kill", target = "coordinators", forever = true }]
+
+        [[producers]]
+        name = "crowd"
+        count = 20
+        files = "queue"
+        mode = "open"
+        mb_s = 1
+        stop_s = 3
+        sizes = [{ w = 1, dist = "fixed", kib = 4 }]
+    "#;
+    std::fs::write(dir.path().join("no-leader.toml"), text).unwrap();
+    let _permit = ClusterPermit::take();
+    let violations =
+        verdict(lab().arg("run").arg(dir.path().join("no-leader.toml")))["violations"].to_string();
+    assert!(violations.contains("rule 6, no leader"), "{violations}");
+    assert!(
+        !["rule 1", "rule 2", "rule 3", "rule 4"].iter().any(|rule| violations.contains(rule)),
+        "{violations}"
+    );
+}
+
 fn loses_records_with(name: &str, flags: &[&str]) {
     if can_run(&scenario(name)) {
         let _permit = ClusterPermit::take();

@@ -31,6 +31,9 @@ pub fn check(history_files: &[HistoryFile], scan: &ReplicaScan, skew_s: f64) -> 
     check_all_acknowledged(&appends, &mut violations);
     let reads = reads::check(history_files, &appends, &mut violations);
     replicas::check(scan, &appends, &mut violations);
+    if reads.is_leaderless {
+        violations.blame_missing_leader();
+    }
     Findings { appends, reads, violations }
 }
 

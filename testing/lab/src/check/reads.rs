@@ -26,6 +26,7 @@ pub struct ReadStats {
     pub failures: BTreeMap<String, usize>,
     pub records: u64,
     read_back: BTreeSet<FileId>,
+    pub(super) is_leaderless: bool,
 }
 
 /// How long after its acknowledgement a tailing reader got a record.
@@ -56,6 +57,7 @@ impl ReadStats {
         self.pads.extend(other.pads);
         self.read_back.extend(other.read_back);
         self.records += other.records;
+        self.is_leaderless |= other.is_leaderless;
     }
 }
 
@@ -121,6 +123,7 @@ impl<'a> Replay<'a> {
                     let what = format_args!("group {} of the attackers never connected", group + 1);
                     replay.violations.add(Breach::FaultSkipped, what);
                 }
+                Event::Leaderless => replay.stats.is_leaderless = true,
                 Event::Failed { why } => *replay.stats.failures.entry(why).or_default() += 1,
                 _ => {}
             }

@@ -8,7 +8,7 @@ use checker::{Anomaly, Report};
 /// How many violations of each kind a report spells out.
 const EXAMPLES: usize = 3;
 
-/// A kind of violation: one of the checker's [`Anomaly`]s, or one of the last four, which only the lab can see.
+/// A kind of violation: one of the checker's [`Anomaly`]s, or one of the last five, which only the lab can see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Breach {
     Lost,
@@ -25,6 +25,7 @@ pub enum Breach {
     TwoPrimaries,
     Unacknowledged,
     TooFewReplicas,
+    NoLeader,
     Exit,
     /// The scenario couldn't be carried out as written.
     FaultSkipped,
@@ -50,6 +51,12 @@ impl From<Anomaly> for Breach {
 }
 
 impl Breach {
+    /// Whether this can be judged only with what a leader says: which leases overlapped, and where the replicas are.
+    fn needs_leader(self) -> bool {
+        use Breach::*;
+        matches!(self, Lost | Reordered | Stale | FalseEnd | Passed | TwoPrimaries | TooFewReplicas)
+    }
+
     fn title(self) -> &'static str {
         match self {
             Self::Lost => "rule 1, lost record",
@@ -66,6 +73,7 @@ impl Breach {
             Self::TwoPrimaries => "rule 4, two primaries",
             Self::Unacknowledged => "rule 5, never acknowledged",
             Self::TooFewReplicas => "rule 5, too few replicas",
+            Self::NoLeader => "rule 6, no leader",
             Self::Exit => "rule 6, process failed",
             Self::FaultSkipped => "fault skipped",
         }
@@ -96,6 +104,13 @@ impl Violations {
             examples.extend(theirs);
             examples.truncate(EXAMPLES);
         }
+    }
+
+    /// Fails the run for having no leader, in place of the findings that mean nothing without one.
+    pub fn blame_missing_leader(&mut self) {
+        self.0.retain(|breach, _| !breach.needs_leader());
+        let what = "no coordinator served the final check, so loss, order and replicas couldn't be judged";
+        self.add(Breach::NoLeader, what);
     }
 
     pub fn kinds(&self) -> Vec<Breach> {

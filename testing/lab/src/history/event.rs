@@ -119,6 +119,8 @@ pub enum Event {
         read: ReadId,
         offset: Offset,
     },
+    /// No coordinator would list the files for the final check.
+    Leaderless,
 }
 
 impl Event {

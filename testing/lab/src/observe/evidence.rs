@@ -22,7 +22,7 @@ use super::{Inspector, Placement, replica_files};
 use crate::check::{Replica, ReplicaScan, ServerState};
 use crate::clients::{self, FileNames};
 use crate::faults::FaultInjector;
-use crate::history::{HistoryFile, Recorder};
+use crate::history::{Event, HistoryFile, Recorder};
 use crate::rig::Rig;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -41,7 +41,13 @@ pub async fn read_back(
     scratch: &Path,
     origin: Instant,
 ) -> Result<Vec<HistoryFile>> {
-    let files = Arc::new(Mutex::new(inspector.files(sets, TIMEOUT).await.unwrap_or_default().into_iter()));
+    let files = inspector.files(sets, TIMEOUT).await;
+    if files.is_err() && inspector.leader().await.is_none() {
+        let path = scratch.join("leaderless.history");
+        Recorder::create(&path)?.record(&Event::Leaderless);
+        return Ok(vec![HistoryFile::read(&path, origin)?]);
+    }
+    let files = Arc::new(Mutex::new(files.unwrap_or_default().into_iter()));
     let mut tasks = JoinSet::new();
     for task in 0..READ_BACK_TASKS {
         let path = scratch.join(format!("read-back{task}.history"));
@@ -55,9 +61,16 @@ pub async fn read_back(
                     break;
                 }
             }
+            // The last task lists the leases of the files that none has read. Their order is judged by those.
+            for (_, file) in Arc::into_inner(files).map(Mutex::into_inner).unwrap_or_default() {
+                if clients::record_leases(&client, file, &recorder).await.is_err() {
+                    break;
+                }
+            }
             HistoryFile::read(&path, origin)
         });
     }
+    drop(files);
     tasks.join_all().await.into_iter().collect()
 }
 
