@@ -18,7 +18,7 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - run: rustup component add clippy rustfmt
-      - run: cargo xtask check
+      - run: cargo xtask test --quick
 
   test:
     runs-on: ubuntu-latest

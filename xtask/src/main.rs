@@ -19,8 +19,6 @@ use crate::workspace::Workspace;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// Formatting, lints and the quick tests. Run this before each commit
-    Check,
     /// Every check and test, or only the named stages
     Test(test::Options),
     /// Run the deterministic simulator: `sweep 1000` (the default), or `replay SEED`
@@ -43,7 +41,6 @@ fn main() -> Result<()> {
     let task = Task::parse();
     let workspace = Workspace::enter()?;
     match task {
-        Task::Check => test::check(&workspace),
         Task::Test(options) => test::run(&workspace, &options),
         Task::Sim { arguments } => {
             Ok(cmd!(workspace.sh, "cargo run --release --locked --package tallyfs-sim -- {arguments...}")

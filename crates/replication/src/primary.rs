@@ -153,11 +153,11 @@ impl<A> Primary<A> {
             Err(Rejection::Refused(refusal)) => out.push(Action::Answer(call, Err(refusal))),
             Err(full) => {
                 let is_limit = full == Rejection::LimitReached;
-                out.push(Action::Cover(if is_limit {
-                    "a lease reaches its limit"
+                out.push(if is_limit {
+                    Action::Cover("a lease reaches its limit")
                 } else {
-                    "a table of writers fills up"
-                }));
+                    Action::Cover("a table of writers fills up")
+                });
                 out.push(Action::Answer(call, Err(Refusal::NoLease)));
                 self.hand_over(false, out);
             }

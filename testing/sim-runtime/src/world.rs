@@ -3,7 +3,10 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt;
+use std::fs::OpenOptions;
+use std::io::{self, Write};
 use std::panic::{self, AssertUnwindSafe};
+use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +30,8 @@ const STEPS_MAX: u64 = 200_000_000;
 
 /// Runs `driver` to its end in a new world, on a machine of its own whose clock is true.
 ///
-/// A panic in any task ends the run, and comes out of this call. `SIM_LOG=debug` shows the logs.
+/// A panic in any task ends the run, and comes out of this call. `SIM_LOG=debug` shows the logs, and
+/// `SIM_MARKS=FILE` appends the coverage marks that the run reached to that file.
 pub fn run<T: 'static, F: Future<Output = T> + 'static>(
     seed: u64,
     driver: impl FnOnce(World) -> F + 'static,
@@ -42,6 +46,9 @@ pub fn run<T: 'static, F: Future<Output = T> + 'static>(
             }
             let outcome = panic::catch_unwind(AssertUnwindSafe(|| world.drive(driver)));
             world.end();
+            if let Some(path) = std::env::var_os("SIM_MARKS") {
+                world.append_marks_to(path.as_ref()).expect("the file of coverage marks can be written");
+            }
             outcome
         }),
     );
@@ -93,6 +100,12 @@ impl World {
                 return result;
             }
         }
+    }
+
+    /// One write, so that the lines of runs which end together aren't mixed.
+    fn append_marks_to(&self, path: &Path) -> io::Result<()> {
+        let lines: String = self.coverage().into_keys().flat_map(|mark| [mark, "\n"]).collect();
+        OpenOptions::new().create(true).append(true).open(path)?.write_all(lines.as_bytes())
     }
 
     fn end(&self) {

@@ -14,6 +14,7 @@ mod history;
 mod hostile;
 mod liveness;
 mod loss_budget;
+pub mod marks;
 mod nemesis;
 mod node;
 mod promises;

@@ -1,9 +1,12 @@
 //! Runs the simulator from the command line.
 
+use std::collections::BTreeSet;
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
+use tallyfs_sim::marks;
 use tallyfs_sim::sweep::{Totals, sweep};
 
 /// Runs a whole Tallyfs cluster in one thread, under faults drawn from a seed, and checks its promises.
@@ -31,6 +34,8 @@ enum Command {
         #[arg(long, default_value = "debug,openraft=off,tallyfs_rpc=info")]
         logs: String,
     },
+    /// Fail if a coverage mark is missing from a file that runs have written, as they do if `SIM_MARKS` names it.
+    Marks { reached: PathBuf },
 }
 
 fn main() -> ExitCode {
@@ -42,6 +47,13 @@ fn main() -> ExitCode {
                 report.time, report.steps, report.trace
             );
             ExitCode::SUCCESS
+        }
+        Command::Marks { reached } => {
+            let reached = std::fs::read_to_string(reached).unwrap_or_default();
+            let reached = BTreeSet::from_iter(reached.lines());
+            let unreached = marks::unreached(|mark| reached.contains(mark));
+            unreached.iter().for_each(|mark| println!("no test got as far as: {mark}"));
+            if unreached.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
         }
         Command::Sweep { seeds, from, threads, most_failures } => {
             let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
@@ -59,7 +71,7 @@ fn print(totals: &Totals) {
     for (mark, runs) in &totals.coverage {
         println!("{runs:>8}  {mark}");
     }
-    for mark in totals.unreached_marks() {
+    for mark in marks::unreached(|mark| totals.coverage.contains_key(mark)) {
         println!("{:>8}  {mark}", "never");
     }
     println!(

@@ -3,11 +3,10 @@
 #![allow(clippy::disallowed_methods)]
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::collections::BTreeMap;
 use std::sync::{Mutex, Once};
 use std::time::Duration;
-use std::{fmt, fs, panic, thread};
+use std::{fmt, panic, thread};
 
 /// A simulated process's futures nest as deeply as a real one's, and some of them live on the stack.
 const STACK_BYTES: usize = 16 << 20;
@@ -101,25 +100,4 @@ impl Totals {
         self.acknowledged += report.acknowledged;
         report.coverage.into_keys().for_each(|mark| *self.coverage.entry(mark).or_default() += 1);
     }
-
-    /// The coverage marks that no run reached, out of all those in the source that this was built from.
-    pub fn unreached_marks(&self) -> BTreeSet<String> {
-        let mut marks = BTreeSet::new();
-        for part in
-            fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates")).into_iter().flatten().flatten()
-        {
-            find_marks(&part.path().join("src"), &mut marks);
-        }
-        marks.retain(|mark| !self.coverage.contains_key(mark.as_str()));
-        marks
-    }
-}
-
-fn find_marks(path: &Path, marks: &mut BTreeSet<String>) {
-    fs::read_dir(path).into_iter().flatten().flatten().for_each(|entry| find_marks(&entry.path(), marks));
-    let source = fs::read_to_string(path).unwrap_or_default();
-    let calls = source.split(concat!("runtime::", "cover(")).skip(1);
-    marks.extend(
-        calls.filter_map(|call| Some(call.trim_start().strip_prefix('"')?.split_once('"')?.0.to_owned())),
-    );
 }

@@ -1,4 +1,4 @@
-//! The quick checks, and the whole test suite.
+//! The test suite, whole or in part.
 //!
 //! The suite first builds everything, and then runs its tests in lanes that share no cores. So no compiler, seed or
 //! model competes with a test that runs in real time.
@@ -6,6 +6,7 @@
 mod job;
 mod tally;
 
+use std::path::PathBuf;
 use std::thread;
 
 use anyhow::Result;
@@ -22,6 +23,9 @@ use crate::{install, mutants};
 pub struct Options {
     /// [default: all]
     stages: Vec<Stage>,
+    /// Only the lints, the quick tests and 250 seeds. Run this before each commit
+    #[arg(long, conflicts_with = "stages")]
+    quick: bool,
     /// Passed on to nextest or pytest
     #[arg(last = true)]
     arguments: Vec<String>,
@@ -29,7 +33,7 @@ pub struct Options {
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum Stage {
-    /// Formatting, clippy, and the API documentation
+    /// Formatting, clippy, ruff, and the API documentation
     Lints,
     /// The licences, bans and sources of dependencies, as in deny.toml
     Dependencies,
@@ -43,6 +47,8 @@ enum Stage {
     Seeds,
     /// The other targets named `slow_*`: the model, and the fuzzers' corpus
     Slow,
+    /// Each coverage mark was reached by a test of the stages `quick`, `slow` and `seeds`, so name those too
+    Marks,
     /// The targets named `e2e`: the command line and the lab's scenarios, on real processes
     E2e,
     /// The commands that measure a large catalog, at a size that only shows that they work
@@ -53,10 +59,13 @@ enum Stage {
 
 /// Each lane's share of the cores, and the stages that it runs one after another.
 const LANES: [(usize, &[Stage]); 3] = [
-    (4, &[Stage::Quick, Stage::Doctests, Stage::Mutants, Stage::Slow, Stage::Seeds]),
+    (4, &[Stage::Quick, Stage::Doctests, Stage::Mutants, Stage::Slow, Stage::Seeds, Stage::Marks]),
     (3, &[Stage::E2e]),
     (1, &[Stage::Interop, Stage::Scale]),
 ];
+const QUICK_STAGES: [Stage; 3] = [Stage::Lints, Stage::Quick, Stage::Seeds];
+/// Seeds are counted by the core, and `--quick` runs those of this many.
+const QUICK_SEED_CORES: usize = 2;
 /// A smaller machine runs one lane at a time, on all of its cores.
 const LARGE_MACHINE_CORES: usize = 16;
 
@@ -67,18 +76,11 @@ const OPTIMISED_SEEDS: &[&str] = &["--locked", "--release", "--package", "tallyf
 const CLIPPY: &str =
     "clippy --workspace --all-targets --features tallyfs-python/extension --locked -- --deny warnings";
 
-pub fn check(workspace: &Workspace) -> Result<()> {
-    let (sh, clippy) = (&workspace.sh, CLIPPY.split(' '));
-    cmd!(sh, "cargo fmt --all --check").run()?;
-    mutants::check_anchors(workspace)?;
-    install::python_packages(workspace, install::CARGO_SUBCOMMANDS)?;
-    cmd!(sh, "cargo {clippy...}").run()?;
-    Ok(cmd!(sh, "cargo-nextest nextest run {WORKSPACE...} --profile quick").run()?)
-}
-
 pub fn run(workspace: &Workspace, options: &Options) -> Result<()> {
     let suite = Suite { workspace, options, cores: cores()?, tally: Tally::new() };
     install::python_packages(workspace, install::CARGO_SUBCOMMANDS)?;
+    mutants::check_anchors(workspace)?;
+    workspace.sh.remove_path(suite.reached_marks())?;
     suite.build()?;
     if !suite.tally.has_failed_build() {
         suite.test()?;
@@ -95,7 +97,13 @@ struct Suite<'a> {
 
 impl Suite<'_> {
     fn includes(&self, stage: Stage) -> bool {
-        self.options.stages.is_empty() || self.options.stages.contains(&stage)
+        let named = if self.options.quick { &QUICK_STAGES[..] } else { &self.options.stages };
+        named.is_empty() || named.contains(&stage)
+    }
+
+    /// The file in which simulated runs list the coverage marks that they reach.
+    fn reached_marks(&self) -> PathBuf {
+        job::logs(self.workspace).join("reached-marks.txt")
     }
 
     fn is_on_large_machine(&self) -> bool {
@@ -105,7 +113,8 @@ impl Suite<'_> {
     /// Optimisation halves the cost of a seed. Seeds are counted by the core, so only a large machine saves more by it
     /// than the second build takes.
     fn targets(&self, stage: Stage) -> &'static [&'static str] {
-        if stage == Stage::Seeds && self.is_on_large_machine() { OPTIMISED_SEEDS } else { WORKSPACE }
+        let are_seeds_many = self.is_on_large_machine() && !self.options.quick;
+        if stage == Stage::Seeds && are_seeds_many { OPTIMISED_SEEDS } else { WORKSPACE }
     }
 
     /// Builds, lints and installs side by side. Cargo locks its directory, so each build has one of its own.
@@ -132,6 +141,7 @@ impl Suite<'_> {
                 let doc = "doc --no-deps --locked --package tallyfs-client".split(' ');
                 start(vec![
                     job("format", cmd!(sh, "cargo fmt --all --check")),
+                    job("ruff", cmd!(sh, "ruff check --no-cache")),
                     job("clippy", cargo().args(CLIPPY.split(' '))),
                     job("documentation", cargo().args(doc).env("RUSTDOCFLAGS", "--deny warnings")),
                 ]);
@@ -169,7 +179,14 @@ impl Suite<'_> {
         };
         let tally = &self.tally;
         if !self.is_on_large_machine() {
-            jobs(&lanes.concat(), self.cores.len())?.into_iter().for_each(|job| job.run(tally));
+            let mut stages = lanes.concat();
+            if stages.contains(&Stage::Marks) {
+                stages.retain(|stage| *stage != Stage::Marks);
+                tally.skip(format!(
+                    "marks: some are reached only by the seeds of {LARGE_MACHINE_CORES} cores"
+                ));
+            }
+            jobs(&stages, self.cores.len())?.into_iter().for_each(|job| job.run(tally));
             return Ok(());
         }
         thread::scope(|scope| {
@@ -196,8 +213,9 @@ impl Suite<'_> {
             let (targets, threads) = (self.targets(stage), tests_at_once.to_string());
             let run = cmd!(sh, "cargo-nextest nextest run {targets...} --cargo-quiet --profile {name}");
             // The simulator's seeds are counted by the machine's cores, and not by the lane's.
-            let run =
-                run.args(["--test-threads", &threads]).env("MACHINE_CORES", self.cores.len().to_string());
+            let seed_cores = if self.options.quick { QUICK_SEED_CORES } else { self.cores.len() };
+            let run = run.args(["--test-threads", &threads]).env("MACHINE_CORES", seed_cores.to_string());
+            let run = run.env("SIM_MARKS", self.reached_marks());
             job(run.args(arguments))
                 .reports_to(workspace.root.join(format!("target/nextest/{name}/junit.xml")))
         };
@@ -210,6 +228,7 @@ impl Suite<'_> {
             Stage::E2e => nextest(clusters_at_once),
             Stage::Doctests => job(cmd!(sh, "cargo test --workspace --locked --doc --no-fail-fast --quiet")),
             Stage::Mutants => job(sh.cmd(std::env::current_exe()?).arg("mutants")),
+            Stage::Marks => job(sh.cmd(programs.join("tallyfs-sim")).arg("marks").arg(self.reached_marks())),
             Stage::Scale => {
                 let scale = "scale table --chunks 20000 --fake-servers 120 --coordinators 3 leader wipe";
                 job(sh.cmd(programs.join("tallyfs-lab")).args(scale.split(' ')))

@@ -80,6 +80,10 @@ impl Tally {
         totals.outcome.skipped.extend(outcome.skipped.iter().map(|what| format!("{job}: {what}")));
     }
 
+    pub fn skip(&self, what: String) {
+        self.totals.lock().expect("nothing panics under the lock").outcome.skipped.push(what);
+    }
+
     pub fn has_failed_build(&self) -> bool {
         self.totals.lock().expect("nothing panics under the lock").has_failed_build
     }
