@@ -142,6 +142,7 @@ impl Disks {
                 theirs: identity.cluster().expect("it has joined one"),
             });
         }
+        identity.raise_level(store.level());
         Ok(&disk.driver.get_or_init(|| Driver::new(store, incarnation, config)).store)
     }
 }

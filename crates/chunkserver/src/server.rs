@@ -190,16 +190,20 @@ impl Server {
         self.heartbeat.until_trusted(log_position.epoch).await?;
         self.note_log_position(log_position);
         // A full disk must still be deleted from, and a broken one reports its own trouble.
+        let _ = store.raise_level(self.identity.level()).await;
         let _ = store.save_log_position(log_position).await;
         Ok(())
     }
 
-    /// Writes the cluster's id and the newest log position to each disk that lacks them. A disk that fails is tried
-    /// again with the next position, and one that is slow finishes by itself.
+    /// Writes the cluster's id, its level and the newest log position to each disk that lacks them. A disk that fails is
+    /// tried again with the next position, and one that is slow finishes by itself.
     pub async fn save_identities(&self) {
         let save = async |store: &Store| {
             if let Some(cluster) = self.identity.cluster().filter(|_| store.cluster().is_none()) {
                 let _ = store.join(cluster).await;
+            }
+            if store.cluster().is_some() {
+                let _ = store.raise_level(self.identity.level()).await;
             }
             if let Some(log_position) = self.newest_log_position() {
                 let _ = store.save_log_position(log_position).await;
@@ -207,6 +211,13 @@ impl Server {
         };
         let saves: Vec<_> = self.disks.iter().map(save).collect();
         let _ = runtime::timeout(SAVE_INTERVAL, join_all(saves)).await;
+    }
+
+    /// Has the cluster's level saved soon, if a disk lacks it.
+    pub fn note_level(&self) {
+        if self.disks.iter().any(|store| store.level() < self.identity.level() && store.failure().is_none()) {
+            self.log_position_unsaved.notify_one();
+        }
     }
 
     pub async fn save_log_positions(self: Arc<Self>) {

@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
+use protocol::level::Level;
 use protocol::{Addr, ClusterId};
 
-use crate::storage::FORMAT_VERSION;
+use crate::storage::FIRST_FORMAT;
 
 /// Why a member didn't start, or has stopped.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,10 +55,11 @@ pub enum StartError {
 
 /// What to say of a directory or a backup that is in another format than this program's.
 pub(crate) fn other_format(found: u16) -> String {
-    let remedy = if found < FORMAT_VERSION {
+    let remedy = if found < FIRST_FORMAT {
         "nothing converts it, so use the older Tallyfs that wrote it, and copy the files to a new cluster"
     } else {
         "upgrade Tallyfs"
     };
-    format!("it has format version {found}, and this program reads only {FORMAT_VERSION}; {remedy}")
+    let newest = Level::NEWEST.format(FIRST_FORMAT);
+    format!("it has format version {found}, and this program reads only {FIRST_FORMAT} to {newest}; {remedy}")
 }

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use protocol::level::Level;
+use protocol::wire::encode_at;
 use protocol::{Addr, ClusterId};
 use rpc::{CallError, Credentials, Identity, Pool};
 
@@ -39,23 +41,32 @@ pub async fn init<M: StateMachine>(
     first: M::Command,
     credentials: Option<Credentials>,
 ) -> Result<ClusterId, InitError> {
-    let first_command = postcard::to_stdvec(&first).expect("every command can be encoded").into();
+    let level = M::level_after(&first);
+    let first_command = encode_at(level, &first).map_err(|it| CallError::Refused(it.into()))?.into();
     // Sorted, so that two concurrent calls bootstrap the same member, and one of them fails.
     let addrs: BTreeSet<_> = members.iter().collect();
     if !(1..=MAX_MEMBERS).contains(&addrs.len()) {
         return Err(InitError::Invalid(format!("name 1 to {MAX_MEMBERS} coordinators; 5 or 3 are usual")));
     }
-    let pool = Pool::new(Identity::default().with(credentials).to_coordinators());
+    let identity = Identity::outsider().with(credentials).to_coordinators();
+    let pool = Pool::new(identity.clone());
     let blanks = find_blanks(&pool, &addrs).await?;
     check_nobody_is_left_out(&pool, &blanks).await?;
+    check_all_support(level, &pool, &addrs).await?;
+    identity.raise_level(level);
     let first_member = &blanks[0];
     let membership = Membership {
         voter_sets: vec![MemberIds::from([first_member.id])],
         members: blanks.iter().map(|blank| (blank.id, blank.addr.clone())).collect(),
     };
     let cluster = ClusterId(runtime::random());
-    if let Err(error) =
-        pool.call(&first_member.addr, &Bootstrap { cluster, membership, first_command }, CALL_TIMEOUT).await
+    if let Err(error) = pool
+        .call(
+            &first_member.addr,
+            &Bootstrap { cluster, membership, first_command, level: level.into() },
+            CALL_TIMEOUT,
+        )
+        .await
     {
         match pool
             .call(&first_member.addr, &GetStatus, CALL_TIMEOUT)
@@ -101,6 +112,19 @@ async fn find_blanks(pool: &Pool, addrs: &BTreeSet<&Addr>) -> Result<Vec<MemberS
         ))),
         None => Ok(blanks),
     }
+}
+
+async fn check_all_support(level: Level, pool: &Pool, addrs: &BTreeSet<&Addr>) -> Result<(), InitError> {
+    for addr in addrs {
+        let release = pool.release_of(addr, CALL_TIMEOUT).await?;
+        if release.supports < level {
+            return Err(InitError::Invalid(format!(
+                "the coordinator at {addr} runs Tallyfs {}, which is older than this program; upgrade it",
+                release.version
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Fails if one of the `blanks` was started with a peer that isn't among them. That peer may hold the cluster that a

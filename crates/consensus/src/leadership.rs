@@ -10,6 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, ForwardReason};
 use openraft::impls::ProgressResponder;
 use openraft::{EntryPayload, Precondition, ReadPolicy};
+use protocol::wire::encode_at;
 use protocol::{Addr, Refusal};
 use runtime::Instant;
 use tokio::sync::{Notify, SetOnce, watch};
@@ -65,7 +66,8 @@ impl<M: StateMachine> Leadership<M> {
     /// gives how long the command kept the log from other commands.
     pub async fn propose_with_cost(&self, command: M::Command) -> Result<(M::Outcome, Duration), Refusal> {
         let term = &self.0;
-        let command = Bytes::from(postcard::to_stdvec(&command).expect("every command can be encoded"));
+        let level = term.state.live.read().machine.level();
+        let command = Bytes::from(encode_at(level, &command)?);
         if command.len() > MAX_COMMAND_BYTES {
             return Err(Refusal::Invalid(format!(
                 "a change of {} bytes is too large to commit",
@@ -75,8 +77,11 @@ impl<M: StateMachine> Leadership<M> {
         while !self.is_lost() {
             term.check_disks()?;
             let (responder, outcome) = ProgressResponder::complete_only();
-            let write =
-                term.raft.write(Command(command.clone())).responder(responder).with_leader(term.ballot);
+            let write = term
+                .raft
+                .write(Command(level, command.clone()))
+                .responder(responder)
+                .with_leader(term.ballot);
             let writing = async { write.await.ok().and(outcome.await.ok()) };
             match term.unless_lost(writing).await.flatten() {
                 Some(Ok(applied)) => {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use protocol::level::{Level, Since};
 use protocol::messages::Visitor;
 use protocol::messages::members::Absence;
 use protocol::{Access, Addr, ClusterId, Incarnation, Request};
@@ -145,6 +146,8 @@ pub struct Bootstrap {
     pub cluster: ClusterId,
     pub membership: Membership,
     pub first_command: Bytes,
+    /// What the command is encoded at.
+    pub level: Since<1, Level>,
 }
 
 /// Tells a blank member which cluster it now belongs to.
@@ -218,6 +221,8 @@ pub struct InstallSnapshotPiece {
     /// A slice of an encoded list of parts, which goes on in the next piece if `continues`.
     pub bytes: Bytes,
     pub continues: bool,
+    /// What the parts are encoded at.
+    pub level: Since<1, Level>,
 }
 
 /// Ends a snapshot transfer. Answered with the receiver's vote, once the snapshot is installed.

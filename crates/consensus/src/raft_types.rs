@@ -3,6 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use protocol::level::Level;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::Membership;
@@ -78,8 +79,22 @@ pub struct Entry {
 pub enum Content {
     /// The no-op entry that a leader begins its term with.
     Blank,
+    /// A command that is encoded at level 0.
     Command(Bytes),
     Membership(Membership),
+    /// A command that is encoded at a higher level.
+    CommandAt(Level, Bytes),
+}
+
+impl Content {
+    pub fn command(level: Level, bytes: Bytes) -> Self {
+        if level == Level(0) { Self::Command(bytes) } else { Self::CommandAt(level, bytes) }
+    }
+
+    /// The lowest level that can read it.
+    pub fn level(&self) -> Level {
+        if let Self::CommandAt(level, _) = self { *level } else { Level(0) }
+    }
 }
 
 impl Entry {
@@ -87,7 +102,9 @@ impl Entry {
     pub fn bytes(&self) -> u64 {
         const OVERHEAD_BYTES: u64 = 128;
         match &self.content {
-            Content::Command(command) => OVERHEAD_BYTES + command.len() as u64,
+            Content::Command(command) | Content::CommandAt(_, command) => {
+                OVERHEAD_BYTES + command.len() as u64
+            }
             Content::Blank | Content::Membership(_) => OVERHEAD_BYTES,
         }
     }

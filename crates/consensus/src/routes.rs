@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use protocol::Refusal;
+use protocol::wire::decode_at;
 use rpc::Router;
 
 use crate::member::Member;
@@ -123,13 +124,14 @@ async fn bootstrap<M: StateMachine>(member: Arc<Member<M>>, request: Bootstrap) 
     if request.membership.voter_sets != [MemberIds::from([member.peers.me])] {
         return Err(restarted_meanwhile());
     }
-    if postcard::from_bytes::<M::Command>(&request.first_command).is_err() {
+    if decode_at::<M::Command>(*request.level, &request.first_command).is_err() {
         return Err(Refusal::Invalid(
             "the coordinator doesn't understand these settings; upgrade it".to_owned(),
         ));
     }
     let peers = request.membership.members.values().cloned().collect();
-    let contents = [Content::Membership(request.membership), Content::Command(request.first_command)];
+    let contents =
+        [Content::Membership(request.membership), Content::command(*request.level, request.first_command)];
     let entry = |(content, index)| Entry { id: EntryId { ballot: Ballot::default(), index }, content };
     let entries = contents.into_iter().zip(0..).map(entry).collect();
     member.join(request.cluster, Generation::default(), peers, entries).await

@@ -1,6 +1,7 @@
 //! The trait for the replicated state machine, and the parts that its snapshots are made of.
 
 use protocol::LogIndex;
+use protocol::level::Level;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,16 @@ pub trait StateMachine: Default + Clone + Send + Sync + 'static {
     type Outcome: Send + Sync + 'static;
 
     fn apply(&mut self, index: LogIndex, command: Self::Command) -> Self::Outcome;
+
+    /// The level at which this machine's parts, and the commands that are proposed to it, are encoded. It never falls.
+    fn level(&self) -> Level {
+        Level::NEWEST
+    }
+
+    /// The level of a cluster whose log begins with this command.
+    fn level_after(_first: &Self::Command) -> Level {
+        Level::NEWEST
+    }
 
     /// The parts that differ from those of `earlier`, or all of them, in ascending order of id.
     ///

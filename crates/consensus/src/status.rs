@@ -23,7 +23,7 @@ pub struct MemberStatuses(pub BTreeMap<Addr, MemberStatus>);
 
 impl StatusClient {
     pub fn new(identity: &Identity, timeout: Duration) -> Self {
-        Self { pool: Pool::new(Identity::default().with(identity.credentials()).to_coordinators()), timeout }
+        Self { pool: Pool::new(Identity::outsider().with(identity.credentials()).to_coordinators()), timeout }
     }
 
     pub async fn ask(&self, addrs: BTreeSet<Addr>) -> MemberStatuses {

@@ -106,11 +106,19 @@ impl CoordinatorClient {
         if request.access() == Access::Chunkserver {
             return self.0.call(purpose, request, timeout).await;
         }
+        self.0
+            .refreshing
+            .get_or_init(|| Task::spawn(members::refresh(self.0.members.clone(), self.0.pool.clone())));
         // A call may hold a place in the window, in the line for one, or in the line for `discovering`. So it runs in a task of
         // its own, since its future may be put aside unpolled, as a reader's is between two records, and would then keep the
         // other calls out.
         let (caller, request) = (self.0.clone(), request.clone());
         Task::spawn(async move { caller.call(purpose, &request, timeout).await }).await
+    }
+
+    /// Hears from the leader, if there is one within `timeout`, so that the caller's identity has the cluster's level.
+    pub async fn learn_level(&self, timeout: Duration) {
+        let _ = self.0.call(Purpose::Query, &FindLeader, timeout).await;
     }
 
     pub fn learn_members(&self, addrs: &[Addr]) {
@@ -134,10 +142,6 @@ impl Caller {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
-        if request.access() != Access::Chunkserver {
-            self.refreshing
-                .get_or_init(|| Task::spawn(members::refresh(self.members.clone(), self.pool.clone())));
-        }
         let began = runtime::now();
         let deadline = began + timeout;
         let is_from_client = can_be_relayed(request);
@@ -336,9 +340,16 @@ impl Caller {
             runtime::sleep(discovery_delay).await;
             Box::pin(self.discover_leader(connection)).await
         };
+        let calling = async {
+            if connection.is_too_new(request) {
+                // Only the leader is sure to know the cluster's level.
+                Box::pin(connection.call(&FindLeader, limit)).await?;
+            }
+            connection.call(request, limit).await
+        };
         tokio::select! {
             biased;
-            outcome = connection.call(request, limit) => outcome,
+            outcome = calling => outcome,
             never = discovery => match never {},
         }
     }

@@ -32,10 +32,34 @@ impl Level {
         if self.has(feature) {
             return Ok(());
         }
-        Err(Refusal::Invalid(format!(
-            "{feature} can't be used until the cluster's upgrade is finished; run `tallyfs upgrade finalize`"
-        )))
+        Err(not_finalized(feature))
     }
+
+    /// The number that a stored format has at this level, given the number that it had at level 0.
+    pub fn format(self, first: u16) -> u16 {
+        first + u16::from(self.0)
+    }
+
+    /// The level at which a stored format has this number, unless this program can't read that format.
+    pub fn of_format(format: u32, first: u16) -> Option<Self> {
+        let level = Self(format.checked_sub(first.into())?.try_into().ok()?);
+        (level <= Self::NEWEST).then_some(level)
+    }
+}
+
+/// The refusal of something that the cluster's level lacks.
+pub fn not_finalized(what: impl fmt::Display) -> Refusal {
+    Refusal::Invalid(format!(
+        "{what} can't be used until the cluster's upgrade is finished; run `tallyfs upgrade finalize`"
+    ))
+}
+
+/// The refusal of a request that was sent below the cluster's level. Every release can decode it.
+pub fn too_old() -> Refusal {
+    Refusal::Invalid(
+        "the cluster has been upgraded to a newer release of Tallyfs than this program's; upgrade this program"
+            .to_owned(),
+    )
 }
 
 impl fmt::Display for Level {

@@ -7,8 +7,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::frame::crc;
-use crate::{Access, Authorization, ClusterId, Principal};
+use crate::level::{self, Level};
+use crate::{Access, Authorization, ClusterId, Principal, Refusal};
 
+/// It stays at 8, since each envelope states its own [`Level`].
 pub const WIRE_VERSION: u16 = 8;
 pub const MAGIC: [u8; 4] = *b"TLFS";
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -58,6 +60,8 @@ pub enum BadWire {
         "the cluster is secured; give a token with TALLYFS_TOKEN or --token-file, or a node its --credentials"
     )]
     Secured,
+    #[error("the other end speaks level {0}, which is newer than this program; upgrade this program")]
+    Level(Level),
     #[error("a message is longer than the protocol allows")]
     TooLong,
     #[error("a message doesn't match its checksum")]
@@ -113,6 +117,8 @@ pub struct Envelope {
     /// Chosen by the caller, and repeated in the reply.
     pub call: u64,
     pub method: u16,
+    /// What the message is encoded at. A reply has its request's level.
+    pub level: Level,
 }
 
 impl Envelope {
@@ -120,29 +126,58 @@ impl Envelope {
     /// The `call` of a message that answers nothing. A server sends one to find out whether a caller is still there.
     pub const NO_CALL: u64 = u64::MAX;
 
-    /// Appends an envelope and `message` to `out`.
+    /// Like [`write_at`](Self::write_at), at the newest level.
     pub fn write(out: &mut BytesMut, call: u64, method: u16, message: &impl Serialize, payload_bytes: usize) {
+        Self::write_at(Level::NEWEST, out, call, method, message, payload_bytes)
+            .expect("the newest level can encode every message");
+    }
+
+    /// Appends an envelope and `message` to `out`, or nothing if the message needs a higher level.
+    pub fn write_at(
+        level: Level,
+        out: &mut BytesMut,
+        call: u64,
+        method: u16,
+        message: &impl Serialize,
+        payload_bytes: usize,
+    ) -> Result<(), NeedsNewerLevel> {
+        assert!(payload_bytes < 1 << 24, "a payload's length fits in three bytes");
         let start = out.len();
         out.put_bytes(0, Self::BYTES);
-        postcard::to_io(message, out.writer()).expect("every message can be encoded");
+        if level::at(level, || postcard::to_io(message, out.writer()).is_err()) {
+            out.truncate(start);
+            return Err(NeedsNewerLevel);
+        }
         let written = &mut out[start..];
         let message_bytes = written.len() - Self::BYTES;
         let mut fields = &mut written[4..];
         fields.put_u32_le(message_bytes as u32);
-        fields.put_u32_le(payload_bytes as u32);
+        fields.put_uint_le(payload_bytes as u64, 3);
+        fields.put_u8(level.0);
         fields.put_u64_le(call);
         fields.put_u16_le(method);
         let checksum = crc(&written[4..]);
         written[..4].copy_from_slice(&checksum.to_le_bytes());
+        Ok(())
     }
 
     pub fn decode(bytes: &[u8; Self::BYTES]) -> Result<Self, BadWire> {
         let mut fields = &bytes[4..];
-        let (message_bytes, payload_bytes) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
+        let (message_bytes, payload_bytes) = (fields.get_u32_le() as usize, fields.get_uint_le(3) as usize);
+        let level = Level(fields.get_u8());
         if message_bytes > MAX_MESSAGE_BYTES || payload_bytes > MAX_PAYLOAD_BYTES {
             return Err(BadWire::TooLong);
         }
-        Ok(Self { message_bytes, payload_bytes, call: fields.get_u64_le(), method: fields.get_u16_le() })
+        if level > Level::NEWEST {
+            return Err(BadWire::Level(level));
+        }
+        Ok(Self {
+            message_bytes,
+            payload_bytes,
+            call: fields.get_u64_le(),
+            method: fields.get_u16_le(),
+            level,
+        })
     }
 
     /// Checks an envelope together with the message after it.
@@ -154,6 +189,28 @@ impl Envelope {
     }
 }
 
+/// A value has a field or a variant that its level lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NeedsNewerLevel;
+
+impl From<NeedsNewerLevel> for Refusal {
+    fn from(NeedsNewerLevel: NeedsNewerLevel) -> Self {
+        level::not_finalized("this request")
+    }
+}
+
+pub fn encode_at(level: Level, value: &impl Serialize) -> Result<Vec<u8>, NeedsNewerLevel> {
+    level::at(level, || postcard::to_stdvec(value)).map_err(|_| NeedsNewerLevel)
+}
+
+pub fn decode_at<T: DeserializeOwned>(level: Level, bytes: &[u8]) -> Result<T, BadWire> {
+    if level > Level::NEWEST {
+        return Err(BadWire::Level(level));
+    }
+    level::at(level, || decode_message(bytes))
+}
+
+/// Trailing bytes are an error.
 pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, BadWire> {
     match postcard::take_from_bytes(bytes) {
         Ok((message, [])) => Ok(message),

@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use protocol::wire::{BadWire, Envelope, decode_message};
+use protocol::level::Level;
+use protocol::messages::upgrade::GetLevel;
+use protocol::wire::{BadWire, Envelope, decode_at, encode_at};
 use protocol::{Addr, Refusal, Request};
 use runtime::net::Stream;
 use rustc_hash::FxHashMap;
@@ -20,6 +22,7 @@ use tokio::sync::{SetOnce, oneshot};
 
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::inbox::Inbox;
+use crate::levels::KnownLevel;
 use crate::outbox::{Outbox, Payload};
 use crate::{CallError, Identity};
 
@@ -41,10 +44,14 @@ struct Shared {
     addr: Addr,
     identity: Identity,
     outbox: Outbox,
+    /// What the server has said that the cluster's level is.
+    callee_level: KnownLevel,
+    /// The connection begins with a `GetLevel`.
+    asks_level: bool,
     calls: Mutex<Calls>,
     /// Set under the lock of `calls`, so that no call starts to wait after the others were failed.
     closed: SetOnce<CallError>,
-    /// Set when the handshake is done, or the connection has closed without one.
+    /// Set when the handshake is done and the level is known, or the connection has closed before that.
     opened: SetOnce<()>,
 }
 
@@ -62,22 +69,34 @@ struct Calls {
 }
 
 enum Waiter {
-    Pending(oneshot::Sender<(Bytes, Bytes)>),
+    Pending(oneshot::Sender<Result<RawReply, Refusal>>),
     Callback(Callback),
 }
 
-type Callback = Box<dyn FnOnce(Result<&[u8], CallError>, &Shared) + Send>;
+struct RawReply {
+    level: Level,
+    message: Bytes,
+    payload: Bytes,
+}
+
+type Callback = Box<dyn FnOnce(Result<(Level, &[u8]), CallError>, &Shared) + Send>;
 
 impl Connection {
     pub fn open(addr: Addr, identity: Identity) -> Self {
         let shared = Arc::new(Shared {
             addr,
+            callee_level: KnownLevel::new(Level::OLDEST),
+            asks_level: identity.level() < Level::NEWEST,
             identity,
             outbox: Outbox::default(),
             calls: Mutex::default(),
             closed: SetOnce::new(),
             opened: SetOnce::new(),
         });
+        if shared.asks_level {
+            shared.outbox.push_without_call(GetLevel::METHOD, &GetLevel);
+            shared.outbox.send(false);
+        }
         let driven = shared.clone();
         let (in_use, dropped) = oneshot::channel();
         runtime::spawn(async move {
@@ -107,6 +126,16 @@ impl Connection {
         &self.shared.addr
     }
 
+    /// The level at which requests are sent.
+    fn level(&self) -> Level {
+        self.shared.identity.level().max(self.shared.callee_level.get())
+    }
+
+    /// Whether the request would be refused unsent, for needing a level that the cluster isn't known to have reached.
+    pub fn is_too_new(&self, request: &impl Request) -> bool {
+        self.level() < Level::NEWEST && encode_at(self.level(), request).is_err()
+    }
+
     /// Queues a request now, behind those sent before it.
     ///
     /// The reply has no deadline. This is for a stream of requests, whose owner watches its progress.
@@ -120,8 +149,16 @@ impl Connection {
             calls.waiting.insert(call, Waiter::Pending(answer));
             let is_alone = calls.waiting.len() == 1;
             drop(calls);
-            self.shared.outbox.push(call, R::METHOD, &message, payload);
-            self.shared.outbox.send(is_alone);
+            let write = |out: &mut Payload| payload.iter().for_each(|piece| out.share(piece));
+            let payload_bytes = payload.iter().map(Bytes::len).sum();
+            match self.shared.outbox.push(self.level(), call, R::METHOD, &message, payload_bytes, write) {
+                Ok(()) => self.shared.outbox.send(is_alone),
+                Err(too_new) => {
+                    if let Some(Waiter::Pending(answer)) = self.shared.withdraw(call) {
+                        drop(answer.send(Err(too_new.into())));
+                    }
+                }
+            }
         }
         Pending { reply, connection: self.clone(), request: PhantomData }
     }
@@ -129,7 +166,7 @@ impl Connection {
     /// Like [`send`](Self::send), but the reply goes to `then`, on the connection's own task, which saves waking
     /// another. `then` must not block. It is never run during this call, so the caller may hold a lock that it takes.
     ///
-    /// `write` must add exactly `payload_bytes`. If the connection has closed, nothing is sent and nothing is run.
+    /// `write` must add exactly `payload_bytes`. If this fails, nothing is sent and nothing is run.
     pub fn send_then<R: Request>(
         &self,
         request: &R,
@@ -150,7 +187,12 @@ impl Connection {
         calls.waiting.insert(call, Waiter::Callback(callback));
         let is_alone = calls.waiting.len() == 1;
         drop(calls);
-        self.shared.outbox.push_with(call, R::METHOD, &message, payload_bytes, write);
+        if let Err(too_new) =
+            self.shared.outbox.push(self.level(), call, R::METHOD, &message, payload_bytes, write)
+        {
+            // If the connection has closed meanwhile, that has run the callback.
+            return self.shared.withdraw(call).map_or(Ok(()), |_| Err(CallError::Refused(too_new.into())));
+        }
         self.shared.outbox.send(is_alone);
         Ok(())
     }
@@ -177,6 +219,12 @@ impl Connection {
             // A request that was queued during the handshake would be sent even if its caller had gone by then.
             self.shared.opened.wait().await;
             is_sent = true;
+            let level = self.level();
+            match self.send(request, payload).await {
+                // The level rose while the request was on its way, so it may have been refused as an older program's.
+                Err(CallError::Refused(Refusal::Invalid(_))) if self.level() > level => {}
+                outcome => return outcome,
+            }
             self.send(request, payload).await
         };
         if let Ok(outcome) = runtime::timeout(R::MAX_WAIT + timeout, calling).await {
@@ -235,7 +283,9 @@ impl Shared {
             // Callers have been told that their requests never left.
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
-        let _ = self.opened.set(());
+        if !self.asks_level {
+            let _ = self.opened.set(());
+        }
         tokio::select! {
             biased;
             error = self.outbox.drain_into(stream.writer, |_| false) => Err(error),
@@ -269,6 +319,9 @@ impl Shared {
             let message = inbox.take_message(envelope).await?;
             let payload = inbox.take(envelope.payload_bytes).await?;
             if envelope.call == Envelope::NO_CALL {
+                if envelope.method == GetLevel::METHOD {
+                    self.handle_level(decode_at(envelope.level, &message).map_err(io::Error::other)?);
+                }
                 continue;
             }
             let mut calls = self.calls.lock();
@@ -279,11 +332,28 @@ impl Shared {
             let caller = calls.waiting.remove(&envelope.call);
             drop(calls);
             match caller {
-                Some(Waiter::Pending(caller)) => drop(caller.send((message.freeze(), payload.freeze()))),
-                Some(Waiter::Callback(then)) => then(Ok(&message), self),
+                Some(Waiter::Pending(caller)) => drop(caller.send(Ok(RawReply {
+                    level: envelope.level,
+                    message: message.freeze(),
+                    payload: payload.freeze(),
+                }))),
+                Some(Waiter::Callback(then)) => then(Ok((envelope.level, &message)), self),
                 None => {}
             }
         }
+    }
+
+    /// A server that refuses the question is of the first release, whose level is 0.
+    fn handle_level(&self, answer: Result<Level, Refusal>) {
+        let level = answer.unwrap_or(Level(0));
+        self.callee_level.raise(level);
+        self.identity.handle_callee_level(level);
+        let _ = self.opened.set(());
+    }
+
+    /// Forgets a call whose request needs a newer level, and so wasn't sent.
+    fn withdraw(&self, call: u64) -> Option<Waiter> {
+        self.calls.lock().waiting.remove(&call)
     }
 
     fn fail(&self, error: &io::Error) {
@@ -318,8 +388,8 @@ impl Shared {
         }
     }
 
-    fn decode_reply<R: Request>(&self, message: &[u8]) -> Result<R::Reply, CallError> {
-        match decode_message::<Result<R::Reply, Refusal>>(message) {
+    fn decode_reply<R: Request>(&self, (level, message): (Level, &[u8])) -> Result<R::Reply, CallError> {
+        match decode_at::<Result<R::Reply, Refusal>>(level, message) {
             Ok(reply) => Ok(reply.inspect_err(|refusal| self.identity.handle_refusal(refusal))?),
             Err(error) => Err(CallError::Lost { addr: self.addr.clone(), reason: error.to_string() }),
         }
@@ -329,7 +399,7 @@ impl Shared {
 /// A reply on its way, with its payload.
 #[must_use]
 pub struct Pending<R> {
-    reply: oneshot::Receiver<(Bytes, Bytes)>,
+    reply: oneshot::Receiver<Result<RawReply, Refusal>>,
     connection: Connection,
     request: PhantomData<fn() -> R>,
 }
@@ -344,7 +414,7 @@ impl<R: Request> Future for Pending<R> {
     type Output = Result<(R::Reply, Bytes), CallError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let Ok((message, payload)) = ready!(Pin::new(&mut self.reply).poll(context)) else {
+        let Ok(reply) = ready!(Pin::new(&mut self.reply).poll(context)) else {
             return Poll::Ready(Err(self
                 .connection
                 .shared
@@ -353,6 +423,7 @@ impl<R: Request> Future for Pending<R> {
                 .expect("only closing drops a call")
                 .clone()));
         };
-        Poll::Ready(self.connection.shared.decode_reply::<R>(&message).map(|reply| (reply, payload)))
+        let RawReply { level, message, payload } = reply?;
+        Poll::Ready(self.connection.shared.decode_reply::<R>((level, &message)).map(|reply| (reply, payload)))
     }
 }

@@ -6,12 +6,14 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use protocol::level::Level;
 use protocol::wire::{Hello, MAGIC};
 use protocol::{Authorization, ClusterId, Refusal, Request, Role};
 use runtime::net::{ReadHalf, Stream};
 use serde::{Serialize, Serializer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 
+use crate::levels::KnownLevel;
 use crate::node_proof::{NodeProof, SeenProofs};
 use crate::peer::PeerAuth;
 use crate::{AuthorizationSource, Credentials};
@@ -31,6 +33,7 @@ const IS_OPEN_NODE: [u8; MAGIC.len()] = [TLS_FIRST_BYTE, b'N', b'O', b'D'];
 #[derive(Clone, Default)]
 pub struct Identity {
     cluster: Arc<OnceLock<ClusterId>>,
+    level: Arc<KnownLevel>,
     learns_cluster: bool,
     is_node: bool,
     credentials: Option<Credentials>,
@@ -57,12 +60,34 @@ pub(crate) struct Opened {
 impl Identity {
     /// A client belongs to the first cluster that it meets. A node, by contrast, has to [`join`](Self::join).
     pub fn client() -> Self {
-        Self { learns_cluster: true, ..Self::default() }
+        Self { learns_cluster: true, ..Self::outsider() }
     }
 
     /// A coordinator or a chunkserver, whose calls don't wait behind clients' even in an open cluster.
     pub fn node() -> Self {
-        Self { is_node: true, ..Self::default() }
+        Self { is_node: true, ..Self::outsider() }
+    }
+
+    /// A caller that belongs to no cluster, and so may call the nodes of any. It speaks to each at that node's level.
+    pub fn outsider() -> Self {
+        Self { level: Arc::new(KnownLevel::new(Level::OLDEST)), ..Self::default() }
+    }
+
+    /// The cluster's level, as far as this process knows it. A default identity takes it to be the newest.
+    pub fn level(&self) -> Level {
+        self.level.get()
+    }
+
+    /// Notes that the cluster has been finalized at `level`.
+    pub fn raise_level(&self, level: Level) {
+        self.level.raise(level);
+    }
+
+    /// Only a coordinator is believed, or one chunkserver could make others send what older nodes can't read.
+    pub(crate) fn handle_callee_level(&self, level: Level) {
+        if self.calls_coordinators && (self.is_node || self.learns_cluster) {
+            self.raise_level(level);
+        }
     }
 
     pub fn with(self, credentials: Option<Credentials>) -> Self {

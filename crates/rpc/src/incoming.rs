@@ -8,7 +8,7 @@ use bytes::BytesMut;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::MAX_APPEND_BYTES;
 use protocol::wire::{BadWire, Envelope, MAX_CLIENT_MESSAGE_BYTES, decode_request};
-use protocol::{Access, Refusal, Request};
+use protocol::{Access, Refusal, Request, level};
 use runtime::net::ReadHalf;
 
 use crate::inbox::Inbox;
@@ -56,6 +56,7 @@ pub(crate) struct IncomingConnection {
     replies: Arc<Replies>,
     payloads: Arc<MemoryBudget>,
     pub scheduler: Scheduler,
+    pub refuses_lower_levels: bool,
 }
 
 impl IncomingConnection {
@@ -67,7 +68,15 @@ impl IncomingConnection {
         payloads: Arc<MemoryBudget>,
         scheduler: Scheduler,
     ) -> Self {
-        Self { peer, permit, inbox: Inbox::new(reader), replies, payloads, scheduler }
+        Self {
+            peer,
+            permit,
+            inbox: Inbox::new(reader),
+            replies,
+            payloads,
+            scheduler,
+            refuses_lower_levels: false,
+        }
     }
 
     /// Waits for a request to begin to arrive, and gives the connection's replies.
@@ -101,7 +110,8 @@ impl IncomingConnection {
         message: &[u8],
         dispatch: Dispatch,
     ) -> io::Result<Option<(R, Recheck, Responder<R>)>> {
-        let (request, authorization) = decode_request::<R>(message).map_err(io::Error::other)?;
+        let (request, authorization) =
+            level::at(envelope.level, || decode_request::<R>(message)).map_err(io::Error::other)?;
         let access = request.access();
         let principal = self.peer.principal(authorization.as_ref(), access);
         let allowed = self.peer.authorize(authorization.as_ref(), access).and_then(|()| match access {
@@ -119,6 +129,13 @@ impl IncomingConnection {
         });
         if let Err(refusal) = allowed {
             return self.refuse(envelope, refusal).await.map(|()| None);
+        }
+        let identity = &self.replies.identity;
+        if access == Access::Coordinator {
+            identity.raise_level(envelope.level);
+        }
+        if self.refuses_lower_levels && access != Access::Anyone && envelope.level < identity.level() {
+            return self.refuse(envelope, level::too_old()).await.map(|()| None);
         }
         let account = match access {
             Access::Anyone => None,

@@ -7,6 +7,7 @@ mod handshake;
 mod inbox;
 mod incoming;
 mod keepalive;
+mod levels;
 mod limiter;
 mod memory_budget;
 mod node_proof;

@@ -10,7 +10,8 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use protocol::Refusal;
-use protocol::wire::{Envelope, MAX_MESSAGE_BYTES};
+use protocol::level::Level;
+use protocol::wire::{Envelope, MAX_MESSAGE_BYTES, NeedsNewerLevel};
 use runtime::net::WriteHalf;
 use serde::Serialize;
 use tokio::sync::Notify;
@@ -77,45 +78,58 @@ impl Payload<'_> {
 }
 
 impl Outbox {
-    /// Queues a request, which must then be [sent](Self::send).
-    pub fn push(&self, call: u64, method: u16, message: &impl Serialize, payload: &[Bytes]) {
-        let write = |out: &mut Payload| payload.iter().for_each(|piece| out.share(piece));
-        self.push_with(call, method, message, payload.iter().map(Bytes::len).sum(), write);
+    /// Queues a message that is no part of a call, and that every level can encode.
+    pub fn push_without_call(&self, method: u16, message: &impl Serialize) {
+        self.push(Level::OLDEST, Envelope::NO_CALL, method, message, 0, |_| {})
+            .expect("every level can encode it");
     }
 
-    /// `write` must add exactly `payload_bytes`.
-    pub fn push_with(
+    /// Queues a request, which must then be [sent](Self::send). `write` must add exactly `payload_bytes`.
+    pub fn push(
         &self,
+        level: Level,
         call: u64,
         method: u16,
         message: &impl Serialize,
         payload_bytes: usize,
         write: impl FnOnce(&mut Payload),
-    ) {
+    ) -> Result<(), NeedsNewerLevel> {
         let mut queue = self.queue.lock();
-        Envelope::write(&mut queue.tail, call, method, message, payload_bytes);
+        Envelope::write_at(level, &mut queue.tail, call, method, message, payload_bytes)?;
         let mut payload = Payload { queue: &mut queue, bytes: 0 };
         write(&mut payload);
         assert_eq!(payload.bytes, payload_bytes, "a payload is as long as its envelope says");
+        Ok(())
     }
 
-    /// Queues a reply, or a refusal if the caller would have to hang up on a message so long. `charge` is told the
-    /// reply's size, and what it gives is kept until the reply is written.
+    /// Queues a reply, or a refusal if the caller would have to hang up on a message so long. `if_too_new` replaces a
+    /// reply that its request's level can't encode. `charge` is told the reply's size, and what it gives is kept until
+    /// the reply is written.
     pub fn push_reply<C: IntoIterator<Item = Charge>>(
         &self,
         to: Envelope,
         reply: &impl Serialize,
         mut payload: &[Bytes],
+        if_too_new: impl FnOnce() -> Refusal,
         charge: impl FnOnce(usize) -> C,
     ) {
         let queue = &mut *self.queue.lock();
         let start = queue.tail.len();
-        Envelope::write(&mut queue.tail, to.call, to.method, reply, payload.iter().map(Bytes::len).sum());
-        if queue.tail.len() - start > Envelope::BYTES + MAX_MESSAGE_BYTES {
-            let reason =
-                format!("the reply would be over the limit of {MAX_MESSAGE_BYTES} bytes; ask for less");
+        let payload_bytes = payload.iter().map(Bytes::len).sum();
+        let refusal =
+            match Envelope::write_at(to.level, &mut queue.tail, to.call, to.method, reply, payload_bytes) {
+                Err(NeedsNewerLevel) => Some(if_too_new()),
+                Ok(()) if queue.tail.len() - start > Envelope::BYTES + MAX_MESSAGE_BYTES => {
+                    Some(Refusal::Invalid(format!(
+                        "the reply would be over the limit of {MAX_MESSAGE_BYTES} bytes; ask for less"
+                    )))
+                }
+                Ok(()) => None,
+            };
+        if let Some(refusal) = refusal {
             queue.tail = BytesMut::from(&queue.tail[..start]);
-            Envelope::write(&mut queue.tail, to.call, to.method, &Err::<(), _>(Refusal::Invalid(reason)), 0);
+            Envelope::write_at(to.level, &mut queue.tail, to.call, to.method, &Err::<(), _>(refusal), 0)
+                .expect("every level can encode these refusals");
             payload = &[];
         }
         let message_bytes = queue.tail.len() - start;

@@ -10,15 +10,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use protocol::messages::upgrade::GetLevel;
 use protocol::wire::Envelope;
-use protocol::{Refusal, Request, TokenId};
+use protocol::{Refusal, Request, TokenId, level};
 use runtime::net::WriteHalf;
 use serde::Serialize;
 use tokio::sync::{Notify, SetOnce};
 
-use crate::Principal;
 use crate::memory_budget::{ALLOWANCE_BYTES, Account, MemoryBudget, Orphan, Reservation};
 use crate::outbox::Outbox;
+use crate::{Identity, Principal};
 
 /// A connection isn't read while replies this large are being made, or are waiting for the caller to read them.
 pub(crate) const WINDOW_BYTES: usize = 9 << 20;
@@ -33,6 +34,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Replies {
     outbox: Outbox,
+    pub identity: Identity,
     pub window: Arc<ReplyWindow>,
     /// Set when the connection has ended, or must.
     pub closed: SetOnce<()>,
@@ -147,7 +149,7 @@ impl Drop for Charge {
 }
 
 impl Replies {
-    pub fn new(budget: Arc<MemoryBudget>) -> Arc<Self> {
+    pub fn new(budget: Arc<MemoryBudget>, identity: Identity) -> Arc<Self> {
         let window = ReplyWindow {
             budget,
             held: 0.into(),
@@ -157,6 +159,7 @@ impl Replies {
         };
         Arc::new(Self {
             outbox: Outbox::default(),
+            identity,
             window: Arc::new(window),
             closed: SetOnce::new(),
             unanswered: 0.into(),
@@ -174,24 +177,40 @@ impl Replies {
         loop {
             runtime::sleep(PROBE_INTERVAL).await;
             if self.outbox.backlog_bytes() == 0 {
-                self.outbox.push(Envelope::NO_CALL, 0, &(), &[]);
+                self.outbox.push_without_call(0, &());
                 self.outbox.send(false);
             }
         }
     }
 
     pub fn refuse(&self, to: Envelope, refusal: Refusal, charge: Charge) {
-        self.push(to, &Err::<(), _>(refusal), &[], charge);
+        self.push(to, &Err::<(), _>(refusal), &[], true, charge);
         self.outbox.send(false);
     }
 
-    fn push(&self, to: Envelope, reply: &impl Serialize, payload: &[Bytes], charge: Charge) {
+    fn push(
+        &self,
+        to: Envelope,
+        reply: &impl Serialize,
+        payload: &[Bytes],
+        changed_nothing: bool,
+        charge: Charge,
+    ) {
         if self.outbox.backlog_bytes() > BACKLOG_BYTES_MAX {
             let _ = self.closed.set(());
         }
         if !self.closed.initialized() {
-            self.outbox
-                .push_reply(to, reply, payload, |bytes| charge.excess(bytes).into_iter().chain([charge]));
+            let level = self.identity.level();
+            let is_behind = to.level < level;
+            if is_behind && to.call != Envelope::NO_CALL {
+                self.outbox.push_without_call(GetLevel::METHOD, &Ok::<_, Refusal>(level));
+            }
+            // Any other refusal would tell the caller that its request had no effect.
+            let if_too_new =
+                || if is_behind && !changed_nothing { Refusal::InDoubt } else { level::too_old() };
+            self.outbox.push_reply(to, reply, payload, if_too_new, |bytes| {
+                charge.excess(bytes).into_iter().chain([charge])
+            });
         }
     }
 }
@@ -266,7 +285,7 @@ impl<R: Request> Responder<R> {
 
     pub(crate) fn send(mut self, reply: Result<R::Reply, Refusal>, payload: &[Bytes]) {
         let charge = self.charge.take().expect("answering uses the responder up");
-        self.replies.push(self.envelope, &reply, payload, charge);
+        self.replies.push(self.envelope, &reply, payload, R::IS_READ_ONLY, charge);
         self.replies.outbox.send(self.replies.unanswered.fetch_sub(1, Relaxed) == 1);
     }
 }

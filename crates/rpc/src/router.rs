@@ -30,6 +30,7 @@ pub struct Router {
     pub(crate) http_handler: Option<HttpHandler>,
     pub(crate) limits: Limits,
     pub(crate) shares_threads: bool,
+    pub(crate) refuses_lower_levels: bool,
 }
 
 /// A handler that takes requests one at a time, in the order in which each connection sent them.
@@ -172,6 +173,13 @@ impl Router {
     /// work of other nodes and of operators doesn't wait for theirs.
     pub fn share_threads(&mut self) -> &mut Self {
         self.shares_threads = true;
+        self
+    }
+
+    /// Refuses each request that was sent below this node's level, unless anyone may make it. An older program is thereby
+    /// told to upgrade, and a current one sends the request again.
+    pub fn refuse_lower_levels(&mut self) -> &mut Self {
+        self.refuses_lower_levels = true;
         self
     }
 

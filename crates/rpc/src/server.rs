@@ -39,7 +39,8 @@ struct Server {
 
 /// Answers everyone who connects, until this is dropped. Bad bytes cost their sender its connection, and
 /// nothing more.
-pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, router: Router) {
+pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, mut router: Router) {
+    crate::levels::add_routes(&mut router, &identity);
     let limiter = ConnectionLimiter::new(router.limits);
     let server = Arc::new(Server {
         payloads: MemoryBudget::new(router.limits.payload_bytes),
@@ -140,10 +141,11 @@ async fn serve_connection(
         // If the node is full, each request is refused with the reason.
         let _ = permit.promote_to_client(Principal::at(ip));
     }
-    let replies = Replies::new(server.replies.clone());
+    let replies = Replies::new(server.replies.clone(), identity.clone());
     let payloads = server.payloads.clone();
     let mut incoming =
         IncomingConnection::new(peer, permit, stream.reader, replies.clone(), payloads, scheduler.clone());
+    incoming.refuses_lower_levels = router.refuses_lower_levels;
     let dispatching = async {
         loop {
             for _ in 0..REQUESTS_PER_YIELD {

@@ -154,7 +154,7 @@ async fn inspect_disk(dir: &Path) -> Result<DiskInspection, InspectError> {
         replicas.push(inspect_replica(layout, |_, _, _| ()).await?);
     }
     let logged_bytes = replicas.iter().map(|replica| u64::from(replica.logged_bytes)).sum();
-    let Identity { disk, cluster, log_position } = identity;
+    let Identity { disk, cluster, log_position, .. } = identity;
     let quarantined = paths_in(&dir.join(QUARANTINE)).await?;
     Ok(DiskInspection { disk, cluster, log_position, replicas, logged_bytes, quarantined })
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use protocol::level::Level;
 use protocol::{DiskId, Handle};
 use runtime::disk::{self, Entry, File, Mode};
 
@@ -342,7 +343,7 @@ async fn establish_identity(dir: &Path, has_replicas: bool) -> Result<Identity, 
             let _ = identity.save(dir).await;
             return Ok(identity);
         }
-        None => Identity { disk: new_disk, cluster: None, log_position: None },
+        None => Identity { disk: new_disk, level: Level::OLDEST, cluster: None, log_position: None },
     };
     identity.save(dir).await.map_err(|error| OpenError::Io { dir: dir.to_owned(), error })?;
     Ok(identity)

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use protocol::wire::{Envelope, Hello, decode_message, decode_request};
+use protocol::level::{self, Level};
+use protocol::wire::{Envelope, Hello, decode_at, decode_request};
 use protocol::{Refusal, Request, TokenId};
 use rustc_hash::FxHashMap;
 use sim_runtime::{TappedBytes, World};
@@ -29,6 +30,7 @@ pub(crate) struct Exchange {
 
 #[derive(Clone)]
 pub(crate) struct Message {
+    pub level: Level,
     body: Bytes,
     pub payload: Bytes,
 }
@@ -42,7 +44,10 @@ impl Exchange {
 
     /// The token that an `R` was sent under, if any.
     pub fn token<R: Request>(&self) -> Option<TokenId> {
-        decode_request::<R>(&self.request.body).ok()?.1.map(|authorization| authorization.token())
+        level::at(self.request.level, || decode_request::<R>(&self.request.body))
+            .ok()?
+            .1
+            .map(|authorization| authorization.token())
     }
 
     pub fn refusal<R: Request>(&self) -> Option<Refusal> {
@@ -51,8 +56,9 @@ impl Exchange {
 
     fn decode<R: Request>(&self) -> Option<(R, Result<R::Reply, Refusal>)> {
         (self.method == R::METHOD).then(|| {
-            let (request, _) = decode_request(&self.request.body).expect("nodes send sound requests");
-            (request, decode_message(&self.reply.body).expect("nodes send sound replies"))
+            let (request, _) = level::at(self.request.level, || decode_request(&self.request.body))
+                .expect("nodes send sound requests");
+            (request, decode_at(self.reply.level, &self.reply.body).expect("nodes send sound replies"))
         })
     }
 }
@@ -89,7 +95,14 @@ impl Stream {
         }
         self.buffer.advance(Envelope::BYTES);
         let body = self.buffer.split_to(envelope.message_bytes).freeze();
-        Some((envelope, Message { body, payload: self.buffer.split_to(envelope.payload_bytes).freeze() }))
+        Some((
+            envelope,
+            Message {
+                level: envelope.level,
+                body,
+                payload: self.buffer.split_to(envelope.payload_bytes).freeze(),
+            },
+        ))
     }
 }
 

@@ -10,6 +10,8 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use parking_lot::RwLock;
 use protocol::LogIndex;
+use protocol::wire::decode_at;
+use rpc::Identity;
 use tokio::sync::watch;
 
 use super::{Outcome, Types};
@@ -25,6 +27,8 @@ pub struct LiveState<M> {
     pub unsaved_bytes: AtomicU64,
     /// Each term holds a clone, for as long as anything that began in it could still read the machine.
     pub relied_on: Arc<()>,
+    /// Its level is raised to the machine's before anybody can read the machine.
+    identity: Identity,
 }
 
 impl<M: StateMachine> LiveState<M> {
@@ -34,20 +38,26 @@ impl<M: StateMachine> LiveState<M> {
             applied: Default::default(),
             unsaved_bytes: 0.into(),
             relied_on: Arc::default(),
+            identity: Identity::default(),
         };
         state.publish_applied_index();
         state
     }
 
+    pub fn raising_level_of(self, identity: Identity) -> Self {
+        Self { identity, ..self }
+    }
+
     fn apply(&self, entry: Entry) -> io::Result<Outcome> {
         self.unsaved_bytes.fetch_add(entry.bytes(), Ordering::Relaxed);
         let index = LogIndex(entry.id.index);
+        let level = entry.content.level();
         let mut live = self.live.write();
         let outcome: Outcome = match entry.content {
             Content::Blank => Box::new(()),
-            Content::Command(bytes) => {
+            Content::Command(bytes) | Content::CommandAt(_, bytes) => {
                 let began = runtime::now();
-                let command = postcard::from_bytes(&bytes).map_err(|_| {
+                let command = decode_at(level, &bytes).map_err(|_| {
                     io::Error::other(format!("this program doesn't understand log entry {index}; upgrade it"))
                 })?;
                 Box::new((live.machine.apply(index, command), began.elapsed()))
@@ -58,6 +68,7 @@ impl<M: StateMachine> LiveState<M> {
             }
         };
         live.meta.last = Some(entry.id);
+        self.identity.raise_level(live.machine.level());
         Ok(outcome)
     }
 
@@ -134,6 +145,7 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
             snapshots.install(meta, layer).await
         });
         let snapshot = installing.await?;
+        self.state.identity.raise_level(snapshot.machine.level());
         let outdated = mem::replace(&mut *self.state.live.write(), snapshot);
         drop(outdated);
         self.state.unsaved_bytes.store(0, Ordering::Relaxed);

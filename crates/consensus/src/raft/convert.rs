@@ -8,6 +8,7 @@ use openraft::raft::{
 use openraft::type_config::alias::{
     EntryOf, LeaderIdOf, LogIdOf, MembershipOf, SnapshotMetaOf, StoredMembershipOf, VoteOf,
 };
+use protocol::level::Level;
 
 use super::{Command, Types};
 use crate::membership::Membership;
@@ -71,7 +72,7 @@ both_ways!(
         id: entry.log_id.into(),
         content: match entry.payload {
             EntryPayload::Blank => Content::Blank,
-            EntryPayload::Normal(command) => Content::Command(command.0),
+            EntryPayload::Normal(Command(level, bytes)) => Content::command(level, bytes),
             EntryPayload::Membership(membership) => Content::Membership(membership.into()),
         },
     },
@@ -79,7 +80,8 @@ both_ways!(
         log_id: entry.id.into(),
         payload: match entry.content {
             Content::Blank => EntryPayload::Blank,
-            Content::Command(command) => EntryPayload::Normal(Command(command)),
+            Content::Command(bytes) => EntryPayload::Normal(Command(Level(0), bytes)),
+            Content::CommandAt(level, bytes) => EntryPayload::Normal(Command(level, bytes)),
             Content::Membership(membership) => EntryPayload::Membership(membership.into()),
         },
     }

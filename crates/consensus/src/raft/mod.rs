@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::SnapshotPolicy;
+use protocol::level::Level;
 
 pub use self::apply::{Applier, LiveState};
 pub use self::log_store::LogStore;
@@ -35,13 +36,13 @@ openraft::declare_raft_types!(
 
 pub type Raft<M> = openraft::Raft<Types, Applier<M>>;
 
-/// A machine's command, encoded.
+/// A machine's command, encoded at a level.
 #[derive(Clone, Debug)]
-pub struct Command(pub Bytes);
+pub struct Command(pub Level, pub Bytes);
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "a command of {} bytes", self.0.len())
+        write!(f, "a command of {} bytes", self.1.len())
     }
 }
 

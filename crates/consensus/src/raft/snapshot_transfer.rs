@@ -34,11 +34,12 @@ pub async fn send<M: StateMachine>(
     machine: M,
 ) -> Result<Vote, PeerError> {
     let (transfer, piece_bytes) = (runtime::random(), peers.config.piece_bytes);
+    let level = machine.level().into();
     let piece = |number, bytes, continues| {
         peers.call_within(
             target,
             Channel::Snapshots,
-            InstallSnapshotPiece { transfer, number, bytes, continues },
+            InstallSnapshotPiece { transfer, number, bytes, continues, level },
             PIECE_TIMEOUT,
         )
     };
@@ -47,7 +48,7 @@ pub async fn send<M: StateMachine>(
     let _keeps_log = peers.snapshot_transfers.clone();
     let (encoded, mut to_send) = mpsc::channel(2);
     let _encoding = runtime::on_disk_thread(async move {
-        for parts in pieces(machine.parts(None), piece_bytes) {
+        for parts in pieces(&machine, None, piece_bytes) {
             let parts = Bytes::from(postcard::to_stdvec(&parts).expect("bytes and ids can be encoded"));
             if encoded.send(Some(parts)).await.is_err() {
                 return;
@@ -102,12 +103,12 @@ impl<M: StateMachine> SnapshotReceiver<M> {
 
     pub async fn piece(
         &self,
-        InstallSnapshotPiece { transfer, number, bytes, continues }: InstallSnapshotPiece,
+        InstallSnapshotPiece { transfer, number, bytes, continues, level }: InstallSnapshotPiece,
     ) -> Result<(), Refusal> {
         let mut slot = self.incoming.lock().await;
         let Incoming { mut writer, mut partial, .. } = if number == 0 {
             *slot = None;
-            let writer = self.snapshots.begin_layer().await.map_err(disk_failed)?;
+            let writer = self.snapshots.begin_layer(*level).await.map_err(disk_failed)?;
             Incoming { transfer, pieces: 0, writer, partial: Vec::new() }
         } else {
             take(&mut slot, transfer, number)?

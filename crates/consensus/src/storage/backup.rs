@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
+use protocol::level::{self, Level};
+use protocol::wire::{decode_at, decode_message};
 use protocol::{Addr, ClusterId, LogIndex, LogPosition};
 use runtime::disk::{self, File, Mode};
-use serde::de::DeserializeOwned;
 
 use super::block::{self, BlockAddress, HEADER_BYTES};
-use super::{
-    Directory, FORMAT_VERSION, MemberIdentity, Part, Snapshot, Storage, StorageError, pieces, slices,
-};
+use super::directory::level_of_format;
+use super::{Directory, FIRST_FORMAT, MemberIdentity, Part, Snapshot, Storage, StorageError, pieces, slices};
 use crate::membership::{MemberIds, Membership};
 use crate::raft_types::{Ballot, Content, Generation, LoggedMembership, RaftId, SnapshotMeta, Vote};
 use crate::{Config, StateMachine};
@@ -32,18 +32,21 @@ pub struct BackupHeader {
     pub cluster: ClusterId,
     /// How far the cluster's history had come, by a count that a restore never takes back.
     pub position: LogPosition,
+    /// What the backup is encoded at.
+    pub level: Level,
 }
 
 impl BackupHeader {
     async fn read(file: &dyn File, address: &mut BlockAddress) -> Result<Self, StorageError> {
-        match read_block(file, &mut address.clone()).await {
-            Ok((MAGIC, FORMAT_VERSION)) => {}
-            Ok((MAGIC, version)) => return Err(StorageError::Version(version)),
-            Err(StorageError::Io(error)) => return Err(error.into()),
-            _ => return Err(StorageError::Damaged("it isn't a backup, or its start is damaged".to_owned())),
-        }
-        let (_, _, cluster, position): ([u8; 8], u16, _, _) = read_block(file, address).await?;
-        Ok(Self { cluster, position })
+        let damaged = || StorageError::Damaged("it isn't a backup, or its start is damaged".to_owned());
+        let body = match read_block(file, address, |body| Some(body.to_vec())).await {
+            Err(StorageError::Damaged(_)) => return Err(damaged()),
+            body => body?,
+        };
+        let Ok(((MAGIC, format), rest)) = postcard::take_from_bytes(&body) else { return Err(damaged()) };
+        let level = level_of_format(format)?;
+        let (cluster, position) = decode_at(level, rest).map_err(|_| damaged())?;
+        Ok(Self { cluster, position, level })
     }
 
     pub(crate) async fn read_file(path: &Path) -> Result<Self, StorageError> {
@@ -54,9 +57,11 @@ impl BackupHeader {
 impl<M: StateMachine> Backup<M> {
     /// The file's contents: a header, the machine's parts, and an empty piece to show that there are no more.
     pub fn blocks(&self, position: LogPosition) -> impl Iterator<Item = Bytes> + Send {
-        let header = block::encode(BlockAddress::default(), &(MAGIC, FORMAT_VERSION, self.cluster, position));
+        let level = self.machine.level();
+        let header = (MAGIC, level.format(FIRST_FORMAT), self.cluster, position);
+        let header = level::at(level, || block::encode(BlockAddress::default(), &header));
         let mut address = BlockAddress::default().after(header.len());
-        let pieces = pieces(self.machine.parts(None), PIECE_BYTES).chain([Vec::new()]);
+        let pieces = pieces(&self.machine, None, PIECE_BYTES).chain([Vec::new()]);
         std::iter::once(header).chain(pieces.flat_map(move |piece| {
             let block = block::encode(address, &piece);
             address = address.after(block.len());
@@ -66,11 +71,13 @@ impl<M: StateMachine> Backup<M> {
 
     pub(crate) async fn read_file(path: &Path) -> Result<Self, StorageError> {
         let (file, mut address) = (disk::open(path, Mode::Read).await?, BlockAddress::default());
-        let BackupHeader { cluster, .. } = BackupHeader::read(&*file, &mut address).await?;
+        let BackupHeader { cluster, level, .. } = BackupHeader::read(&*file, &mut address).await?;
         let mut machine = M::default();
-        while let piece @ [_, ..] = &read_block::<Vec<Part>>(&*file, &mut address).await?[..] {
+        let decode_piece = |body: &[u8]| decode_message::<Vec<Part>>(body).ok();
+        while let piece @ [_, ..] = &read_block(&*file, &mut address, decode_piece).await?[..] {
             for Part { id, bytes } in piece {
-                let restoring = machine.restore_part(*id, bytes.as_deref().unwrap_or_default());
+                let restoring =
+                    level::at(level, || machine.restore_part(*id, bytes.as_deref().unwrap_or_default()));
                 restoring
                     .map_err(|bad| StorageError::Damaged(format!("can't understand its {id:?}: {bad}")))?;
             }
@@ -88,9 +95,9 @@ impl<M: StateMachine> Backup<M> {
             return Err(StorageError::Damaged("it holds no coordinator's data".to_owned()));
         };
         for entry in log.entries(meta.last.map_or(0, |last| last.index + 1).., u64::MAX) {
-            if let Content::Command(bytes) = entry.content {
+            if let Content::Command(bytes) | Content::CommandAt(_, bytes) = &entry.content {
                 let index = entry.id.index;
-                let command = postcard::from_bytes(&bytes)
+                let command = decode_at(entry.content.level(), bytes)
                     .map_err(|_| StorageError::Damaged(format!("can't understand its log entry {index}")))?;
                 machine.apply(LogIndex(index), command);
             }
@@ -138,14 +145,16 @@ impl<M: StateMachine> Backup<M> {
     }
 }
 
-async fn read_block<T: DeserializeOwned>(
+async fn read_block<T>(
     file: &dyn File,
     address: &mut BlockAddress,
+    decode: impl Fn(&[u8]) -> Option<T>,
 ) -> Result<T, StorageError> {
     let BlockAddress { position, .. } = *address;
     let damaged = || StorageError::Damaged(format!("it is damaged, or cut short, at byte {position}"));
     let size = block::size(*address, &file.read_at(position, HEADER_BYTES).await?).ok_or_else(damaged)?;
-    let (value, _) = block::decode(*address, &file.read_at(position, size).await?).ok_or_else(damaged)?;
+    let value =
+        block::body(*address, &file.read_at(position, size).await?).and_then(decode).ok_or_else(damaged)?;
     *address = address.after(size);
     Ok(value)
 }

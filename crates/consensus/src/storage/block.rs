@@ -2,6 +2,7 @@
 
 use bytes::{Buf, Bytes};
 use protocol::frame::crc;
+use protocol::wire::decode_message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -71,5 +72,5 @@ pub fn body(address: BlockAddress, bytes: &[u8]) -> Option<&[u8]> {
 /// The value in the block that `bytes` starts with, and the block's size.
 pub fn decode<T: DeserializeOwned>(address: BlockAddress, bytes: &[u8]) -> Option<(T, usize)> {
     let body = body(address, bytes)?;
-    Some((postcard::from_bytes(body).ok()?, HEADER_BYTES + body.len()))
+    Some((decode_message(body).ok()?, HEADER_BYTES + body.len()))
 }

@@ -7,6 +7,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures::TryFutureExt;
+use parking_lot::Mutex;
+use protocol::level::Level;
+use protocol::wire::decode_message;
 use protocol::{Addr, ClusterId};
 use runtime::disk::{self, File, HeldDir, Mode};
 use serde::{Deserialize, Serialize};
@@ -17,8 +20,8 @@ use super::block::{self, BlockAddress};
 use crate::StartError;
 use crate::raft_types::{Generation, RaftId};
 
-/// The format version, which covers every file in the directory.
-pub const FORMAT_VERSION: u16 = 7;
+/// The format version at level 0, which covers every file in the directory. Each level adds one.
+pub const FIRST_FORMAT: u16 = 7;
 const MAGIC: [u8; 8] = *b"TLFSRAFT";
 
 const LOCK: &str = "lock";
@@ -53,6 +56,10 @@ pub struct Directory {
     path: PathBuf,
     held: Arc<dyn HeldDir>,
     lock: Arc<dyn File>,
+    /// What the identity file has, if there is one. Locked while that is written.
+    written: tokio::sync::Mutex<Option<MemberIdentity>>,
+    /// No file has anything above this level.
+    level: Mutex<Level>,
     /// Notified when a copy is made, or shows in a listing, as it does when the log is opened.
     pub copy_seen: Notify,
 }
@@ -76,7 +83,14 @@ impl Directory {
         };
         let dir = path.to_owned();
         match locking.await {
-            Ok((held, lock)) => Ok(Arc::new(Self { path: dir, held, lock, copy_seen: Notify::new() })),
+            Ok((held, lock)) => Ok(Arc::new(Self {
+                path: dir,
+                held,
+                lock,
+                written: Default::default(),
+                level: Mutex::default(),
+                copy_seen: Notify::new(),
+            })),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StartError::Locked { dir }),
             Err(error) => Err(StartError::Disk { dir, reason: error.to_string() }),
         }
@@ -87,6 +101,8 @@ impl Directory {
     }
 
     pub(super) async fn identity(&self) -> Result<Option<MemberIdentity>, StorageError> {
+        let mut written = self.written.lock().await;
+        *written = None;
         let Some(bytes) = disk::read(&self.path.join(IDENTITY)).await? else {
             return match self.data_files().await?.first() {
                 Some(name) => {
@@ -96,24 +112,48 @@ impl Directory {
             };
         };
         let damaged = || StorageError::Damaged(format!("the {IDENTITY} file doesn't match its checksum"));
-        match block::body(BlockAddress::default(), &bytes)
-            .and_then(|body| postcard::take_from_bytes(body).ok())
-        {
-            Some(((MAGIC, FORMAT_VERSION), identity)) => {
-                postcard::from_bytes(identity).map(Some).map_err(|_| damaged())
-            }
-            Some(((MAGIC, version), _)) => Err(StorageError::Version(version)),
-            _ => Err(damaged()),
-        }
+        let body = block::body(BlockAddress::default(), &bytes).ok_or_else(damaged)?;
+        let Ok(((MAGIC, format), identity)) = postcard::take_from_bytes::<(_, u16)>(body) else {
+            return Err(damaged());
+        };
+        *self.level.lock() = level_of_format(format)?;
+        *written = Some(decode_message(identity).map_err(|_| damaged())?);
+        Ok(written.clone())
     }
 
     pub async fn write_identity(&self, identity: &MemberIdentity) -> io::Result<()> {
+        let mut written = self.written.lock().await;
+        self.replace_identity(written.insert(identity.clone()), self.level()).await
+    }
+
+    pub fn level(&self) -> Level {
+        *self.level.lock()
+    }
+
+    /// Makes older programs refuse the directory. It comes before anything is written at `level`, which they would take
+    /// for damage.
+    pub(super) async fn raise_level(&self, level: Level) -> io::Result<()> {
+        if level <= self.level() {
+            return Ok(());
+        }
+        if level > Level::NEWEST {
+            return Err(io::Error::other(format!(
+                "this program doesn't understand level {level}; upgrade it"
+            )));
+        }
+        let written = self.written.lock().await;
+        let level = level.max(self.level());
+        if let Some(identity) = &*written {
+            self.replace_identity(identity, level).await?;
+        }
+        *self.level.lock() = level;
+        Ok(())
+    }
+
+    async fn replace_identity(&self, identity: &MemberIdentity, level: Level) -> io::Result<()> {
         self.held.check_in_place().await?;
-        disk::replace(
-            &self.path.join(IDENTITY),
-            block::encode(BlockAddress::default(), &(MAGIC, FORMAT_VERSION, identity)),
-        )
-        .await
+        let block = block::encode(BlockAddress::default(), &(MAGIC, level.format(FIRST_FORMAT), identity));
+        disk::replace(&self.path.join(IDENTITY), block).await
     }
 
     /// The name of a data file with a sector that stays unreadable while the rest of the disk works.
@@ -225,6 +265,10 @@ impl Directory {
         }
         Ok(entries.iter().filter_map(|entry| number(&entry.name, kind)).collect())
     }
+}
+
+pub(super) fn level_of_format(format: u16) -> Result<Level, StorageError> {
+    Level::of_format(format.into(), FIRST_FORMAT).ok_or(StorageError::Version(format))
 }
 
 fn is_copy(entry: &disk::Entry) -> bool {

@@ -1,6 +1,7 @@
 //! One group commit of the log, as a block or as two that are copies of each other.
 
 use bytes::Bytes;
+use protocol::level::Level;
 use serde::{Deserialize, Serialize};
 
 use super::block::{self, BlockAddress, HEADER_BYTES};
@@ -40,6 +41,14 @@ enum BlockKind {
 }
 
 impl Group {
+    /// The lowest level that can read it.
+    pub fn level(&self) -> Level {
+        let level_of = |change: &Change| {
+            if let Change::Append(entry) = change { entry.content.level() } else { Level(0) }
+        };
+        self.changes.iter().map(level_of).max().unwrap_or_default()
+    }
+
     pub fn encode(&self, address: BlockAddress) -> Vec<Bytes> {
         if !self.is_mirrored {
             return vec![block::encode(address, &(BlockKind::Single, &self.changes))];
@@ -57,6 +66,7 @@ impl Group {
         let size = HEADER_BYTES + body.len() - padding.len();
         let padded = address.padded(size, SECTOR_BYTES);
         match kind {
+            _ if padding.iter().any(|byte| *byte != 0 || kind != BlockKind::Original) => None,
             BlockKind::Single if at == 0 => Some((Self { changes, is_mirrored: false }, size)),
             BlockKind::Original if at == 0 => Some((Self { changes, is_mirrored: true }, padded + size)),
             BlockKind::Mirror if at == padded => Some((Self { changes, is_mirrored: true }, padded + size)),

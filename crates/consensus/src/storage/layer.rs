@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use protocol::level::{self, Level};
 use runtime::disk::{self, File, Mode};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,7 @@ use super::StorageError;
 use super::block::{self, BlockAddress, HEADER_BYTES};
 use super::directory::{Directory, LAYER};
 use crate::raft_types::RaftId;
-use crate::{MAX_COMMAND_BYTES, PartId};
+use crate::{MAX_COMMAND_BYTES, PartId, StateMachine};
 
 /// A layer is synced each time this much is written, which keeps the log's own syncs from queueing behind gigabytes.
 const SYNC_EVERY_BYTES: u64 = 4 << 20;
@@ -36,11 +37,15 @@ pub fn slices(piece: Bytes) -> impl ExactSizeIterator<Item = Bytes> {
     starts.map(move |start| piece.slice(start..piece.len().min(start + MAX_COMMAND_BYTES)))
 }
 
-/// Gathers a machine's parts into pieces of about `piece_bytes`, or more if one part is larger.
-pub fn pieces(
-    parts: impl Iterator<Item = (PartId, Option<Vec<u8>>)>,
+/// Gathers a machine's [parts](StateMachine::parts) into pieces of about `piece_bytes`, or more if one part is larger.
+/// They are encoded at the machine's level.
+pub fn pieces<'a, M: StateMachine>(
+    machine: &'a M,
+    earlier: Option<&'a M>,
     piece_bytes: usize,
-) -> impl Iterator<Item = Vec<Part>> {
+) -> impl Iterator<Item = Vec<Part>> + Send + 'a {
+    let level = machine.level();
+    let parts = level::at(level, || machine.parts(earlier));
     let mut previous = None;
     let mut parts = parts.fuse().map(move |(id, bytes)| {
         assert!(previous.replace(id) < Some(id), "the machine gave {id:?} out of order");
@@ -49,7 +54,7 @@ pub fn pieces(
     std::iter::from_fn(move || {
         let (mut piece, mut bytes) = (Vec::new(), 0);
         while bytes < piece_bytes
-            && let Some(part) = parts.next()
+            && let Some(part) = level::at(level, || parts.next())
         {
             bytes += part.size();
             piece.push(part);
@@ -63,6 +68,8 @@ pub fn pieces(
 pub struct Layer {
     pub(super) number: Arc<u64>,
     pub(super) length: u64,
+    /// What its parts are encoded at. All of a snapshot's layers have the same.
+    pub(super) level: Level,
 }
 
 /// A layer being written.
@@ -71,13 +78,20 @@ pub struct LayerWriter {
     file: Arc<dyn File>,
     end: BlockAddress,
     synced: u64,
+    level: Level,
 }
 
 impl LayerWriter {
-    pub(super) async fn create(directory: &Directory, member: RaftId, number: Arc<u64>) -> io::Result<Self> {
+    pub(super) async fn create(
+        directory: &Directory,
+        member: RaftId,
+        number: Arc<u64>,
+        level: Level,
+    ) -> io::Result<Self> {
+        directory.raise_level(level).await?;
         let file = disk::open(&directory.numbered(LAYER, *number), Mode::Create).await?;
         disk::sync_dir(directory.path()).await?;
-        Ok(Self { end: BlockAddress::start_of(member, *number), number, file, synced: 0 })
+        Ok(Self { end: BlockAddress::start_of(member, *number), number, file, synced: 0, level })
     }
 
     pub async fn add(&mut self, piece: &[Part]) -> io::Result<()> {
@@ -94,7 +108,7 @@ impl LayerWriter {
 
     pub async fn finish(self) -> io::Result<Layer> {
         self.file.sync().await?;
-        Ok(Layer { number: self.number, length: self.end.position })
+        Ok(Layer { number: self.number, length: self.end.position, level: self.level })
     }
 }
 
@@ -114,7 +128,7 @@ struct Cursor {
 impl MergeReader {
     pub async fn open(directory: &Directory, member: RaftId, layers: &[Layer]) -> Result<Self, StorageError> {
         let mut cursors = Vec::new();
-        for Layer { number, length } in layers {
+        for Layer { number, length, .. } in layers {
             let file = match disk::open(&directory.numbered(LAYER, **number), Mode::Read).await {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {
                     return Err(StorageError::Damaged(format!("snapshot layer {number} is missing")));

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use runtime::Task;
 
 pub use self::backup::{Backup, BackupHeader};
-pub use self::directory::{Directory, FORMAT_VERSION, MemberIdentity};
+pub use self::directory::{Directory, FIRST_FORMAT, MemberIdentity};
 pub use self::layer::{Layer, LayerWriter, Part, pieces, slices};
 pub use self::log::Log;
 pub use self::scrub::scrub;

@@ -105,6 +105,7 @@ impl Segments {
 
     /// Returns once the changes are durable. After a failure it must not be called again.
     pub async fn write(&mut self, mut group: Group) -> io::Result<()> {
+        self.directory.raise_level(group.level()).await?;
         let (file, address) = match self.open.take() {
             Some((file, address)) if address.position < self.segment_bytes => (file, address),
             _ => {

@@ -5,9 +5,11 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
+use protocol::level::{self, Level};
+use protocol::wire::decode_message;
 use runtime::disk;
-use serde::{Deserialize, Serialize};
 
 use super::block::{self, BlockAddress};
 use super::directory::{LAYER, MANIFEST};
@@ -24,11 +26,27 @@ pub struct Snapshot<M> {
     pub machine: M,
 }
 
-#[derive(Serialize, Deserialize)]
 struct Manifest {
     meta: SnapshotMeta,
     /// The number and length of each layer, from the bottom up.
     layers: Vec<(u64, u64)>,
+    /// What the layers are encoded at. It is left out if it is 0.
+    level: Level,
+}
+
+impl Manifest {
+    fn encode(&self, address: BlockAddress) -> Bytes {
+        match self.level {
+            Level(0) => block::encode(address, &(&self.meta, &self.layers)),
+            level => block::encode(address, &(&self.meta, &self.layers, level)),
+        }
+    }
+
+    fn decode(address: BlockAddress, bytes: &[u8]) -> Option<Self> {
+        let ((meta, layers), rest) = postcard::take_from_bytes(block::body(address, bytes)?).ok()?;
+        let level = if rest.is_empty() { Level(0) } else { decode_message(rest).ok()? };
+        (level <= Level::NEWEST).then_some(Self { meta, layers, level })
+    }
 }
 
 /// The store of a member's snapshot. Its methods block, so they belong on a disk thread.
@@ -79,11 +97,11 @@ impl<M: StateMachine> Snapshots<M> {
             files: Mutex::new(files),
         };
         if let Some(bytes) = manifest {
-            let (Manifest { meta, layers }, _) = block::decode(BlockAddress::start_of(member, 0), &bytes)
-                .ok_or_else(|| {
+            let Manifest { meta, layers, level } =
+                Manifest::decode(BlockAddress::start_of(member, 0), &bytes).ok_or_else(|| {
                     StorageError::Damaged(format!("the {MANIFEST} file doesn't match its checksum"))
                 })?;
-            let hold = |(number, length)| Layer { number: this.files.lock().hold(number), length };
+            let hold = |(number, length)| Layer { number: this.files.lock().hold(number), length, level };
             let layers: Vec<_> = layers.into_iter().map(hold).collect();
             this.make_current(Snapshot { meta, machine: this.restore(&layers).await? });
             *this.layers.lock().await = layers;
@@ -125,6 +143,7 @@ impl<M: StateMachine> Snapshots<M> {
         let layers = self.layers.lock().await;
         let numbers: Vec<_> = layers.iter().map(|layer| *layer.number).collect();
         let log = Group { changes: self.log.restate_entries(), is_mirrored: false };
+        self.directory.raise_level(log.level()).await?;
         self.directory.copy_aside(&numbers, log.encode(BlockAddress::start_of(self.member, 1))).await
     }
 
@@ -139,7 +158,10 @@ impl<M: StateMachine> Snapshots<M> {
     /// `layers` with the changes on top, or `None` if it is time to write the whole machine afresh.
     async fn stack_on(&self, layers: &[Layer], earlier: &M, machine: &M) -> io::Result<Option<Vec<Layer>>> {
         let (base, upper) = layers.split_first().expect("a snapshot has a layer");
-        if upper.iter().map(|layer| layer.length).sum::<u64>() > base.length / 2 {
+        // Layers are merged without being decoded, so those of two levels can't be stacked.
+        if base.level != machine.level()
+            || upper.iter().map(|layer| layer.length).sum::<u64>() > base.length / 2
+        {
             return Ok(None);
         }
         let mut upper = upper.to_vec();
@@ -172,19 +194,19 @@ impl<M: StateMachine> Snapshots<M> {
         Ok(snapshot)
     }
 
-    pub async fn begin_layer(&self) -> io::Result<LayerWriter> {
+    pub async fn begin_layer(&self, level: Level) -> io::Result<LayerWriter> {
         self.remove_unused().await?;
         let number = {
             let mut files = self.files.lock();
             let next = files.highest + 1;
             files.hold(next)
         };
-        LayerWriter::create(&self.directory, self.member, number).await
+        LayerWriter::create(&self.directory, self.member, number, level).await
     }
 
     pub async fn write_layer(&self, machine: &M, earlier: Option<&M>) -> io::Result<Layer> {
-        let mut writer = self.begin_layer().await?;
-        for piece in pieces(machine.parts(earlier), self.config.piece_bytes) {
+        let mut writer = self.begin_layer(machine.level()).await?;
+        for piece in pieces(machine, earlier, self.config.piece_bytes) {
             writer.add(&piece).await?;
         }
         writer.finish().await
@@ -192,7 +214,7 @@ impl<M: StateMachine> Snapshots<M> {
 
     async fn merge(&self, layers: &[Layer]) -> Result<Layer, StorageError> {
         let mut reader = MergeReader::open(&self.directory, self.member, layers).await?;
-        let mut writer = self.begin_layer().await?;
+        let mut writer = self.begin_layer(layers[0].level).await?;
         while let Some(piece) = reader.next_piece(self.config.piece_bytes).await? {
             writer.add(&piece).await?;
         }
@@ -202,8 +224,11 @@ impl<M: StateMachine> Snapshots<M> {
     async fn restore(&self, layers: &[Layer]) -> Result<M, StorageError> {
         let mut reader = MergeReader::open(&self.directory, self.member, layers).await?;
         let mut machine = M::default();
+        let level = layers.first().map_or(Level(0), |layer| layer.level);
         while let Some(part) = reader.next().await? {
-            if let Some(Err(bad)) = part.bytes.map(|bytes| machine.restore_part(part.id, &bytes)) {
+            if let Some(Err(bad)) =
+                part.bytes.map(|bytes| level::at(level, || machine.restore_part(part.id, &bytes)))
+            {
                 // Its checksum holds, so every member would say the same. None may set its data aside.
                 let reason = format!("this program doesn't understand the snapshot's {:?}: {bad}", part.id);
                 return Err(io::Error::other(reason).into());
@@ -220,10 +245,10 @@ impl<M: StateMachine> Snapshots<M> {
         snapshot: Snapshot<M>,
     ) -> io::Result<()> {
         let listed = new.iter().map(|layer| (*layer.number, layer.length)).collect();
-        let manifest = Manifest { meta: snapshot.meta.clone(), layers: listed };
+        let manifest = Manifest { meta: snapshot.meta.clone(), layers: listed, level: new[0].level };
         // After a failure either manifest may be the one on the disk, so the layers of both must stay.
         layers.extend(new.iter().cloned());
-        let bytes = block::encode(BlockAddress::start_of(self.member, 0), &manifest);
+        let bytes = manifest.encode(BlockAddress::start_of(self.member, 0));
         disk::replace(&self.directory.path().join(MANIFEST), bytes).await?;
         *layers = new;
         self.make_current(snapshot);

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use protocol::level::Level;
 use protocol::{ClusterId, LogIndex};
 use runtime::disk::{self, Mode};
 use sim_runtime::Volume;
@@ -237,7 +238,8 @@ fn data_that_this_program_does_not_understand_is_left_alone() {
             .await
             .unwrap();
         assert!(matches!(open().await, Err(StartError::Disk { .. })));
-        let from_the_future = block::encode(Default::default(), &(*b"TLFSRAFT", FORMAT_VERSION + 1));
+        let from_the_future =
+            block::encode(Default::default(), &(*b"TLFSRAFT", Level::NEWEST.format(FIRST_FORMAT) + 1));
         disk::replace(Path::new("/data/member"), from_the_future).await.unwrap();
         assert!(matches!(open().await, Err(StartError::Version { .. })));
         assert!(bytes_in(&disk, "damaged-").is_empty());
@@ -249,7 +251,7 @@ fn a_directory_or_a_backup_in_an_older_format_is_refused_and_says_what_to_do() {
     on_a_disk(async |disk| {
         drop(open().await.unwrap());
         let older =
-            |magic: &[u8; 8]| block::encode(Default::default(), &(*magic, FORMAT_VERSION - 1, ClusterId(1)));
+            |magic: &[u8; 8]| block::encode(Default::default(), &(*magic, FIRST_FORMAT - 1, ClusterId(1)));
         disk::replace(Path::new("/data/member"), older(b"TLFSRAFT")).await.unwrap();
         disk::replace(Path::new("/data/backup"), older(b"TLFSBKUP")).await.unwrap();
         let mut errors = vec![open().await.err().unwrap().to_string()];
@@ -257,7 +259,7 @@ fn a_directory_or_a_backup_in_an_older_format_is_refused_and_says_what_to_do() {
             errors.push(Backup::<Slots>::read(Path::new(path)).await.err().unwrap().to_string());
         }
         for error in errors {
-            assert!(error.contains(&format!("format version {}, and", FORMAT_VERSION - 1)), "{error}");
+            assert!(error.contains(&format!("format version {}, and", FIRST_FORMAT - 1)), "{error}");
             assert!(error.contains("use the older Tallyfs"), "{error}");
         }
         assert!(bytes_in(&disk, "damaged-").is_empty());

@@ -3,11 +3,16 @@
 use protocol::Refusal;
 use protocol::level::{Feature, Level};
 
-use super::Catalog;
+use super::{Catalog, ROOT};
 
 impl Catalog {
     pub fn level(&self) -> Level {
-        Level::NEWEST
+        // Until `Init` has made the root, the settings are only defaults.
+        if self.nodes.contains_key(&ROOT) { *self.head.settings.level } else { Level(0) }
+    }
+
+    pub(super) fn finalize(&mut self, level: Level) {
+        *self.head.settings.level = level.max(self.level());
     }
 
     pub fn has(&self, feature: Feature) -> bool {

@@ -1,5 +1,7 @@
 //! Deduplicating retried requests: the answers to recent ones, by nonce.
 
+use protocol::level::Level;
+use protocol::wire::encode_at;
 use protocol::{LogIndex, Nonce, Refusal};
 
 use super::quotas::{Owner, units_for};
@@ -59,6 +61,8 @@ impl Catalog {
     }
 }
 
+/// An answer is measured at the lowest level that can encode it, so it costs the same in every release and at every level.
 pub(super) fn answer_quota_units(answer: &Result<Answer, Refusal>) -> u64 {
-    units_for(super::snapshot::encode(answer).len())
+    let encoded = (0..=Level::NEWEST.0).find_map(|level| encode_at(Level(level), answer).ok());
+    units_for(encoded.expect("the newest level can encode every answer").len())
 }

@@ -3,6 +3,7 @@
 use consensus::{BadPart, PartId, StateMachine};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
+use protocol::level::Level;
 use protocol::wire::decode_message;
 use protocol::{ChunkIndex, FileId, LeaseId, LogIndex, TokenId, Version};
 use serde::Serialize;
@@ -43,6 +44,14 @@ impl StateMachine for Catalog {
 
     fn apply(&mut self, index: LogIndex, proposal: Proposal) -> Outcome {
         Catalog::apply(self, index, proposal)
+    }
+
+    fn level(&self) -> Level {
+        Catalog::level(self)
+    }
+
+    fn level_after(first: &Proposal) -> Level {
+        first.first_level()
     }
 
     fn parts<'a>(
@@ -238,8 +247,8 @@ fn differences<'a, K: Ord + Send + Sync + 'a, V: PartialEq + Send + Sync + 'a>(
     everything.into_iter().flatten().chain(differences)
 }
 
-pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("everything in the catalog can be encoded")
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("the catalog holds nothing above its own level")
 }
 
 fn decode<T: Serialize + DeserializeOwned>(bytes: impl PartBytes) -> Result<T, BadPart> {

@@ -17,6 +17,7 @@
 //! | [`changes`] | operator | coordinator | 750 |
 //! | [`tokens`] | operator, client | coordinator | 760… |
 //! | [`quotas`] | operator | coordinator | 780… |
+//! | [`upgrade`] | anyone | any node | 790… |
 //! | [`members`] | operator | coordinator | 800… |
 //! | [`relay`] | client | follower, and on to the leader | 10,000 more than the request's own |
 
@@ -80,6 +81,7 @@ pub mod relay;
 pub mod replication;
 pub mod tokens;
 pub mod traffic;
+pub mod upgrade;
 pub mod width;
 
 /// How long a long poll waits for a change before it answers that there is none.
@@ -125,5 +127,6 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     tokens::visit(visitor);
     traffic::visit(visitor);
     housekeeping::visit(visitor);
+    upgrade::visit(visitor);
     width::visit(visitor);
 }

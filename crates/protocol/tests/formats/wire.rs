@@ -3,6 +3,7 @@
 use bytes::BytesMut;
 use proptest::collection::vec;
 use proptest::prelude::*;
+use tallyfs_protocol::level::Level;
 use tallyfs_protocol::messages::changes::{self, Once};
 use tallyfs_protocol::messages::{
     admin, batches, chunkserver_control, data, heartbeat, housekeeping, layout, namespace, replication,
@@ -48,11 +49,11 @@ fn a_request_is_laid_out_as_documented() {
     let lease = LeaseId { file: FileId(7), version: Version(2) };
     let append = data::Append { lease, writer: WriterId(300), oldest_outstanding: Sequence(5) };
     let mut out = BytesMut::from("earlier");
-    Envelope::write(&mut out, 1, data::Append::METHOD, &append, 41);
+    Envelope::write_at(Level(0), &mut out, 1, data::Append::METHOD, &append, 41).unwrap();
     let bytes = out.strip_prefix(b"earlier").unwrap();
     assert_eq!(bytes, hex(GOLDEN));
 
-    let envelope = Envelope { message_bytes: 5, payload_bytes: 41, call: 1, method: 300 };
+    let envelope = Envelope { message_bytes: 5, payload_bytes: 41, call: 1, method: 300, level: Level(0) };
     assert_eq!(
         (Envelope::decode(bytes.first_chunk().unwrap()), Envelope::verify(bytes)),
         (Ok(envelope), Ok(()))

@@ -31,7 +31,7 @@ impl Restore {
             return report("It is sound, and holds", &info, global);
         };
         backup.machine.mark_restored();
-        let identity = rpc::Identity::default().with(global.cluster.login.credentials()).to_coordinators();
+        let identity = rpc::Identity::outsider().with(global.cluster.login.credentials()).to_coordinators();
         backup.restore(&dir, &addr, global.cluster.given(), identity).await?;
         report("Restored", &info, global)?;
         say!(
