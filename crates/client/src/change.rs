@@ -13,6 +13,7 @@ use protocol::messages::namespace::{Creation, MakeDirectory, Remove, Rename};
 use protocol::messages::quotas::SetQuota;
 use protocol::messages::recovery::AcceptLoss;
 use protocol::messages::tokens::{CreateToken, RevokeToken, RotateSigningKey};
+use protocol::messages::upgrade::Finalize;
 use protocol::messages::width::SetWidth;
 use protocol::{FilePath, LogIndex, Nonce, Request};
 
@@ -72,7 +73,7 @@ macro_rules! sent_over_members {
 }
 
 sent_as_they_are!(MakeDirectory, Rename, Remove, Undelete, EmptyTrash, TrimTo, GiveUp, FailOver);
-sent_as_they_are!(CreateToken, RevokeToken, AcceptLoss);
+sent_as_they_are!(CreateToken, RevokeToken, AcceptLoss, Finalize);
 sent_over_members!(AddMember, RemoveMember);
 
 sent_once! {

@@ -89,11 +89,12 @@ function showRepair(repair) {
   ).className = tone;
 }
 
-function showMembers(members) {
+function showMembers(members, versions) {
   const states = { Waiting: "waiting for the others", DiskGone: "rejoining", Unreachable: "unreachable" };
   const line = ({ addr, role, condition }) => {
     const tone = condition === "Up" ? (role === "Leader" ? "first" : "good") : condition === "Unreachable" ? "bad" : "warn";
-    return row([make(`i.${tone}`), name(addr)], make("span.quiet", states[condition] ?? role.toLowerCase()));
+    const state = [states[condition] ?? role.toLowerCase(), versions[addr]].filter(Boolean).join(", ");
+    return row([make(`i.${tone}`), name(addr)], make("span.quiet", state));
   };
   fill("members", members.map(line));
 }
@@ -123,9 +124,9 @@ function showBusiest(files, widest) {
 
 function show(overview) {
   document.body.classList.toggle("stale", Boolean(overview.error));
-  showMembers(overview.members ?? []);
+  showMembers(overview.members ?? [], overview.versions ?? {});
   if (overview.error) return showHealth("bad", overview.members ? "No leader" : "Out of touch", [overview.error]);
-  servers = overview.servers;
+  servers = overview.servers.map((server) => ({ ...server, version: overview.versions?.[server.addr] }));
   fill("cluster", overview.status.cluster);
   fill("updated", `Updated ${new Date().toLocaleTimeString("sv")}`);
   judge(overview);

@@ -27,12 +27,14 @@ function card(server) {
     { "data-addr": server.addr },
     make("p", make("span", make("i"), name(server.addr)), make("span.state.quiet", state)),
     make("p.quiet", make("span", holdings(server)), server.silent_s == null && make("span", `${count(100 * fullness(server) || 0)}% full`)),
+    server.version != null && make("p.quiet", `version ${server.version}`),
   );
 }
 
 function square(server) {
   const [tone, state] = condition(server);
-  const title = `${server.addr}: ${state}\n${holdings(server)}, ${some(server.leases, "lease")}`;
+  const version = server.version == null ? "" : `, version ${server.version}`;
+  const title = `${server.addr}: ${state}${version}\n${holdings(server)}, ${some(server.leases, "lease")}`;
   return make(`div.server.${tone}`, { "data-addr": server.addr, title });
 }
 

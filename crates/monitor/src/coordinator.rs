@@ -12,6 +12,7 @@ use protocol::messages::admin::ClusterStatus;
 use protocol::messages::housekeeping::RepairInfo;
 use protocol::messages::members::{Condition, Member};
 use protocol::messages::recovery::GetLoss;
+use protocol::messages::upgrade::Upgrade;
 use protocol::stats::{CoordinatorStats, StatsSource};
 use protocol::{Addr, Refusal};
 use rpc::{CallError, Identity, Peer};
@@ -85,6 +86,7 @@ async fn scrape(stats: CoordinatorStats, observer: &Observer) -> Scrape {
             overview.is_history_lost,
         );
         overview.repair.as_ref().inspect(|repair| describe_repair(&mut scrape, repair));
+        overview.upgrade.as_ref().inspect(|upgrade| describe_upgrade(&mut scrape, upgrade));
     }
     scrape
 }
@@ -131,6 +133,12 @@ fn describe_cluster(scrape: &mut Scrape, status: &ClusterStatus) {
         "Leases that it has moved off slow or busy disks",
         status.balance.moves,
     );
+}
+
+fn describe_upgrade(scrape: &mut Scrape, upgrade: &Upgrade) {
+    scrape.gauge("cluster_level", "The level that the cluster is finalized at", u64::from(upgrade.level.0));
+    scrape.gauges(("nodes", "version"), "Coordinators and chunkservers that are up", upgrade.versions());
+    scrape.gauge("old_clients", "Addresses of the previous release's clients", upgrade.old_clients.len());
 }
 
 fn describe_members(scrape: &mut Scrape, members: &[Member]) {

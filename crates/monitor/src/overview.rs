@@ -10,6 +10,7 @@ use protocol::messages::members::{ListMembers, Member};
 use protocol::messages::recovery::GetLoss;
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::messages::traffic::{GetTraffic, Traffic};
+use protocol::messages::upgrade::{GetUpgrade, Upgrade};
 use protocol::{Addr, Principal, Request, TokenId};
 use rpc::{CallError, Identity};
 use runtime::Instant;
@@ -31,6 +32,7 @@ pub struct Overview {
     pub servers: Vec<ServerInfo>,
     pub repair: Option<RepairInfo>,
     pub traffic: Traffic,
+    pub upgrade: Option<Upgrade>,
 }
 
 impl Observer {
@@ -59,13 +61,14 @@ impl Observer {
         if let Some((_, overview)) = latest.as_ref().filter(|(made, _)| made.elapsed() < CACHE_MAX_AGE) {
             return overview.clone();
         }
-        let (status, loss, members, servers, repair, traffic) = tokio::join!(
+        let (status, loss, members, servers, repair, traffic, upgrade) = tokio::join!(
             self.ask(Status),
             self.ask(GetLoss),
             self.ask(ListMembers),
             self.ask(ListServers),
             self.ask(GetRepairInfo),
             self.ask(GetTraffic),
+            self.ask(GetUpgrade),
         );
         let overview = Arc::new(Overview {
             status,
@@ -74,6 +77,7 @@ impl Observer {
             servers: servers.unwrap_or_default(),
             repair: repair.ok(),
             traffic: traffic.unwrap_or_default(),
+            upgrade: upgrade.ok(),
         });
         latest.insert((runtime::now(), overview)).1.clone()
     }

@@ -42,7 +42,7 @@ pub fn routes(observer: Arc<Observer>) -> Router {
 }
 
 async fn overview(State(observer): State<Arc<Observer>>) -> (StatusCode, Json<Value>) {
-    let Overview { status, members, servers, repair, traffic, .. } = &*observer.overview().await;
+    let Overview { status, members, servers, repair, traffic, upgrade, .. } = &*observer.overview().await;
     let status = match status {
         Ok(status) => status,
         Err(error) => {
@@ -50,12 +50,14 @@ async fn overview(State(observer): State<Arc<Observer>>) -> (StatusCode, Json<Va
             return (StatusCode::SERVICE_UNAVAILABLE, Json(body));
         }
     };
+    let nodes = upgrade.iter().flat_map(|upgrade| &upgrade.nodes);
     let body = json!({
         "now_s": seconds(runtime::wall_time()),
         "status": describe_status(status),
         "members": members,
         "servers": Value::from_iter(servers.iter().map(describe_server)),
         "repair": repair,
+        "versions": Value::from_iter(nodes.map(|node| (&*node.addr, node.version()))),
         "traffic": {
             "samples": Value::from_iter(traffic.samples.iter().map(describe_sample)),
             "busiest": traffic.busiest,

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use protocol::level::Level;
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::MAX_APPEND_BYTES;
+use protocol::messages::upgrade::GetLevel;
 use protocol::wire::{BadWire, Envelope, MAX_CLIENT_MESSAGE_BYTES, decode_request};
 use protocol::{Access, Refusal, Request, level};
 use runtime::net::ReadHalf;
@@ -16,6 +18,7 @@ use crate::limiter::ConnectionPermit;
 use crate::memory_budget::{
     ALLOWANCE_BYTES, Account, MemoryBudget, Reservation, STALL_CHECK_INTERVAL, StallTimer,
 };
+use crate::old_clients::{OldClients, is_from_client};
 use crate::peer::Recheck;
 use crate::replies::{Charge, Replies, WINDOW_BYTES};
 use crate::scheduler::{Scheduler, Share};
@@ -56,7 +59,9 @@ pub(crate) struct IncomingConnection {
     replies: Arc<Replies>,
     payloads: Arc<MemoryBudget>,
     pub scheduler: Scheduler,
-    pub refuses_lower_levels: bool,
+    pub old_clients: Option<Arc<OldClients>>,
+    /// The caller has done something that the previous release never does.
+    is_caller_current: bool,
 }
 
 impl IncomingConnection {
@@ -75,7 +80,8 @@ impl IncomingConnection {
             replies,
             payloads,
             scheduler,
-            refuses_lower_levels: false,
+            old_clients: None,
+            is_caller_current: false,
         }
     }
 
@@ -134,8 +140,14 @@ impl IncomingConnection {
         if access == Access::Coordinator {
             identity.raise_level(envelope.level);
         }
-        if self.refuses_lower_levels && access != Access::Anyone && envelope.level < identity.level() {
-            return self.refuse(envelope, level::too_old()).await.map(|()| None);
+        self.is_caller_current |= R::METHOD == GetLevel::METHOD || envelope.level == Level::NEWEST;
+        if let Some(old_clients) = &self.old_clients {
+            if !self.is_caller_current && is_from_client(&request) {
+                old_clients.note(self.peer.ip, principal.token());
+            }
+            if access != Access::Anyone && envelope.level < identity.level() {
+                return self.refuse(envelope, level::too_old()).await.map(|()| None);
+            }
         }
         let account = match access {
             Access::Anyone => None,

@@ -11,6 +11,7 @@ mod levels;
 mod limiter;
 mod memory_budget;
 mod node_proof;
+mod old_clients;
 mod outbox;
 mod peer;
 mod pool;

@@ -6,11 +6,13 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
+use protocol::messages::upgrade::ListOldClients;
 use protocol::wire::Envelope;
 use protocol::{Principal, Refusal, Request};
 use rustc_hash::FxHashMap;
 
 use crate::incoming::{Dispatch, IncomingConnection};
+use crate::old_clients::OldClients;
 use crate::peer::Recheck;
 use crate::{Authorizer, Call, HttpConnection, Limits, Responder};
 
@@ -30,7 +32,8 @@ pub struct Router {
     pub(crate) http_handler: Option<HttpHandler>,
     pub(crate) limits: Limits,
     pub(crate) shares_threads: bool,
-    pub(crate) refuses_lower_levels: bool,
+    /// Present if the node [refuses lower levels](Self::refuse_lower_levels).
+    pub(crate) old_clients: Option<Arc<OldClients>>,
 }
 
 /// A handler that takes requests one at a time, in the order in which each connection sent them.
@@ -177,10 +180,10 @@ impl Router {
     }
 
     /// Refuses each request that was sent below this node's level, unless anyone may make it. An older program is thereby
-    /// told to upgrade, and a current one sends the request again.
+    /// told to upgrade, and a current one sends the request again. The node also keeps a list of old clients.
     pub fn refuse_lower_levels(&mut self) -> &mut Self {
-        self.refuses_lower_levels = true;
-        self
+        let old_clients = self.old_clients.insert(Arc::default()).clone();
+        self.call(&old_clients, |old_clients, ListOldClients| async move { Ok(old_clients.list()) })
     }
 
     /// Passes each HTTP connection to `http_handler`, which must enforce its own timeouts.

@@ -145,7 +145,7 @@ async fn serve_connection(
     let payloads = server.payloads.clone();
     let mut incoming =
         IncomingConnection::new(peer, permit, stream.reader, replies.clone(), payloads, scheduler.clone());
-    incoming.refuses_lower_levels = router.refuses_lower_levels;
+    incoming.old_clients = router.old_clients.clone();
     let dispatching = async {
         loop {
             for _ in 0..REQUESTS_PER_YIELD {

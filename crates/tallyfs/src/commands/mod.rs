@@ -33,6 +33,7 @@ mod token;
 mod trash;
 mod trim;
 mod undelete;
+mod upgrade;
 mod width;
 
 use std::num::NonZero;
@@ -78,6 +79,8 @@ pub enum Command {
     Server(server::Server),
     #[command(subcommand)]
     Repair(repair::Repair),
+    #[command(subcommand)]
+    Upgrade(upgrade::Upgrade),
     Backup(backup::Backup),
     Restore(restore::Restore),
     AcceptLoss(accept_loss::AcceptLoss),
@@ -133,6 +136,7 @@ impl Command {
             Self::Quota(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Certify(command) => command.run(),
             Self::Locate(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Upgrade(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Backup(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Restore(command) => block_on(FEW_THREADS, command.run(global)),
             Self::AcceptLoss(command) => block_on(FEW_THREADS, command.run(global)),

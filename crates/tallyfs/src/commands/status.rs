@@ -3,8 +3,10 @@ use std::time::Duration;
 use anyhow::Result;
 use client::{Config, ErrorKind};
 use protocol::messages::admin::{self, ClusterStatus, Failover};
+use protocol::messages::upgrade::{GetUpgrade, Upgrade};
 use serde_json::{Value, json};
 
+use super::upgrade::show_versions;
 use crate::Global;
 use crate::exit::Exit;
 use crate::output::{self, show};
@@ -35,12 +37,16 @@ impl Status {
                 return Err(error.into());
             }
         };
-        let printed = if global.json { output::json(&to_json(&status)) } else { print(&status) };
+        // A leader of the first release doesn't answer this.
+        let upgrade = client.call(&GetUpgrade).await.ok();
+        let upgrade = upgrade.as_ref();
+        let printed =
+            if global.json { output::json(&to_json(&status, upgrade)) } else { print(&status, upgrade) };
         if status.healthy { printed } else { Err(Exit::Unhealthy.because("the cluster is unhealthy")) }
     }
 }
 
-fn print(status: &ClusterStatus) -> Result<()> {
+fn print(status: &ClusterStatus, upgrade: Option<&Upgrade>) -> Result<()> {
     let health = match (status.healthy, status.degraded) {
         (true, _) => "healthy",
         (false, true) => "DEGRADED",
@@ -81,7 +87,8 @@ fn print(status: &ClusterStatus) -> Result<()> {
     ];
     let alarms = status.alarms.iter().map(|alarm| ("ALARM", alarm.clone()));
     let notices = status.notices.iter().map(|notice| ("notice", notice.clone()));
-    output::info(info.into_iter().chain(alarms).chain(notices))?;
+    let versions = upgrade.map(|upgrade| ("versions", show_versions(upgrade)));
+    output::info(info.into_iter().chain(versions).chain(alarms).chain(notices))?;
     if status.failovers.is_empty() {
         return Ok(());
     }
@@ -104,9 +111,11 @@ fn show_files(status: &ClusterStatus) -> String {
     format!("{open}, and {} wide: {}", show_count(status.wide_files), widest.join(", "))
 }
 
-fn to_json(status: &ClusterStatus) -> Value {
+fn to_json(status: &ClusterStatus, upgrade: Option<&Upgrade>) -> Value {
     let mut described = json!(status);
     described["cluster"] = json!(status.cluster.to_string());
+    described["level"] = json!(upgrade.map(|upgrade| upgrade.level));
+    described["versions"] = json!(upgrade.map(Upgrade::versions));
     described["failovers"] = status.failovers.iter().map(failover_to_json).collect();
     described
 }

@@ -1,0 +1,153 @@
+//! Finding out which release each node runs, and finalizing an upgrade.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use protocol::level::Level;
+use protocol::messages::upgrade::{
+    Finalize, GetUpgrade, ListOldClients, NodeRelease, OldClient, Release, Upgrade,
+};
+use protocol::{Addr, Incarnation, Refusal, Role};
+use rpc::{Identity, Pool};
+
+use super::Leader;
+use crate::catalog::{Catalog, Command, Stage};
+
+/// How many servers are asked for their releases at once.
+const CONCURRENT_CALLS_MAX: usize = 256;
+/// The pause between the hand-overs that follow a finalization.
+const HAND_OVER_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) struct Releases {
+    members: Pool,
+    /// What each server's process has answered.
+    of_servers: Mutex<BTreeMap<Incarnation, Release>>,
+    /// Held while servers are asked, so that however many callers there are, each server is asked once.
+    surveying: tokio::sync::Mutex<()>,
+}
+
+impl Releases {
+    pub fn new(identity: &Identity) -> Self {
+        let members = Pool::new(identity.to_coordinators());
+        Self { members, of_servers: Mutex::default(), surveying: Default::default() }
+    }
+}
+
+impl Leader {
+    pub async fn get_upgrade(self: Arc<Self>, GetUpgrade: GetUpgrade) -> Result<Upgrade, Refusal> {
+        self.leadership.confirm().await?;
+        Ok(self.survey(GetUpgrade::SURVEY_TIMEOUT).await)
+    }
+
+    /// A server that goes back to the old release just after it has answered is refused like one that was down.
+    pub async fn finalize(self: Arc<Self>, Finalize { level }: Finalize) -> Result<(), Refusal> {
+        if level <= self.read(Catalog::level) {
+            return Ok(());
+        }
+        self.survey_afresh(Finalize::SURVEY_TIMEOUT).await.check_all_support(level)?;
+        self.propose(Command::Finalize(level)).await?;
+        tracing::info!(%level, "the upgrade is finalized");
+        self.spawn(self.clone().hand_over_every_lease());
+        // The first entry at the new level is what raises the format of each member's directory.
+        self.propose(Command::AdvanceUptime).await.map(drop)
+    }
+
+    /// Finalizes again if the history that was lost had done so. The servers' disks can't go back to the catalog's level.
+    pub(super) async fn raise_level_to_servers(&self) -> Result<(), Refusal> {
+        if self.read(Catalog::level) == Level::NEWEST {
+            return Ok(());
+        }
+        let mut upgrade = self.survey_afresh(self.config.heartbeat_timeout).await;
+        let levels = upgrade.nodes.iter().filter_map(|node| Some(node.release.as_ref()?.level));
+        let Some(level) = levels.max().filter(|level| *level > upgrade.level) else { return Ok(()) };
+        upgrade.nodes.retain(|node| node.role == Role::Coordinator && node.release.is_some());
+        upgrade.check_all_support(level)?;
+        let command = Command::Finalize(level.min(Level::NEWEST));
+        self.leadership.propose(self.clock.stamp(command)).await.map(drop)
+    }
+
+    /// A lease keeps the rules of the level that it was granted at. Any that a change of leader leaves out are handed over
+    /// when their turn to rotate comes.
+    async fn hand_over_every_lease(self: Arc<Self>) {
+        let leases: Vec<_> = self.read(Catalog::clone).leases().map(|grant| grant.lease.id).collect();
+        for lease in leases {
+            if self.read(|catalog| catalog.lease(lease).is_some_and(|grant| grant.stage == Stage::Active)) {
+                runtime::cover("a lease is handed over after an upgrade");
+                drop(self.propose(Command::hand_over(lease)).await);
+                runtime::sleep(HAND_OVER_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn survey_afresh(&self, timeout: Duration) -> Upgrade {
+        self.releases.of_servers.lock().clear();
+        self.survey(timeout).await
+    }
+
+    async fn survey(&self, timeout: Duration) -> Upgrade {
+        let members =
+            join_all(self.consensus.members().into_iter().map(|it| self.survey_member(it, timeout)));
+        let (members, servers) = futures::join!(members, self.survey_servers(timeout));
+        let (mut nodes, old_clients): (Vec<_>, Vec<_>) = members.into_iter().unzip();
+        nodes.extend(servers);
+        Upgrade { level: self.read(Catalog::level), nodes, old_clients: merge(old_clients.concat()) }
+    }
+
+    async fn survey_member(&self, addr: Addr, timeout: Duration) -> (NodeRelease, Vec<OldClient>) {
+        let pool = &self.releases.members;
+        let (release, old_clients) =
+            futures::join!(pool.release_of(&addr, timeout), pool.call(&addr, &ListOldClients, timeout));
+        let node = NodeRelease { addr, role: Role::Coordinator, release: release.ok(), is_down: false };
+        (node, old_clients.unwrap_or_default())
+    }
+
+    async fn survey_servers(&self, timeout: Duration) -> Vec<NodeRelease> {
+        let Releases { of_servers, surveying, .. } = &self.releases;
+        let servers: Vec<_> = (self.registry.read().states())
+            .map(|(_, state)| (state.server.addr.clone(), state.server.incarnation, state.missing))
+            .collect();
+        // A call that times out may close its connection, so these share none with fences or repair.
+        let pool = &Pool::new(self.identity.clone());
+        let ask = |(addr, incarnation, is_down): (Addr, Incarnation, bool)| async move {
+            if is_down || of_servers.lock().contains_key(&incarnation) {
+                return;
+            }
+            if let Ok(release) = pool.release_of(&addr, timeout).await {
+                of_servers.lock().insert(incarnation, release);
+            }
+            pool.disconnect(&addr, "it has been asked");
+        };
+        let asking = async {
+            let _surveying = surveying.lock().await;
+            futures::stream::iter(servers.clone()).for_each_concurrent(CONCURRENT_CALLS_MAX, ask).await;
+        };
+        let _ = runtime::timeout(timeout, asking).await;
+
+        let running: BTreeSet<_> =
+            servers.iter().filter(|(.., is_down)| !is_down).map(|(_, it, _)| *it).collect();
+        let mut known = of_servers.lock();
+        known.retain(|incarnation, _| running.contains(incarnation));
+        let describe = |(addr, incarnation, is_down)| NodeRelease {
+            addr,
+            role: Role::Chunkserver,
+            release: known.get(&incarnation).cloned(),
+            is_down,
+        };
+        servers.into_iter().map(describe).collect()
+    }
+}
+
+/// One row for each address out of all the members' lists, with the most recently seen first.
+fn merge(mut clients: Vec<OldClient>) -> Vec<OldClient> {
+    clients.sort_by_key(|client| (client.ip, client.silent_for));
+    let merged = clients
+        .chunk_by(|a, b| a.ip == b.ip)
+        .map(|rows| OldClient { token: rows.iter().find_map(|row| row.token), ..rows[0] });
+    let mut merged: Vec<_> = merged.collect();
+    merged.sort_by_key(|client| client.silent_for);
+    merged
+}
