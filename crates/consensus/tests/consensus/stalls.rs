@@ -288,9 +288,7 @@ fn a_removal_that_would_leave_a_hung_disk_in_every_quorum_is_refused() {
     });
 }
 
-/// The default tolerates two old images, and so can't tell this from a case in which only the fifth has a change.
 #[test]
-#[should_panic(expected = "nothing was committed in a minute")] // Known bug H23
 fn four_of_five_go_on_with_no_operator_after_all_have_stopped_together() {
     sim_runtime::run(1, |world| async move {
         let cluster = Cluster::new(&world, 5).await;

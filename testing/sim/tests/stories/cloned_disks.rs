@@ -62,9 +62,8 @@ fn a_clone_that_has_been_refused_does_not_take_over_the_disk_in_a_long_outage() 
     pause_the_original_for(60 * SECOND, true);
 }
 
-/// Nothing tells it from an old image of a disk that has moved, which has to be taken.
+/// It is taken for a disk that has moved, until the original's process returns.
 #[test]
-#[should_panic(expected = "server0:7000 can't join")] // Known bug L20, for a clone that has never met its original
 fn a_clone_that_first_starts_in_a_long_outage_does_not_take_over_the_disk() {
     pause_the_original_for(60 * SECOND, false);
 }

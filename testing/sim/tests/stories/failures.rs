@@ -223,7 +223,7 @@ fn an_urgent_copy_does_not_wait_for_those_that_are_taking_their_time() {
         let order = |index, sources, is_urgent| {
             let handle = LeaseId { file: FileId(999), ..lease.id }.handle(ChunkIndex(index));
             let digest = ChunkDigest { length: 1000, ..ChunkDigest::default() };
-            let log_position = LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0) };
+            let log_position = LogPosition { index: LogIndex(0), epoch: LeaderEpoch(0), servers: 0.into() };
             let (disk, version) = (target.disk, lease.id.version);
             let adopt = Adopt {
                 log_position,

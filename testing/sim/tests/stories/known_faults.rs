@@ -248,7 +248,6 @@ fn coordinators_that_all_go_back_in_time_give_no_false_end_of_file_though_its_se
 
 /// No disk that is running knows of the lease, and waiting for every server would let any three stop all reads.
 #[test]
-#[should_panic(expected = "ends by 0, but it had reached")] // Known bug W21
 fn coordinators_that_all_go_back_in_time_give_no_false_end_of_file_though_only_its_servers_knew_of_the_lease()
 {
     read_from_old_images_with_its_servers_down(Duration::ZERO, true);

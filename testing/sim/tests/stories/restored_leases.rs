@@ -147,9 +147,8 @@ fn a_new_leader_finds_them_again_before_any_has_a_holder() {
     });
 }
 
-/// The restored catalog has never heard of the servers that have the chunks, so it doesn't wait for them.
+/// The restored catalog has never heard of the servers that have the chunks, but the other servers' disks have counted them.
 #[test]
-#[should_panic(expected = "a reader gets Ok(\"\"), with the alarms []")] // Known bug L104
 fn the_seal_waits_for_servers_that_joined_after_the_backup() {
     restore_after_a_drain_to(Others::New, async |_, client, _, others| {
         others.iter().for_each(|server| server.stop(Stop::PowerCut));

@@ -264,7 +264,6 @@ fn no_token_is_taken_on_old_images_until_some_server_has_reported() {
 }
 
 #[test]
-#[should_panic(expected = "a leader that has lost history took a revoked token")] // Known bug W73
 fn a_leader_with_the_alarm_for_lost_history_takes_no_revoked_token() {
     tell_on(Settings { secured: true, ..Settings::plain(1 << 20) }, async |cluster, client| {
         let token = cluster.create_token(Rights::READ, "/").await;
@@ -379,4 +378,47 @@ fn a_copy_of_a_change_that_was_replaced_is_an_alarm_until_it_is_removed() {
         sleep(5 * SECOND).await;
         assert!(client.call(&Status).await.unwrap().healthy);
     });
+}
+
+/// Every chunkserver stays up, but no lease is granted after the change.
+#[test]
+fn a_revocation_that_no_grant_follows_is_not_lost_in_silence() {
+    tell_on(Settings { secured: true, ..Settings::plain(1 << 20) }, async |cluster, _| {
+        let token = cluster.create_token(Rights::ADMIN, "/").await;
+        sleep(3 * SECOND).await;
+        let old = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        cluster.operator_client().change(&RevokeToken { id: token.id }).await.unwrap();
+        sleep(600 * SECOND).await;
+        cluster.restore_coordinators(&old);
+        sleep(60 * SECOND).await;
+        let made = cluster.client_of(token).make_directory("/new").await;
+        let is_healthy = cluster.operator_client().call(&Status).await.unwrap().healthy;
+        assert!(made.is_err() && !is_healthy, "a revoked token's mkdir: {made:?}; healthy: {is_healthy}");
+    });
+}
+
+/// Three of five commit a change, and the whole site loses power. One of those three stays down, and the other two may be
+/// on images from before the change. The four that return hold the same bytes as if it had never been made.
+#[test]
+fn four_of_five_go_on_after_a_power_cut_and_two_old_images_among_them_undo_nothing_in_silence() {
+    for are_images_old in [false, true] {
+        tell_on(Settings { coordinators: 5, ..Settings::plain(1 << 20) }, async move |cluster, client| {
+            sleep(3 * SECOND).await;
+            let members = &cluster.coordinators;
+            members[3..].iter().for_each(|node| node.stop(Stop::PowerCut));
+            let old = Vec::from_iter(members[1..3].iter().map(|node| (node, node.images())));
+            client.make_directory("/kept").await.unwrap();
+            cluster.servers.iter().chain(&members[..3]).for_each(|node| node.stop(Stop::PowerCut));
+            if are_images_old {
+                cluster.restore_coordinators(&[]);
+                old.iter().for_each(|(node, images)| node.restore(images));
+            }
+            cluster.servers.iter().chain(&members[1..]).for_each(|node| node.restart());
+            sleep(35 * SECOND).await;
+            assert_eq!(has_lost_history(&client).await, are_images_old);
+            let found =
+                client.stat("/kept").await.map(drop).map_err(|it| it.to_string().contains("lost history"));
+            assert_eq!(found, if are_images_old { Err(true) } else { Ok(()) });
+        });
+    }
 }

@@ -21,7 +21,7 @@ fn kind_of_removal(answers: Vec<Refusal>) -> ErrorKind {
             Err(if answers.len() > 1 { answers.pop_front().unwrap() } else { answers[0].clone() })
         });
         router.call(&answers, |_, _: GetRevision| async move {
-            let position = LogPosition { index: LogIndex(1), epoch: LeaderEpoch(1) };
+            let position = LogPosition { index: LogIndex(1), epoch: LeaderEpoch(1), servers: 0.into() };
             Ok(Revision { position, node: Some(FileId(1)), uptime: Default::default() })
         });
         world.machine("coordinator").spawn(async move {

@@ -51,7 +51,11 @@ fn a_part_that_is_longer_than_any_message_is_stored_sent_and_backed_up() {
         assert!(wiped.state() == leader.state());
 
         let backup = Backup { cluster: ClusterId(1), machine: leader.state().unwrap() };
-        let position = protocol::LogPosition { index: Default::default(), epoch: protocol::LeaderEpoch(0) };
+        let position = protocol::LogPosition {
+            index: Default::default(),
+            epoch: protocol::LeaderEpoch(0),
+            servers: 0.into(),
+        };
         assert!(backup.blocks(position).all(|block| block.len() < MAX_MESSAGE_BYTES));
     });
 }

@@ -106,5 +106,9 @@ fn a_catalog_restored_from_a_backup_does_not_own_the_log_positions_that_it_lost(
     restored.create("/new");
     assert!(restored.is_in_history(kept) && restored.is_in_history(restored.log_position()));
     assert!(!restored.is_in_history(lost));
-    assert!(!restored.is_in_history(LogPosition { index: LogIndex(1000), epoch: LeaderEpoch(2) }));
+    assert!(!restored.is_in_history(LogPosition {
+        index: LogIndex(1000),
+        epoch: LeaderEpoch(2),
+        servers: 0.into()
+    }));
 }

@@ -253,3 +253,27 @@ fn a_seal_that_waits_for_a_missing_disk_of_a_running_server_names_the_disk_and_t
         expect_a_healthy_file(&client, ALPHABET).await;
     });
 }
+
+/// The images are an hour older than the lease.
+#[test]
+fn an_image_from_before_a_lease_does_not_end_it() {
+    for old_images in [1, 3] {
+        tell(async move |cluster, client| {
+            append(cluster, &client, "ab").await;
+            sleep(600 * SECOND).await;
+            let old = Vec::from_iter(cluster.servers.iter().map(|it| (it.addr.clone(), it.images())));
+            client.appender("/other").await.unwrap().append("x").await.unwrap().await.unwrap();
+            sleep(3600 * SECOND).await;
+            let (_, replicas) = append(cluster, &client, "cd").await;
+            while_down(&replicas, || {
+                for replica in &replicas[..old_images] {
+                    replica.restore(&old.iter().find(|it| it.0 == replica.addr).unwrap().1);
+                }
+                replicas[old_images..].iter().for_each(|server| server.disks[0].1.wipe());
+            });
+            sleep(60 * SECOND).await;
+            let ((letters, error), status) = (read(&client).await, client.call(&Status).await.unwrap());
+            assert!(error.is_some() && !status.healthy, "the file ends in silence after {letters}");
+        });
+    }
+}

@@ -200,3 +200,22 @@ fn giving_up_on_a_zeroed_log_beside_a_wiped_disk_loses_nothing() {
         expect_a_healthy_file(&client, "abc").await;
     });
 }
+
+#[test]
+fn two_images_from_before_a_lease_do_not_end_it_beside_a_zeroed_log() {
+    tell(async |cluster, client| {
+        sleep(5 * SECOND).await;
+        let old = Vec::from_iter(cluster.servers.iter().map(|it| (it.addr.clone(), it.images())));
+        client.appender("/other").await.unwrap().append("x").await.unwrap().await.unwrap();
+        sleep(100 * SECOND).await;
+        let (lease, servers) = append(cluster, &client, "ab").await;
+        while_down(&servers, || {
+            servers[..2]
+                .iter()
+                .for_each(|it| it.restore(&old.iter().find(|old| old.0 == it.addr).unwrap().1));
+            zero_log(&servers[2], lease.id.handle(lease.first), 0, ALL);
+        });
+        sleep(60 * SECOND).await;
+        expect_no_hidden_loss(&client).await;
+    });
+}

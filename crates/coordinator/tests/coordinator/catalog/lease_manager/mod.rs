@@ -171,6 +171,7 @@ fn heartbeat(server: u64) -> Heartbeat {
         damaged: Vec::new(),
         stalled: false,
         late_replicas: Vec::new(),
+        saved: Default::default(),
         device: server,
     };
     Heartbeat {
