@@ -27,6 +27,9 @@ pub enum Error {
     /// The request makes no sense, or is over a limit. The text says which.
     #[error("{0}")]
     Invalid(String),
+    /// An earlier record of this appender failed, with this cause. A later one would follow a gap, so it wasn't queued.
+    #[error("this appender takes no more records, since an earlier one failed ({0}); open a new appender to go on")]
+    AppenderFailed(Box<Error>),
 
     /// Nothing has this path.
     #[error("{0}: no such file or directory")]

@@ -75,9 +75,9 @@ mod trash;
 mod width;
 
 pub use append::{Ack, AppendOptions, Appender};
-// For the gateway.
+// For the gateway and the Python package.
 #[doc(hidden)]
-pub use append::NumberedOutcome;
+pub use append::{NumberedOutcome, Reservation};
 pub use bytes::Bytes;
 pub use change::Change;
 pub use client::Client;

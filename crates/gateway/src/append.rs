@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use client::{Ack, Appender, NumberedOutcome, Offset};
+use client::{Ack, Appender, Error, NumberedOutcome, Offset};
 use futures::StreamExt;
 use protocol::Fingerprint;
 use serde::{Deserialize, Serialize};
@@ -195,7 +195,7 @@ async fn append_all(
         } else if let Some((index, ack)) = window.pop_front() {
             ack.await
                 .map(|offset| offsets[index] = Some(offset))
-                .map_err(|error| error.cause().clone().into())
+                .map_err(|error| explain(error.cause().clone(), deadline))
         } else {
             return failure.map_or(Ok(offsets), Err);
         };
@@ -203,14 +203,26 @@ async fn append_all(
     }
 }
 
+/// Requests share an appender, and a record that times out fails it for them all. So a record isn't queued so near to its
+/// deadline that it could time out in a healthy cluster.
 async fn queue(appender: &Appender, record: Bytes, deadline: Deadline) -> Result<Ack, Failure> {
-    if runtime::now() < deadline.at
-        && let Ok(queued) =
-            runtime::timeout_at(deadline.at, appender.append_until(record, || deadline.at)).await
+    let last_chance = deadline.nearly_due();
+    if runtime::now() < last_chance
+        && let Ok(reserved) = runtime::timeout_at(last_chance, appender.reserve(record)).await
     {
-        return Ok(queued?);
+        let queued = reserved.and_then(|reservation| appender.submit(reservation, Some(deadline.at)));
+        return queued.map_err(|cause| explain(cause, deadline));
     }
     Err(overdue(appender, deadline))
+}
+
+/// An appender gives up for a transient cause only when a record times out.
+fn explain(cause: Error, deadline: Deadline) -> Failure {
+    match cause {
+        Error::AppenderFailed(cause) => explain(*cause, deadline),
+        _ if cause.is_transient() => deadline.missed(format_args!("appending this batch or one ahead of it: {cause}")),
+        _ => cause.into(),
+    }
 }
 
 fn overdue(appender: &Appender, deadline: Deadline) -> Failure {

@@ -18,12 +18,19 @@ use crate::failure::Failure;
 #[derive(Clone, Copy)]
 pub struct Deadline {
     pub at: Instant,
+    began: Instant,
     timeout: Duration,
 }
 
 impl Deadline {
     pub fn after(timeout: Duration) -> Self {
-        Self { at: runtime::now() + timeout, timeout }
+        let began = runtime::now();
+        Self { at: began + timeout, began, timeout }
+    }
+
+    /// When a tenth of the timeout is left.
+    pub fn nearly_due(self) -> Instant {
+        self.began + self.timeout.mul_f64(0.9)
     }
 
     /// `doing` completes "while", for the refusal.

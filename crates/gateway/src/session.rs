@@ -131,7 +131,7 @@ impl Sessions {
         create: bool,
         bucket: Bucket,
     ) -> Result<(Arc<Appender>, Opened), Error> {
-        // One that has closed on finding the file removed is of no use now that the file is back.
+        // One that has closed, because a record failed or the file was removed for a while, is replaced.
         let is_open = |appender: &Arc<Appender>| !appender.is_closed();
         let index = bucket.index();
         let opened = client.open(path.as_str(), create).await?;

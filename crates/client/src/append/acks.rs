@@ -80,11 +80,17 @@ impl PendingAcks {
         {
             runtime::cover("an appender gives up on a record");
             self.failure = Some(error.clone());
+            self.room.close();
         }
         self.completed += 1;
         self.freed += ack.room as usize;
         let _ = ack.outcome.send(outcome);
         self.finish_flushes();
+    }
+
+    /// Why the appender takes no more records, if one has failed.
+    pub fn refusal(&self) -> Option<Error> {
+        self.failure.as_ref().map(|failure| Error::AppenderFailed(Box::new(failure.cause().clone())))
     }
 
     /// Returns the permits of completed records. It is called once for a whole reply, or a blocked appender would be

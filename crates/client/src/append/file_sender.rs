@@ -25,6 +25,7 @@ use super::Appender;
 use super::acks::{self, Ack, AckSender, PendingAcks};
 use super::flood::Flood;
 use super::lease_sender::{LeaseSender, SentRequest, no_primary};
+use super::numbered::Numbering;
 use super::offers::OfferPicker;
 use super::queue::WriterEntry;
 use super::route::{NO_LEASE, Route, StallChecks, Successors};
@@ -44,6 +45,8 @@ pub struct FileSender {
     /// The bucket that all its writers keep to.
     pub bucket: Option<Bucket>,
     pub chunk_size: ChunkSize,
+    /// It is here so that a producer's batches keep their turns when an appender fails and is replaced.
+    pub numbering: Numbering,
     state: Mutex<State>,
 }
 
@@ -104,6 +107,7 @@ impl FileSender {
             file: opened.file,
             bucket,
             chunk_size: opened.chunk_size,
+            numbering: Numbering::default(),
             state,
         });
         senders.insert((opened.file, bucket), Arc::downgrade(&sender));
@@ -133,10 +137,10 @@ impl FileSender {
         let lease = state.lease_mut(version);
         lease.expect_records(now);
         let sequence = lease.queue.update(appender.sent_writer, self.client.config(), |entry| {
-            entry.writer.push(payload, checksum, deadlines, ack)
+            entry.acks.refusal().map_or_else(|| Ok(entry.writer.push(payload, checksum, deadlines, ack)), Err)
         });
         self.send(lease, now);
-        Ok(sequence.expect("a writer's entry outlives its appender"))
+        sequence.expect("a writer's entry outlives its appender")
     }
 
     /// Queues the records of a claim, all at once, so that they are one request (S23).
@@ -311,6 +315,14 @@ impl FileSender {
 
     pub fn has_fatal_error(&self) -> bool {
         self.state.lock().fatal_error.is_some()
+    }
+
+    /// Why an appender that has closed takes no more records.
+    pub fn closing_cause(&self, id: WriterId) -> Error {
+        let state = self.state.lock();
+        let fatal_error = state.fatal_error.as_ref().map(|(cause, _)| cause.clone());
+        let refusal = || state.leases[state.lease_of.get(&id)?].queue.entry(id)?.acks.refusal();
+        fatal_error.or_else(refusal).unwrap_or_else(|| acks::stopped().cause().clone())
     }
 
     pub fn timeout_cause(&self, id: WriterId) -> Error {

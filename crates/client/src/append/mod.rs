@@ -28,14 +28,13 @@ use bytes::Bytes;
 use coordinator_client::Purpose;
 use protocol::messages::tokens::GetWriterId;
 use protocol::{Access, ChunkSize, FileId, Rights, WriterId};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 pub use self::acks::Ack;
 use self::acks::AckSender;
 use self::file_sender::FileSender;
 pub(crate) use self::file_sender::FileSenders;
 pub use self::numbered::NumberedOutcome;
-use self::numbered::Numbering;
 pub(crate) use self::primary_check::PrimaryCheck;
 use self::writer::Deadlines;
 use crate::{AppendError, Bucket, Client, Error};
@@ -49,7 +48,8 @@ const RECORD_OVERHEAD_BYTES: usize = 256;
 pub struct AppendOptions {
     /// Create the file, and the directories above it, if they are missing. The default is `true`.
     pub create: bool,
-    /// The delivery timeout: how long a record is retried before its [`Ack`] fails. The default is 60 s.
+    /// The delivery timeout: how long a record is retried before its [`Ack`] fails, and the appender with it. The default
+    /// is 60 s.
     pub give_up_after: Duration,
     /// The limit for backpressure: [`Appender::append`] waits while records of this many bytes have no outcome yet.
     /// The default is 16 MiB.
@@ -73,6 +73,9 @@ impl Default for AppendOptions {
 
 /// One writer of one file. Its records reach the file in the order appended, through any failure (S8).
 ///
+/// They also have no gap. If one record fails, so do all that are outstanding behind it, and the appender
+/// [closes](Self::is_closed). Open a new one to go on.
+///
 /// A busy file may be *wide*, with several primaries, and each appender picks its own. Two appenders' records are then
 /// not in the order of their acknowledgements, even if one was dropped before the other was opened. Use one appender,
 /// or one [bucket](AppendOptions::bucket), for records whose order matters.
@@ -89,7 +92,13 @@ pub struct Appender {
     give_up_after: Duration,
     room: Arc<Semaphore>,
     room_bytes: usize,
-    numbering: Numbering,
+}
+
+/// A valid record that has room in its appender's queue, and is yet to be [submitted](Appender::submit). Dropping it frees
+/// the room.
+pub struct Reservation {
+    data: Bytes,
+    permit: OwnedSemaphorePermit,
 }
 
 impl Client {
@@ -116,7 +125,6 @@ impl Client {
             give_up_after: options.give_up_after,
             room,
             room_bytes,
-            numbering: Numbering::default(),
         })
     }
 
@@ -138,24 +146,29 @@ impl Appender {
     /// [`Error::EmptyRecord`] or [`Error::RecordTooLarge`] for a bad length, and the reason for closing once the
     /// appender [is closed](Self::is_closed).
     pub async fn append(&self, data: impl Into<Bytes>) -> Result<Ack, Error> {
-        self.append_until(data, || runtime::now() + self.give_up_after).await
+        self.submit(self.reserve(data.into()).await?, None)
     }
 
-    /// Like [`append`](Self::append), with a deadline for this record alone, which is asked for once it has room. Outcomes
-    /// come in order, so the appender's later records don't time out before this one has its outcome.
+    /// The first half of [`append`](Self::append), which checks the record and waits for room.
     #[doc(hidden)]
-    pub async fn append_until(
-        &self,
-        data: impl Into<Bytes>,
-        deadline: impl FnOnce() -> runtime::Instant,
-    ) -> Result<Ack, Error> {
-        let data = data.into();
+    pub async fn reserve(&self, data: Bytes) -> Result<Reservation, Error> {
         Error::check_record(data.len(), self.max_record_bytes())?;
         let room = self.room_bytes.min(data.len() + RECORD_OVERHEAD_BYTES) as u32;
-        let permit = self.room.acquire_many(room).await.map_err(|_| acks::stopped().cause().clone())?;
+        let acquired = self.room.clone().acquire_many_owned(room).await;
+        let permit = acquired.map_err(|_| self.sender.closing_cause(self.sent_writer))?;
+        Ok(Reservation { data, permit })
+    }
+
+    /// The second half, which queues the record. A `deadline` replaces `give_up_after` for this record. Outcomes come in
+    /// order, so it counts only once the earlier records are acknowledged.
+    #[doc(hidden)]
+    pub fn submit(&self, reservation: Reservation, deadline: Option<runtime::Instant>) -> Result<Ack, Error> {
+        let Reservation { data, permit } = reservation;
+        assert!(Arc::ptr_eq(permit.semaphore(), &self.room), "the reservation is another appender's");
+        let deadline = deadline.unwrap_or_else(|| runtime::now() + self.give_up_after);
         let (outcome_sender, outcome) = oneshot::channel();
-        let ack = AckSender { outcome: outcome_sender, room };
-        let sequence = self.sender.append(self, data, Deadlines::at(deadline()), ack)?;
+        let ack = AckSender { outcome: outcome_sender, room: permit.num_permits() as u32 };
+        let sequence = self.sender.append(self, data, Deadlines::at(deadline), ack)?;
         permit.forget();
         Ok(Ack { sequence, outcome })
     }
@@ -165,17 +178,22 @@ impl Appender {
     /// # Errors
     ///
     /// Fails if any of this appender's records has, and with [`AppendError::Unknown`] if any of those may be in the
-    /// file. So once a flush has failed, every later one does, and only an [`Ack`] tells of a later record.
+    /// file. So once a flush has failed, every later one does.
     pub async fn flush(&self) -> Result<(), AppendError> {
         let Some(flushed) = self.sender.flush(self.sent_writer) else { return Ok(()) };
         flushed.await.unwrap_or_else(|_| Err(acks::stopped()))
     }
 
-    /// Whether the appender has learned that its file was removed, or that its token no longer allows appending. It
-    /// then takes no more records, even if that is undone, so that no record follows a gap unnoticed. A new appender
-    /// starts afresh.
+    /// Whether one of the appender's records has failed, or it has learned that its file was removed or that its token no
+    /// longer allows appending. It then takes no more records, even if the cause passes, so that no record follows a gap.
+    /// A new appender starts afresh.
     pub fn is_closed(&self) -> bool {
-        self.sender.has_fatal_error()
+        self.room.is_closed() || self.sender.has_fatal_error()
+    }
+
+    /// The error that [`append`](Self::append) gives, if the appender [is closed](Self::is_closed).
+    pub fn closing_cause(&self) -> Option<Error> {
+        self.is_closed().then(|| self.sender.closing_cause(self.sent_writer))
     }
 
     /// The error that an outstanding record would fail with if it timed out now.

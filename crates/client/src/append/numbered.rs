@@ -26,7 +26,7 @@ const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Turn = tokio::sync::Mutex<()>;
 
-/// What an appender keeps from one numbered batch to the next.
+/// What a bucket's appenders keep from one numbered batch to the next.
 #[derive(Default)]
 pub struct Numbering {
     /// The next records of writers that nobody is sending under. A new writer for each batch would fill the primary's and
@@ -89,7 +89,7 @@ impl Appender {
         deadline: Instant,
     ) -> Result<NumberedOutcome, Error> {
         records.iter().try_for_each(|record| Error::check_record(record.len(), self.max_record_bytes()))?;
-        let turn = self.numbering.turn_of(Fingerprint::of(producer));
+        let turn = self.sender.numbering.turn_of(Fingerprint::of(producer));
         let _turn = runtime::timeout_at(deadline, turn.lock()).await.map_err(|_| self.timeout_cause())?;
         let (mut offsets, mut is_repeat) = (Vec::with_capacity(records.len()), !records.is_empty());
         while !records.is_empty() {
@@ -115,7 +115,7 @@ impl Appender {
         let client = &self.sender.client;
         let bucket = self.sender.bucket.expect("only a bucket keeps a numbered batch's senders in order");
         // From here on another process may send under this writer, so it is used again only on the coordinators' word.
-        let proposed = self.numbering.take_writer();
+        let proposed = self.sender.numbering.take_writer();
         let claim = runtime::timeout_at(deadline, client.call(&ClaimBatch { batch, bucket, proposed })).await;
         let late =
             || Error::Unavailable("the coordinators didn't give the batch a writer in time".to_owned());
@@ -145,7 +145,7 @@ impl Appender {
         match offsets_of(acks).await {
             Ok(offsets) => {
                 if finish(Some(placement_of(&offsets, self.chunk_size()))).await && first == proposed {
-                    self.numbering.give_back_writer(next);
+                    self.sender.numbering.give_back_writer(next);
                 }
                 Ok((first, NumberedOutcome { offsets, is_repeat: false }))
             }

@@ -53,8 +53,12 @@ impl SendQueue {
         self.wire_bytes
     }
 
+    pub fn entry(&self, id: WriterId) -> Option<&WriterEntry> {
+        self.writers.get(&id)
+    }
+
     pub fn writer(&self, id: WriterId) -> Option<&Writer<AckSender>> {
-        self.writers.get(&id).map(|entry| &entry.writer)
+        self.entry(id).map(|entry| &entry.writer)
     }
 
     pub fn writer_ids(&self) -> Vec<WriterId> {

@@ -73,6 +73,10 @@ impl Harness {
             .handle_reply(sent.request_id, reply, |record, outcome| self.outcomes.push((record, outcome)));
     }
 
+    fn has_failure(&self) -> bool {
+        self.outcomes.iter().any(|(_, outcome)| !matches!(outcome, Outcome::Acknowledged(_)))
+    }
+
     fn give_up_through(&mut self, sequence: u64) {
         self.writer
             .give_up(|due| due <= at(sequence), |record, outcome| self.outcomes.push((record, outcome)));
@@ -156,6 +160,17 @@ fn a_record_is_refused_only_if_every_send_of_it_was() {
     harness.push(1);
     harness.give_up_through(2);
     assert_eq!(harness.outcomes, [(0, Outcome::Unknown), (1, Outcome::Refused), (2, Outcome::Refused)]);
+}
+
+#[test]
+fn the_records_behind_one_that_times_out_fail_with_it() {
+    let mut harness = Harness::new(Config::default());
+    harness.push_and_send(2, 0);
+    harness.push(1);
+    harness.give_up_through(0);
+    assert_eq!(harness.outcomes, [(0, Outcome::Unknown), (1, Outcome::Unknown), (2, Outcome::Refused)]);
+    harness.writer.resend_outstanding();
+    assert!(harness.send(0).is_none());
 }
 
 #[test]
@@ -262,7 +277,7 @@ proptest! {
         let fault_free = [(2, 0), (4, 0), (6, 0)].into_iter().cycle().take(3000);
         for (step, pick) in steps.into_iter().chain(fault_free) {
             match step {
-                0 | 1 => harness.push(1),
+                0 | 1 if !harness.has_failure() => harness.push(1),
                 2 | 3 => requests.extend(harness.send(primaries.file.len() as u64).map(|sent| (sent, true))),
                 4 | 5 if !requests.is_empty() => {
                     let (sent, heard) = requests.remove(if step == 4 { 0 } else { pick % requests.len() });
@@ -283,7 +298,7 @@ proptest! {
                     primaries = Primaries { file: primaries.file, ..Primaries::default() };
                     harness.writer.resend_outstanding();
                 }
-                10 if pick < 20 => harness.give_up_through(harness.writer.outstanding().start),
+                10 if pick < 4 => harness.give_up_through(harness.writer.outstanding().start),
                 _ => {}
             }
         }
@@ -298,6 +313,7 @@ proptest! {
             }
         }
         prop_assert!(first_copies.values().is_sorted());
+        prop_assert!(first_copies.keys().copied().eq(0..first_copies.len() as u64), "the file has a gap");
         let mut acknowledged = Vec::new();
         for (index, (sequence, outcome)) in (0..).zip(harness.outcomes) {
             prop_assert_eq!(sequence, index);

@@ -39,6 +39,8 @@ pub struct Writer<T> {
     first_request_id: u64,
     /// A request has failed. Once the rest have their replies, the writer resends from its oldest record.
     has_failed_request: bool,
+    /// It takes no more records, since they could follow a gap.
+    has_given_up: bool,
     wire_bytes: usize,
 }
 
@@ -165,6 +167,7 @@ impl<T> Writer<T> {
             inflight: VecDeque::new(),
             first_request_id: 0,
             has_failed_request: false,
+            has_given_up: false,
             wire_bytes: 0,
         }
     }
@@ -195,6 +198,7 @@ impl<T> Writer<T> {
     }
 
     pub fn push(&mut self, payload: Bytes, payload_checksum: u32, deadlines: Deadlines, ack: T) -> Sequence {
+        assert!(!self.has_given_up, "no record may follow one that its writer gave up on (S8)");
         let sequence = Sequence(self.outstanding().end);
         let record = OutstandingRecord {
             payload,
@@ -305,14 +309,18 @@ impl<T> Writer<T> {
         self.unsent_bytes = self.records.iter().map(OutstandingRecord::frame_bytes).sum();
     }
 
-    /// Gives up on the oldest records, as far as their deadlines satisfy `is_due`.
+    /// Gives up on every outstanding record, if the oldest one's deadline satisfies `is_due`. The file then has a prefix of
+    /// the writer's records, with no gap (S8).
     pub fn give_up(&mut self, is_due: impl Fn(Instant) -> bool, mut complete: impl FnMut(T, Outcome)) {
-        if !self.records.front().is_some_and(|record| is_due(record.deadlines.unsent)) {
+        let Some(oldest) = self.records.front().filter(|record| is_due(record.deadlines.unsent)) else {
+            return;
+        };
+        let has_doubt = self.awaits_replies() || self.records.iter().any(|record| record.may_be_stored);
+        if has_doubt && !is_due(oldest.deadlines.in_doubt) {
             return;
         }
-        let has_doubt = self.awaits_replies() || self.records.iter().any(|record| record.may_be_stored);
-        let deadline = |Deadlines { unsent, in_doubt }| if has_doubt { in_doubt } else { unsent };
-        while self.records.front().is_some_and(|record| is_due(deadline(record.deadlines))) {
+        self.has_given_up = true;
+        while !self.records.is_empty() {
             let request = self.inflight.iter().find(|request| request.sequences.contains(&self.oldest));
             let is_inflight = request.is_some_and(|request| request.reply != Some(Reply::Refused));
             let record = self.pop();

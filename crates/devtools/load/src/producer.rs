@@ -151,12 +151,10 @@ impl Sender {
                 }
                 Err(error) => Err(AppendError::Refused(error)),
             };
-            let failure = outcome.as_ref().err().map(|error| error.cause().clone());
+            let has_failed = outcome.is_err();
             let retry = observer.settled(&record, attempt.as_ref(), outcome);
-            if let (Some(Error::Removed), Some(attempt)) = (&failure, attempt) {
-                self.lane(&path).lock().await.take_if(|appender| appender.file() == attempt.file);
-            }
-            if failure.is_some() {
+            if has_failed {
+                self.lane(&path).lock().await.take_if(|appender| appender.is_closed());
                 runtime::sleep(RETRY_DELAY).await;
             }
             match (retry == Retry::Yes).then(|| observer.route(&record)) {

@@ -37,7 +37,7 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
 
 async fn write_bursts(cluster: &Cluster, appender: &Appender, bursts: usize) {
     let (random, mut outcomes) = (cluster.random(), FuturesUnordered::new());
-    for _ in (0..bursts).take_while(|_| !cluster.is_liveness_phase.get()) {
+    for _ in (0..bursts).take_while(|_| !cluster.is_liveness_phase.get() && !appender.is_closed()) {
         let mut rest =
             runtime::sleep(cluster.settings.burst_interval.mul_f64(random.below(200) as f64 / 100.0));
         loop {

@@ -192,11 +192,11 @@ fn a_writer_that_waits_for_a_closed_lease_does_not_keep_asking_and_hears_of_its_
 
 /// A new leader doesn't know that the lease was fenced, and its primary may answer pings and nothing else.
 #[test]
-fn a_writer_does_not_wait_for_the_answers_to_records_that_it_has_given_up_on() {
+fn a_client_does_not_wait_for_the_answers_to_records_that_it_has_given_up_on() {
     on_fake_cluster(async |cluster| {
         cluster.hand_over(&[], &[1]);
         let options = AppendOptions { give_up_after: 2000 * MILLISECOND, ..AppendOptions::default() };
-        let appender = cluster.client.appender_with("/file", options).await.unwrap();
+        let appender = cluster.client.appender_with("/file", options.clone()).await.unwrap();
         cluster.script().leases.get_mut(&1).unwrap().reply_delay = Duration::from_secs(3600);
         let unanswered = appender.append("record").await.unwrap();
         while cluster.script().leases[&1].frames.is_empty() {
@@ -204,7 +204,8 @@ fn a_writer_does_not_wait_for_the_answers_to_records_that_it_has_given_up_on() {
         }
         cluster.hand_over(&[1], &[1]);
         unanswered.await.unwrap_err();
-        assert_eq!(append_one_each(&[appender]).await, [2]);
+        let next = cluster.client.appender_with("/file", options).await.unwrap();
+        assert_eq!(append_one_each(&[next]).await, [2]);
     });
 }
 

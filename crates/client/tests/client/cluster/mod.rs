@@ -141,20 +141,42 @@ fn a_client_that_cannot_reach_a_healthy_primary_gets_another() {
 #[test]
 fn giving_up_tells_a_record_that_left_from_one_that_did_not() {
     on_cluster(async |cluster| {
-        let appender = cluster.appender(3 * SECOND).await;
+        let (appender, other) = (cluster.appender(3 * SECOND).await, cluster.appender(3 * SECOND).await);
         append(&appender, 1).await;
         let everyone = [cluster.servers.clone(), cluster.coordinators.clone()].concat();
         cluster.world.network().partition(std::slice::from_ref(&cluster.here), &everyone);
         assert!(matches!(queue(&appender).await.await, Err(AppendError::Unknown(_))));
-        assert!(matches!(queue(&appender).await.await, Err(AppendError::Refused(_))));
+        assert!(matches!(queue(&other).await.await, Err(AppendError::Refused(_))));
         assert!(matches!(appender.flush().await, Err(AppendError::Unknown(_))));
 
         cluster.world.network().heal();
         runtime::sleep(10 * SECOND).await;
-        queue(&appender).await.await.unwrap();
+        append(&cluster.appender(3 * SECOND).await, 1).await;
         assert!(matches!(appender.flush().await, Err(AppendError::Unknown(_))));
         let sequences = cluster.read(Start::Beginning).await;
-        assert!(sequences == [0, 3] || sequences == [0, 1, 3], "{sequences:?}");
+        assert!(sequences == [0, 0] || sequences == [0, 1, 0], "{sequences:?}");
+    });
+}
+
+#[test]
+fn no_record_follows_one_that_has_failed() {
+    on_cluster(async |cluster| {
+        let appender = cluster.appender(20 * SECOND).await;
+        append(&appender, 1).await;
+        let everyone = [cluster.servers.clone(), cluster.coordinators.clone()].concat();
+        cluster.world.network().partition(std::slice::from_ref(&cluster.here), &everyone);
+        let first = queue(&appender).await;
+        runtime::sleep(19 * SECOND).await;
+        let second = queue(&appender).await;
+        first.await.unwrap_err();
+        cluster.world.network().heal();
+
+        assert!(matches!(second.await, Err(AppendError::Refused(_))));
+        assert!(appender.is_closed());
+        assert!(matches!(appender.append("third").await, Err(Error::AppenderFailed(_))));
+        runtime::sleep(20 * SECOND).await;
+        let sequences = cluster.read(Start::Beginning).await;
+        assert!(sequences == [0] || sequences == [0, 1], "{sequences:?}");
     });
 }
 
@@ -171,14 +193,16 @@ fn too_few_servers_is_given_as_the_reason_and_a_full_queue_pushes_back() {
         let appender = cluster.client.appender_with(FILE, options).await.unwrap();
         let ack = queue(&appender).await;
         assert!(runtime::timeout(SECOND, queue(&appender)).await.is_err());
+        assert!(matches!(appender.append(vec![0; 2000]).await, Err(Error::AppenderFailed(_))));
         let Err(AppendError::Refused(Error::Unavailable(reason))) = ack.await else { panic!("not refused") };
         assert!(reason.contains("server"), "{reason}");
 
+        let appender = cluster.appender(5 * SECOND).await;
         let ack = queue(&appender).await;
         drop(appender);
         cluster.start_server(&cluster.servers[0]);
-        assert_eq!(ack.sequence(), Sequence(1));
         ack.await.unwrap();
+        assert_eq!(cluster.read(Start::Beginning).await, [0]);
     });
 }
 

@@ -34,11 +34,12 @@ async fn disturb(cluster: &Cluster) {
     }
 }
 
-/// Appends batches, and flushes after each.
-async fn append_batches(cluster: &Cluster) -> (WriterId, Vec<Outcome>) {
+/// Appends batches, and flushes after each. An appender that has failed is replaced.
+async fn append_batches(cluster: &Cluster) -> Vec<(WriterId, Vec<Outcome>)> {
     let timeout = up_to(8);
-    let appender = cluster.appender(timeout).await;
+    let mut appender = cluster.appender(timeout).await;
     let mut outcomes = Vec::<Outcome>::new();
+    let mut writers = Vec::new();
     for _ in 0..20 {
         let deadline = runtime::now() + timeout;
         let mut acks = Vec::new();
@@ -47,17 +48,22 @@ async fn append_batches(cluster: &Cluster) -> (WriterId, Vec<Outcome>) {
         }
         let flushed = appender.flush().await;
         assert!(runtime::now() < deadline + 2 * SECOND, "a record outlived its deadline");
-        let first = outcomes.len();
         for ack in acks {
             outcomes.push(futures::FutureExt::now_or_never(ack).expect("a flush waits for every record"));
         }
         let is_unknown = |outcome: &Outcome| matches!(outcome, Err(AppendError::Unknown(_)));
         assert_eq!(flushed.is_ok(), outcomes.iter().all(Result::is_ok));
         assert_eq!(matches!(flushed, Err(AppendError::Unknown(_))), outcomes.iter().any(is_unknown));
-        assert!(outcomes[first..].is_sorted_by_key(Result::is_err), "a batch has a gap");
+        assert!(outcomes.is_sorted_by_key(Result::is_err), "a writer has a gap");
+        assert_eq!(appender.is_closed(), flushed.is_err());
+        if appender.is_closed() {
+            writers.push((appender.writer(), std::mem::take(&mut outcomes)));
+            appender = cluster.appender(timeout).await;
+        }
         runtime::sleep(up_to(4)).await;
     }
-    (appender.writer(), outcomes)
+    writers.push((appender.writer(), outcomes));
+    writers
 }
 
 #[test]
@@ -69,9 +75,10 @@ fn every_outcome_and_every_flush_is_true_and_on_time() {
         let (mut reader, mut stored) = (cluster.reader(Start::Beginning, false).await, BTreeSet::new());
         while let Some(Record { writer, sequence, .. }) = reader.next().await.unwrap() {
             assert_eq!(stored.range((writer, sequence.0)..(writer, u64::MAX)).next(), None);
+            assert!(sequence.0 == 0 || stored.contains(&(writer, sequence.0 - 1)), "the file has a gap");
             stored.insert((writer, sequence.0));
         }
-        for (writer, outcomes) in writers {
+        for (writer, outcomes) in writers.into_iter().flatten() {
             for (sequence, outcome) in (0..).zip(outcomes) {
                 let is_stored = stored.contains(&(writer, sequence));
                 match outcome {
