@@ -96,6 +96,32 @@ def test_leaving_the_block_raises_if_a_record_was_not_acknowledged(doomed, path)
     pytest.raises(tallyfs.Unknown, ack.result)
 
 
+def test_no_record_follows_one_that_has_failed(doomed, path):
+    fs = tallyfs.connect(doomed.addrs, timeout=TIMEOUT)
+    out = tallyfs.connect(doomed.addrs, timeout=3).appender(path)
+    with doomed.paused(*doomed.addrs_of("chunkserver")):
+        pytest.raises((tallyfs.Refused, tallyfs.Unknown), out.append(b"first").result)
+    with pytest.raises(tallyfs.AppenderFailed, match="open a new appender"):
+        out.append(b"after a gap")
+    fs.appender(path).append(b"new").result()
+    assert set(contents(fs, path)) - {b"first"} == {b"new"}
+
+
+def test_mv_drops_no_records_without_consent(cluster, fs, path):
+    fs.mkdir(f"{path}/short")
+    cluster.run("retention", f"{path}/short", "--size", "1MB", "--yes")
+    for name, count in [("small", 1), ("large", 5000)]:
+        with fs.appender(f"{path}/{name}") as out:
+            for _ in range(count):
+                out.append(bytes(1000))
+    fs.mv(f"{path}/small", f"{path}/short/small")
+    with pytest.raises(tallyfs.Invalid, match="allow_drop=True"):
+        fs.mv(f"{path}/large", f"{path}/short/large")
+    assert len(contents(fs, f"{path}/large")) == 5000
+    fs.mv(f"{path}/large", f"{path}/short/large", allow_drop=True)
+    assert [entry.name for entry in fs.ls(f"{path}/short")] == ["large", "small"]
+
+
 def test_threads_share_an_appender_while_another_waits_on_a_tail(fs, path):
     with fs.appender(path) as out, ThreadPoolExecutor(9) as pool:
         tail = pool.submit(lambda: [record.offset for _, record in zip(range(400), fs.read(path, follow=True))])
@@ -325,150 +351,39 @@ assert query() is debugger and events[-1] == 6, events
     "wake_up",
     [
         "",
-        pytest.param(
-            "ends = socket.socketpair(); ends[0].setblocking(False); signal.set_wakeup_fd(ends[0].fileno())",
-            marks=pytest.mark.known_bug("W20", "timed out"),
-        ),
+        "ends = socket.socketpair(); ends[0].setblocking(False); signal.set_wakeup_fd(ends[0].fileno())",
+        "on_engine_threads(); import polars; polars.DataFrame(batches)",
     ],
-    ids=["no wake-up descriptor", "its own wake-up descriptor"],
+    ids=["no wake-up descriptor", "its own wake-up descriptor", "another library's handler in between"],
 )
 def test_a_programs_own_handler_gets_ctrl_c_in_a_stalled_scan(doomed, wake_up):
     handler = "signal.signal(signal.SIGINT, lambda *_: os._exit(42))"
     assert run_while_stalled(doomed, f"{handler}\n{wake_up}", "on_engine_threads()") == 42
 
 
-def test_asyncio_gets_a_signal_that_comes_while_a_scan_looks_for_its_wake_up_descriptor(doomed):
+def test_a_scan_never_touches_the_wake_up_descriptor_and_asyncio_gets_every_signal(cluster, path):
     script = """
 import asyncio, signal, sys, pyarrow, tallyfs
-def send_signal(frame, event, function):
-    if event == "c_return" and (frame.f_code.co_name, function.__name__) == ("_take_wakeup_fd_if_free", "extend"):
-        sys.setprofile(None)
-        signal.raise_signal(signal.SIGTERM)
 async def main():
-    stopped = asyncio.Event()
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopped.set)
-    sys.setprofile(send_signal)
-    pyarrow.table(tallyfs.connect().scan("/file"))
-    assert sys.getprofile() is None, "no signal was sent"
-    await asyncio.wait_for(stopped.wait(), 10)
-signal.signal(signal.SIGINT, signal.default_int_handler)
+    signals, set_wakeup_fd = asyncio.Queue(), signal.set_wakeup_fd
+    for number in [signal.SIGINT, signal.SIGTERM]:
+        asyncio.get_running_loop().add_signal_handler(number, signals.put_nowait, number)
+    signal.set_wakeup_fd = lambda *_, **__: sys.exit("the wake-up descriptor was replaced")
+    batches, sent = tallyfs.connect().scan(sys.argv[1]), []
+    def send_signals(*_):
+        for number in [signal.SIGINT, signal.SIGTERM]:
+            signal.raise_signal(number)
+            sent.append(number)
+    sys.setprofile(send_signals)
+    streams = [batches.__arrow_c_stream__(), batches.__arrow_c_stream__()]
+    sys.setprofile(None)
+    signal.set_wakeup_fd = set_wakeup_fd
+    assert len(sent) > 20 and [await asyncio.wait_for(signals.get(), 60) for _ in sent] == sent
 asyncio.run(main())
 """
-    doomed.run("append", "/file", input=b"record\n")
-    environment = {**os.environ, "TALLYFS_CLUSTER": doomed.addrs}
-    subprocess.run([sys.executable, "-c", script], env=environment, timeout=TIMEOUT, check=True)
-
-
-@pytest.mark.known_bug("H90", "the signal was not passed on")
-def test_a_signal_that_another_thread_reports_late_reaches_the_wake_up_descriptor():
-    """Python's C handler reads which descriptor is set, and then writes to it. The script does the same, with a pause between."""
-    script = """
-import os, signal, tallyfs._interrupts
-signal.signal(signal.SIGINT, signal.default_int_handler)
-(told, own), set_wakeup_fd, chosen = os.pipe2(os.O_NONBLOCK), signal.set_wakeup_fd, []
-set_wakeup_fd(own)
-signal.set_wakeup_fd = lambda fd, **options: chosen.append(fd) or set_wakeup_fd(fd, **options)
-tallyfs._interrupts.watch()
-os.write(chosen[0], b"s")
-os.write(own, b".")
-print(os.read(told, 9).decode())
-"""
-    assert b"s" in subprocess.check_output([sys.executable, "-c", script], timeout=TIMEOUT), "the signal was not passed on"
-
-
-W61 = pytest.mark.known_bug("W61", "interrupted appends are in the file")
-BEFORE_3_11 = [W61] * (sys.version_info < (3, 11))
-
-
-@pytest.mark.parametrize("hook", [pytest.param(hook, marks=W61) for hook in ["settrace", "setprofile"]])
-def test_an_append_that_is_interrupted_under_a_debugger_has_queued_nothing(cluster, fs, path, hook):
-    """The signal comes while a trace or profile function is being told that `append` is returning."""
-    script = f"""
-import signal, sys, tallyfs
-def debugger(frame, event, _argument):
-    if (frame.f_code.co_name, event) == ("append", "return"):
-        signal.raise_signal(signal.SIGINT)
-    return debugger
-signal.signal(signal.SIGINT, signal.default_int_handler)
-with tallyfs.connect().appender(sys.argv[1]) as out:
-    ack = None
-    try:
-        sys.{hook}(debugger)
-        ack = out.append("record")
-    except KeyboardInterrupt:
-        print("" if ack else "record")
-"""
-    expect_none_of_the_printed_records(cluster, fs, path, script)
-
-
-def expect_none_of_the_printed_records(cluster, fs, path, script):
+    cluster.run("append", path, input=b"record\n")
     environment = {**os.environ, "TALLYFS_CLUSTER": cluster.addrs}
-    interrupted = subprocess.check_output([sys.executable, "-c", script, path], env=environment, timeout=TIMEOUT).split()
-    stored = set(interrupted) & set(contents(fs, path))
-    assert not stored, f"{len(stored)} of {len(interrupted)} interrupted appends are in the file"
-
-
-@pytest.mark.parametrize(
-    "call",
-    [
-        pytest.param("out.append(record)", id="method", marks=BEFORE_3_11),
-        pytest.param("append(data=record)", id="bound_method", marks=BEFORE_3_11),
-        pytest.param("partial(record)", id="through_native_code", marks=W61),
-        pytest.param("out.append(*[record])", id="unpacked_arguments", marks=W61),
-    ],
-)
-def test_an_interrupted_append_has_queued_nothing(cluster, fs, path, call):
-    """About half of the signals come while `append` runs, and not before it."""
-    script = f"""
-import functools, itertools, signal, sys, tallyfs
-def interrupt(*_):
-    global is_appending
-    if is_appending:
-        is_appending = False
-        raise KeyboardInterrupt
-signal.signal(signal.SIGALRM, interrupt)
-is_appending, records, interrupted = False, map(str, itertools.count()), []
-with tallyfs.connect().appender(sys.argv[1]) as out:
-    append, partial = out.append, functools.partial(out.append)
-    signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
-    while len(interrupted) < 100:
-        record = next(records)
-        try:
-            is_appending = True
-            {call}
-            is_appending = False
-        except KeyboardInterrupt:
-            interrupted.append(record)
-    signal.setitimer(signal.ITIMER_REAL, 0)
-print(*interrupted)
-"""
-    expect_none_of_the_printed_records(cluster, fs, path, script)
-
-
-def test_ctrl_c_at_any_step_of_opening_a_scan_costs_a_program_neither_its_wake_up_descriptor_nor_a_signal():
-    script = """
-import itertools, os, signal, sys, tallyfs._interrupts
-signal.signal(signal.SIGINT, signal.default_int_handler)
-told, own = os.pipe2(os.O_NONBLOCK)
-signal.set_wakeup_fd(own)
-tallyfs._interrupts.watch()  # The first time has more steps.
-def interrupt(_frame, event, _function):
-    if event in ("call", "c_return") and next(steps) == step:
-        signal.raise_signal(signal.SIGINT)
-for step in itertools.count():
-    steps = itertools.count()
-    try:
-        sys.setprofile(interrupt)
-        tallyfs._interrupts.watch()
-        steps = itertools.repeat(None)
-        break
-    except KeyboardInterrupt:
-        assert signal.set_wakeup_fd(own) == own, f"the descriptor was lost at step {step}"
-        assert os.read(told, 9) == bytes([signal.SIGINT])
-sys.setprofile(None)
-assert step > 5
-"""
-    subprocess.run([sys.executable, "-c", script], timeout=TIMEOUT, check=True)
+    subprocess.run([sys.executable, "-c", script, path], env=environment, timeout=TIMEOUT, check=True)
 
 
 def test_a_stalled_scan_on_the_main_thread_goes_on_after_a_ctrl_c_that_the_program_has_dealt_with(doomed):

@@ -31,6 +31,26 @@ def strike(operator):
         eventually("it takes appends", lambda: operator.attempt("append", "/probe", input=b"x").returncode == 0)
 
 
+class Lane:
+    """The appenders that two threads share, one after another, and the records that each took."""
+
+    def __init__(self, fs):
+        self.fs, self.out = fs, fs.appender(PATH)
+        self.records = {self.out: []}
+
+    def append(self, record):
+        while True:
+            out = self.out
+            with contextlib.suppress(tallyfs.AppenderFailed):
+                ack = out.append(record)
+                self.records[out].append(record)
+                return ack
+            with contextlib.suppress(tallyfs.Unhealthy, tallyfs.Unreachable):
+                if out is self.out:
+                    self.records[new := self.fs.appender(PATH)] = []
+                    self.out = new
+
+
 def write(out, name, is_over):
     """Appends numbered records in bursts, and gives each one's offset or the class of its failure."""
     outcomes, numbers = {}, itertools.count()
@@ -60,7 +80,7 @@ def test_outcomes_are_true_and_every_way_of_reading_gives_each_record_once(width
     with Operator.of_new_cluster(servers=5, coordinators=3) as operator:
         patient, impatient = (tallyfs.connect(operator.cluster.addrs, timeout=timeout) for timeout in [TIMEOUT, 1])
         patient.set_width_limits("/", min=width, max=width)
-        appenders, is_over = [fs.appender(PATH) for fs in [patient, patient, impatient, impatient]], threading.Event()
+        appenders, is_over = [Lane(fs) for fs in [patient, patient, impatient, impatient]], threading.Event()
         beginning = patient.read(PATH).cursor
 
         def read(cursor):
@@ -92,16 +112,20 @@ def test_outcomes_are_true_and_every_way_of_reading_gives_each_record_once(width
         acknowledged = {record for record, outcome in outcomes.items() if isinstance(outcome, int)}
         in_doubt = {record for record, outcome in outcomes.items() if outcome is tallyfs.Unknown}
         assert in_doubt, "no fault outlasted a timeout"
-        for name, out in enumerate(appenders):
-            has_failed = not acknowledged >= {*by_writer[name], *by_writer[name + len(appenders)]}
+        taken = {out: own for lane in appenders for out, own in lane.records.items()}
+        for out, own in taken.items():
+            has_failed = not acknowledged >= set(own)
             with pytest.raises((tallyfs.Refused, tallyfs.Unknown)) if has_failed else contextlib.nullcontext():
                 out.close()
         whole = [record.data for record in patient.read(PATH)]
         splits = [record.data for split in patient.splits(PATH, 1) for record in patient.read(split)]
         for records in [whole, splits, *(consumer.result(TIMEOUT) for consumer in consumers)]:
             assert acknowledged <= set(records) <= acknowledged | in_doubt | {b"last"}
-            for name in range(len(writers)):
-                numbers = [int(record.split()[1]) for record in records if record.startswith(b"%d " % name)]
-                assert numbers == sorted(set(numbers))
+            assert len(set(records)) == len(records)
+            # A thread's acknowledged records are in order across its appenders, and all its records within each.
+            for name, group in itertools.product(range(len(writers)), [acknowledged, *map(set, taken.values())]):
+                appended = [record for record in by_writer[name] if record in group]
+                found = [record for record in records if record in group and record in by_writer[name]]
+                assert found == appended[: len(found)]
         stored = {frame.offset: frame.data for frame in patient.read(PATH, frames=True)}
         assert all(stored[outcomes[record]] == record for record in acknowledged)

@@ -191,6 +191,12 @@ impl Client {
     /// [`Error::Exists`] if `to` is taken and `replace` is false, [`Error::Replaced`] if something else takes either
     /// path during the call, and [`Error::Unknown`] if the rename may or may not have happened.
     pub async fn rename(&self, from: &str, to: &str, replace: bool) -> Result<(), Error> {
+        self.change(&self.prepare_rename(from, to, replace).await?).await
+    }
+
+    /// The request that [`rename`](Self::rename) sends, for a caller that wants to preview its effect first.
+    #[doc(hidden)]
+    pub async fn prepare_rename(&self, from: &str, to: &str, replace: bool) -> Result<Rename, Error> {
         let seen = self.revision(Some(&from.parse()?)).await?.position.index;
         let Entry { id: node, file, .. } = self.stat(from).await?;
         if file.is_some() && to.ends_with('/') {
@@ -198,7 +204,7 @@ impl Client {
         }
         let replace = if replace { self.look_up(to).await? } else { None };
         let nonce = Nonce(runtime::random());
-        self.change(&Rename { nonce, seen, from: from.parse()?, node, to: to.parse()?, replace }).await
+        Ok(Rename { nonce, seen, from: from.parse()?, node, to: to.parse()?, replace })
     }
 
     /// Removes a file or an empty directory, or with `recursive` a directory and all that is in it. Once this has

@@ -1,9 +1,9 @@
 //! The Python `Appender` and `Ack`.
 
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
-use std::task::{Poll, ready};
+use std::sync::{Arc, Mutex, Weak};
+use std::task::Poll;
 
 use client::{AppendError, AppendOptions, Bytes, Error, FileId, Offset};
 use pyo3::exceptions::{PyKeyboardInterrupt, PyTimeoutError, PyValueError};
@@ -11,8 +11,11 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMemoryView, PyString};
 
 use crate::errors::{raise, raise_outcome, seconds};
+use crate::exit;
 use crate::process::{ProcessLocal, ProcessRuntime, lock};
+use crate::receipt::{CallSite, Receipt};
 use crate::session::Session;
+use crate::writer::{Outcome, Writer};
 
 /// One writer of one file. Threads may share it. After a fork, the child's copy is a new writer.
 #[pyclass(frozen, module = "tallyfs")]
@@ -22,7 +25,7 @@ pub struct Appender {
     file: FileId,
     options: AppendOptions,
     /// It outlives `close`, so that every later flush gives the true outcome.
-    writer: Mutex<ProcessLocal<Arc<client::Appender>>>,
+    writer: Mutex<ProcessLocal<Arc<Writer>>>,
     is_closed: AtomicBool,
 }
 
@@ -36,15 +39,15 @@ impl Appender {
         let writer =
             session.get().run(py, async |client| client.appender_with(&path, options.clone()).await)?;
         let file = writer.file();
-        let writer = Mutex::new(ProcessLocal::new(ProcessRuntime::current(py)?, Arc::new(writer)));
+        let writer = start_writer(py, &path, writer)?;
+        let writer = Mutex::new(ProcessLocal::new(writer.runtime, writer));
         let options = AppendOptions { create: false, ..options };
         Ok(Self { session, path, file, options, writer, is_closed: AtomicBool::new(false) })
     }
 
     /// This process's writer, if it has one.
-    fn existing(&self) -> Option<(ProcessRuntime, Arc<client::Appender>)> {
-        let writer = lock(&self.writer);
-        Some((writer.runtime, writer.get()?.clone()))
+    fn existing(&self) -> Option<Arc<Writer>> {
+        lock(&self.writer).get().cloned()
     }
 
     fn check_open(&self) -> PyResult<()> {
@@ -57,7 +60,7 @@ impl Appender {
 
     /// This process's writer, which is opened anew in a forked child. A child that went on with its parent's writer
     /// would reuse its sequence numbers (S8).
-    fn writer(&self, py: Python<'_>) -> PyResult<(ProcessRuntime, Arc<client::Appender>)> {
+    fn writer(&self, py: Python<'_>) -> PyResult<Arc<Writer>> {
         loop {
             self.check_open()?;
             if let Some(existing) = self.existing() {
@@ -69,35 +72,65 @@ impl Appender {
             if fresh.file() != self.file {
                 return Err(raise(Error::Removed));
             }
-            let fresh = ProcessLocal::new(ProcessRuntime::current(py)?, Arc::new(fresh));
+            let fresh = start_writer(py, path, fresh)?;
             // Another thread may have got there first.
             let mut writer = lock(&self.writer);
-            if writer.get().is_none() {
-                *writer = fresh;
+            match writer.get() {
+                None => *writer = ProcessLocal::new(fresh.runtime, fresh),
+                Some(_) => exit::forget_when_settled(fresh),
             }
+        }
+    }
+}
+
+fn start_writer(py: Python<'_>, path: &str, appender: client::Appender) -> PyResult<Arc<Writer>> {
+    let writer = Arc::new(Writer::new(ProcessRuntime::current(py)?, path.to_owned(), appender));
+    exit::watch(py, &writer)?;
+    Ok(writer)
+}
+
+impl Drop for Appender {
+    fn drop(&mut self) {
+        if let Some(writer) = self.existing() {
+            exit::forget_when_settled(writer);
         }
     }
 }
 
 #[pymethods]
 impl Appender {
-    /// The body of `append`, which `tallyfs/_append.py` adds to this class. That file says why this is an operator.
-    fn __lshift__(&self, py: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<Ack> {
+    /// Queues a record, waiting only while the queue is full. If this raises, the record was not queued.
+    fn append(&self, py: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<Ack> {
+        let site = CallSite::enter(py)?;
         let data = payload(data)?;
-        let (runtime, writer) = self.writer(py)?;
-        let mut queueing = pin!(writer.append(data));
+        let writer = self.writer(py)?;
+        let mut reserving = pin!(writer.appender.reserve(data.clone()));
         // Another thread may close the appender while this one waits for room, and its flush wouldn't cover this record.
-        let ack = runtime.poll_until(py, None, |context| match self.check_open() {
-            Ok(()) => queueing.as_mut().poll(context).map_err(raise),
+        let reserved = writer.runtime.poll_until(py, None, |context| match self.check_open() {
+            Ok(()) => reserving.as_mut().poll(context).map(Ok),
             Err(closed) => Poll::Ready(Err(closed)),
         })??;
-        Ok(Ack(ProcessLocal::new(runtime, Mutex::new(AckState::Waiting(ack)))))
+        let outcome = reserved.and_then(|reservation| match site {
+            Some(_) => writer.hold(reservation, data),
+            None => writer.queue(reservation),
+        });
+        let outcome = outcome.map_err(|error| {
+            if writer.appender.closing_cause().as_ref() == Some(&error) {
+                writer.note_failure_reported();
+            }
+            raise(error)
+        })?;
+        let record = Arc::new(ProcessLocal::new(writer.runtime, Appended { writer: Arc::downgrade(&writer), outcome }));
+        let confirmed = record.clone();
+        let receipt = site.map(|site| site.leave(py, move || confirmed.get().map_or((), Appended::release)));
+        Ok(Ack { record, receipt })
     }
 
     /// Waits for every record queued so far, and raises if any of them has failed, however long ago.
     fn flush(&self, py: Python<'_>) -> PyResult<()> {
-        let Some((runtime, writer)) = self.existing() else { return Ok(()) };
-        runtime.wait(py, writer.flush())?.map_err(raise_outcome)
+        let Some(writer) = self.existing() else { return Ok(()) };
+        let flushed = writer.runtime.wait(py, writer.flush())?;
+        flushed.inspect_err(|_| writer.note_failure_reported()).map_err(raise_outcome)
     }
 
     /// Takes no more records, and flushes.
@@ -143,24 +176,43 @@ fn payload(data: &Bound<'_, PyAny>) -> PyResult<Bytes> {
 
 /// The outcome of one append. Dropping it doesn't stop the append.
 #[pyclass(frozen, module = "tallyfs")]
-pub struct Ack(ProcessLocal<Mutex<AckState>>);
+pub struct Ack {
+    record: Arc<ProcessLocal<Appended>>,
+    receipt: Option<Receipt>,
+}
 
-enum AckState {
-    Waiting(client::Ack),
-    Done(Result<Offset, AppendError>),
+struct Appended {
+    writer: Weak<Writer>,
+    outcome: Outcome,
+}
+
+impl Appended {
+    fn release(&self) {
+        if self.outcome.is_held()
+            && let Some(writer) = self.writer.upgrade()
+        {
+            writer.release();
+        }
+    }
 }
 
 impl Ack {
     fn outcome(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Result<Offset, AppendError>> {
-        self.0.poll_until(py, timeout.map(seconds).transpose()?, |state, context| {
-            let mut state = lock(state);
-            loop {
-                match &mut *state {
-                    AckState::Waiting(ack) => *state = AckState::Done(ready!(Pin::new(ack).poll(context))),
-                    AckState::Done(outcome) => return Poll::Ready(outcome.clone()),
-                }
-            }
+        self.record.poll_until(py, timeout.map(seconds).transpose()?, |record, context| {
+            record.release();
+            record.outcome.poll(context)
         })
+    }
+}
+
+impl Drop for Ack {
+    fn drop(&mut self) {
+        if self.receipt.is_some_and(Receipt::was_interrupted)
+            && let Some(Appended { writer, outcome }) = self.record.get()
+            && let Some(writer) = writer.upgrade()
+        {
+            writer.withdraw(outcome);
+        }
     }
 }
 
@@ -169,7 +221,13 @@ impl Ack {
     /// The record's offset, once it is on three disks. After a `TimeoutError` the append goes on.
     #[pyo3(signature = (timeout=None))]
     fn result(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<u64> {
-        self.outcome(py, timeout)?.map(|offset| offset.0).map_err(raise_outcome)
+        let outcome = self.outcome(py, timeout)?;
+        if outcome.is_err()
+            && let Some(writer) = self.record.get().and_then(|record| record.writer.upgrade())
+        {
+            writer.note_failure_reported();
+        }
+        outcome.map(|offset| offset.0).map_err(raise_outcome)
     }
 
     /// Whether `result` would return or raise at once.

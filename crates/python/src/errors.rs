@@ -18,6 +18,7 @@ mod class {
     pyo3::import_exception!(tallyfs.errors, Unreachable);
     pyo3::import_exception!(tallyfs.errors, Unknown);
     pyo3::import_exception!(tallyfs.errors, Refused);
+    pyo3::import_exception!(tallyfs.errors, AppenderFailed);
 }
 
 pub fn raise(error: Error) -> PyErr {
@@ -28,6 +29,7 @@ pub fn raise(error: Error) -> PyErr {
         }
         Error::AmbiguousOffset { .. } | Error::AmbiguousLast => class::AmbiguousOffset::new_err(message),
         Error::NotFound(_) | Error::Removed | Error::Replaced(_) => class::NotFound::new_err(message),
+        Error::AppenderFailed(_) => class::AppenderFailed::new_err(message),
         Error::Exists(_) => class::Exists::new_err(message),
         Error::Unauthenticated(_) | Error::Forbidden(_) => class::Denied::new_err(message),
         Error::Trimmed { .. } => class::Trimmed::new_err(message),

@@ -5,11 +5,14 @@
 
 mod append;
 mod errors;
+mod exit;
 mod interrupts;
 mod process;
 mod read;
+mod receipt;
 mod scan;
 mod session;
+mod writer;
 
 /// It asks for the GIL even where that is optional, because [`process`] relies on it.
 #[pyo3::pymodule(gil_used = true)]
@@ -19,7 +22,7 @@ mod _native {
     #[pymodule_export]
     use crate::append::{Ack, Appender};
     #[pymodule_export]
-    use crate::interrupts::wakeup_fd;
+    use crate::exit::{flush_all, skip_flush_at_exit};
     #[pymodule_export]
     use crate::read::{Reader, Record};
     #[pymodule_export]
@@ -27,6 +30,7 @@ mod _native {
 
     #[pymodule_init]
     fn init(module: &Bound<'_, PyModule>) -> PyResult<()> {
+        crate::exit::register(module.py())?;
         let stop_streams = wrap_pyfunction!(crate::scan::stop_streams, module)?;
         module.py().import("atexit")?.call_method1("register", (stop_streams,)).map(drop)
     }

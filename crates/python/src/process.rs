@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use pyo3::exceptions::{PyRuntimeError, PyTimeoutError};
 use pyo3::prelude::*;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, EnterGuard, Runtime};
 
 /// How long a wait goes without looking for Ctrl-C.
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
@@ -47,6 +47,16 @@ impl ProcessRuntime {
 
     pub fn spawn(self, task: impl Future<Output = ()> + Send + 'static) {
         self.tokio.spawn(task);
+    }
+
+    /// Lets this thread call the client until the guard is dropped.
+    pub fn enter(self) -> EnterGuard<'static> {
+        self.tokio.enter()
+    }
+
+    /// Waits once Python has shut down. Ctrl-C then ends the process.
+    pub fn wait_without_python<T>(self, work: impl Future<Output = T>) -> T {
+        self.tokio.block_on(work)
     }
 
     pub fn wait<T>(self, py: Python<'_>, work: impl Future<Output = T>) -> PyResult<T> {

@@ -1,22 +1,80 @@
 //! The Python `Reader` and `Record`.
 
 use std::pin::pin;
-use std::sync::Mutex;
-use std::task::Poll;
+use std::sync::{Arc, Mutex, Weak};
+use std::task::{Context, Poll, ready};
 
+use client::{Cursor, Error};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyType};
 
 use crate::errors::raise;
 use crate::process::{ProcessLocal, ProcessRuntime, lock};
+use crate::receipt::{CallSite, Receipt};
 
 /// An iterator over records. After an exception, Ctrl-C included, it can go on from where it was.
 #[pyclass(frozen, module = "tallyfs")]
-pub struct Reader(ProcessLocal<Mutex<client::Reader>>);
+pub struct Reader(Arc<SharedState>);
+
+type SharedState = ProcessLocal<Mutex<State>>;
+
+struct State {
+    reader: client::Reader,
+    /// The main thread's latest record, which is put back if it doesn't [reach the caller](crate::receipt).
+    latest: Option<(Receipt, Given)>,
+    put_back: Option<Box<Taken>>,
+}
+
+/// A record that has been given to Python.
+enum Given {
+    /// It is still the client's next record. That is the usual case, since making a cursor for each would be slow.
+    Peeked,
+    Taken(Box<Taken>),
+}
+
+struct Taken {
+    record: client::Record,
+    cursor_before: Cursor,
+}
+
+impl State {
+    /// Moves the client past the latest record. Unless that is known to have arrived, it can still be put back.
+    fn pass_latest(&mut self) {
+        let Some((receipt, given @ Given::Peeked)) = &mut self.latest else { return };
+        let cursor_before = (!receipt.has_arrived()).then(|| self.reader.cursor());
+        let record = self.reader.next_ready().expect("a record that was peeked at is ready");
+        match cursor_before {
+            Some(cursor_before) => *given = Given::Taken(Box::new(Taken { record, cursor_before })),
+            None => self.latest = None,
+        }
+    }
+
+    fn poll_next(&mut self, py: Python<'_>, context: &mut Context<'_>) -> Poll<Result<Option<(Record, Given)>, Error>> {
+        self.pass_latest();
+        if let Some(taken) = self.put_back.take() {
+            return Poll::Ready(Ok(Some((Record::of(py, &taken.record), Given::Taken(taken)))));
+        }
+        // The reader keeps its own progress, so the lock needn't be held from one poll to the next.
+        let next = ready!(pin!(self.reader.peek()).poll(context))?;
+        Poll::Ready(Ok(next.map(|record| (Record::of(py, record), Given::Peeked))))
+    }
+
+    fn put_back(&mut self, receipt: Receipt) {
+        if let Some((_, Given::Taken(taken))) = self.latest.take_if(|(latest, _)| *latest == receipt) {
+            self.put_back = Some(taken);
+        }
+    }
+
+    fn cursor(&mut self) -> Cursor {
+        self.pass_latest();
+        self.put_back.as_ref().map_or_else(|| self.reader.cursor(), |taken| taken.cursor_before.clone())
+    }
+}
 
 impl Reader {
     pub fn new(py: Python<'_>, reader: client::Reader) -> PyResult<Self> {
-        Ok(Self(ProcessLocal::new(ProcessRuntime::current(py)?, Mutex::new(reader))))
+        let state = Mutex::new(State { reader, latest: None, put_back: None });
+        Ok(Self(Arc::new(ProcessLocal::new(ProcessRuntime::current(py)?, state))))
     }
 }
 
@@ -27,27 +85,59 @@ impl Reader {
     }
 
     fn __next__(&self, py: Python<'_>) -> PyResult<Option<Record>> {
-        // The reader keeps its own progress, so the lock needn't be held from one poll to the next.
-        let next = self.0.poll_until(py, None, |reader, context| pin!(lock(reader).next()).poll(context))?;
-        Ok(next.map_err(raise)?.map(|record| Record::of(py, &record)))
+        let site = CallSite::enter(py)?;
+        let next = self.0.poll_until(py, None, |state, context| {
+            let mut state = lock(state);
+            let Some((mut record, given)) = ready!(state.poll_next(py, context))? else {
+                return Poll::Ready(Ok(None));
+            };
+            if let Some(site) = site {
+                let receipt = site.leave(py, || ());
+                state.latest = Some((receipt, given));
+                record.origin = Some((receipt, Arc::downgrade(&self.0)));
+            } else if let Given::Peeked = given {
+                state.reader.next_ready();
+            }
+            Poll::Ready(Ok(Some(record)))
+        });
+        next?.map_err(raise)
     }
 
     /// The position after the last record that was returned, to resume from. Save it only once every record returned
     /// so far has been dealt with.
     #[getter]
     fn cursor(&self, py: Python<'_>) -> PyResult<String> {
-        self.0.poll_until(py, None, |reader, _| Poll::Ready(lock(reader).cursor().to_string()))
+        self.0.poll_until(py, None, |state, _| Poll::Ready(lock(state).cursor().to_string()))
     }
 }
 
 /// A record, where it is, and which writer gave it which number.
-#[pyclass(frozen, get_all, module = "tallyfs")]
+#[pyclass(frozen, module = "tallyfs")]
 pub struct Record {
+    #[pyo3(get)]
     offset: u64,
+    #[pyo3(get)]
     writer: u64,
+    #[pyo3(get)]
     seq: u64,
+    #[pyo3(get)]
     data: Py<PyBytes>,
+    #[pyo3(get)]
     kind: String,
+    /// The reader that gave it to the main thread.
+    origin: Option<(Receipt, Weak<SharedState>)>,
+}
+
+impl Drop for Record {
+    fn drop(&mut self) {
+        if let Some((receipt, state)) = &self.origin
+            && receipt.was_interrupted()
+            && let Some(state) = state.upgrade()
+            && let Some(state) = state.get()
+        {
+            lock(state).put_back(*receipt);
+        }
+    }
 }
 
 type Fields<'a> = (u64, u64, u64, &'a Py<PyBytes>, &'a str);
@@ -63,7 +153,7 @@ impl Record {
 impl Record {
     #[new]
     fn new(offset: u64, writer: u64, seq: u64, data: Py<PyBytes>, kind: String) -> Self {
-        Self { offset, writer, seq, data, kind }
+        Self { offset, writer, seq, data, kind, origin: None }
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> (Bound<'py, PyType>, Fields<'_>) {

@@ -8,6 +8,7 @@ use client::{
     Addr, AppendOptions, Client, Config, Entry, Error, FileId, Offset, ReadOptions, Split, Start, Stop,
     Token, WidthLimits,
 };
+use protocol::messages::housekeeping::PreviewDrop;
 use pyo3::prelude::*;
 use pyo3::types::{PyCapsule, PyDict};
 
@@ -172,8 +173,19 @@ impl Session {
         self.run(py, async |client| client.make_directory(path).await)
     }
 
-    fn rename(&self, py: Python<'_>, path: &str, to: &str, replace: bool) -> PyResult<()> {
-        self.run(py, async |client| client.rename(path, to, replace).await)
+    fn rename(&self, py: Python<'_>, path: &str, to: &str, replace: bool, allow_drop: bool) -> PyResult<()> {
+        self.run(py, async |client| {
+            // The request is made first, since it is refused if the rule changes after that (S22).
+            let rename = client.prepare_rename(path, to, replace).await?;
+            let preview = PreviewDrop::Rename { from: rename.from.clone(), to: rename.to.clone() };
+            if !allow_drop && client.call(&preview).await?.may_drop() {
+                return Err(Error::Invalid(format!(
+                    "{path} wasn't moved, since the retention rule at {to} would drop some of its records for good; \
+                     pass allow_drop=True to go ahead"
+                )));
+            }
+            client.change(&rename).await
+        })
     }
 
     fn remove(&self, py: Python<'_>, path: &str, recursive: bool, id: Option<u64>) -> PyResult<()> {

@@ -18,16 +18,16 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
-from . import _append, _native  # noqa: F401 (`_append` completes `Appender`)
+from . import _exit, _interrupts, _native  # noqa: F401 (the native half calls the first two, even as Python shuts down)
 from ._native import Ack, Appender, Reader, Record
 from .errors import (
-    AmbiguousOffset, Denied, Error, Exists, Invalid, NotFound, Refused, Trimmed, Unhealthy, Unknown, Unreachable,
-    WideFileWarning,
+    AmbiguousOffset, AppenderFailed, Denied, Error, Exists, Invalid, NotFound, Refused, Trimmed, Unhealthy, Unknown,
+    Unreachable, WideFileWarning,
 )  # fmt: skip
 
 __all__ = [
     "connect", "FileSystem", "Appender", "Ack", "Reader", "Record", "Split", "Scan", "Entry", "WidthLimits",
-    "AmbiguousOffset", "WideFileWarning",
+    "AmbiguousOffset", "AppenderFailed", "WideFileWarning",
     "Denied", "Error", "Exists", "Invalid", "NotFound", "Refused", "Trimmed", "Unhealthy", "Unknown", "Unreachable",
 ]  # fmt: skip
 
@@ -176,9 +176,12 @@ class FileSystem:
         """Makes a directory and those above it, unless they are there already."""
         self._session.make_directory(path)
 
-    def mv(self, path: str, to: str, *, replace: bool = False) -> None:
-        """Moves a file or directory in one step. Appenders and readers follow it."""
-        self._session.rename(path, to, replace)
+    def mv(self, path: str, to: str, *, replace: bool = False, allow_drop: bool = False) -> None:
+        """Moves a file or directory in one step. Appenders and readers follow it.
+
+        If a retention rule at `to` would drop some of its records, this raises `Invalid` unless `allow_drop` is set.
+        """
+        self._session.rename(path, to, replace, allow_drop)
 
     def rm(self, path: str, *, recursive: bool = False, id: int | None = None) -> None:
         """Once this has returned, no further append to a removed file is acknowledged.

@@ -47,3 +47,7 @@ class Refused(Error):
 
 class Unknown(Error):
     """The append, rename or removal may have happened."""
+
+
+class AppenderFailed(Error):
+    """An earlier record of this appender failed, so this one wasn't queued. Open a new appender to go on."""

@@ -42,7 +42,7 @@ impl Consent {
     /// returns the id of the file or directory that was examined, which the change must name.
     pub async fn ask_to_move(self, client: &Client, change: &PreviewDrop, to: &FilePath) -> Result<FileId> {
         let preview = client.call(change).await?;
-        if preview.files + preview.later_records + preview.uncounted_files > 0 {
+        if preview.may_drop() {
             let rule = match preview.retention {
                 Some(retention) => format!("{to} would keep {}.", show_retention(retention)),
                 None => format!("The retention rules at and beneath {to} would apply again."),

@@ -261,9 +261,15 @@ impl Reader {
     ///
     /// Cancelling this loses nothing, and after an error it can be called again.
     pub async fn next(&mut self) -> Result<Option<Record>, Error> {
+        self.peek().await?;
+        Ok(self.next_ready())
+    }
+
+    /// Like [`next`](Self::next), but the record stays the next one, and the cursor stays before it.
+    pub async fn peek(&mut self) -> Result<Option<&Record>, Error> {
         loop {
-            if let Some(record) = self.next_ready() {
-                return Ok(Some(record));
+            if !self.ready.as_slice().is_empty() {
+                return Ok(self.ready.as_slice().first());
             }
             if let Some((lease_start, last)) = self.committed_delivery() {
                 self.provisional_deliveries.handle_committed(lease_start, last);

@@ -359,3 +359,10 @@ pub struct DropPreview {
     /// The coordinator stopped counting, so more would go than this says.
     pub is_partial: bool,
 }
+
+impl DropPreview {
+    /// Whether the change could cost any record that is there now.
+    pub fn may_drop(&self) -> bool {
+        self.files + self.later_records + self.uncounted_files > 0
+    }
+}

@@ -1,0 +1,148 @@
+//! Finding out whether a call's result has reached the Python code that made the call.
+//!
+//! CPython runs signal handlers just after a native call returns. If one raises, the result is dropped, and to the program it
+//! is the call that raised. So a call whose effect must go with its result keeps that effect provisional, and gives the result
+//! a [`Receipt`]. Only the main thread runs handlers, so only it needs any of this.
+
+#![allow(unsafe_code)]
+
+use std::cell::{Cell, RefCell};
+use std::ffi::{c_int, c_void};
+use std::ptr::null_mut;
+
+use pyo3::exceptions::PyException;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::{ffi, intern};
+
+use crate::interrupts::is_main_thread;
+
+thread_local! {
+    /// Results that may not have arrived yet. There are several only if a handler or a debugger makes calls of its own.
+    static AWAITED: RefCell<Vec<Awaited>> = const { RefCell::new(Vec::new()) };
+    static RECEIPT_COUNT: Cell<u64> = const { Cell::new(0) };
+    static IS_CHECK_SCHEDULED: Cell<bool> = const { Cell::new(false) };
+}
+
+struct Awaited {
+    receipt: Receipt,
+    site: CallSite,
+    confirm: Box<dyn FnOnce()>,
+}
+
+/// One instruction of a running frame. The frame is known only by its address, so that its variables aren't kept alive.
+#[derive(Clone, Copy, PartialEq)]
+struct Instruction {
+    frame: usize,
+    index: i64,
+}
+
+impl Instruction {
+    fn of(frame: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let index = frame.getattr(intern!(frame.py(), "f_lasti"))?.extract()?;
+        Ok(Self { frame: frame.as_ptr().addr(), index })
+    }
+}
+
+/// Where the main thread has made a call from.
+#[derive(Clone, Copy)]
+pub struct CallSite {
+    instruction: Instruction,
+    is_profiled: bool,
+}
+
+/// Names one result on its way to its caller.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Receipt(u64);
+
+impl CallSite {
+    /// Begins a call, which shows that its caller has any earlier result. `None` if no handler can interrupt its return.
+    pub fn enter(py: Python<'_>) -> PyResult<Option<Self>> {
+        static GET_PROFILE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let Some(frame) = is_main_thread(py)?.then(|| running_frame(py)).flatten() else { return Ok(None) };
+        confirm_arrivals(py);
+        let is_profiled = !GET_PROFILE.import(py, "sys", "getprofile")?.call0()?.is_none();
+        Ok(Some(Self { instruction: Instruction::of(&frame)?, is_profiled }))
+    }
+
+    /// Ends the call. `confirm` runs once its result is known to have arrived, or is dropped for any reason but an interrupt.
+    pub fn leave(self, _: Python<'_>, confirm: impl FnOnce() + 'static) -> Receipt {
+        let receipt = Receipt(RECEIPT_COUNT.replace(RECEIPT_COUNT.get() + 1));
+        AWAITED.with_borrow_mut(|all| all.push(Awaited { receipt, site: self, confirm: Box::new(confirm) }));
+        if !IS_CHECK_SCHEDULED.get() {
+            // SAFETY: the function ignores its argument.
+            IS_CHECK_SCHEDULED.set(unsafe { ffi::Py_AddPendingCall(Some(check_arrivals), null_mut()) } == 0);
+        }
+        receipt
+    }
+
+    /// Whether other Python code, such as a handler, is running inside the instruction that made the call.
+    fn is_suspended(&self, py: Python<'_>) -> PyResult<bool> {
+        let Some(mut frame) = running_frame(py) else { return Ok(false) };
+        if frame.as_ptr().addr() == self.instruction.frame {
+            return Ok(false);
+        }
+        while !frame.is_none() && frame.as_ptr().addr() != self.instruction.frame {
+            frame = frame.getattr(intern!(py, "f_back"))?;
+        }
+        Ok(!frame.is_none() && Instruction::of(&frame)? == self.instruction)
+    }
+
+    /// Whether `error` has taken the place of the call's result.
+    ///
+    /// The instruction is then in the traceback already. It isn't yet when native code drops a result that it was given, as
+    /// `list(map(append, source))` does if the source raises. Nor is it when a handler raises inside a profile function.
+    fn is_interrupted_by(&self, py: Python<'_>, error: &PyErr) -> PyResult<bool> {
+        let Some(frame) = running_frame(py) else { return Ok(false) };
+        let raised_in = error.traceback(py).map(|it| it.getattr(intern!(py, "tb_frame"))).transpose()?;
+        let is_unwinding = raised_in.is_some_and(|it| it.is(&frame));
+        let is_from_profiler = self.is_profiled && !error.is_instance_of::<PyException>(py);
+        Ok((is_unwinding || is_from_profiler) && Instruction::of(&frame)? == self.instruction)
+    }
+}
+
+impl Receipt {
+    /// Whether the result is known to have arrived. Only the main thread, which alone has made receipts, can know that.
+    pub fn has_arrived(self) -> bool {
+        self.0 < RECEIPT_COUNT.get() && AWAITED.with_borrow(|all| all.iter().all(|it| it.receipt != self))
+    }
+
+    /// To be asked as the result is dropped: whether it never arrived, so that the call's effect must be undone.
+    pub fn was_interrupted(self) -> bool {
+        let take = |all: &RefCell<Vec<Awaited>>| all.borrow_mut().extract_if(.., |it| it.receipt == self).next();
+        let Ok(Some(Awaited { site, confirm, .. })) = AWAITED.try_with(take) else { return false };
+        let judge = |py: Python<'_>| {
+            let error = PyErr::take(py)?;
+            let is_interrupted = site.is_interrupted_by(py, &error).ok();
+            error.restore(py);
+            is_interrupted
+        };
+        let was_interrupted = Python::try_attach(judge).flatten().unwrap_or(false);
+        if !was_interrupted {
+            confirm();
+        }
+        was_interrupted
+    }
+}
+
+fn confirm_arrivals(py: Python<'_>) {
+    // Looking at frames can run a garbage collection, and so any Python code. The list isn't borrowed meanwhile.
+    while let Some((receipt, site)) = AWAITED.with_borrow(|all| all.last().map(|it| (it.receipt, it.site)))
+        && !site.is_suspended(py).unwrap_or(false)
+        && let Some(arrived) = AWAITED.with_borrow_mut(|all| all.pop_if(|it| it.receipt == receipt))
+    {
+        (arrived.confirm)();
+    }
+}
+
+/// Python calls this on the main thread, just after it has next looked for signals and no handler has raised.
+extern "C" fn check_arrivals(_: *mut c_void) -> c_int {
+    IS_CHECK_SCHEDULED.set(false);
+    Python::try_attach(confirm_arrivals);
+    0
+}
+
+fn running_frame(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
+    // SAFETY: this thread holds the GIL, and the result is a borrowed reference or null.
+    unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) }
+}

@@ -1,0 +1,40 @@
+"""What the flush at exit needs to know from Python. The flush itself is in `src/exit.rs`."""
+
+import atexit
+import contextlib
+import os
+import sys
+
+from . import _native
+
+
+@atexit.register
+def _skip_flush_after_ctrl_c() -> None:
+    """A program that Ctrl-C has ended fails anyway, and an unresponsive cluster may be why the user pressed it."""
+    is_interactive = hasattr(sys, "ps1")
+    if isinstance(getattr(sys, "last_value", None), KeyboardInterrupt) and not is_interactive:
+        _native.skip_flush_at_exit()
+
+
+def watch_worker() -> None:
+    """Has this process flush as it ends, if it is a worker of `multiprocessing`. Those end with `os._exit`."""
+    if util := sys.modules.get("multiprocessing.util"):
+
+        def register(_: object) -> None:
+            util.Finalize(None, _flush_worker, exitpriority=-100)
+
+        register(None)
+        # A worker that is still importing the main module has yet to clear its finalizers.
+        util.register_after_fork(_flush_worker, register)
+
+
+def _flush_worker() -> None:
+    is_worker = sys.modules["multiprocessing"].parent_process() is not None
+    if not is_worker or isinstance(sys.exc_info()[1], KeyboardInterrupt):
+        return
+    with contextlib.suppress(KeyboardInterrupt):
+        if _native.flush_all():
+            return
+    with contextlib.suppress(Exception):
+        sys.stdout.flush()
+    os._exit(1)

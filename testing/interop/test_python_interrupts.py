@@ -1,0 +1,143 @@
+"""A call that Ctrl-C makes raise has had no effect, and one that has returned has had its whole effect."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from harness import TIMEOUT, eventually, running
+
+PRELUDE = """
+import functools, itertools, signal, sys, time, tallyfs
+fs, path, is_armed, Interrupt = tallyfs.connect(), sys.argv[1], False, KeyboardInterrupt
+def interrupt(*_):
+    global is_armed
+    if is_armed:
+        is_armed = False
+        raise Interrupt
+def debugger(*_):
+    return debugger
+def start_interrupting():
+    signal.signal(signal.SIGALRM, interrupt)
+    signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+def stop_interrupting():
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    sys.settrace(None)
+    sys.setprofile(None)
+def stored():
+    return [record.data.decode() for record in fs.read(path)]
+"""
+
+HOOKS = {
+    "plain": "pass",
+    "an ordinary exception": "Interrupt = TimeoutError",
+    "settrace": "sys.settrace(debugger); sys._getframe().f_trace = debugger",
+    "setprofile": "sys.setprofile(debugger)",
+}
+
+
+def run(cluster, path, script):
+    environment = {**os.environ, "TALLYFS_CLUSTER": cluster.addrs}
+    subprocess.run([sys.executable, "-c", PRELUDE + script, path], env=environment, timeout=TIMEOUT, check=True)
+
+
+@pytest.mark.parametrize("hook", HOOKS)
+@pytest.mark.parametrize(
+    "call",
+    ["out.append(record)", "append(data=record)", "partial(record)", "out.append(*[record])", "next(map(append, [record]))"],
+)
+def test_the_file_has_exactly_the_records_whose_append_returned(cluster, path, call, hook):
+    script = f"""
+records, returned, interrupted = map(str, itertools.count()), [], []
+with fs.appender(path) as out:
+    append, partial = out.append, functools.partial(out.append)
+    start_interrupting()
+    while len(interrupted) < 200:
+        record, ack = next(records), None
+        {HOOKS[hook]}
+        try:
+            is_armed = True
+            ack = {call}
+            is_armed = False
+        except Interrupt:
+            pass
+        (returned if ack else interrupted).append(record)
+    stop_interrupting()
+assert stored() == returned, f"{{len(set(stored()) & set(interrupted))}} interrupted appends are in the file"
+"""
+    run(cluster, path, script)
+
+
+@pytest.mark.parametrize("hook", HOOKS)
+def test_an_interrupted_next_takes_no_record_and_leaves_the_cursor_before_it(cluster, path, hook):
+    script = f"""
+interrupted = 0
+start_interrupting()
+while interrupted < 200:
+    reader, count = fs.read(path), 0
+    while count < 1000 and interrupted < 200:
+        record = None
+        {HOOKS[hook]}
+        try:
+            is_armed = True
+            record = next(reader)
+            is_armed = False
+        except Interrupt:
+            interrupted += 1
+        if record:
+            assert int(record.data) == count, "a record was skipped"
+            count += 1
+        elif interrupted % 4 == 0:
+            assert int(next(fs.read(path, cursor=reader.cursor)).data) == count, "the cursor passed a record"
+stop_interrupting()
+"""
+    cluster.run("append", path, input=b"\n".join(b"%d" % number for number in range(1000)))
+    run(cluster, path, script)
+
+
+def test_an_append_that_is_interrupted_long_after_it_returned_is_stored_once_if_it_is_repeated(cluster, path):
+    script = """
+def slow_profiler(_frame, event, function):
+    if event == "c_return" and function.__name__ == "append":
+        while not stored():
+            time.sleep(0.02)
+        raise KeyboardInterrupt
+with fs.appender(path) as out:
+    try:
+        sys.setprofile(slow_profiler)
+        out.append("record")
+        sys.exit("it wasn't interrupted")
+    except KeyboardInterrupt:
+        assert out.append("record").result() == 0
+    assert out.append("record").result() > 0
+assert stored() == ["record"] * 2
+"""
+    run(cluster, path, script)
+
+
+@pytest.mark.parametrize("error", ["ValueError", "SystemExit", "KeyboardInterrupt"])
+@pytest.mark.parametrize(
+    "statement", ["list(map(out.append, source()))", "[out.append('1'), fail()]", "[f('1') for f in [out.append, fail]]"]
+)
+def test_a_later_exception_withdraws_no_record(cluster, path, statement, error):
+    script = f"""
+def fail(*_):
+    raise {error}
+def source():
+    yield "1"
+    fail()
+with fs.appender(path) as out:
+    try:
+        {statement}
+    except {error}:
+        pass
+assert stored() == ["1"]
+"""
+    run(cluster, path, script)
+
+
+def test_a_record_is_sent_while_native_code_waits_for_the_next(cluster, path):
+    argv = [sys.executable, "-c", PRELUDE + "list(map(fs.appender(path).append, sys.stdin.buffer))", path]
+    with running(argv, stdin=subprocess.PIPE, env={"TALLYFS_CLUSTER": cluster.addrs}) as python:
+        os.write(python.stdin.fileno(), b"line\n")
+        eventually("it is in the file", lambda: b"line" in cluster.lines(path))
