@@ -43,6 +43,12 @@ def numbered(sequence, producer="crawler-7"):
         ("application/json", b' [{"a": "],"}, 1.10 ,[]]\n', [b'{"a": "],"}', b"1.10", b"[]"]),
         ("application/json", b'{"a":\n1}', [b'{"a":\n1}']),
         ("application/json", b"[]", []),
+        ("application/json", b'{"a":1}\n', [b'{"a":1}\n']),
+        ("application/json", b'\xef\xbb\xbf[{"a":1},{"a":2}]', [b'{"a":1}', b'{"a":2}']),
+        ("application/json", b'\xef\xbb\xbf{"a":1}', [b'{"a":1}']),
+        ("application/json", b'{"a":1}\n{"a":2}\r\n\n{"a":\n3}{"a":4}\n', [b'{"a":1}', b'{"a":2}', b'{"a":\n3}', b'{"a":4}']),
+        pytest.param("application/json", b'{"a":1}\n' * 40_000, [b'{"a":1}'] * 40_000, id="more lines than fit in a record"),
+        ("application/jsonlines", b"[1]\n[2]\n", [b"[1]", b"[2]"]),
         ("text/plain", b"", []),
         ("application/octet-stream", b"a\nb\n", [b"a\nb\n"]),
         pytest.param("application/octet-stream", bytes(LIMIT), [bytes(LIMIT)], id="largest"),
@@ -70,6 +76,12 @@ def test_a_body_larger_than_a_chunk_keeps_its_order(cluster, path):
     [
         (400, b"[1, 2", "application/json", {}),
         (400, b"[1] 2", "application/json", {}),
+        (400, b'{"a":1},{"a":2}', "application/json", {}),
+        (400, b'{"a":1}\n{"a":', "application/json", {}),
+        (400, b'\x1e{"a":1}\n\x1e{"a":2}\n', "application/json", {}),
+        (400, "[1, 2]".encode("utf-16"), "application/json", {}),
+        (400, "[1, 2]".encode("utf-16-be"), "application/json", {}),
+        (400, gzip.compress(b"[1, 2]", mtime=0), "application/json", {}),
         (400, b"", "application/octet-stream", {}),
         (400, gzip.compress(b"a\nb\n", mtime=0)[:-2], "text/plain", GZIP),
         (400, b"a", "text/plain", {"Tallyfs-Sequence": "1"}),
@@ -85,7 +97,7 @@ def test_a_body_larger_than_a_chunk_keeps_its_order(cluster, path):
 def test_a_bad_body_appends_nothing(cluster, path, status, body, kind, headers):
     reply = cluster.gateway.post(path, body, kind, headers)
     assert (reply.status, bool(reply.json["error"])) == (status, True)
-    assert cluster.lines(path) == []
+    assert cluster.gateway.get(path).status == 404, "it left a file"
 
 
 def test_a_body_that_breaks_off_appends_nothing(cluster, path):

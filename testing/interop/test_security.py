@@ -1,8 +1,10 @@
 """A secured cluster's gateway, with curl as the client, and Python with a token."""
 
 import contextlib
+import http.client
 import json
 import pickle
+import ssl
 import subprocess
 import tempfile
 from pathlib import Path
@@ -63,6 +65,17 @@ def test_the_gateway_refuses_every_bad_token_and_path_and_a_node_from_another_cl
         assert post(secured, "/logs/web", text, "--cert", f"{directory}/other/coordinator.pem") == 0
 
     assert curl(secured, "/logs/web", text) == (200, b"line\n")
+
+
+def test_the_sender_of_a_large_batch_is_told_that_its_token_is_no_good(secured):
+    context = ssl.create_default_context(cafile=secured.credentials / "ca.pem")
+    scoped = create(secured, "--rights", "read,append", "--path", "/mine")["token"]
+    for token, status in [("nonsense", 401), (scoped, 403)]:
+        connection = http.client.HTTPSConnection(secured.gateway.addr, context=context, timeout=TIMEOUT)
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "text/plain"}
+        connection.request("POST", "/v1/files/large", (b"x" * 999 + b"\n") * 32_000, headers)
+        assert connection.getresponse().status == status
+        assert curl(secured, "/", token)[0] == status
 
 
 def test_a_gateway_without_credentials_passes_tokens_on_and_has_no_rights_itself(secured):

@@ -6,7 +6,7 @@ import shutil
 import signal
 
 import pytest
-from harness import ROOT, eventually, missing, running
+from harness import BINARY, ROOT, eventually, missing, running
 
 LINES = 100_000
 
@@ -21,7 +21,7 @@ def ship(tmp_path):
     def start(gateway, log):
         config = re.search(r"```syslog-ng\n(.*?)```", (ROOT / "docs/guide/gateway.md").read_text(), re.S)[1]
         config = config.replace("/var/log/crawler.log", str(log)).replace("127.0.0.1:7480", gateway.addr)
-        (tmp_path / "config").write_text(config)
+        (tmp_path / "config").write_text(config.replace("/var/lib/syslog-ng", str(tmp_path)))
         files = [f"--{option}={tmp_path}/{option}" for option in ["persist-file", "pidfile", "control"]]
         return running([program, "--foreground", "--stderr", "--no-caps", f"--cfgfile={tmp_path}/config", *files])
 
@@ -62,3 +62,22 @@ def test_an_oversized_line_neither_blocks_the_shipper_nor_takes_others_with_it(d
     with ship(doomed.gateway, tmp_path / "log"):
         eventually("the last line has arrived", lambda: lines[-1] in doomed.lines("/logs/crawler"))
     assert doomed.lines("/logs/crawler") == lines
+
+
+def test_no_line_is_lost_when_the_log_is_rotated_while_the_gateway_is_down(doomed, ship, tmp_path):
+    def wait_until_buffered(line):
+        eventually("the shipper has read the log", lambda: any(line in it.read_bytes() for it in tmp_path.glob("*.rqf")))
+
+    log, lines = tmp_path / "log", [b"line %d" % number for number in range(90_000)]
+    with doomed.another_gateway() as gateway, ship(gateway, log) as shipper:
+        gateway.process.kill()
+        for day in range(3):
+            if day:
+                log.rename(tmp_path / f"log.{day}")
+            log.write_bytes(b"\n".join(lines[day * 30_000 :][:30_000]) + b"\n")
+            if day:
+                shipper.send_signal(signal.SIGHUP)
+            wait_until_buffered(lines[day * 30_000 + 29_999])
+        with running([BINARY, "gateway", "--cluster", doomed.addrs, "--listen", gateway.addr]):
+            eventually("the last line has arrived", lambda: lines[-1] in doomed.lines("/logs/crawler"))
+    assert list(dict.fromkeys(doomed.lines("/logs/crawler"))) == lines

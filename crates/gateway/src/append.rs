@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use axum::Extension;
-use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use client::{Ack, Appender, Error, NumberedOutcome, Offset};
-use futures::StreamExt;
 use protocol::Fingerprint;
+use protocol::frame::MAX_RECORD_BYTES;
 use serde::{Deserialize, Serialize};
 
 use crate::Shared;
@@ -40,7 +40,7 @@ pub struct Options {
 }
 
 /// What a record that is too large does to its batch.
-#[derive(Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Oversized {
     /// A shipper won't send a refused batch again, so refusing it would lose the good records too.
@@ -61,17 +61,16 @@ pub async fn handle(
     Target(path): Target,
     Admitted { session, deadline, request_claim }: Admitted,
     Extension(connection): Extension<ConnectionPermit>,
-    options: Result<Parameters<Options>, Failure>,
+    Parameters(options): Parameters<Options>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Failure> {
-    let options = batch::check_length_is_known(&headers).and(options);
-    let (options, label) = match options.and_then(|Parameters(it)| Ok((it, Label::of(&headers)?))) {
-        Ok(asked) => asked,
-        Err(failure) => return Err(refuse_unread(failure, &headers, body, deadline).await),
-    };
+    batch::check_length_is_known(&headers)?;
+    let label = Label::of(&headers)?;
     let mut batch = receive(&shared, &session, &headers, body, deadline).await?;
     batch.claim.grow(batch.records.len().min(WINDOW_RECORDS) * OUTSTANDING_RECORD_BYTES)?;
+    // This is before the file is made, so that a refusal leaves no empty file. Only tiny chunks make the limit lower.
+    check_sizes(&batch.records, MAX_RECORD_BYTES, options.oversized)?;
     let bucket = shipper::bucket(label.as_ref(), connection.peer);
     let opening = shared.sessions.appender(&session, &path, options.create.unwrap_or(true), bucket);
     let (appender, opened) = deadline.run("asking the coordinators for the file", opening).await?;
@@ -118,28 +117,10 @@ async fn receive(
 ) -> Result<Batch, Failure> {
     let limit = shared.config.body_bytes;
     if body.size_hint().lower() > limit as u64 {
-        return Err(refuse_unread(batch::body_too_large(limit), headers, body, deadline).await);
+        return Err(batch::body_too_large(limit));
     }
     let mut body = body.into_data_stream();
-    let received =
-        deadline.run("receiving the body", Batch::receive(shared, session, headers, &mut body)).await;
-    if received.is_err() {
-        discard(body, deadline).await;
-    }
-    received
-}
-
-/// A sender that waits for "100 Continue" is spared sending its body.
-async fn refuse_unread(failure: Failure, headers: &HeaderMap, body: Body, deadline: Deadline) -> Failure {
-    if !headers.contains_key(header::EXPECT) {
-        discard(body.into_data_stream(), deadline).await;
-    }
-    failure
-}
-
-/// Most senders look for an answer only once they have sent everything. Hanging up sooner would hide it.
-async fn discard(mut body: BodyDataStream, deadline: Deadline) {
-    _ = runtime::timeout_at(deadline.at, async { while let Some(Ok(_)) = body.next().await {} }).await;
+    deadline.run("receiving the body", Batch::receive(shared, session, headers, &mut body)).await
 }
 
 fn check_sizes(records: &[Bytes], limit: usize, policy: Oversized) -> Result<(), Failure> {

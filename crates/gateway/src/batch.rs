@@ -1,6 +1,5 @@
 //! From a request's body to its records. Nothing is appended until all of it has arrived and made sense.
 
-use std::fmt;
 use std::io::Read;
 
 use axum::body::BodyDataStream;
@@ -10,11 +9,10 @@ use client::{Line, LineSplitter};
 use flate2::bufread::MultiGzDecoder;
 use futures::StreamExt;
 use protocol::frame::MAX_RECORD_BYTES;
-use serde::de::{Deserializer, SeqAccess, Visitor};
-use serde_json::value::RawValue;
 
 use crate::Shared;
 use crate::failure::Failure;
+use crate::json;
 use crate::quota::Claim;
 use crate::session::Session;
 
@@ -33,7 +31,7 @@ pub struct Batch {
 #[derive(Clone, Copy)]
 enum Framing {
     Lines,
-    /// An array is a record an element, and any other value is one record.
+    /// An array is a record an element, and anything else a record a value.
     Json,
     Whole,
 }
@@ -80,18 +78,9 @@ impl Batch {
                     }
                 }
             }
-            Framing::Json if body.trim_ascii_start().starts_with(b"[") => {
-                let (mut json, mut failure) = (serde_json::Deserializer::from_slice(body), None);
-                let push = |element: &str| {
-                    failure = self.push(body.slice_ref(element.as_bytes())).err();
-                    failure.is_none()
-                };
-                let parsed = json.deserialize_seq(Elements(push)).and_then(|()| json.end());
-                failure.map_or(Ok(()), Err)?;
-                parsed.map_err(|error| Failure::bad(format!("the body isn't a JSON array: {error}")))?;
-            }
             _ if body.is_empty() => return Err(client::Error::EmptyRecord.into()),
-            Framing::Json | Framing::Whole => self.push(body.clone())?,
+            Framing::Json => json::split(body, |record| self.push(body.slice_ref(record)))?,
+            Framing::Whole => self.push(body.clone())?,
         }
         Ok(self)
     }
@@ -131,7 +120,7 @@ pub fn body_too_large(limit: usize) -> Failure {
 fn framing(headers: &HeaderMap) -> Framing {
     let given = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
     match given.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
-        "text/plain" | "application/x-ndjson" | "application/ndjson" | "application/jsonl" => Framing::Lines,
+        "text/plain" | "application/x-ndjson" | "application/ndjson" | "application/jsonl" | "application/x-jsonl" | "application/jsonlines" | "application/x-jsonlines" => Framing::Lines,
         "application/json" => Framing::Json,
         _ => Framing::Whole,
     }
@@ -178,21 +167,5 @@ fn decompress(sent: &[u8], claim: &mut Claim, limit: usize) -> Result<Vec<u8>, F
             Ok(length) => extend(claim, &mut body, &piece[..length], limit)?,
             Err(error) => return Err(Failure::bad(format!("the body isn't whole gzip: {error}"))),
         }
-    }
-}
-
-/// Hands each element's text to a function, for as long as that returns true.
-struct Elements<F>(F);
-
-impl<'body, F: FnMut(&'body str) -> bool> Visitor<'body> for Elements<F> {
-    type Value = ();
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("an array")
-    }
-
-    fn visit_seq<A: SeqAccess<'body>>(mut self, mut array: A) -> Result<(), A::Error> {
-        while array.next_element::<&RawValue>()?.is_some_and(|element| self.0(element.get())) {}
-        Ok(())
     }
 }

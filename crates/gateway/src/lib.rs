@@ -7,7 +7,9 @@
 mod append;
 mod batch;
 mod failure;
+mod json;
 mod label;
+mod list;
 mod metrics;
 mod quota;
 mod read;
@@ -15,15 +17,19 @@ mod request;
 mod server;
 mod session;
 mod shipper;
+mod upload;
 mod writers;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::{Request, State};
+use axum::handler::Handler;
 use axum::http::StatusCode;
 use axum::middleware::{from_fn_with_state, map_response};
-use axum::routing::get;
+use axum::response::Response;
+use axum::routing::{get, options};
 use monitor::AllowedHosts;
 use parking_lot::Mutex;
 use protocol::Addr;
@@ -125,13 +131,26 @@ impl Shared {
 
 fn routes(shared: Arc<Shared>) -> Router {
     let lost = async || Failure::new(StatusCode::NOT_FOUND, "there is nothing here; try /v1/files/PATH");
+    let health = async |_: Parameters<NoParameters>| "ok\n";
     let is_encrypted = shared.certificate.is_some();
     let routes = Router::new()
-        .route("/v1/files/{*path}", get(read::handle).post(append::handle))
+        .route("/v1/files/", get(list::handle))
+        .route("/v1/files/{*path}", get(read_or_list).post(append::handle))
         .route_layer(from_fn_with_state(shared.clone(), metrics::count))
         .route("/metrics", get(metrics::handle))
-        .route("/health", get(async |_: Parameters<NoParameters>| "ok\n"))
+        .route("/health", get(health).options(health))
+        // This is HAProxy's default health check.
+        .route("/", options(health).fallback(lost))
         .fallback(lost)
         .with_state(shared);
     if is_encrypted { routes.layer(map_response(failure::ask_for_token)) } else { routes }
+}
+
+/// Only a slash asks for a listing, so that a consumer that names a directory by mistake doesn't take its entries for records.
+async fn read_or_list(State(shared): State<Arc<Shared>>, request: Request) -> Response {
+    if request.uri().path().ends_with('/') {
+        Handler::call(list::handle, request, shared).await
+    } else {
+        Handler::call(read::handle, request, shared).await
+    }
 }

@@ -24,6 +24,7 @@ use crate::request::{Parameters, Target};
 use crate::session::Admitted;
 
 const PIECE_BYTES: usize = 128 << 10;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// How long a tail's headers wait for its first record, in case there is a failure to give a status for instead.
 const FIRST_RECORD_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -136,15 +137,14 @@ pub async fn handle(
     Parameters(options): Parameters<Options>,
     version: Version,
 ) -> Result<Response, Failure> {
-    if version < Version::HTTP_11 {
-        let reason = "HTTP/1.0 can't tell a whole reply from a broken one; use HTTP/1.1";
-        return Err(Failure::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, reason));
-    }
+    check_can_show_failure(version)?;
     let Options { at, follow, format, cursors, .. } = options;
     if at.is_some() && options != (Options { at, format, ..Options::default() }) {
         return Err(Failure::bad("'at' gives one record, and takes no other parameter but 'format'"));
     }
     let options = options.into_read_options(shared.config.timeout)?;
+    // A space is harmless only before a line of JSON, so a tail that has an end doesn't get one.
+    let sends_keepalives = follow && format == Format::Json && (cursors || options.to.is_none());
     let claims = [shared.reads.claim(session.owner, 1)?, request_claim];
     let headers = [
         (header::CONTENT_TYPE, format.content_type()),
@@ -165,7 +165,7 @@ pub async fn handle(
     let (reader, warning) = deadline.run("finding where to start", opening).await?;
 
     let token_ended = Task::spawn(session.clone().until_token_ends());
-    let mut pieces = Pieces { shared, reader, token_ended, format, cursors, _claims: claims };
+    let mut pieces = Pieces { shared, reader, token_ended, format, cursors, sends_keepalives, _claims: claims };
     let first = if follow {
         runtime::timeout(FIRST_RECORD_TIMEOUT, pieces.next()).await.unwrap_or(Ok(None))?
     } else {
@@ -173,7 +173,7 @@ pub async fn handle(
     };
     // A reader that has no records yet still needs a place to come back to.
     let first = first.or_else(|| cursors.then(|| pieces.cursor_line().into_bytes()));
-    let rest = stream::try_unfold(pieces, async |mut pieces| match pieces.next().await {
+    let rest = stream::try_unfold(pieces, async |mut pieces| match pieces.next_or_keepalive().await {
         Ok(piece) => Ok(piece.map(|piece| (piece, pieces))),
         Err(Failure { message, .. }) => {
             tracing::info!(reason = message, "cut a read short");
@@ -181,6 +181,14 @@ pub async fn handle(
         }
     });
     Ok((headers, warning, Body::from_stream(stream::iter(first.map(Ok)).chain(rest))).into_response())
+}
+
+pub fn check_can_show_failure(version: Version) -> Result<(), Failure> {
+    if version < Version::HTTP_11 {
+        let reason = "HTTP/1.0 can't tell a whole reply from a broken one; use HTTP/1.1";
+        return Err(Failure::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, reason));
+    }
+    Ok(())
 }
 
 struct Pieces {
@@ -191,6 +199,7 @@ struct Pieces {
     format: Format,
     /// Each piece ends with the cursor after it.
     cursors: bool,
+    sends_keepalives: bool,
     _claims: [Claim; 2],
 }
 
@@ -220,6 +229,16 @@ impl Pieces {
             piece.extend(self.cursor_line().into_bytes());
         }
         Ok(Some(piece))
+    }
+
+    /// Proxies cut a reply that is silent for long, so a quiet tail gets its cursor again, or a space.
+    async fn next_or_keepalive(&mut self) -> Result<Option<Vec<u8>>, Failure> {
+        if !self.sends_keepalives {
+            return self.next().await;
+        }
+        runtime::timeout(self.shared.config.timeout.min(KEEPALIVE_INTERVAL), self.next()).await.unwrap_or_else(|_| {
+            Ok(Some(if self.cursors { self.cursor_line().into_bytes() } else { b" ".to_vec() }))
+        })
     }
 
     fn cursor_line(&self) -> String {

@@ -78,7 +78,8 @@ impl FromRequestParts<Arc<Shared>> for Target {
         if shared.certificate.is_none() {
             shared.allowed_hosts.check(&parts.headers).map_err(Failure::forbidden)?;
         }
-        let Path(path) = Path::<String>::from_request_parts(parts, shared).await.map_err(Failure::bad)?;
+        let path = Option::<Path<String>>::from_request_parts(parts, shared).await.map_err(Failure::bad)?;
+        let path = path.map(|Path(path)| path).unwrap_or_default();
         format!("/{path}").parse().map(Self).map_err(Failure::bad)
     }
 }

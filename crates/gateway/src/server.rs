@@ -23,6 +23,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use crate::failure::Failure;
+use crate::upload::Upload;
 use crate::{Shared, StartOptions};
 
 /// The most that a connection buffers each way, and so the limit on a request's headers.
@@ -124,9 +125,10 @@ async fn serve(socket: TcpStream, permit: ConnectionPermit, mut routes: Router, 
     }
     let socket = tokio::io::join(stream.reader, stream.writer);
     let routes = TowerToHyperService::new(routes);
+    let idle_timeout = shared.config.header_timeout;
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(permit.clone());
-        routes.call(request)
+        routes.call(Upload::wrap(request, idle_timeout))
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new())

@@ -142,9 +142,12 @@ fn append(running: &Running, framing: Framing, body: &[u8], gzip: Option<Vec<Edi
     }
     let (status, reply) = send(running.gateway.addr(), &head, &sent);
     let is_intact = gzip.is_none_or(|edits| edits.is_empty());
-    let is_array = matches!(framing, Framing::Json) && body.trim_ascii_start().starts_with(b"[");
+    let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let is_array = text.trim_ascii_start().starts_with(b"[");
+    let values: Option<Vec<Value>> = serde_json::Deserializer::from_slice(text).into_iter().map(Result::ok).collect();
     if status != Some(200) {
-        let is_acceptable = is_intact && !is_array && (1..CHUNK_BYTES as usize / 2).contains(&body.len());
+        let is_valid = !matches!(framing, Framing::Json) || (!is_array && values.is_some());
+        let is_acceptable = is_intact && is_valid && (1..CHUNK_BYTES as usize / 2).contains(&body.len());
         return assert!(!is_acceptable && matches!(status, Some(400 | 413 | 422)), "{status:?}: {reply}");
     }
     let reply: Value = serde_json::from_str(&reply).unwrap();
@@ -163,6 +166,7 @@ fn append(running: &Running, framing: Framing, body: &[u8], gzip: Option<Vec<Edi
     });
     assert_eq!(records.len(), offsets.len());
     let records: Vec<_> = records.iter().map(|record| &record.data[..]).collect();
+    let parse = |bytes: &[u8]| serde_json::from_slice::<Value>(bytes).ok();
     match framing {
         Framing::Lines if is_intact => {
             assert_eq!(
@@ -171,11 +175,11 @@ fn append(running: &Running, framing: Framing, body: &[u8], gzip: Option<Vec<Edi
             );
         }
         Framing::Json if is_array => {
-            let parse = |bytes: &[u8]| serde_json::from_slice::<Value>(bytes).ok();
-            assert_eq!(parse(&[b"[", &records.join(&b',')[..], b"]"].concat()), parse(body));
+            assert_eq!(parse(&[b"[", &records.join(&b',')[..], b"]"].concat()), parse(text));
         }
         Framing::Lines => {}
-        Framing::Json | Framing::Whole => assert_eq!(records, [body]),
+        Framing::Json => assert_eq!(records.iter().map(|record| parse(record)).collect::<Option<Vec<_>>>(), values),
+        Framing::Whole => assert_eq!(records, [body]),
     }
 }
 
