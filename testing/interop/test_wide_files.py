@@ -235,3 +235,14 @@ def test_a_shippers_batches_stay_in_order_through_two_gateways(wide):
                 assert gateway.post(wide.path, batch, headers={"Tallyfs-Producer": shipper}).status == 200
             stored = [data for data in wide.read() if data in batches]
             assert stored == batches, f"the batches were read as {stored}"
+
+
+def test_successive_runs_of_append_are_read_in_order_and_named_ones_spread(cluster, path):
+    cluster.run("append", path)
+    cluster.run("width", path, "--min", "4")
+    lines = [b"%d" % number for number in range(20)]
+    for line in lines:
+        cluster.run("append", path, input=line)
+    assert cluster.lines(path) == lines
+    acks = [cluster.run("append", path, "--acks", "--producer", line.decode(), input=line) for line in lines]
+    assert len({json.loads(ack)["offset"] >> 20 for ack in acks}) > 1

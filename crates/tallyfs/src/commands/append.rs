@@ -1,10 +1,12 @@
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Bytes, BytesMut};
-use client::{Ack, AppendError, AppendOptions, Appender, Line, LineSplitter};
-use futures::FutureExt;
+use client::{Ack, AppendError, AppendOptions, Appender, Bucket, Error, Line, LineSplitter};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use protocol::FilePath;
 use protocol::frame::MAX_RECORD_BYTES;
 use serde::Deserialize;
@@ -20,6 +22,8 @@ const MAX_JSON_LINE_BYTES: usize = 4 * MAX_RECORD_BYTES;
 const TOO_LARGE: &str = "it is too large, since a record holds at most 256 KiB; split it up";
 const READ_AHEAD_RECORDS: usize = 256;
 const MAX_UNREPORTED_RECORDS: usize = 1 << 16;
+/// How long a missing file waits for the first record, so that input which is refused at once leaves no empty file.
+const CREATION_DELAY: Duration = Duration::from_secs(1);
 
 /// Append records from stdin
 ///
@@ -29,7 +33,7 @@ const MAX_UNREPORTED_RECORDS: usize = 1 << 16;
 ///
 /// Exits 0 only if every record was acknowledged and none left out, and 5 if any may or may not have been stored.
 ///
-/// One run's records stay in order. Two runs' may not, if the file is wide: see `tallyfs width`.
+/// One run's records stay in order, and follow those of earlier runs on the same host, even if the file is wide.
 #[derive(clap::Args)]
 pub struct Append {
     path: FilePath,
@@ -44,16 +48,32 @@ pub struct Append {
     /// Fail if the file doesn't exist, instead of creating it and the directories above it
     #[arg(long)]
     no_create: bool,
+    /// Stay in order with the runs that give this name [default: this host's name]
+    ///
+    /// Runs with one name use one of a wide file's leases. Give parallel runs different names to spread them over more.
+    #[arg(long, value_name = "NAME")]
+    producer: Option<String>,
 }
 
 impl Append {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
-        let options = AppendOptions { create: !self.no_create, ..global.cluster.append_options() };
-        let appender = client.appender_with(self.path.as_str(), options).await?;
-        let (sent, to_report) = mpsc::channel(MAX_UNREPORTED_RECORDS);
         let format = self.format.unwrap_or(Format::Lines);
-        let records = read_stdin(format);
+        let mut incoming = read_stdin(format);
+        let mut records = pin!(stream::poll_fn(|context| incoming.poll_recv(context)).peekable());
+        let bucket = Some(Bucket::of(self.producer.unwrap_or_else(host_name).as_bytes()));
+        let open = |create| {
+            client.appender_with(self.path.as_str(), AppendOptions { create, bucket, ..global.cluster.append_options() })
+        };
+        let appender = match open(false).await {
+            Err(Error::NotFound(_)) if !self.no_create => {
+                let refusal = runtime::timeout(CREATION_DELAY, records.as_mut().next_if(Result::is_err)).await;
+                refusal.ok().flatten().transpose().context("stopped at record 0, counting from 0")?;
+                open(true).await?
+            }
+            opened => opened?,
+        };
+        let (sent, to_report) = mpsc::channel(MAX_UNREPORTED_RECORDS);
         let mut skipped = Skipped::default();
         let feeding = feed(records, format, &appender, sent, &mut skipped);
         let (fed, reported) = tokio::join!(feeding, report(to_report, self.acks));
@@ -71,6 +91,11 @@ impl Append {
     }
 }
 
+/// Where the name can't be read, all runs still agree on the empty one.
+fn host_name() -> String {
+    std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().to_owned()
+}
+
 #[derive(Default)]
 struct Skipped {
     blank_lines: u64,
@@ -79,7 +104,7 @@ struct Skipped {
 
 /// Ends at the end of the input, at a bad record, or once the report wants no more.
 async fn feed(
-    mut input: mpsc::Receiver<Result<Line>>,
+    mut input: impl Stream<Item = Result<Line>> + Unpin,
     format: Format,
     appender: &Appender,
     sent: mpsc::Sender<(u64, Ack)>,
@@ -91,7 +116,7 @@ async fn feed(
         let line = tokio::select! {
             biased;
             () = sent.closed() => None,
-            line = input.recv() => line,
+            line = input.next() => line,
         };
         let Some(line) = line else { break };
         let index = position - skipped.blank_lines;
@@ -162,6 +187,11 @@ fn read_stdin(format: Format) -> mpsc::Receiver<Result<Line>> {
 fn read_whole() -> Result<Bytes> {
     let mut bytes = Vec::new();
     io::stdin().take(MAX_RECORD_BYTES as u64 + 1).read_to_end(&mut bytes).context("can't read stdin")?;
+    check_record(bytes)
+}
+
+fn check_record(bytes: Vec<u8>) -> Result<Bytes> {
+    ensure!(!bytes.is_empty(), Error::EmptyRecord);
     ensure!(bytes.len() <= MAX_RECORD_BYTES, TOO_LARGE);
     Ok(bytes.into())
 }
@@ -200,5 +230,5 @@ fn decode_json(line: Line) -> Result<Line> {
     let Line::Text(text) = line else { return Ok(line) };
     ensure!(text.len() <= MAX_JSON_LINE_BYTES, TOO_LARGE);
     let object: Object = serde_json::from_slice(&text).context(r#"expected {"data": BASE64}"#)?;
-    Ok(Line::Text(BASE64_STANDARD.decode(object.data).context(r#"its "data" isn't base64"#)?.into()))
+    check_record(BASE64_STANDARD.decode(object.data).context(r#"its "data" isn't base64"#)?).map(Line::Text)
 }
