@@ -34,8 +34,9 @@ def strike(operator):
 class Lane:
     """The appenders that two threads share, one after another, and the records that each took."""
 
-    def __init__(self, fs):
-        self.fs, self.out = fs, fs.appender(PATH)
+    def __init__(self, fs, name):
+        self.open = lambda: fs.appender(PATH, producer=name)
+        self.out = self.open()
         self.records = {self.out: []}
 
     def append(self, record):
@@ -47,7 +48,7 @@ class Lane:
                 return ack
             with contextlib.suppress(tallyfs.Unhealthy, tallyfs.Unreachable):
                 if out is self.out:
-                    self.records[new := self.fs.appender(PATH)] = []
+                    self.records[new := self.open()] = []
                     self.out = new
 
 
@@ -80,7 +81,7 @@ def test_outcomes_are_true_and_every_way_of_reading_gives_each_record_once(width
     with Operator.of_new_cluster(servers=5, coordinators=3) as operator:
         patient, impatient = (tallyfs.connect(operator.cluster.addrs, timeout=timeout) for timeout in [TIMEOUT, 1])
         patient.set_width_limits("/", min=width, max=width)
-        appenders, is_over = [Lane(fs) for fs in [patient, patient, impatient, impatient]], threading.Event()
+        appenders, is_over = list(map(Lane, [patient, patient, impatient, impatient], "abcd")), threading.Event()
         beginning = patient.read(PATH).cursor
 
         def read(cursor):

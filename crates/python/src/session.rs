@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
 use client::{
-    Addr, AppendOptions, Client, Config, Entry, Error, FileId, Offset, ReadOptions, Split, Start, Stop,
+    Addr, AppendOptions, Bucket, Client, Config, Entry, Error, FileId, Offset, ReadOptions, Split, Start, Stop,
     Token, WidthLimits,
 };
 use protocol::messages::housekeeping::PreviewDrop;
@@ -82,10 +82,11 @@ impl Session {
         self.run(py, async |client| client.reach().await)
     }
 
-    fn appender(this: Py<Self>, py: Python<'_>, path: String, create: bool) -> PyResult<Appender> {
+    fn appender(this: Py<Self>, py: Python<'_>, path: String, create: bool, producer: Option<&str>) -> PyResult<Appender> {
         let defaults = AppendOptions::default();
         let give_up_after = this.get().timeout.unwrap_or(defaults.give_up_after);
-        Appender::open(py, this, path, AppendOptions { create, give_up_after, ..defaults })
+        let bucket = producer.map(|name| Bucket::of(name.as_bytes()));
+        Appender::open(py, this, path, AppendOptions { create, give_up_after, bucket, ..defaults })
     }
 
     fn read(&self, py: Python<'_>, path: &str, arguments: ReadArguments) -> PyResult<Reader> {

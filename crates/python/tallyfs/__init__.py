@@ -70,9 +70,12 @@ class FileSystem:
     def __repr__(self) -> str:
         return f"<tallyfs.FileSystem at {','.join(self._settings[0])}>"
 
-    def appender(self, path: str, *, create: bool = True) -> Appender:
-        """A new writer of a file. Leaving its `with` block waits until every record is acknowledged, or raises."""
-        return self._session.appender(path, create)
+    def appender(self, path: str, *, create: bool = True, producer: str | None = None) -> Appender:
+        """A new writer of a file. Leaving its `with` block waits until every record is acknowledged, or raises.
+
+        Appenders with the same `producer` name stay in order with each other, even on a wide file.
+        """
+        return self._session.appender(path, create, producer)
 
     def read(
         self,
