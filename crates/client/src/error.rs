@@ -28,7 +28,9 @@ pub enum Error {
     #[error("{0}")]
     Invalid(String),
     /// An earlier record of this appender failed, with this cause. A later one would follow a gap, so it wasn't queued.
-    #[error("this appender takes no more records, since an earlier one failed ({0}); open a new appender to go on")]
+    #[error(
+        "this appender takes no more records, since an earlier one failed ({0}); open a new appender to go on"
+    )]
     AppenderFailed(Box<Error>),
 
     /// Nothing has this path.

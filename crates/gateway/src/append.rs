@@ -201,7 +201,9 @@ async fn queue(appender: &Appender, record: Bytes, deadline: Deadline) -> Result
 fn explain(cause: Error, deadline: Deadline) -> Failure {
     match cause {
         Error::AppenderFailed(cause) => explain(*cause, deadline),
-        _ if cause.is_transient() => deadline.missed(format_args!("appending this batch or one ahead of it: {cause}")),
+        _ if cause.is_transient() => {
+            deadline.missed(format_args!("appending this batch or one ahead of it: {cause}"))
+        }
         _ => cause.into(),
     }
 }

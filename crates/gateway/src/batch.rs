@@ -120,7 +120,13 @@ pub fn body_too_large(limit: usize) -> Failure {
 fn framing(headers: &HeaderMap) -> Framing {
     let given = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
     match given.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
-        "text/plain" | "application/x-ndjson" | "application/ndjson" | "application/jsonl" | "application/x-jsonl" | "application/jsonlines" | "application/x-jsonlines" => Framing::Lines,
+        "text/plain"
+        | "application/x-ndjson"
+        | "application/ndjson"
+        | "application/jsonl"
+        | "application/x-jsonl"
+        | "application/jsonlines"
+        | "application/x-jsonlines" => Framing::Lines,
         "application/json" => Framing::Json,
         _ => Framing::Whole,
     }

@@ -12,7 +12,10 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Gives `push` the elements of an array, or else each of the body's values. All of the body is parsed, since a batch in a
 /// form that we don't understand must not become one record.
-pub fn split<'body>(body: &'body [u8], mut push: impl FnMut(&'body [u8]) -> Result<(), Failure>) -> Result<(), Failure> {
+pub fn split<'body>(
+    body: &'body [u8],
+    mut push: impl FnMut(&'body [u8]) -> Result<(), Failure>,
+) -> Result<(), Failure> {
     let text = body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(body);
     if text.starts_with(b"\x1f\x8b") {
         return Err(Failure::bad("the body is gzip; send it with Content-Encoding: gzip"));
@@ -27,7 +30,8 @@ pub fn split<'body>(body: &'body [u8], mut push: impl FnMut(&'body [u8]) -> Resu
             pushed = push(element.as_bytes());
             pushed.is_ok()
         }));
-        return pushed.and(parsed.and_then(|()| json.end()).map_err(|error| malformed("one JSON array", error)));
+        return pushed
+            .and(parsed.and_then(|()| json.end()).map_err(|error| malformed("one JSON array", error)));
     }
     for value in json.into_iter::<&RawValue>() {
         let value = value.map_err(|error| malformed("JSON", error))?.get().as_bytes();

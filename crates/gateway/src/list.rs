@@ -54,7 +54,9 @@ impl Pages {
 
 fn line(Entry { name, file, .. }: &Entry) -> String {
     let entry = match file {
-        Some(file) => json!({ "name": name, "type": "file", "records": file.records, "bytes": file.payload_bytes }),
+        Some(file) => {
+            json!({ "name": name, "type": "file", "records": file.records, "bytes": file.payload_bytes })
+        }
         None => json!({ "name": name, "type": "directory" }),
     };
     format!("{entry}\n")

@@ -165,7 +165,8 @@ pub async fn handle(
     let (reader, warning) = deadline.run("finding where to start", opening).await?;
 
     let token_ended = Task::spawn(session.clone().until_token_ends());
-    let mut pieces = Pieces { shared, reader, token_ended, format, cursors, sends_keepalives, _claims: claims };
+    let mut pieces =
+        Pieces { shared, reader, token_ended, format, cursors, sends_keepalives, _claims: claims };
     let first = if follow {
         runtime::timeout(FIRST_RECORD_TIMEOUT, pieces.next()).await.unwrap_or(Ok(None))?
     } else {
@@ -236,9 +237,11 @@ impl Pieces {
         if !self.sends_keepalives {
             return self.next().await;
         }
-        runtime::timeout(self.shared.config.timeout.min(KEEPALIVE_INTERVAL), self.next()).await.unwrap_or_else(|_| {
-            Ok(Some(if self.cursors { self.cursor_line().into_bytes() } else { b" ".to_vec() }))
-        })
+        runtime::timeout(self.shared.config.timeout.min(KEEPALIVE_INTERVAL), self.next())
+            .await
+            .unwrap_or_else(|_| {
+                Ok(Some(if self.cursors { self.cursor_line().into_bytes() } else { b" ".to_vec() }))
+            })
     }
 
     fn cursor_line(&self) -> String {

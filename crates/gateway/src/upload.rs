@@ -31,7 +31,10 @@ impl Body for Upload {
     type Data = Bytes;
     type Error = hyper::Error;
 
-    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
         self.awaits_continue = false;
         let Some(rest) = &mut self.rest else { return Poll::Ready(None) };
         let frame = ready!(Pin::new(rest).poll_frame(context));
@@ -48,11 +51,14 @@ impl Body for Upload {
 
 impl Drop for Upload {
     fn drop(&mut self) {
-        let Some(mut rest) = self.rest.take().filter(|rest| !rest.is_end_stream() && !self.awaits_continue) else {
+        let Some(mut rest) = self.rest.take().filter(|rest| !rest.is_end_stream() && !self.awaits_continue)
+        else {
             return;
         };
         let discarding = async move {
-            while let Some(Ok(_)) = std::future::poll_fn(|context| Pin::new(&mut rest).poll_frame(context)).await {}
+            while let Some(Ok(_)) =
+                std::future::poll_fn(|context| Pin::new(&mut rest).poll_frame(context)).await
+            {}
         };
         let timeout = self.discard_timeout;
         runtime::spawn(async move { _ = runtime::timeout(timeout, discarding).await });

@@ -120,7 +120,10 @@ impl Appender {
             }
             raise(error)
         })?;
-        let record = Arc::new(ProcessLocal::new(writer.runtime, Appended { writer: Arc::downgrade(&writer), outcome }));
+        let record = Arc::new(ProcessLocal::new(
+            writer.runtime,
+            Appended { writer: Arc::downgrade(&writer), outcome },
+        ));
         let confirmed = record.clone();
         let receipt = site.map(|site| site.leave(py, move || confirmed.get().map_or((), Appended::release)));
         Ok(Ack { record, receipt })

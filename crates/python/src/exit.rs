@@ -97,6 +97,8 @@ pub fn register(_: Python<'_>) -> PyResult<()> {
     // SAFETY: this thread holds the GIL, and the function makes no call to Python.
     match unsafe { pyo3::ffi::Py_AtExit(Some(flush_at_exit)) } {
         0 => Ok(()),
-        _ => Err(PyRuntimeError::new_err("Python has no room for another exit function; import tallyfs earlier")),
+        _ => Err(PyRuntimeError::new_err(
+            "Python has no room for another exit function; import tallyfs earlier",
+        )),
     }
 }

@@ -12,6 +12,8 @@ use std::{mem, ptr};
 
 use pyo3::prelude::*;
 
+use crate::process::process_id;
+
 type Handler = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
 
 /// Each of these only ever passes signals on to one other handler. Libraries such as Polars chain theirs to ours, so a single
@@ -22,7 +24,9 @@ static INTERRUPT_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 extern "C" fn count<const INDEX: usize>(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     INTERRUPT_COUNT.fetch_add(1, SeqCst);
-    let Some(&libc::sigaction { sa_sigaction: address, sa_flags, .. }) = REPLACED[INDEX].get() else { return };
+    let Some(&libc::sigaction { sa_sigaction: address, sa_flags, .. }) = REPLACED[INDEX].get() else {
+        return;
+    };
     // SAFETY: the address was installed as this signal's handler, and its flags say which of the two types it has.
     unsafe {
         if sa_flags & libc::SA_SIGINFO == 0 {
@@ -42,12 +46,19 @@ fn count_interrupts(_: Python<'_>) {
         present
     };
     let ours = HANDLERS.map(|handler| handler as usize);
-    if ours.contains(&present.sa_sigaction) || [libc::SIG_DFL, libc::SIG_IGN].contains(&present.sa_sigaction) {
+    if ours.contains(&present.sa_sigaction) || [libc::SIG_DFL, libc::SIG_IGN].contains(&present.sa_sigaction)
+    {
         return;
     }
-    let leads_there = |replaced: &OnceLock<libc::sigaction>| replaced.get_or_init(|| present).sa_sigaction == present.sa_sigaction;
+    let leads_there = |replaced: &OnceLock<libc::sigaction>| {
+        replaced.get_or_init(|| present).sa_sigaction == present.sa_sigaction
+    };
     if let Some(index) = REPLACED.iter().position(leads_there) {
-        let action = libc::sigaction { sa_sigaction: ours[index], sa_flags: present.sa_flags | libc::SA_SIGINFO, ..present };
+        let action = libc::sigaction {
+            sa_sigaction: ours[index],
+            sa_flags: present.sa_flags | libc::SA_SIGINFO,
+            ..present
+        };
         // SAFETY: the handler has the type that the flag asks for, and uses only atomics.
         unsafe { libc::sigaction(libc::SIGINT, &action, ptr::null_mut()) };
     }
@@ -78,7 +89,7 @@ impl InterruptWatch {
 pub fn is_main_thread(py: Python<'_>) -> PyResult<bool> {
     // It is known for one process, since the thread that forks becomes its child's main thread.
     thread_local!(static KNOWN: Cell<Option<(u32, bool)>> = const { Cell::new(None) });
-    let pid = std::process::id();
+    let pid = process_id();
     if let Some((_, is_main)) = KNOWN.get().filter(|(known_in, _)| *known_in == pid) {
         return Ok(is_main);
     }

@@ -30,6 +30,7 @@ mod _native {
 
     #[pymodule_init]
     fn init(module: &Bound<'_, PyModule>) -> PyResult<()> {
+        crate::process::track_process_id()?;
         crate::exit::register(module.py())?;
         let stop_streams = wrap_pyfunction!(crate::scan::stop_streams, module)?;
         module.py().import("atexit")?.call_method1("register", (stop_streams,)).map(drop)

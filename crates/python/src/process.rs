@@ -4,8 +4,9 @@
 //! with the GIL, so at that moment at most one thread is in the client, and none is queued on a lock. The child
 //! starts a thread of its own, and never touches or drops what it inherited.
 
+use std::io;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
@@ -38,11 +39,11 @@ impl ProcessRuntime {
         }
         let tokio =
             Builder::new_multi_thread().worker_threads(1).thread_name("tallyfs").enable_all().build()?;
-        Ok(*runtime.insert(Self { pid: std::process::id(), tokio: Box::leak(Box::new(tokio)) }))
+        Ok(*runtime.insert(Self { pid: process_id(), tokio: Box::leak(Box::new(tokio)) }))
     }
 
     fn is_current(&self) -> bool {
-        self.pid == std::process::id()
+        self.pid == process_id()
     }
 
     pub fn spawn(self, task: impl Future<Output = ()> + Send + 'static) {
@@ -89,6 +90,27 @@ impl ProcessRuntime {
             }
             py.detach(|| thread::park_timeout(left.min(SIGNAL_INTERVAL)));
         }
+    }
+}
+
+static PROCESS_ID: AtomicU32 = AtomicU32::new(0);
+
+/// This process's id. It is needed several times for each record, so it takes no system call.
+pub fn process_id() -> u32 {
+    PROCESS_ID.load(SeqCst)
+}
+
+/// Keeps [`process_id`] true from now on, in forked children too.
+#[allow(unsafe_code)]
+pub fn track_process_id() -> io::Result<()> {
+    extern "C" fn update() {
+        PROCESS_ID.store(std::process::id(), SeqCst);
+    }
+    update();
+    // SAFETY: `update` is async-signal-safe, and Python never unloads an extension.
+    match unsafe { libc::pthread_atfork(None, None, Some(update)) } {
+        0 => Ok(()),
+        error => Err(io::Error::from_raw_os_error(error)),
     }
 }
 

@@ -49,7 +49,11 @@ impl State {
         }
     }
 
-    fn poll_next(&mut self, py: Python<'_>, context: &mut Context<'_>) -> Poll<Result<Option<(Record, Given)>, Error>> {
+    fn poll_next(
+        &mut self,
+        py: Python<'_>,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Option<(Record, Given)>, Error>> {
         self.pass_latest();
         if let Some(taken) = self.put_back.take() {
             return Poll::Ready(Ok(Some((Record::of(py, &taken.record), Given::Taken(taken)))));

@@ -109,7 +109,8 @@ impl Receipt {
 
     /// To be asked as the result is dropped: whether it never arrived, so that the call's effect must be undone.
     pub fn was_interrupted(self) -> bool {
-        let take = |all: &RefCell<Vec<Awaited>>| all.borrow_mut().extract_if(.., |it| it.receipt == self).next();
+        let take =
+            |all: &RefCell<Vec<Awaited>>| all.borrow_mut().extract_if(.., |it| it.receipt == self).next();
         let Ok(Some(Awaited { site, confirm, .. })) = AWAITED.try_with(take) else { return false };
         let judge = |py: Python<'_>| {
             let error = PyErr::take(py)?;

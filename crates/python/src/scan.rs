@@ -16,7 +16,7 @@ use pyo3::types::PyCapsule;
 use tokio::sync::mpsc;
 
 use crate::interrupts::{InterruptWatch, is_main_thread, raise_at_call};
-use crate::process::{ProcessLocal, ProcessRuntime, is_python_thread, lock};
+use crate::process::{ProcessLocal, ProcessRuntime, is_python_thread, lock, process_id};
 
 const BATCH_BYTES: usize = 4 << 20;
 const BATCH_RECORDS: usize = 65_536;
@@ -58,7 +58,7 @@ pub fn stream(
     let state = Arc::new(StreamState::default());
     let mut streams = lock(&STREAMS);
     streams.retain(|(_, state)| state.strong_count() > 0);
-    streams.push((std::process::id(), Arc::downgrade(&state)));
+    streams.push((process_id(), Arc::downgrade(&state)));
     drop(streams);
     let batches = RecordBatchIterator::new(
         Batches { receiver, state, interrupts: InterruptWatch::start(py)? },
@@ -73,7 +73,7 @@ pub fn stream(
 pub fn stop_streams(py: Python<'_>) {
     let mut streams = std::mem::take(&mut *lock(&STREAMS));
     streams.retain(|(pid, state)| {
-        let Some(state) = state.upgrade().filter(|_| *pid == std::process::id()) else { return false };
+        let Some(state) = state.upgrade().filter(|_| *pid == process_id()) else { return false };
         state.is_stopped.store(true, SeqCst);
         state.is_read_by_engine.load(SeqCst) && !state.has_ended.load(SeqCst)
     });

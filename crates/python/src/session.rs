@@ -5,8 +5,8 @@ use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
 use client::{
-    Addr, AppendOptions, Bucket, Client, Config, Entry, Error, FileId, Offset, ReadOptions, Split, Start, Stop,
-    Token, WidthLimits,
+    Addr, AppendOptions, Bucket, Client, Config, Entry, Error, FileId, Offset, ReadOptions, Split, Start,
+    Stop, Token, WidthLimits,
 };
 use protocol::messages::housekeeping::PreviewDrop;
 use pyo3::prelude::*;
@@ -82,7 +82,13 @@ impl Session {
         self.run(py, async |client| client.reach().await)
     }
 
-    fn appender(this: Py<Self>, py: Python<'_>, path: String, create: bool, producer: Option<&str>) -> PyResult<Appender> {
+    fn appender(
+        this: Py<Self>,
+        py: Python<'_>,
+        path: String,
+        create: bool,
+        producer: Option<&str>,
+    ) -> PyResult<Appender> {
         let defaults = AppendOptions::default();
         let give_up_after = this.get().timeout.unwrap_or(defaults.give_up_after);
         let bucket = producer.map(|name| Bucket::of(name.as_bytes()));

@@ -63,11 +63,15 @@ impl Append {
         let mut records = pin!(stream::poll_fn(|context| incoming.poll_recv(context)).peekable());
         let bucket = Some(Bucket::of(self.producer.unwrap_or_else(host_name).as_bytes()));
         let open = |create| {
-            client.appender_with(self.path.as_str(), AppendOptions { create, bucket, ..global.cluster.append_options() })
+            client.appender_with(
+                self.path.as_str(),
+                AppendOptions { create, bucket, ..global.cluster.append_options() },
+            )
         };
         let appender = match open(false).await {
             Err(Error::NotFound(_)) if !self.no_create => {
-                let refusal = runtime::timeout(CREATION_DELAY, records.as_mut().next_if(Result::is_err)).await;
+                let refusal =
+                    runtime::timeout(CREATION_DELAY, records.as_mut().next_if(Result::is_err)).await;
                 refusal.ok().flatten().transpose().context("stopped at record 0, counting from 0")?;
                 open(true).await?
             }

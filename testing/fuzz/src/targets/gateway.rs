@@ -144,7 +144,8 @@ fn append(running: &Running, framing: Framing, body: &[u8], gzip: Option<Vec<Edi
     let is_intact = gzip.is_none_or(|edits| edits.is_empty());
     let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     let is_array = text.trim_ascii_start().starts_with(b"[");
-    let values: Option<Vec<Value>> = serde_json::Deserializer::from_slice(text).into_iter().map(Result::ok).collect();
+    let values: Option<Vec<Value>> =
+        serde_json::Deserializer::from_slice(text).into_iter().map(Result::ok).collect();
     if status != Some(200) {
         let is_valid = !matches!(framing, Framing::Json) || (!is_array && values.is_some());
         let is_acceptable = is_intact && is_valid && (1..CHUNK_BYTES as usize / 2).contains(&body.len());
@@ -178,7 +179,9 @@ fn append(running: &Running, framing: Framing, body: &[u8], gzip: Option<Vec<Edi
             assert_eq!(parse(&[b"[", &records.join(&b',')[..], b"]"].concat()), parse(text));
         }
         Framing::Lines => {}
-        Framing::Json => assert_eq!(records.iter().map(|record| parse(record)).collect::<Option<Vec<_>>>(), values),
+        Framing::Json => {
+            assert_eq!(records.iter().map(|record| parse(record)).collect::<Option<Vec<_>>>(), values)
+        }
         Framing::Whole => assert_eq!(records, [body]),
     }
 }
