@@ -50,6 +50,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The cost of a record](cost-of-a-record.md): wake-ups and allocation, once the disk is out of the picture.
 - [Floods](floods.md): they wait in the store's memory, where a quiet file can pass. Holding them at the door cost a quarter of the disk.
 - [The appender](appender.md): no task and no timer for a record.
+- [Failing an appender](failing-an-appender.md): no record follows a gap, and a Python program can't exit 0 with records unsent.
+- [JSON batches and refusals](json-batches-and-refusals.md): what ordinary shippers and proxies need of the gateway.
 - [Duplicates](duplicates.md): a reader looks back, and a cursor carries what a look-back can't find.
 - [Tails that fall behind](tails-that-fall-behind.md): one connection was the limit, so a follower reads from the least busy replica.
 - [Wire encoding](wire-encoding.md): plain Rust types in place of protobuf, and records framed once.
@@ -201,7 +203,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W17](bug-W17-two-gateways.md) | Fixed | Two gateways didn't keep one shipper's batches in order on a wide file |
 | [W18](bug-W18-a-repeat-of-a-lost-batch.md) | Fixed | A gateway took a batch for a repeat after its three replicas were lost |
 | [W19](bug-W19-a-change-cut-short.md) | Fixed | A trim or a purge that a revocation cut short was reported as refused |
-| [W20](bug-W20-ctrl-c-in-a-scan.md) | **Partly open** | `except Exception` around a scan swallowed Ctrl-C |
+| [W20](bug-W20-ctrl-c-in-a-scan.md) | Fixed | `except Exception` around a scan swallowed Ctrl-C |
 | [W21](bug-W21-false-end-with-three-servers-down.md) | **Partly open** | Coordinators on old images give a false end of file if the lost lease's servers are down too |
 | [W22](bug-W22-a-frame-hidden-in-a-record.md) | Fixed | A frame that is hidden in a record was read once that record was given up on |
 | [W23](bug-W23-damage-under-a-provisional-seal.md) | Fixed | A reader gave up on a first copy that a silent replica might still have |
@@ -228,7 +230,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W57](bug-W57-a-loss-that-was-not-accepted.md) | Fixed | `accept-loss` could succeed without accepting anything |
 | [W58](bug-W58-a-preview-from-an-unchecked-catalog.md) | Fixed | A preview was answered from a catalog that no chunkserver had checked |
 | [W59](bug-W59-one-repair-was-many-copies.md) | Fixed | One damaged replica was mended many times over |
-| [W61](bug-W61-an-interrupted-append.md) | **Partly open** | A Python `append` that is interrupted may have queued its record |
+| [W61](bug-W61-an-interrupted-append.md) | Fixed | A Python `append` that is interrupted may have queued its record |
 | [W62](bug-W62-a-stop-cuts-off-a-slow-consumer.md) | Fixed | A stopped `tail --cursor` gives up on a consumer that is still reading |
 | [W73](bug-W73-changes-on-an-unchecked-history.md) | **Partly open** | Coordinators on old images took changes and revoked tokens until a chunkserver had reported |
 | [W74](bug-W74-member-list-without-a-leader.md) | Fixed | A coordinator that found no leader listed the members for a revoked token |
@@ -317,7 +319,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H76](bug-H76-zeros-at-the-end-of-one-log.md) | Fixed | Zeros at the end of one disk's log held up a seal, though the other two were sound |
 | [H82](bug-H82-a-starved-server-that-keeps-going-missing.md) | **Open** | A starved server that keeps missing heartbeats keeps its excess replicas |
 | [H86](bug-H86-a-slow-disk-lengthened-maintenance.md) | Fixed | A slow disk lengthened other servers' maintenance windows |
-| [H90](bug-H90-a-signal-on-another-thread.md) | **Open** | Opening a scan can cost an asyncio program a signal that another thread takes |
+| [H90](bug-H90-a-signal-on-another-thread.md) | Fixed | Opening a scan can cost an asyncio program a signal that another thread takes |
 | [H91](bug-H91-a-stop-stuck-on-its-last-words.md) | Fixed | A stopped `tail --cursor` never ended if its stderr was stuck too |
 | [H93](bug-H93-a-deleted-quarantine.md) | Fixed | Disks whose `quarantine/` directory was deleted kept failing, and appends stopped |
 | [H94](bug-H94-a-seal-waited-for-an-unnamed-disk.md) | Fixed | A seal waited for a missing disk, and its alarm named only servers that were up |

@@ -15,7 +15,7 @@ The package asks with a spare pipe, and passes whatever that caught on to the de
 ## Test
 
 ```sh
-python -m pytest testing/interop -k asyncio_gets_a_signal
+python -m pytest testing/interop -k never_touches_the_wake_up_descriptor
 ```
 
 It failed before the fix.

@@ -14,7 +14,7 @@ Native code stores that result in a list, and `finally` blocks put the descripto
 
 ## Test
 
-    python -m pytest testing/interop -k any_step_of_opening
+    python -m pytest testing/interop -k never_touches_the_wake_up_descriptor
 
 It failed before the fix.
 

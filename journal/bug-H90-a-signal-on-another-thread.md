@@ -1,4 +1,4 @@
-# H90: Opening a scan can cost an asyncio program a signal that another thread takes (open)
+# H90: Opening a scan can cost an asyncio program a signal that another thread takes
 
 ## How it showed
 
@@ -11,18 +11,10 @@ The signal is then passed on only when the next scan is opened, and asyncio lear
 
 ## Fix
 
-None was built.
+The package no longer touches the wake-up descriptor. It counts `SIGINT` in [a native handler](bug-W20-ctrl-c-in-a-scan.md).
 
 ## Test
 
-    python -m pytest testing/interop -k reports_late    # expected to fail
+    python -m pytest testing/interop -k never_touches_the_wake_up_descriptor
 
-The test plays the part of the C handler, since it can't deschedule a thread there.
-
-## Cost
-
-None, since nothing was changed.
-
-## What is left
-
-All of it. Making the spare descriptor a duplicate of the program's would narrow the race, but would keep the program's pipe open after the program had closed it.
+It fails if opening a scan replaces the descriptor at all.

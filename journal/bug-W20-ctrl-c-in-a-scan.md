@@ -1,4 +1,4 @@
-# W20: `except Exception` around a scan swallowed Ctrl-C (partly open)
+# W20: `except Exception` around a scan swallowed Ctrl-C
 
 ## How it showed
 
@@ -14,7 +14,9 @@ Only text and an error number can pass through an Arrow stream. An engine that r
 On the main thread, the stream keeps the signal handler's exception, fails as before, and sets a trace function on the frame that called the engine. Python tells that function of the engine's exception before it looks for a handler, and
 an exception from a trace function replaces the one that it was told of. So the program gets one `KeyboardInterrupt`, from the engine's call, and tracing is off again. Python drops the trace function at that moment, and its finalizer puts back a debugger's tracing, if there was any.
 
-Other threads learn of Ctrl-C from the socket that Python writes each signal's number to. One that has then waited half a second for a batch fails the stream. DuckDB releases the stream on the main thread as its query fails, and the
+Other threads learn of Ctrl-C from a native handler, which counts each `SIGINT` and calls the handler that it replaced. They once used Python's wake-up descriptor, which failed if asyncio had taken it.
+There are four such handlers, each tied to one predecessor, since a single one that was put back in front of a library that chains to it would call itself for ever.
+A thread that has then waited half a second for a batch fails the stream. DuckDB releases the stream on the main thread as its query fails, and the
 package handles the signal there, in the same way.
 
 A program's own handler for `SIGINT` can't run while an engine holds the main thread, and nobody can know whether it would end the query or let it finish. So a scan that was opened on the main thread then waits 5 s for a batch, which outlasts a failover, and fails.
@@ -30,15 +32,13 @@ python -m pytest testing/interop -k ctrl_c
 
 ## Cost
 
-The package takes Python's wake-up descriptor if it is free, and keeps a socket pair. Ctrl-C ends a stalled scan on any other thread of the process, and so does an earlier Ctrl-C that the program caught after that stream was opened.
+The package puts its handler in front of Python's whenever a scan is opened. A later `signal.signal` removes it until the next scan. Ctrl-C ends a stalled scan on any other thread of the process, and so does an earlier Ctrl-C that the program caught after that stream was opened.
 A program whose handler lets a query finish gets the query's error instead, if the cluster then stalls for 5 s.
 
 ## What is left
 
 Nothing that is left gives a wrong answer.
 
-- In a program that has set a wake-up descriptor, a stalled scan on an engine's thread waits for its timeout. That case of the test is marked as expected to fail. Python has one such descriptor, and tells no other thread of a signal.
-  The package could take it and pass the bytes on, but asyncio learns of every signal that way, so a fault there would lose a program's `SIGTERM`. That wasn't built.
 - If DuckDB sees the signal before the stream does, the query ends with its own `RuntimeError("Query interrupted")`. DuckDB has run the handler and raised by then, with no call to the package in between. A query of `range()`, with no scan in it, does the same.
 - Polars' lazy scans and pyarrow's `Scanner` neither look for signals nor release the stream on the main thread. Their `KeyboardInterrupt` comes as the first handler of their exception begins, as it does after any such call into C. It isn't swallowed, but
   if that handler is a `finally` block, it is cut short.

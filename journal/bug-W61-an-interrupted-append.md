@@ -1,4 +1,4 @@
-# W61: A Python `append` that is interrupted may have queued its record (partly open)
+# W61: A Python `append` that is interrupted may have queued its record
 
 ## How it showed
 
@@ -11,25 +11,34 @@ CPython runs a signal's handler when a native call has returned, and before the 
 
 ## Fix
 
-`append` is now a Python function, and queues its record with an operator of the native class (`tallyfs/_append.py`). CPython runs no handler after an operator. From 3.11 on it also runs none when a Python function returns to
-the Python code that called it. So a signal either raises before the record is queued, or is handled at the caller's next call or loop, when `append` has returned its `Ack`.
+The caller's receipt of the `Ack` commits the record (`crates/python/src/receipt.rs`). On the main thread, `append` reserves room and holds the record, and notes the caller's frame and instruction.
+
+- The record is withdrawn if its `Ack` is dropped while an exception unwinds that very instruction.
+- It is released by a pending call that finds the frame running or moved on, by any other drop or use of the `Ack`, by the appender's next call, or after 100 ms.
+- If an interrupt follows a release, an equal record that comes next gets the same outcome. Only the next does, or "on", "off", "on" would end as "off".
+
+`next(reader)` uses the same receipts. It only peeks at the record, and the reader passes it at its next use, so no cursor is made for each record.
+
+The first design withdrew for any exception that isn't an `Exception`. That would lose a record in `list(map(append, source()))` if the source called `sys.exit`, and miss a handler that raises `TimeoutError`.
+The traceback tells the cases apart: it has the caller's frame only if the interpreter itself is dropping the result. The first rule is used only under a profile function, where the result is dropped earlier.
 
 ## Test
 
-    python -m pytest testing/interop -k 'interrupted_append or interrupted_under_a_debugger'
+    python -m pytest testing/interop/test_python_interrupts.py
 
-The cases of native code, unpacked arguments and a debugger are expected to fail, and on Python 3.10 all are. The suite runs whichever `python3` is on the path, and was last run on 3.11.
-
-Of 100 interrupted direct calls, none was in the file on Python 3.11, 3.12 or 3.13. On 3.10, and through `partial` or `*args` on all four, 47 to 62 were.
+It passes on Python 3.10, 3.11, 3.12 and 3.13. Without the fix, 16 of the 20 ways to interrupt `append` and all 4 for `next` failed on 3.11.
 
 ## Cost
 
-Each append makes one more Python call. That was under 2% of the call's time in a development build. `Appender` has an operator, `<<`, that isn't meant for programs.
+In a development build on a busy machine, the main thread's time for a record of 100 bytes went from 2.0 to 2.2 µs for `append`, and from 1.0 to 1.3 µs for `next` (medians of three alternating runs). For 200 kB there was no difference beyond the noise.
+They were 3.3 and 1.9 µs until the process id was cached.
 
-## What is left
+The fix relies on the order in which CPython handles signals, pending calls and tracebacks, which the language doesn't specify.
 
-Python 3.10 looks for signals after every call, and later versions do after a call that goes through native code: `map`, `functools.partial`, or `append(*args)`. The exception is then raised in the caller's frame, after the package's last
-instruction has run. A trace or profile function that is written in Python runs as `append` returns, and the handler can raise in it.
+## Earlier attempts
+
+`append` was once a Python function that queued with a native operator, after which CPython runs no handler. That held only for direct calls from 3.11 on. On 3.10, and through `partial` or `*args`, 47 to 62 of 100 interrupted calls were in the file,
+and under a trace or profile function 979 and 875 of 3,000 were.
 
 Three more fixes were built. The first two were small C extensions with a list for their queue, and ran on 3.10 to 3.13 with a stream of `SIGINT`. None was kept.
 
@@ -41,11 +50,3 @@ Three more fixes were built. The first two were small C extensions with a list f
 
 Deferring could be taken further, with a C handler that lets the signal through whenever the main thread has released the GIL. That wasn't built. It would still leave Ctrl-C dead in native code that keeps the GIL, and the profiler's case open.
 Every append of every program would also swap a handler that other libraries save and chain to. That risk was judged worse than the bug.
-
-The fix relies on where CPython looks for signals, which the language doesn't specify.
-
-## Review
-
-An independent review ran `_append.py` on Python 3.11, over a native stand-in for `Appender`, with a signal every 0.1 ms. Of 3,000 interrupted direct calls, none had queued its record.
-It found one more case that is left. A trace or profile function that is written in Python, as a debugger's is, runs as `append` returns, and the signal's handler can raise in it. Then 979 and 875 of 3,000 had queued theirs.
-The README and the guide now say so. The Rust side was only read: the operator returns without a further look for signals once the record is queued.

@@ -1422,6 +1422,24 @@ Since H124's fix, a failed disk must also record its replicas' lengths before it
 The test keeps its case, and gains one with no replica, which catches the mutant.
 An independent review finds it as strict, since the old case has the same steps and assertions. It applied the mutant by hand, and the test failed.
 
+## Tests that appended after a failed record
+
+[A failed record now fails its appender](failing-an-appender.md), so these tests demanded what is now refused. They await an independent check. Their faults and timeouts are unchanged.
+
+| Test | Now |
+|---|---|
+| `every_outcome_and_every_flush_is_true_and_on_time` | It opens a new appender after a failure, and also demands that no writer has a gap in the file |
+| `outcomes_are_honest_and_order_holds` | It pushes nothing after a failure, and demands no gap. It gives up a fifth as often, since that now ends the writer's run |
+| `giving_up_tells_a_record_that_left_from_one_that_did_not`, `too_few_servers_is_given_as_the_reason…`, `a_client_does_not_wait_for_the_answers…` | The records after the failure go through other appenders of the same client |
+| `test_outcomes_are_true_and_every_way_of_reading_gives_each_record_once` | Its threads replace a failed appender. Each appender's records must be a prefix, and a thread's acknowledged records in order across appenders. An unknown record is no longer ordered with a later appender's |
+| The simulator's writers | Each ends its bursts once its appender has closed, and opens the next |
+
+## The tests of Ctrl-C in Python
+
+These await an independent check too. Three tests stepped through the code that borrowed the wake-up descriptor (H48, H65 and H90), which is deleted. `test_a_scan_never_touches_the_wake_up_descriptor…` replaces them. It sends two signals at every step of opening a scan, and demands that asyncio gets them all.
+
+The two marked tests of W61 are replaced by `test_the_file_has_exactly_the_records_whose_append_returned`, which has their calls and hooks, twice as many interrupts, and also demands every record whose `append` returned. The old test under a debugger waited for a Python frame named `append`, which no longer exists.
+
 ## The shared set-up of leases' copies
 
 Three tests in `lease_copies.rs` now call `append_and_stop`, and two call `give_up_an_acknowledged_frame`. The lines moved as they were, so their steps, waits and assertions are the same.
