@@ -68,7 +68,7 @@ impl fmt::Display for Level {
     }
 }
 
-/// Everything that waits for [`Level::NEWEST`]. The next release deletes these variants, and the compiler then finds each gate.
+/// Everything that waits for [`Level::NEWEST`]. A variant's uses are its gates, which lets the next release find them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Feature {
     /// Chunkservers save the log position of each confirmed change (S19).
