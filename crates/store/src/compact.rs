@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use protocol::Handle;
+use protocol::level::Level;
 use runtime::disk::{self, Mode};
 
 use crate::disk::{Disk, remove_leftover};
@@ -53,7 +54,7 @@ async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
     // The copy won't show how long the drained replicas are.
     lengths::raise_for_drained(disk).await.map_err(io::Error::other)?;
     let new = old.successor(runtime::random());
-    let (extents, mut unwritten) = lay_out(new, shares);
+    let (extents, mut unwritten) = lay_out(new, disk.state().identity.level, shares);
     let length = unwritten.len() as u64;
     while !unwritten.is_empty() {
         let (position, wanted_bytes) = (length - unwritten.len() as u64, unwritten.len());
@@ -117,7 +118,7 @@ fn bytes_of(share: &Share) -> impl Iterator<Item = &u8> {
 }
 
 /// A whole segment and its extents: one commit group, and the filler which shows that no other follows.
-fn lay_out(id: SegmentId, shares: BTreeMap<Handle, Share>) -> (Vec<(Handle, Extent)>, Bytes) {
+fn lay_out(id: SegmentId, level: Level, shares: BTreeMap<Handle, Share>) -> (Vec<(Handle, Extent)>, Bytes) {
     let (mut runs, mut frames) = (Vec::<(Handle, Range<u32>)>::new(), Vec::new());
     for (handle, share) in shares {
         for (position, piece) in share.pieces {
@@ -129,7 +130,7 @@ fn lay_out(id: SegmentId, shares: BTreeMap<Handle, Share>) -> (Vec<(Handle, Exte
             frames.push(piece);
         }
     }
-    let table = Table::default().next(id.number, runs, false);
+    let table = Table { level, ..Table::default() }.next(id.number, runs, false);
     let mut pieces = table.encode_group(id, frames);
     pieces.push(id.filler(LEAD_BYTES));
     (table.extents, pieces.concat().into())

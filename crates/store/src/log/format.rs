@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use protocol::frame::crc;
+use protocol::level::Level;
 use protocol::{ChunkIndex, FileId, Handle, LeaseId, Version};
 use runtime::disk::BLOCK_BYTES;
 
@@ -18,6 +19,8 @@ pub const CHECKSUM: Range<usize> = 8..12;
 const COUNTS: Range<usize> = 24..32;
 const FOLLOWS_CONFIRMED: u64 = 1;
 const IS_LAST: u64 = 2;
+/// The top byte of the flags is the level.
+const LEVEL_SHIFT: u32 = 56;
 static PADDING: [u8; BLOCK_BYTES + SECTOR_BYTES] = [0; _];
 
 /// A run of one replica's frames in one segment.
@@ -61,6 +64,8 @@ pub struct Table {
     pub follows_confirmed: bool,
     /// No group will follow it in its segment, so no filler does.
     pub is_last: bool,
+    /// Its disk's level when it was written. A segment that is open while an upgrade is finalized has groups of both.
+    pub level: Level,
 }
 
 impl Table {
@@ -86,7 +91,16 @@ impl Table {
         }
         let end = offset + Self::group_bytes(table_bytes, frame_bytes) as u32;
         let (previous_offset, previous_extents) = (self.offset, self.extents);
-        Self { offset, end, extents, previous_offset, previous_extents, follows_confirmed, is_last: false }
+        Self {
+            offset,
+            end,
+            extents,
+            previous_offset,
+            previous_extents,
+            follows_confirmed,
+            is_last: false,
+            level: self.level,
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -130,7 +144,11 @@ impl Table {
         out.put_u32_le(self.extents.len() as u32);
         out.put_u32_le(self.previous_extents.len() as u32);
         let flag = |is_set, flag| if is_set { flag } else { 0 };
-        out.put_u64_le(flag(self.follows_confirmed, FOLLOWS_CONFIRMED) | flag(self.is_last, IS_LAST));
+        out.put_u64_le(
+            flag(self.follows_confirmed, FOLLOWS_CONFIRMED)
+                | flag(self.is_last, IS_LAST)
+                | u64::from(self.level.0) << LEVEL_SHIFT,
+        );
         for (handle, extent) in self.extents.iter().chain(&self.previous_extents) {
             out.put_u64_le(handle.lease.file.0);
             out.put_u32_le(handle.lease.version.0);
@@ -169,6 +187,7 @@ impl Table {
             previous_extents: take(previous_count)?,
             follows_confirmed: flags & FOLLOWS_CONFIRMED != 0,
             is_last: flags & IS_LAST != 0,
+            level: Some(Level((flags >> LEVEL_SHIFT) as u8)).filter(|level| *level <= Level::NEWEST)?,
         })
     }
 }

@@ -327,7 +327,8 @@ impl<W> State<W> {
         if head.is_none_or(|head| self.groups.iter().any(|group| group.segment != head)) {
             return None;
         }
-        let (write, extents) = self.log.append(self.appends.take_group(limit_bytes), now);
+        let (write, extents) =
+            self.log.append(self.appends.take_group(limit_bytes), self.identity.level, now);
         let bytes = extents.iter().map(|(_, extent)| extent.length as usize).sum();
         let grant = self.queue.start_group(bytes, limit_bytes, now);
         self.started_group_count += 1;

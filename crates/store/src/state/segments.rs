@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::Handle;
+use protocol::level::Level;
 use runtime::Instant;
 use runtime::disk::{BLOCK_BYTES, File};
 use tokio::sync::oneshot;
@@ -296,6 +297,7 @@ impl Log {
     pub fn append(
         &mut self,
         runs: BTreeMap<Handle, Run>,
+        level: Level,
         now: Instant,
     ) -> (GroupWrite, Vec<(Handle, Extent)>) {
         let limit_bytes = self.head_bytes_max();
@@ -304,6 +306,7 @@ impl Log {
         let positions = runs.iter().map(|(handle, it)| (*handle, it.position..it.position + it.length));
         let follows_confirmed = segment.groups_in_flight == 0;
         head.last = mem::take(&mut head.last).next(head.number, positions.collect(), follows_confirmed);
+        head.last.level = level;
         let Table { offset, end, .. } = head.last;
         // The first group has only just taken the spare, so the next spare isn't late.
         head.last.is_last = u64::from(end) >= if offset == 0 { self.segment_bytes } else { limit_bytes };
