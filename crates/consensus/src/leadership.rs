@@ -67,7 +67,10 @@ impl<M: StateMachine> Leadership<M> {
     pub async fn propose_with_cost(&self, command: M::Command) -> Result<(M::Outcome, Duration), Refusal> {
         let term = &self.0;
         let level = term.state.live.read().machine.level();
-        let command = Bytes::from(encode_at(level, &command)?);
+        let command = Bytes::from(encode_at(level, &command).inspect_err(|_| {
+            runtime::cover("a command needs a newer level");
+            tracing::error!("a command wasn't proposed, since it needs a newer level than the cluster's");
+        })?);
         if command.len() > MAX_COMMAND_BYTES {
             return Err(Refusal::Invalid(format!(
                 "a change of {} bytes is too large to commit",

@@ -154,7 +154,7 @@ impl Connection {
             match self.shared.outbox.push(self.level(), call, R::METHOD, &message, payload_bytes, write) {
                 Ok(()) => self.shared.outbox.send(is_alone),
                 Err(too_new) => {
-                    if let Some(Waiter::Pending(answer)) = self.shared.withdraw(call) {
+                    if let Some(Waiter::Pending(answer)) = self.shared.withdraw(call, R::METHOD) {
                         drop(answer.send(Err(too_new.into())));
                     }
                 }
@@ -191,7 +191,10 @@ impl Connection {
             self.shared.outbox.push(self.level(), call, R::METHOD, &message, payload_bytes, write)
         {
             // If the connection has closed meanwhile, that has run the callback.
-            return self.shared.withdraw(call).map_or(Ok(()), |_| Err(CallError::Refused(too_new.into())));
+            return self
+                .shared
+                .withdraw(call, R::METHOD)
+                .map_or(Ok(()), |_| Err(CallError::Refused(too_new.into())));
         }
         self.shared.outbox.send(is_alone);
         Ok(())
@@ -352,7 +355,11 @@ impl Shared {
     }
 
     /// Forgets a call whose request needs a newer level, and so wasn't sent.
-    fn withdraw(&self, call: u64) -> Option<Waiter> {
+    fn withdraw(&self, call: u64, method: u16) -> Option<Waiter> {
+        if self.identity.is_node {
+            runtime::cover("a node's request needs a newer level");
+            tracing::error!(method, "a request wasn't sent, since it needs a newer level than the cluster's");
+        }
         self.calls.lock().waiting.remove(&call)
     }
 

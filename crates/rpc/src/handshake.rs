@@ -35,7 +35,7 @@ pub struct Identity {
     cluster: Arc<OnceLock<ClusterId>>,
     level: Arc<KnownLevel>,
     learns_cluster: bool,
-    is_node: bool,
+    pub(crate) is_node: bool,
     credentials: Option<Credentials>,
     calls_coordinators: bool,
     authorization_source: Option<Arc<dyn AuthorizationSource>>,

@@ -1,15 +1,16 @@
 //! The checkers' view of each coordinator's catalog.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use coordinator::Coordinator;
 use coordinator::catalog::Catalog;
+use protocol::level::Level;
 
-/// By the names of the coordinators' machines.
+/// The catalogs by the names of the coordinators' machines, and the highest level that any has been seen at.
 #[derive(Clone, Default)]
-pub(crate) struct Catalogs(Rc<RefCell<BTreeMap<String, Source>>>);
+pub(crate) struct Catalogs(Rc<RefCell<BTreeMap<String, Source>>>, Rc<Cell<Level>>);
 
 enum Source {
     Running(Rc<Coordinator>),
@@ -29,6 +30,18 @@ impl Catalogs {
         Shown { catalogs: self.clone(), name: name.to_owned() }
     }
 
+    /// The highest level that any coordinator has ever applied.
+    pub fn highest_level(&self) -> Level {
+        if self.1.get() < Level::NEWEST {
+            self.1.set(self.all().iter().map(|(_, catalog)| catalog.level()).fold(self.1.get(), Level::max));
+        }
+        self.1.get()
+    }
+
+    pub fn all(&self) -> Vec<(String, Catalog)> {
+        self.0.borrow().keys().map(|name| (name.clone(), self.of(name))).collect()
+    }
+
     /// Panics unless that coordinator has been started.
     pub fn of(&self, name: &str) -> Catalog {
         match &self.0.borrow()[name] {
@@ -40,6 +53,7 @@ impl Catalogs {
 
 impl Drop for Shown {
     fn drop(&mut self) {
+        self.catalogs.highest_level();
         let last = Source::Stopped(Box::new(self.catalogs.of(&self.name)));
         self.catalogs.0.borrow_mut().insert(self.name.clone(), last);
     }

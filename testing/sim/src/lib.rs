@@ -28,6 +28,8 @@ mod workload;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use protocol::level::Level;
+
 pub use crate::cluster::{Cluster, QueueFile};
 pub use crate::damage::{Place, StoredReplica};
 pub use crate::hostile::Attack;
@@ -59,7 +61,11 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
         if seed >= FIRST_SECURED_SEED || seed % 16 == 15 {
             settings.secure(world.random());
         }
+        if seed % 3 == 2 {
+            settings.cluster.level = Level::OLDEST.into();
+        }
         let cluster = Cluster::start(&world, settings).await;
+        cluster.keep_checking_levels();
         workload::start(&cluster);
         nemesis::run_safety_phase(&cluster).await;
         cluster.run_liveness_phase().await;

@@ -54,6 +54,11 @@ impl Exchange {
         self.decode::<R>()?.1.err()
     }
 
+    /// The refusal, whatever the request was.
+    pub fn any_refusal(&self) -> Option<Refusal> {
+        decode_at::<Result<(), Refusal>>(self.reply.level, &self.reply.body).ok()?.err()
+    }
+
     fn decode<R: Request>(&self) -> Option<(R, Result<R::Reply, Refusal>)> {
         (self.method == R::METHOD).then(|| {
             let (request, _) = level::at(self.request.level, || decode_request(&self.request.body))

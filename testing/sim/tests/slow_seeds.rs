@@ -61,6 +61,8 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
         "a file holds a duplicate",
         "a reader looks back",
         "a consumer's trim to its cursor drops chunks",
+        "an upgrade is finalized among faults",
+        "a lease is handed over after an upgrade",
         "a lease is split",
         "leases are merged into one",
         "a lease is granted while a closed one drains",

@@ -5,6 +5,8 @@ mod block;
 mod directory;
 mod group;
 mod layer;
+#[cfg(test)]
+mod level_tests;
 mod log;
 mod scrub;
 mod segments;

@@ -22,6 +22,7 @@ mod flow;
 mod handshake;
 mod hung_up_callers;
 mod keepalives;
+mod levels;
 mod limits;
 mod node;
 mod shares;

@@ -56,3 +56,18 @@ fn every_end_of_a_lease_is_logged_once_with_its_cause_and_stays_counted_through_
     );
     assert_eq!(cluster.logged_lease_ends().len(), ends.len());
 }
+
+#[test]
+fn a_new_cluster_shows_each_nodes_version_and_needs_no_finalizing() {
+    let (cluster, version) = (Cluster::small(), env!("CARGO_PKG_VERSION"));
+    let upgrade = eventually("every node has given its version", || {
+        let upgrade = cluster.tallyfs("upgrade status --json").run().json();
+        let is_complete = upgrade["nodes"].as_array()?.iter().all(|node| node["version"] == version);
+        is_complete.then_some(upgrade)
+    });
+    assert_eq!(upgrade["finalized"], true);
+    assert_eq!(upgrade["old_clients"], Value::Array(Vec::new()));
+    assert_eq!(cluster.any_status()["versions"][version], upgrade["nodes"].as_array().unwrap().len());
+    assert!(cluster.tallyfs("upgrade status").run().ok().contains("the upgrade is finalized"));
+    cluster.tallyfs("upgrade finalize").run().ok();
+}

@@ -103,11 +103,12 @@ impl Attacker {
             )),
             None => None,
         };
-        Socket::open(addr, Role::Chunkserver, authorization).await
+        Socket::open(addr, Role::Chunkserver, authorization, self.cluster.level()).await
     }
 
     async fn to_coordinator(&self, addr: &Addr) -> Result<Socket, Error> {
-        Socket::open(addr, Role::Coordinator, self.home.token.map(Authorization::Token)).await
+        Socket::open(addr, Role::Coordinator, self.home.token.map(Authorization::Token), self.cluster.level())
+            .await
     }
 }
 

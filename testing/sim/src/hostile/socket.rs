@@ -2,6 +2,7 @@
 
 use bytes::BytesMut;
 use client::Error;
+use protocol::level::Level;
 use protocol::wire::{Envelope, Hello};
 use protocol::{Addr, Authorization, Request, Role};
 use runtime::Task;
@@ -17,6 +18,7 @@ pub(super) struct Socket {
     writer: WriteHalf,
     authorization: Option<Authorization>,
     calls: u64,
+    level: Level,
 }
 
 impl Socket {
@@ -25,6 +27,7 @@ impl Socket {
         addr: &Addr,
         callee: Role,
         authorization: Option<Authorization>,
+        level: Level,
     ) -> Result<Self, Error> {
         let mut stream = net::connect(addr).await.map_err(broken)?;
         if authorization.is_some() {
@@ -33,7 +36,7 @@ impl Socket {
         }
         let Stream { reader, mut writer } = stream;
         writer.write_all(&Hello { cluster: None }.encode()).await.map_err(broken)?;
-        Ok(Self { reader: Some(reader), discarding: None, writer, authorization, calls: 0 })
+        Ok(Self { reader: Some(reader), discarding: None, writer, authorization, calls: 0, level })
     }
 
     /// Reads every reply and throws it away, so that the node is never pushed back on.
@@ -58,11 +61,17 @@ impl Socket {
         let mut bytes = BytesMut::new();
         self.calls += 1;
         match &self.authorization {
-            Some(authorization) => {
-                Envelope::write(&mut bytes, self.calls, R::METHOD, &(request, authorization), payload_bytes)
-            }
-            None => Envelope::write(&mut bytes, self.calls, R::METHOD, request, payload_bytes),
+            Some(authorization) => Envelope::write_at(
+                self.level,
+                &mut bytes,
+                self.calls,
+                R::METHOD,
+                &(request, authorization),
+                payload_bytes,
+            ),
+            None => Envelope::write_at(self.level, &mut bytes, self.calls, R::METHOD, request, payload_bytes),
         }
+        .map_err(protocol::Refusal::from)?;
         bytes.extend_from_slice(part);
         self.writer.write_all(&bytes).await.map_err(broken)
     }

@@ -11,6 +11,7 @@ mod operator;
 pub(crate) mod permanent;
 mod read_errors;
 mod schedules;
+mod upgrade;
 mod widths;
 
 use std::cell::RefCell;
@@ -50,6 +51,7 @@ pub(crate) async fn run_safety_phase(cluster: &Rc<Cluster>) {
     let (unreadable, ..) = futures::join!(
         nemesis.begin_read_errors(),
         nemesis_tasks,
+        nemesis.finalize_upgrade(),
         nemesis.change_widths(),
         nemesis.deliver_late_copies(),
         nemesis.save_images_and_check_replicas()

@@ -9,6 +9,8 @@
 //! acknowledged | | [`one_history`] | What the coordinator has decided stays decided | | [`no_denial`] | No client can
 //! stall the others' appends and reads, or cause an election |
 //!
+//! [`old_formats`] checks that the previous release could read all that is sent or stored until an upgrade is finalized.
+//!
 //! The rules that need only what clients saw are in the `checker` crate, and [`read_once`] applies them. Those here need
 //! the wiretap or the disks.
 
@@ -21,6 +23,7 @@ macro_rules! require {
 
 pub(crate) mod never_false;
 pub(crate) mod no_denial;
+pub(crate) mod old_formats;
 pub(crate) mod one_history;
 mod one_primary;
 pub(crate) mod read_once;
@@ -48,6 +51,7 @@ pub(crate) type Contents = BTreeMap<Offset, RecordId>;
 
 /// Judges a reply at the moment that it is sent, and enters it in the wire state.
 pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
+    old_formats::on_exchange(cluster, exchange);
     if let Some((_, heartbeat_reply)) = exchange.granted::<Heartbeat>() {
         one_primary::on_heartbeat_reply(cluster, exchange, &heartbeat_reply);
         one_history::on_heartbeat_reply(cluster, exchange, &heartbeat_reply);

@@ -30,3 +30,4 @@ mod starved_coordinators;
 mod tokens;
 mod traps;
 mod unreadable_frames;
+mod upgrades;
