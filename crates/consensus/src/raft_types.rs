@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use protocol::level::Level;
+use protocol::level::{Added, Level};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::Membership;
@@ -83,17 +83,17 @@ pub enum Content {
     Command(Bytes),
     Membership(Membership),
     /// A command that is encoded at a higher level.
-    CommandAt(Level, Bytes),
+    CommandAt(Added<1>, Level, Bytes),
 }
 
 impl Content {
     pub fn command(level: Level, bytes: Bytes) -> Self {
-        if level == Level(0) { Self::Command(bytes) } else { Self::CommandAt(level, bytes) }
+        if level == Level(0) { Self::Command(bytes) } else { Self::CommandAt(Added, level, bytes) }
     }
 
     /// The lowest level that can read it.
     pub fn level(&self) -> Level {
-        if let Self::CommandAt(level, _) = self { *level } else { Level(0) }
+        if let Self::CommandAt(_, level, _) = self { *level } else { Level(0) }
     }
 }
 
@@ -102,7 +102,7 @@ impl Entry {
     pub fn bytes(&self) -> u64 {
         const OVERHEAD_BYTES: u64 = 128;
         match &self.content {
-            Content::Command(command) | Content::CommandAt(_, command) => {
+            Content::Command(command) | Content::CommandAt(.., command) => {
                 OVERHEAD_BYTES + command.len() as u64
             }
             Content::Blank | Content::Membership(_) => OVERHEAD_BYTES,

@@ -134,7 +134,9 @@ async fn bootstrap<M: StateMachine>(member: Arc<Member<M>>, request: Bootstrap) 
         [Content::Membership(request.membership), Content::command(*request.level, request.first_command)];
     let entry = |(content, index)| Entry { id: EntryId { ballot: Ballot::default(), index }, content };
     let entries = contents.into_iter().zip(0..).map(entry).collect();
-    member.join(request.cluster, Generation::default(), peers, entries).await
+    member.join(request.cluster, Generation::default(), peers, entries).await?;
+    member.options.identity.raise_level(*request.level);
+    Ok(())
 }
 
 async fn join_cluster<M: StateMachine>(member: Arc<Member<M>>, request: JoinCluster) -> Result<(), Refusal> {

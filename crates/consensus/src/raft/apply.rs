@@ -55,7 +55,7 @@ impl<M: StateMachine> LiveState<M> {
         let mut live = self.live.write();
         let outcome: Outcome = match entry.content {
             Content::Blank => Box::new(()),
-            Content::Command(bytes) | Content::CommandAt(_, bytes) => {
+            Content::Command(bytes) | Content::CommandAt(.., bytes) => {
                 let began = runtime::now();
                 let command = decode_at(level, &bytes).map_err(|_| {
                     io::Error::other(format!("this program doesn't understand log entry {index}; upgrade it"))

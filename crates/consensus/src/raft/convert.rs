@@ -81,7 +81,7 @@ both_ways!(
         payload: match entry.content {
             Content::Blank => EntryPayload::Blank,
             Content::Command(bytes) => EntryPayload::Normal(Command(Level(0), bytes)),
-            Content::CommandAt(level, bytes) => EntryPayload::Normal(Command(level, bytes)),
+            Content::CommandAt(_, level, bytes) => EntryPayload::Normal(Command(level, bytes)),
             Content::Membership(membership) => EntryPayload::Membership(membership.into()),
         },
     }

@@ -95,7 +95,7 @@ impl<M: StateMachine> Backup<M> {
             return Err(StorageError::Damaged("it holds no coordinator's data".to_owned()));
         };
         for entry in log.entries(meta.last.map_or(0, |last| last.index + 1).., u64::MAX) {
-            if let Content::Command(bytes) | Content::CommandAt(_, bytes) = &entry.content {
+            if let Content::Command(bytes) | Content::CommandAt(.., bytes) = &entry.content {
                 let index = entry.id.index;
                 let command = decode_at(entry.content.level(), bytes)
                     .map_err(|_| StorageError::Damaged(format!("can't understand its log entry {index}")))?;

@@ -37,7 +37,13 @@ fn assert_same(golden: &BTreeSet<String>, found: &BTreeSet<String>, advice: &str
 
 #[test]
 fn the_previous_level_is_encoded_as_it_was_released() {
-    let golden = golden(Level::OLDEST);
+    let mut golden = golden(Level::OLDEST);
+    // The command that finalizes is logged at the previous level, once every member is known to understand it.
+    assert!(golden.remove("type Command has 32 variants"));
+    golden.extend(
+        ["type Command has 33 variants", "type Command::Finalize (Level) = 0x2088", "type Level (u8) = 0x88"]
+            .map(str::to_owned),
+    );
     let advice = "The previous release can't read this. A new field is a `Since` or a `Hint`, and a new variant goes last \
                   and holds an `Added`. If you have only renamed something, rename it in the golden file too.";
     assert_same(&golden, &describe(Level::OLDEST, &|root| has_root(&golden, root)), advice);

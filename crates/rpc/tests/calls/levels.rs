@@ -79,7 +79,7 @@ async fn connect_as_old_program() -> Stream {
 #[test]
 fn a_request_that_needs_a_newer_level_is_refused_unsent_and_the_connection_goes_on() {
     with_node(true, async |node| {
-        let connection = Connection::open(ADDR.into(), Identity::client());
+        let connection = Connection::open(ADDR.into(), Identity::node());
         let error = connection.call(&Count(Since(7)), TIMEOUT).await.unwrap_err();
         assert!(error.to_string().contains("tallyfs upgrade finalize") && !error.is_in_doubt(), "{error}");
         assert_eq!(connection.send_then(&Count(Since(7)), 0, |_| {}, |_| panic!()), Err(error));
