@@ -1,6 +1,6 @@
 //! The coordinator: a replicated [`catalog`] of files, chunks and leases, and the work of its leader.
 //!
-//! The decisions are plain values and functions: the [`catalog`]'s commands, the [`seal`](lease::seal) of a failed lease,
+//! The decisions are plain values and functions: the [`catalog`]'s commands, the [`seal`](lease::seal) of a failed lease and its [`recovery`] from disks,
 //! placement on [`servers`], and the [`balance`] of load. The `service` moves messages for them: it routes each request to this member's
 //! `Leader`, or says which member leads. A `Leader` lasts for one leader epoch, and also runs [`repair`].
 
@@ -9,6 +9,7 @@ pub mod catalog;
 mod config;
 mod failure_streak;
 pub mod lease;
+pub mod recovery;
 pub mod repair;
 pub mod servers;
 mod service;

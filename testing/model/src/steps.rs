@@ -1,6 +1,7 @@
 //! The model's transitions. Each returns `None` in a state where it can't happen.
 
-use coordinator::lease::seal::{Continuation, ReplicaReport, SealInput, choose_end, extend};
+use coordinator::lease::seal::{ReplicaReport, SealInput, choose_end};
+use coordinator::recovery::walk::{Continuation, extend};
 use protocol::messages::chunkserver_control::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, Offset};
 

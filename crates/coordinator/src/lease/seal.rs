@@ -1,6 +1,6 @@
 //! Where a failed lease's data ends, and who holds it (S10). No IO.
 
-use protocol::messages::chunkserver_control::{FenceReply, LostFrame};
+use protocol::messages::chunkserver_control::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use serde::{Deserialize, Serialize};
 
@@ -91,68 +91,6 @@ pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
         chunks: input.sealed_chunks(chunks, commit),
         keeps_range,
     })
-}
-
-/// What a replica says of the frames that follow a prefix.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Continuation {
-    /// They verify this far, which is the prefix itself if it never had a frame there.
-    Verified(ChunkDigest),
-    /// It synced a frame there, which may have been acknowledged, and no longer has it.
-    Lost(LostFrame),
-    /// It is silent, or can't read there. However long that lasts, it may pass.
-    Unknown,
-}
-
-/// The furthest that any replica carries `prefix`. That is `prefix` itself only if the chunk ends there, and `None`
-/// while some replica might have the next frame, or has lost it.
-pub fn extend(prefix: ChunkDigest, answers: &[Continuation]) -> Option<ChunkDigest> {
-    let verified = answers.iter().filter_map(|answer| match answer {
-        Continuation::Verified(digest) => Some(*digest),
-        Continuation::Lost(_) | Continuation::Unknown => None,
-    });
-    let longest = verified.max_by_key(|digest| digest.length)?;
-    if longest.length > prefix.length {
-        Some(longest)
-    } else {
-        answers.iter().all(|answer| matches!(answer, Continuation::Verified(_))).then_some(prefix)
-    }
-}
-
-/// What a replica counts as if its log is erased after `prefix`. `own` are the answers of the lease's own disks.
-///
-/// An acknowledged frame was on all three, so this replica needn't be waited for if both others deny that frame: they can be
-/// wrong only after three losses. One denial isn't enough, since it may be from an old image.
-pub fn judge_erased(prefix: ChunkDigest, own: impl Iterator<Item = Continuation>) -> Continuation {
-    let ends = Continuation::Verified(prefix);
-    if own.filter(|answer| *answer == ends).count() == 2 { ends } else { Continuation::Unknown }
-}
-
-/// Frames that no replica has, and that an operator has given up on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Hole {
-    /// Which of the answers is from a replica that has the operator's mark.
-    pub marked: usize,
-    /// The first place where any replica has a frame again. `None` if none has, in this chunk.
-    pub until: Option<u32>,
-}
-
-/// The hole after `prefix` that the seal is to go past, if there is one.
-///
-/// A replica that ends at `prefix` may be an old image, so it doesn't show that the frames after the hole were never
-/// acknowledged. They are always kept. If the lost record's writer has sent it again, readers see that copy come late (S16).
-pub fn find_hole(prefix: ChunkDigest, answers: &[Continuation]) -> Option<Hole> {
-    let lacks_frame =
-        |answer: &Continuation| answer.lost().is_some() || *answer == Continuation::Verified(prefix);
-    let marked = answers.iter().position(|answer| answer.lost().is_some_and(|frame| frame.is_given_up))?;
-    let until = answers.iter().filter_map(|answer| answer.lost()?.until).min();
-    answers.iter().all(lacks_frame).then_some(Hole { marked, until })
-}
-
-impl Continuation {
-    pub fn lost(&self) -> Option<LostFrame> {
-        if let Self::Lost(frame) = self { Some(*frame) } else { None }
-    }
 }
 
 /// What the replicas that have replied have verified between them, for readers of a lease whose seal is overdue.

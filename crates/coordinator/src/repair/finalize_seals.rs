@@ -20,14 +20,13 @@ use super::chunkserver_calls::{self, AdoptRequest, CopyError, Sources};
 use super::disk_status::Liveness;
 use super::plan::Move;
 use super::priority::ChunkHealth;
+use super::propose;
 use super::source_turns::{Demand, Turn};
-use super::{propose, strays};
-use crate::catalog::{Catalog, DiskNumber, DiskState, HolderChange, Housekeeping, Reseal, Row};
+use crate::catalog::{Catalog, DiskNumber, DiskState, HolderChange, Housekeeping, Row};
 use crate::service::Leader;
-use crate::service::leases::{combined_prefix, follow_good_frames};
+use crate::service::recovery::{NO_HOLDER, Resealing, follow_good_frames, reseal};
 
 const CONCURRENT_COPIES_PER_LEASE: usize = 4;
-const NO_HOLDER: &str = "no holder of a sealed chunk answers; bring one back, or `server forget` them";
 
 pub async fn finalize_loop(leader: Arc<Leader>) {
     let start = |lease| {
@@ -437,47 +436,15 @@ impl ChunkRecovery {
     /// Seals the chunk again from its stale replicas, if all its holders are destroyed. Either way finalizing has to
     /// start over, and the reason is returned.
     async fn reseal(&mut self, leader: &Arc<Leader>, row: &Row) -> String {
-        let holders: Vec<_> = leader.read(|catalog| catalog.surviving_holders(row).collect());
-        if holders.iter().any(|disk| leader.registry.read().is_up(*disk) && !self.answered.contains(disk)) {
-            return "a disk that is up is slow to verify a sealed chunk; repair is waiting for it".to_owned();
+        match reseal(leader, self.handle, row, self.lease_disks, &self.answered).await {
+            Ok(Resealing::Done) => "a chunk has just been sealed again".to_owned(),
+            Ok(Resealing::Needless(route)) => {
+                self.route = route;
+                self.should_try_merge = true;
+                "a sealed chunk has yet to be merged from its partial replicas".to_owned()
+            }
+            Err(stuck_reason) => stuck_reason,
         }
-        if !holders.is_empty() {
-            return NO_HOLDER.to_owned();
-        }
-        let (handle, length) = (self.handle, row.digest().length);
-        let [a, b, c] = self.lease_disks.map(|disk| strays::examine_replica(leader, disk, handle, length));
-        let verified: [_; 3] = tokio::join!(a, b, c).into();
-        let mut disks: Vec<_> =
-            (0..3).filter_map(|slot| verified[slot].map(|_| self.lease_disks[slot])).collect();
-        let is_left = |disk: &DiskNumber| leader.read(|it| it.disk(*disk).state != DiskState::Destroyed);
-        if self.lease_disks.iter().any(|disk| is_left(disk) && !disks.contains(disk)) {
-            return "a disk that had the chunk is silent; bring it back, or `server forget` it".to_owned();
-        }
-        let Some((others, _)) = strays::examine(leader, handle, &disks, length).await else {
-            return "a restored chunk is being looked for on every server".to_owned();
-        };
-        disks.extend(others);
-        let longest = verified.into_iter().flatten().max_by_key(|it| it.length).unwrap_or_default();
-        let Some(merged) = combined_prefix(leader, self.handle, &disks, longest, row.digest().length).await
-        else {
-            return "a disk that has part of a sealed chunk doesn't answer, or can't give its next frame"
-                .to_owned();
-        };
-        if merged != longest && merged == row.digest() {
-            let walk = follow_good_frames(leader, self.handle, &disks, ChunkDigest::default(), merged.length);
-            self.route = walk.await.map(|walk| walk.route).unwrap_or_default();
-            self.should_try_merge = true;
-            return "a sealed chunk has yet to be merged from its partial replicas".to_owned();
-        }
-        let reseal = Reseal { handle: self.handle, version: self.version, verified, merged };
-        if let Err(refusal) = leader.read(|catalog| catalog.choose_new_end(&reseal)) {
-            return refusal.to_string();
-        }
-        runtime::cover("a chunk is sealed again");
-        tracing::warn!(handle = %self.handle, "a chunk lost all its holders, and is sealed again");
-        let outcome = propose(leader, Housekeeping::Reseal(reseal)).await;
-        outcome
-            .map_or_else(|refusal| refusal.to_string(), |_| "a chunk has just been sealed again".to_owned())
     }
 
     /// A holder that can't read a frame neither confirms its chunk nor is removed. If every disk is up and still none

@@ -6,7 +6,6 @@
 //! | [`lease_copies`] | Copies what is left of a lease whose seal is waiting for absent servers |
 //! | [`scan`], [`copy_scheduler`] | Find the chunks that need a copy, and copy them by [`priority`] within the [`budget`] |
 //! | [`audit`], [`reconcile`] | Compare each disk with the chunk table, and add or remove holders where they differ |
-//! | [`strays`] | Finds the chunks of a lease that a lost history has moved, for its seal |
 //! | [`gc`] | Discards orphan and excess replicas |
 //! | [`scrub`] | Has every replica read now and then |
 //! | [`expiry`] | Applies retention, empties the trash, and ends maintenance windows |
@@ -19,7 +18,7 @@
 mod adoptions;
 mod audit;
 mod budget;
-mod chunkserver_calls;
+pub(crate) mod chunkserver_calls;
 mod config;
 mod copy_scheduler;
 pub mod disk_status;
@@ -35,10 +34,8 @@ mod reconcile;
 mod scan;
 mod scrub;
 mod source_turns;
-pub(crate) mod strays;
 #[cfg(test)]
 mod tests;
-pub(crate) mod unreadable_frames;
 
 use std::sync::Arc;
 
@@ -58,9 +55,9 @@ use self::finalize_seals::PendingSeals;
 pub use self::scan::ReplicationScan;
 pub(crate) use self::scan::replication_stats;
 use self::source_turns::SourceTurns;
-use self::strays::Strays;
-use self::unreadable_frames::UnreadableFrames;
 use crate::catalog::{Answer, Catalog, Command, DiskNumber, Housekeeping};
+use crate::recovery::strays::Strays;
+use crate::recovery::unreadable_frames::UnreadableFrames;
 use crate::service::Leader;
 
 /// After scanning the chunk table, a task pauses for this many times as long as the scan took.
@@ -172,6 +169,6 @@ pub(crate) fn start(leader: &Arc<Leader>) {
     leader.spawn(expiry::expiry_loop(leader.clone()));
 }
 
-async fn propose(leader: &Arc<Leader>, command: Housekeeping) -> Result<Answer, Refusal> {
+pub(crate) async fn propose(leader: &Arc<Leader>, command: Housekeeping) -> Result<Answer, Refusal> {
     leader.propose(Command::Housekeeping(command)).await
 }

@@ -4,10 +4,8 @@ use proptest::prelude::*;
 use protocol::messages::chunkserver_control::{FenceReply, LostFrame};
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use tallyfs_coordinator::lease::seal::ReplicaReport::{Destroyed, Silent};
-use tallyfs_coordinator::lease::seal::{
-    Continuation, Hole, ReplicaReport, SealDecision, SealInput, choose_end, extend, find_hole, judge_erased,
-    verified,
-};
+use tallyfs_coordinator::lease::seal::{ReplicaReport, SealDecision, SealInput, choose_end, verified};
+use tallyfs_coordinator::recovery::walk::{Continuation, Hole, extend, find_hole, judge_erased};
 
 /// So that offset 2300 reads as position 300 of chunk 2.
 const CHUNK: u64 = 1000;

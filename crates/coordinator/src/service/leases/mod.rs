@@ -1,7 +1,6 @@
 //! The async side of leases. Every decision is the [`LeaseManager`](crate::lease::LeaseManager)'s, which the
 //! [`LeaseDriver`] owns.
 
-mod combined_prefix;
 mod driver;
 pub(super) mod requests;
 
@@ -10,7 +9,6 @@ use std::sync::Arc;
 use protocol::messages::admin::Reason;
 use protocol::{FileId, Refusal, Version};
 
-pub use self::combined_prefix::{combined_prefix, follow_good_frames};
 pub(super) use self::driver::{LeaseDriver, run, step};
 use super::Leader;
 use crate::catalog::{Grant, ServerNumber, Stage};

@@ -6,16 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::join_all;
+use protocol::Handle;
 use protocol::inventory::Item;
-use protocol::messages::chunkserver_control::Examine;
-use protocol::{ChunkDigest, Handle};
 use runtime::Instant;
 
-use super::chunkserver_calls;
 use crate::catalog::{Catalog, DiskNumber, DiskState};
 use crate::servers::ServerRegistry;
-use crate::service::Leader;
 
 /// With no more servers unsearched than this, one of every chunk's three holders has been.
 pub const UNSEARCHED_SERVERS_MAX: usize = 2;
@@ -47,7 +43,7 @@ impl Strays {
         disks.filter(|disk| catalog.disk(*disk).state != DiskState::Destroyed).collect()
     }
 
-    fn is_over(&mut self, catalog: &Catalog, registry: &ServerRegistry, now: Instant) -> bool {
+    pub fn is_over(&mut self, catalog: &Catalog, registry: &ServerRegistry, now: Instant) -> bool {
         let recent = self.is_over.filter(|(_, until)| now < *until);
         let answer = recent
             .unwrap_or_else(|| (self.awaited_disks(catalog, registry).is_empty(), now + CHECK_INTERVAL));
@@ -64,40 +60,4 @@ impl Strays {
         disks.retain(|disk| unsearched > UNSEARCHED_SERVERS_MAX || registry.is_up(*disk));
         disks
     }
-}
-
-/// The disks other than `asked` that have some of a chunk, and the longest prefix that one of them verifies. `None` until
-/// the search is over. Only the chunks of an abandoned lease can be on any.
-pub async fn examine(
-    leader: &Leader,
-    handle: Handle,
-    asked: &[DiskNumber],
-    at_most: u32,
-) -> Option<(Vec<DiskNumber>, ChunkDigest)> {
-    if !leader.read(|catalog| catalog.is_abandoned(handle.lease)) {
-        return Some(Default::default());
-    }
-    // A server that joined in the lost history is unknown until it registers again.
-    (leader.began.elapsed() >= leader.config.heartbeat_timeout).then_some(())?;
-    let mut disks = leader.read(|catalog| {
-        let (registry, mut strays) = (leader.registry.read(), leader.repair.strays.lock());
-        strays.is_over(catalog, &registry, runtime::now()).then(|| strays.disks_with(catalog, handle))
-    })?;
-    disks.retain(|disk| !asked.contains(disk));
-    let verified = join_all(disks.iter().map(|disk| examine_replica(leader, *disk, handle, at_most))).await;
-    let longest = verified.into_iter().flatten().max_by_key(|digest| digest.length);
-    Some((disks, longest.unwrap_or_default()))
-}
-
-/// A disk's verified prefix of a chunk, if it answers. The lease is fenced there first (S13).
-pub async fn examine_replica(
-    leader: &Leader,
-    disk: DiskNumber,
-    handle: Handle,
-    at_most: u32,
-) -> Option<ChunkDigest> {
-    let (holder, log_position) =
-        leader.read(|catalog| Some((catalog.holder(disk)?, catalog.log_position())))?;
-    let request = Examine { log_position, disk: holder.disk, handle, at_most };
-    chunkserver_calls::call(leader, &holder.addr, disk, &request).await.ok()
 }

@@ -8,10 +8,12 @@ use protocol::messages::chunkserver_control::{ExamineRest, FillHole, Leg, Rest};
 use protocol::{ChunkDigest, DiskId, Handle, LeaseId, Refusal};
 use rpc::CallError;
 
+use super::examine::examine_strays;
 use crate::catalog::{Catalog, DiskNumber};
-use crate::lease::seal::{self, Continuation, Hole, SealInput};
-use crate::repair::unreadable_frames::Awaited;
-use crate::repair::{long_calls, strays};
+use crate::lease::seal::SealInput;
+use crate::recovery::unreadable_frames::Awaited;
+use crate::recovery::walk::{self, Answer, Hole, Obstacle, Reply, Step};
+use crate::repair::long_calls;
 use crate::service::Leader;
 
 /// How long a walk waits for the other disks, if one has given more frames.
@@ -51,7 +53,7 @@ async fn find_prefix(
     reported: Option<ChunkDigest>,
     disks: &[DiskNumber],
 ) -> Option<(Option<ChunkDigest>, Vec<DiskNumber>)> {
-    let (others, stray) = strays::examine(leader, handle, disks, u32::MAX).await?;
+    let (others, stray) = examine_strays(leader, handle, disks, u32::MAX).await?;
     let prefixes = reported.into_iter().chain(others.first().map(|_| stray));
     Some((prefixes.max_by_key(|digest| digest.length), [disks, &others].concat()))
 }
@@ -122,77 +124,40 @@ pub async fn follow_good_frames(
     let (mut hole, mut route) = (None, Vec::new());
     while !disks.is_empty() && !prefix.padded {
         let request = |disk| ExamineRest { disk, handle, after: prefix, at_most, frame_key };
-        let replies = examine_rest(leader, disks, prefix, request).await;
-        // Two disks that are known to be old images can't vouch for an erased log.
-        let own_disks = leader.read(|catalog| match catalog.lease(handle.lease) {
-            Some(grant) if grant.old_image_since.iter().flatten().count() > 1 => Vec::new(),
-            _ => catalog.own_disks(handle.lease),
-        });
-        let answers = continuations(prefix, disks, &replies, &own_disks);
-        let Copies { longer, silent_copies } = match seal::extend(prefix, &answers) {
-            None => extend_from_copies(leader, handle, disks, prefix, request).await,
-            Some(_) => Copies::default(),
+        let answers = examine_rest(leader, handle.lease, disks, prefix, request).await;
+        let (giver, longer) = match walk::next_step(prefix, &answers) {
+            Step::End => break,
+            Step::Extend { disk, longer } => {
+                runtime::cover("a chunk is merged from rotten replicas");
+                (disk, longer)
+            }
+            Step::Stop(obstacle) => {
+                let Copies { longer, silent_copies } =
+                    extend_from_copies(leader, handle, disks, prefix, request).await;
+                let wait_for = |disks, is_rotten| {
+                    let awaited = Awaited { prefix, disks, is_rotten, silent_copies };
+                    leader.repair.unreadable_frames.lock().note(handle, awaited);
+                    None
+                };
+                match (longer, obstacle) {
+                    (Some(longer), _) => {
+                        runtime::cover("a copy of a lease gives a frame that its own disks have lost");
+                        longer
+                    }
+                    (None, Obstacle::Hole(found)) => {
+                        hole = Some(found);
+                        break;
+                    }
+                    (None, Obstacle::Rotten(disk)) => return wait_for(vec![disk], true),
+                    (None, Obstacle::Unreadable(disks)) => return wait_for(disks, false),
+                }
+            }
         };
-        if let Some((disk, longer)) = longer {
-            runtime::cover("a copy of a lease gives a frame that its own disks have lost");
-            route.push(Leg { disk: leader.read(|catalog| catalog.disk(disk).id), end: longer.length });
-            prefix = longer;
-            continue;
-        }
-        hole = seal::find_hole(prefix, &answers);
-        if hole.is_some() {
-            break;
-        }
-        let Some(longer) = seal::extend(prefix, &answers) else {
-            // While some disk may yet give the frame, nobody is asked to give up on a rotten copy of it.
-            let is_rotten = !answers.contains(&Continuation::Unknown);
-            let awaited = if is_rotten {
-                Vec::from_iter(
-                    answers.iter().position(|answer| answer.lost().is_some()).map(|nth| disks[nth]),
-                )
-            } else {
-                let unreadable = disks.iter().zip(&replies).filter_map(|(disk, reply)| {
-                    let is_unreadable = matches!(
-                        reply,
-                        Some(Ok(Rest::Erased) | Err(CallError::Refused(Refusal::DiskFailed(_))))
-                    );
-                    is_unreadable.then_some(*disk)
-                });
-                unreadable.collect()
-            };
-            let found = Awaited { prefix, disks: awaited, is_rotten, silent_copies };
-            leader.repair.unreadable_frames.lock().note(handle, found);
-            return None;
-        };
-        if longer == prefix {
-            break;
-        }
-        runtime::cover("a chunk is merged from rotten replicas");
-        let giver = answers.iter().position(|answer| *answer == Continuation::Verified(longer))?;
-        route.push(Leg { disk: leader.read(|catalog| catalog.disk(disks[giver]).id), end: longer.length });
+        route.push(Leg { disk: leader.read(|catalog| catalog.disk(giver).id), end: longer.length });
         prefix = longer;
     }
     leader.repair.unreadable_frames.lock().forget(handle);
     Some(Walk { prefix, hole, route })
-}
-
-/// What each disk's reply counts as. Only the lease's own disks can show that an erased log hides nothing.
-fn continuations(
-    prefix: ChunkDigest,
-    disks: &[DiskNumber],
-    replies: &[Option<Result<Rest, CallError>>],
-    own_disks: &[DiskNumber],
-) -> Vec<Continuation> {
-    let alone = |reply: &Option<_>| match reply {
-        Some(Ok(Rest::Verified(verified))) => Continuation::Verified(*verified),
-        Some(Ok(Rest::Lost(frame))) => Continuation::Lost(*frame),
-        Some(Ok(Rest::Erased) | Err(_)) | None => Continuation::Unknown,
-    };
-    let all = disks.iter().zip(replies);
-    let own = all.clone().filter(|(disk, _)| own_disks.contains(disk)).map(|(_, reply)| alone(reply));
-    let erased = seal::judge_erased(prefix, own);
-    let is_erased = |disk, reply: &_| matches!(reply, Some(Ok(Rest::Erased))) && own_disks.contains(disk);
-    all.map(|(disk, reply)| if is_erased(disk, reply) { erased } else { alone(reply) }).collect()
 }
 
 /// What a lease's copies say of the next frame.
@@ -217,41 +182,54 @@ async fn extend_from_copies(
     let (mut up, down): (Vec<_>, Vec<_>) =
         copies.into_iter().partition(|disk| leader.registry.read().is_up(*disk));
     up.retain(|disk| !asked.contains(disk));
-    let replies = examine_rest(leader, &up, prefix, request).await;
     let mut found = Copies { longer: None, silent_copies: down };
-    for (disk, reply) in up.into_iter().zip(replies) {
+    for Answer { disk, reply, .. } in examine_rest(leader, handle.lease, &up, prefix, request).await {
         match reply {
-            Some(Ok(Rest::Verified(longer))) if longer.length > prefix.length => {
+            Reply::Given(Rest::Verified(longer)) if longer.length > prefix.length => {
                 found.longer.get_or_insert((disk, longer));
             }
-            Some(Ok(_)) => {}
-            Some(Err(_)) | None => found.silent_copies.push(disk),
+            Reply::Given(_) => {}
+            Reply::Unreadable | Reply::Silent => found.silent_copies.push(disk),
         }
     }
     found
 }
 
-/// Each disk's reply. A slow disk is waited for, unless another has frames after `prefix`.
+/// Each disk's answer. A slow disk is waited for, unless another has frames after `prefix`.
 async fn examine_rest(
     leader: &Leader,
+    lease: LeaseId,
     disks: &[DiskNumber],
     prefix: ChunkDigest,
     request: impl Fn(DiskId) -> ExamineRest,
-) -> Vec<Option<Result<Rest, CallError>>> {
+) -> Vec<Answer> {
     let ask = async |nth: usize| {
-        let Some(holder) = leader.read(|catalog| catalog.holder(disks[nth])) else { return (nth, None) };
+        let Some(holder) = leader.read(|catalog| catalog.holder(disks[nth])) else {
+            return (nth, Reply::Silent);
+        };
         let connection = leader.repair.connections.get(&holder.addr);
-        (nth, Some(long_calls::call(connection, &request(holder.disk)).await))
+        let reply = match long_calls::call(connection, &request(holder.disk)).await {
+            Ok(rest) => Reply::Given(rest),
+            Err(CallError::Refused(Refusal::DiskFailed(_))) => Reply::Unreadable,
+            Err(_) => Reply::Silent,
+        };
+        (nth, reply)
     };
     let mut asking: FuturesUnordered<_> = (0..disks.len()).map(ask).collect();
-    let (mut replies, deadline) = (vec![None; disks.len()], runtime::now() + EXAMINE_TIMEOUT);
+    let (mut replies, deadline) = (vec![Reply::Silent; disks.len()], runtime::now() + EXAMINE_TIMEOUT);
     let mut has_more = false;
     while let Some((nth, reply)) = match has_more {
         true => runtime::timeout_at(deadline, asking.next()).await.unwrap_or_default(),
         false => asking.next().await,
     } {
-        has_more |= matches!(reply, Some(Ok(Rest::Verified(verified))) if verified != prefix);
+        has_more |= matches!(reply, Reply::Given(Rest::Verified(verified)) if verified != prefix);
         replies[nth] = reply;
     }
-    replies
+    let own_disks = leader.read(|catalog| match catalog.lease(lease) {
+        // Two disks that are known to be old images can't vouch for an erased log.
+        Some(grant) if grant.old_image_since.iter().flatten().count() > 1 => Vec::new(),
+        _ => catalog.own_disks(lease),
+    });
+    let answer = |(&disk, reply)| Answer { disk, is_own: own_disks.contains(&disk), reply };
+    disks.iter().zip(replies).map(answer).collect()
 }

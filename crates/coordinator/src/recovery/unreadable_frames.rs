@@ -1,15 +1,11 @@
 //! The frames that seals are waiting for because they are rotten or no disk can read them, and an operator's giving up on one (S10).
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use protocol::messages::chunkserver_control::SetAside;
 use protocol::messages::housekeeping::{GiveUp, UnreadableFrame};
-use protocol::{ChunkDigest, Handle, Refusal};
+use protocol::{ChunkDigest, Handle, Holder};
 
-use super::chunkserver_calls;
-use crate::catalog::{Catalog, Command, DiskNumber};
-use crate::service::Leader;
+use crate::catalog::{Catalog, DiskNumber};
 
 const LISTED_MAX: usize = 1000;
 
@@ -26,6 +22,23 @@ pub struct Awaited {
     pub is_rotten: bool,
     /// The disks that have a copy of the lease, and so perhaps the frame, but that didn't say.
     pub silent_copies: Vec<DiskNumber>,
+}
+
+/// A frame that an operator may give up on.
+pub struct Expendable {
+    pub frame: UnreadableFrame,
+    pub disk: DiskNumber,
+    /// The frames before it.
+    pub prefix: ChunkDigest,
+}
+
+/// Why an operator may not give up on a frame.
+pub enum Objection {
+    NotAwaited,
+    /// This copy of the lease may have the frame.
+    SilentCopy(Holder),
+    /// It was acknowledged, and the operator hasn't agreed to that.
+    Acknowledged(UnreadableFrame),
 }
 
 impl UnreadableFrames {
@@ -61,6 +74,21 @@ impl UnreadableFrames {
         });
         frames.take(LISTED_MAX).collect()
     }
+
+    pub fn judge_giving_up(&self, catalog: &Catalog, request: &GiveUp) -> Result<Expendable, Objection> {
+        let awaited = self.0.get(&request.handle).ok_or(Objection::NotAwaited)?;
+        let disk = awaited.disks.iter().copied().find(|disk| catalog.disk(*disk).id == request.disk);
+        let disk = disk.ok_or(Objection::NotAwaited)?;
+        let frame = describe(catalog, request.handle, awaited, disk).filter(|it| it.offset == request.offset);
+        let frame = frame.ok_or(Objection::NotAwaited)?;
+        if let Some(copy) = awaited.silent_copies.iter().find_map(|disk| catalog.holder(*disk)) {
+            return Err(Objection::SilentCopy(copy));
+        }
+        if frame.is_committed && !request.even_if_acknowledged {
+            return Err(Objection::Acknowledged(frame));
+        }
+        Ok(Expendable { frame, disk, prefix: awaited.prefix })
+    }
 }
 
 fn describe(
@@ -78,44 +106,5 @@ fn describe(
         disk: holder.disk,
         is_committed: catalog.is_committed_after(handle, prefix)?,
         is_rotten: *is_rotten,
-    })
-}
-
-pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal> {
-    let GiveUp { handle, disk, offset, even_if_acknowledged } = request;
-    leader.confirm().await?;
-    let found = leader.repair.unreadable_frames.lock().0.get(&handle).cloned().unwrap_or_default();
-    let awaited = leader.read(|catalog| {
-        let number = found.disks.iter().copied().find(|number| catalog.disk(*number).id == disk)?;
-        let frame = describe(catalog, handle, &found, number).filter(|frame| frame.offset == offset)?;
-        Some((number, frame, catalog.log_position()))
-    });
-    let Some((number, frame, log_position)) = awaited else {
-        return Err(Refusal::Invalid(format!(
-            "no seal is waiting for an unreadable frame of chunk {handle} on disk {disk}; see `repair status`"
-        )));
-    };
-    if let Some(copy) =
-        leader.read(|catalog| found.silent_copies.iter().find_map(|disk| catalog.holder(*disk)))
-    {
-        return Err(Refusal::Invalid(format!(
-            "{} has a copy of this chunk, which may have the frame, and has yet to answer for it; start or mend it, or \
-             stop it and `server forget` its disk if that is destroyed",
-            copy.addr
-        )));
-    }
-    if frame.is_committed && !even_if_acknowledged {
-        return Err(Refusal::Invalid(format!(
-            "the frame at offset {} of {} was acknowledged, so its record would be lost; mend disk {disk}, or \
-             add --acknowledged",
-            frame.offset, frame.path
-        )));
-    }
-    tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
-    leader.propose(Command::NoteLoss(handle.lease.file)).await?;
-    let request = SetAside { log_position, disk, handle, after: found.prefix };
-    let reply = chunkserver_calls::call(&leader, &frame.addr, number, &request).await;
-    reply.map_err(|error| {
-        Refusal::Unavailable(format!("{} hasn't set its replica aside: {error}", frame.addr))
     })
 }

@@ -1,0 +1,144 @@
+//! The walk through a chunk's frames, which finds how much its replicas hold between them when each is rotten or unreadable
+//! somewhere (S10). At each step every disk is asked what follows the prefix that has been verified so far.
+
+use protocol::ChunkDigest;
+use protocol::messages::chunkserver_control::{LostFrame, Rest};
+
+use crate::catalog::DiskNumber;
+
+/// One disk's answer to that question.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    pub disk: DiskNumber,
+    /// It is one of the lease's own three disks.
+    pub is_own: bool,
+    pub reply: Reply,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    Given(Rest),
+    /// Its server answers, but can't read the disk there.
+    Unreadable,
+    Silent,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// This disk has good frames up to `longer`.
+    Extend {
+        disk: DiskNumber,
+        longer: ChunkDigest,
+    },
+    /// No disk ever had another frame.
+    End,
+    Stop(Obstacle),
+}
+
+/// Why the walk can neither go on nor end.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    Hole(Hole),
+    /// Every disk has answered, and the next frame is rotten on this one.
+    Rotten(DiskNumber),
+    /// These disks can't read the next frame. There are none if the walk only waits for a silent disk.
+    Unreadable(Vec<DiskNumber>),
+}
+
+/// What follows `prefix`, by the answers of all the disks that are left.
+pub fn next_step(prefix: ChunkDigest, answers: &[Answer]) -> Step {
+    assert!(!prefix.padded, "no frame follows a pad");
+    assert!(!answers.is_empty(), "a chunk ends only where some disk says that it does");
+    let continuations = continuations(prefix, answers);
+    let disk_with = |is_wanted: &dyn Fn(&Continuation) -> bool| {
+        answers[continuations.iter().position(is_wanted).expect("some disk gave that answer")].disk
+    };
+    match (extend(prefix, &continuations), find_hole(prefix, &continuations)) {
+        (Some(same), _) if same == prefix => Step::End,
+        (Some(longer), _) => {
+            Step::Extend { disk: disk_with(&|it| *it == Continuation::Verified(longer)), longer }
+        }
+        (None, Some(hole)) => Step::Stop(Obstacle::Hole(hole)),
+        // While some disk may yet give the frame, nobody is asked to give up on a rotten copy of it.
+        (None, None) if continuations.contains(&Continuation::Unknown) => {
+            let is_unreadable =
+                |it: &&Answer| matches!(it.reply, Reply::Given(Rest::Erased) | Reply::Unreadable);
+            Step::Stop(Obstacle::Unreadable(answers.iter().filter(is_unreadable).map(|it| it.disk).collect()))
+        }
+        (None, None) => Step::Stop(Obstacle::Rotten(disk_with(&|it| it.lost().is_some()))),
+    }
+}
+
+/// What each answer counts as. Only the lease's own disks can show that an erased log hides nothing.
+fn continuations(prefix: ChunkDigest, answers: &[Answer]) -> Vec<Continuation> {
+    let alone = |answer: &Answer| match answer.reply {
+        Reply::Given(Rest::Verified(verified)) => Continuation::Verified(verified),
+        Reply::Given(Rest::Lost(frame)) => Continuation::Lost(frame),
+        Reply::Given(Rest::Erased) | Reply::Unreadable | Reply::Silent => Continuation::Unknown,
+    };
+    let erased = judge_erased(prefix, answers.iter().filter(|it| it.is_own).map(alone));
+    let is_erased = |answer: &Answer| answer.is_own && answer.reply == Reply::Given(Rest::Erased);
+    answers.iter().map(|answer| if is_erased(answer) { erased } else { alone(answer) }).collect()
+}
+
+/// What a replica says of the frames that follow a prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Continuation {
+    /// They verify this far, which is the prefix itself if it never had a frame there.
+    Verified(ChunkDigest),
+    /// It synced a frame there, which may have been acknowledged, and no longer has it.
+    Lost(LostFrame),
+    /// It is silent, or can't read there. However long that lasts, it may pass.
+    Unknown,
+}
+
+/// The furthest that any replica carries `prefix`. That is `prefix` itself only if the chunk ends there, and `None`
+/// while some replica might have the next frame, or has lost it.
+pub fn extend(prefix: ChunkDigest, answers: &[Continuation]) -> Option<ChunkDigest> {
+    let verified = answers.iter().filter_map(|answer| match answer {
+        Continuation::Verified(digest) => Some(*digest),
+        Continuation::Lost(_) | Continuation::Unknown => None,
+    });
+    let longest = verified.max_by_key(|digest| digest.length)?;
+    if longest.length > prefix.length {
+        Some(longest)
+    } else {
+        answers.iter().all(|answer| matches!(answer, Continuation::Verified(_))).then_some(prefix)
+    }
+}
+
+/// What a replica counts as if its log is erased after `prefix`. `own` are the answers of the lease's own disks.
+///
+/// An acknowledged frame was on all three, so this replica needn't be waited for if both others deny that frame: they can be
+/// wrong only after three losses. One denial isn't enough, since it may be from an old image.
+pub fn judge_erased(prefix: ChunkDigest, own: impl Iterator<Item = Continuation>) -> Continuation {
+    let ends = Continuation::Verified(prefix);
+    if own.filter(|answer| *answer == ends).count() == 2 { ends } else { Continuation::Unknown }
+}
+
+/// Frames that no replica has, and that an operator has given up on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hole {
+    /// Which of the answers is from a replica that has the operator's mark.
+    pub marked: usize,
+    /// The first place where any replica has a frame again. `None` if none has, in this chunk.
+    pub until: Option<u32>,
+}
+
+/// The hole after `prefix` that the seal is to go past, if there is one.
+///
+/// A replica that ends at `prefix` may be an old image, so it doesn't show that the frames after the hole were never
+/// acknowledged. They are always kept. If the lost record's writer has sent it again, readers see that copy come late (S16).
+pub fn find_hole(prefix: ChunkDigest, answers: &[Continuation]) -> Option<Hole> {
+    let lacks_frame =
+        |answer: &Continuation| answer.lost().is_some() || *answer == Continuation::Verified(prefix);
+    let marked = answers.iter().position(|answer| answer.lost().is_some_and(|frame| frame.is_given_up))?;
+    let until = answers.iter().filter_map(|answer| answer.lost()?.until).min();
+    answers.iter().all(lacks_frame).then_some(Hole { marked, until })
+}
+
+impl Continuation {
+    pub fn lost(&self) -> Option<LostFrame> {
+        if let Self::Lost(frame) = self { Some(*frame) } else { None }
+    }
+}

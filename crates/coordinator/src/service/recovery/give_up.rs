@@ -1,0 +1,46 @@
+//! `tallyfs repair give-up` (S10).
+
+use std::sync::Arc;
+
+use protocol::Refusal;
+use protocol::messages::chunkserver_control::SetAside;
+use protocol::messages::housekeeping::GiveUp;
+
+use crate::catalog::Command;
+use crate::recovery::unreadable_frames::{Expendable, Objection};
+use crate::repair::chunkserver_calls;
+use crate::service::Leader;
+
+pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal> {
+    let GiveUp { handle, disk, .. } = request;
+    leader.confirm().await?;
+    let judged =
+        leader.read(|catalog| leader.repair.unreadable_frames.lock().judge_giving_up(catalog, &request));
+    let Expendable { frame, disk: number, prefix } = judged.map_err(|it| refusal(&request, it))?;
+    let log_position = leader.read(|catalog| catalog.log_position());
+    tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
+    leader.propose(Command::NoteLoss(handle.lease.file)).await?;
+    let request = SetAside { log_position, disk, handle, after: prefix };
+    let reply = chunkserver_calls::call(&leader, &frame.addr, number, &request).await;
+    reply.map_err(|error| {
+        Refusal::Unavailable(format!("{} hasn't set its replica aside: {error}", frame.addr))
+    })
+}
+
+fn refusal(GiveUp { handle, disk, .. }: &GiveUp, objection: Objection) -> Refusal {
+    Refusal::Invalid(match objection {
+        Objection::NotAwaited => format!(
+            "no seal is waiting for an unreadable frame of chunk {handle} on disk {disk}; see `repair status`"
+        ),
+        Objection::SilentCopy(copy) => format!(
+            "{} has a copy of this chunk, which may have the frame, and has yet to answer for it; start or mend it, or \
+             stop it and `server forget` its disk if that is destroyed",
+            copy.addr
+        ),
+        Objection::Acknowledged(frame) => format!(
+            "the frame at offset {} of {} was acknowledged, so its record would be lost; mend disk {disk}, or \
+             add --acknowledged",
+            frame.offset, frame.path
+        ),
+    })
+}

@@ -1,0 +1,11 @@
+//! The async side of sealing from disks. It asks the disks, and [`crate::recovery`] decides what their answers come to.
+
+mod examine;
+mod give_up;
+mod reseal;
+mod walk;
+
+pub(super) use self::give_up::give_up;
+pub use self::reseal::{NO_HOLDER, Resealing, reseal};
+pub use self::walk::follow_good_frames;
+pub(super) use self::walk::merge_chunks;

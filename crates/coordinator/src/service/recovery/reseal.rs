@@ -1,0 +1,66 @@
+//! Asking a chunk's stale replicas what they hold, and sealing it again from them (S13).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use protocol::messages::chunkserver_control::Leg;
+use protocol::{ChunkDigest, Handle};
+
+use super::examine::{examine_replica, examine_strays};
+use super::walk::{combined_prefix, follow_good_frames};
+use crate::catalog::{DiskNumber, Housekeeping, Row};
+use crate::recovery::reseal::{self, Step, Wait};
+use crate::repair::propose;
+use crate::service::Leader;
+
+pub const NO_HOLDER: &str = "no holder of a sealed chunk answers; bring one back, or `server forget` them";
+
+pub enum Resealing {
+    Done,
+    /// The seal stands, since a copy that takes this route through the partial replicas gets all of the chunk.
+    Needless(Vec<Leg>),
+}
+
+/// Seals a chunk again, if it has lost all its holders. The error is for `repair status` to show.
+pub async fn reseal(
+    leader: &Arc<Leader>,
+    handle: Handle,
+    row: &Row,
+    lease_disks: [DiskNumber; 3],
+    answered: &BTreeSet<DiskNumber>,
+) -> Result<Resealing, String> {
+    leader.read(|it| reseal::check_holders(it, &leader.registry.read(), row, answered)).map_err(describe)?;
+    let length = row.digest().length;
+    let [a, b, c] = lease_disks.map(|disk| examine_replica(leader, disk, handle, length));
+    let verified: [_; 3] = tokio::join!(a, b, c).into();
+    let mut disks = leader.read(|it| reseal::disks_left(it, lease_disks, verified)).map_err(describe)?;
+    let strays = examine_strays(leader, handle, &disks, length).await;
+    disks.extend(strays.ok_or(describe(Wait::Search))?.0);
+    let merged = combined_prefix(leader, handle, &disks, reseal::longest(verified), length).await;
+    let merged = merged.ok_or(describe(Wait::NextFrame))?;
+    match reseal::next_step(handle, row, verified, merged) {
+        Step::Merge => {
+            let walk = follow_good_frames(leader, handle, &disks, ChunkDigest::default(), length).await;
+            Ok(Resealing::Needless(walk.map(|walk| walk.route).unwrap_or_default()))
+        }
+        Step::Propose(reseal) => {
+            leader.read(|catalog| catalog.choose_new_end(&reseal)).map_err(|it| it.to_string())?;
+            runtime::cover("a chunk is sealed again");
+            tracing::warn!(%handle, "a chunk lost all its holders, and is sealed again");
+            propose(leader, Housekeeping::Reseal(reseal)).await.map_err(|it| it.to_string())?;
+            Ok(Resealing::Done)
+        }
+    }
+}
+
+fn describe(wait: Wait) -> &'static str {
+    match wait {
+        Wait::SlowHolder => "a disk that is up is slow to verify a sealed chunk; repair is waiting for it",
+        Wait::SilentHolders => NO_HOLDER,
+        Wait::SilentDisk => "a disk that had the chunk is silent; bring it back, or `server forget` it",
+        Wait::Search => "a restored chunk is being looked for on every server",
+        Wait::NextFrame => {
+            "a disk that has part of a sealed chunk doesn't answer, or can't give its next frame"
+        }
+    }
+}
