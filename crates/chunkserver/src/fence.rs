@@ -40,6 +40,7 @@ async fn report_live_replica(server: &Server, request: &Fence) -> Result<FenceRe
 async fn report_restarted_replica(server: &Server, request: &Fence) -> Result<FenceReply, Refusal> {
     runtime::cover("a restarted replica reports from its disk");
     let store = server.disk(request.replica.disk)?;
+    server.checked_disks.require(request.replica.disk)?;
     // After lost history, even the process that had the replica is asked in this way (S19).
     server.quiesce_lease(request.lease).await;
     let last = store.replicas_of(request.lease).iter().map(|replica| replica.handle.index).max();

@@ -22,6 +22,7 @@ use crate::leases::Leases;
 use crate::meter::AppendMeter;
 use crate::peers::Peers;
 use crate::repair::RepairState;
+use crate::stamps::CheckedDisks;
 use crate::{Config, StartOptions};
 
 /// How long one call to the coordinator keeps trying. Whoever still cares after that calls again.
@@ -45,6 +46,7 @@ pub(crate) struct Server {
     pub identity: Identity,
     pub config: Config,
     pub disks: Disks,
+    pub checked_disks: CheckedDisks,
     pub coordinators: CoordinatorClient,
     pub authorizer: Arc<FileTokenAuthorizer>,
     pub leases: Leases,
@@ -73,6 +75,7 @@ impl Server {
             rack: options.rack,
             incarnation,
             coordinators: CoordinatorClient::new(options.coordinators, identity.clone()),
+            checked_disks: CheckedDisks::default(),
             authorizer: Arc::default(),
             leases: Leases::default(),
             peers: Peers::new(identity.clone(), &options.config),

@@ -321,6 +321,10 @@ impl<A, B> Shard<A, B> {
             && self.acks.is_empty())
     }
 
+    pub fn has_leases(&self) -> bool {
+        !self.leases.is_empty()
+    }
+
     pub fn replica(&self, lease: LeaseId) -> Option<&Replica> {
         Some(&self.leases.get(&lease)?.replica)
     }

@@ -33,6 +33,10 @@ pub trait Disk {
         Box::pin(std::future::ready(Ok(None)))
     }
 
+    fn mount_of(&self, _path: &Path) -> Io<Option<Mount>> {
+        Box::pin(std::future::ready(Ok(None)))
+    }
+
     /// Where no other directory can take this one's place, there is nothing to do.
     fn hold_dir(&self, _dir: &Path) -> Io<Arc<dyn HeldDir>> {
         Box::pin(std::future::ready(Ok(Arc::new(Immovable) as Arc<dyn HeldDir>)))
@@ -128,6 +132,14 @@ pub struct Space {
     pub free_bytes: u64,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Mount {
+    /// The path that was asked about, made absolute and with no symbolic links.
+    pub path: PathBuf,
+    /// Where the file system that has it is mounted.
+    pub point: PathBuf,
+}
+
 pub fn open(path: &Path, mode: Mode) -> Io<Arc<dyn File>> {
     host::with(|host| host.open(path, mode))
 }
@@ -156,6 +168,11 @@ pub fn hold_dir(dir: &Path) -> Io<Arc<dyn HeldDir>> {
 /// A directory at or above `path` where the machine is set up to mount a file system, and hasn't.
 pub fn missing_mount(path: &Path) -> Io<Option<PathBuf>> {
     host::with(|host| host.missing_mount(path))
+}
+
+/// `None` if the machine's mounts can't be listed.
+pub fn mount_of(path: &Path) -> Io<Option<Mount>> {
+    host::with(|host| host.mount_of(path))
 }
 
 pub fn sync_dir(path: &Path) -> Io<()> {

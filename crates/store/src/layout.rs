@@ -9,6 +9,7 @@ pub(crate) const LOCK: &str = "lock";
 pub(crate) const IDENTITY: &str = "identity";
 pub(crate) const RESERVE: &str = "reserve";
 pub(crate) const SCRUBBED: &str = "scrubbed";
+pub(crate) const STAMP: &str = "stamp";
 pub const CHUNKS: &str = "chunks";
 pub const LOG: &str = "log";
 pub const QUARANTINE: &str = "quarantine";

@@ -10,7 +10,7 @@
 //! | Formats | `layout`, `identity`, `log`, `verifier` | What the bytes and names on the disk mean |
 //! | Decisions | `state` | All that is known of the disk, and what it does next. No IO, lock or clock |
 //! | The owner | `disk` | Holds that state, and gives each call its turn |
-//! | Procedures | `write`, `read`, `scan`, `lost_frames`, `seal`, `receive`, `quarantine`, `damage_list`, `lengths`, `drain`, `compact`, `upkeep`, `open` | The calls to the disk, in the order that makes a crash harmless |
+//! | Procedures | `write`, `read`, `scan`, `lost_frames`, `seal`, `receive`, `quarantine`, `damage_list`, `lengths`, `stamp`, `drain`, `compact`, `upkeep`, `open` | The calls to the disk, in the order that makes a crash harmless |
 //!
 //! Any call may run beside any other, and a caller that stops waiting leaves nothing half done.
 
@@ -35,6 +35,7 @@ mod scan;
 mod scrub_place;
 mod seal;
 mod span;
+mod stamp;
 mod state;
 mod store;
 mod upkeep;

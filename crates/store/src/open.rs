@@ -17,16 +17,16 @@ use runtime::disk::{self, Entry, File, Mode};
 use crate::disk::{Disk, State, remove_leftover};
 use crate::identity::Identity;
 use crate::layout::{
-    CHUNKS, IDENTITY, INCOMING, LENGTHS, LOCK, LOG, QUARANTINE, RESERVE, ReplicaName, SegmentId,
+    CHUNKS, IDENTITY, INCOMING, LENGTHS, LOCK, LOG, QUARANTINE, RESERVE, ReplicaName, STAMP, SegmentId,
 };
 use crate::lengths::{self, Lengths};
 use crate::log::{Patch, Recovered};
 use crate::state::{Damage, Log, Replicas, Segment, Stage};
 use crate::{Config, OpenError, compact, log, quarantine, upkeep};
 
-/// What an empty file system holds, what is left of a format that was cut short, and what a probe may leave
+/// What an empty file system holds, what is left of a format that was cut short, and what a server may leave
 /// on a disk that was swapped beneath it.
-const BLANK_NAMES: [&str; 4] = ["lost+found", LOCK, "identity.draft", RESERVE];
+const BLANK_NAMES: [&str; 5] = ["lost+found", LOCK, "identity.draft", RESERVE, STAMP];
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Enough for a spinning disk to put its seeks in order.
 const CONCURRENT_CALLS: usize = 16;

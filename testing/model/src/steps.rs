@@ -1,6 +1,7 @@
 //! The model's transitions. Each returns `None` in a state where it can't happen.
 
 use coordinator::lease::seal::{ReplicaReport, SealInput, choose_end};
+use coordinator::recovery::denials::Source;
 use coordinator::recovery::walk::{Continuation, extend};
 use protocol::messages::chunkserver_control::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, Offset};
@@ -293,6 +294,7 @@ impl Scope {
             from: ChunkIndex(state.finished.into()),
             commit: self.log.offset(state.known_commit),
             reports: state.reports.map(|report| self.replica_report(state, report)),
+            sources: [Source::Own; 3],
             merged: Vec::new(),
         })?;
         let (finished, sealed) = state.table.split_at_mut(state.finished.into());

@@ -58,9 +58,14 @@ impl Hardware {
     }
 
     pub fn volume_of(&self, path: &Path) -> Volume {
+        self.mounted_above(path).1
+    }
+
+    /// The disk that holds `path`, and its mount point.
+    pub fn mounted_above(&self, path: &Path) -> (PathBuf, Volume) {
         let volumes = self.volumes.borrow();
         let mounted = volumes[1..].iter().rfind(|(mount_point, _)| path.starts_with(mount_point));
-        mounted.unwrap_or(&volumes[0]).1.clone()
+        mounted.unwrap_or(&volumes[0]).clone()
     }
 }
 
@@ -79,6 +84,15 @@ impl Machine {
         let volume = Volume::new(self.world.timeline().clone(), path.as_ref());
         self.hardware.volumes.borrow_mut().push((path.as_ref().to_owned(), volume.clone()));
         volume
+    }
+
+    /// Takes away the disk at `path`, so that the path leads to the root disk until it is [mounted again](Self::remount).
+    pub fn unmount(&self, path: &Path) {
+        self.hardware.volumes.borrow_mut().retain(|(mount_point, _)| mount_point != path);
+    }
+
+    pub fn remount(&self, path: &Path, volume: &Volume) {
+        self.hardware.volumes.borrow_mut().push((path.to_owned(), volume.clone()));
     }
 
     /// Starts a task in the machine's process. If there is none, one is started, and the machine booted if need be.

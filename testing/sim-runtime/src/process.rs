@@ -10,7 +10,7 @@ use std::task::Waker;
 use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
-use runtime::disk::{Disk, Entry, File, Io, Mode, Space};
+use runtime::disk::{Disk, Entry, File, Io, Mode, Mount, Space};
 use runtime::net::{Listener, Net, Stream};
 use runtime::{Clock, Host, Instant};
 use tokio::sync::oneshot;
@@ -189,5 +189,10 @@ impl Disk for Process {
 
     fn space(&self, path: &Path) -> Io<Space> {
         self.access(path).space()
+    }
+
+    fn mount_of(&self, path: &Path) -> Io<Option<Mount>> {
+        let (point, _) = self.hardware.mounted_above(path);
+        Box::pin(std::future::ready(Ok(Some(Mount { path: path.to_owned(), point }))))
     }
 }

@@ -37,6 +37,10 @@ const CONCURRENT_LEASE: u8 = 19;
 const WIDTH_RULE: u8 = 20;
 const REVISION: u8 = 21;
 const BATCH: u8 = 30;
+const STAMP: u8 = 40;
+const OLD_IMAGES: u8 = 41;
+const MOUNT_POINT: u8 = 42;
+const RESTARTS: u8 = 43;
 
 impl StateMachine for Catalog {
     type Command = Proposal;
@@ -58,6 +62,7 @@ impl StateMachine for Catalog {
         &'a self,
         earlier: Option<&'a Self>,
     ) -> impl Iterator<Item = (PartId, Option<Vec<u8>>)> + Send + 'a {
+        let of_disk = |kind| move |disk: &DiskNumber| PartId(kind, disk.index() as u64, 0);
         let of_lease = |kind| move |id: &LeaseId| PartId(kind, id.file.0, id.version.0.into());
         std::iter::once((PartId(HEAD, 0, 0), Some(encode(&self.head))))
             .chain(changed(self, earlier, |it| &it.epochs, |index| PartId(EPOCH, index.0, 0)))
@@ -104,6 +109,10 @@ impl StateMachine for Catalog {
                 |it| PartId(REVISION, it.to_key().0, it.to_key().1),
             ))
             .chain(changed(self, earlier, |it| &it.batches.by_claim, |index| PartId(BATCH, index.0, 0)))
+            .chain(changed(self, earlier, |it| &it.old_images.stamps, of_disk(STAMP)))
+            .chain(changed(self, earlier, |it| &it.old_images.by_lease, of_lease(OLD_IMAGES)))
+            .chain(changed(self, earlier, |it| &it.old_images.restarts, of_disk(RESTARTS)))
+            .chain(changed(self, earlier, |it| &it.mount_points, of_disk(MOUNT_POINT)))
     }
 
     fn restore_part(&mut self, id: PartId, bytes: &[u8]) -> Result<(), BadPart> {
@@ -127,6 +136,10 @@ impl Catalog {
             EPOCH => _ = self.epochs.insert(LogIndex(major), decode(bytes)?),
             SERVER => _ = self.servers.insert(ServerNumber(major as u32), decode(bytes)?),
             DISK => self.restore_disk(disk()?, decode(bytes)?)?,
+            STAMP => _ = self.old_images.stamps.insert(disk()?, decode(bytes)?),
+            OLD_IMAGES => _ = self.old_images.by_lease.insert(lease, decode(bytes)?),
+            RESTARTS => _ = self.old_images.restarts.insert(disk()?, decode(bytes)?),
+            MOUNT_POINT => _ = self.mount_points.insert(disk()?, decode(bytes)?),
             NODE => _ = self.nodes.insert(FileId(major), decode(bytes)?),
             ANSWER => _ = self.answers.insert(LogIndex(major), decode(bytes)?),
             BATCH => _ = self.batches.by_claim.insert(LogIndex(major), decode(bytes)?),

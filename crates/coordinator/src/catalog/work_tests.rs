@@ -39,6 +39,7 @@ impl Catalog {
                 incarnation,
                 disks,
                 failed: Vec::new(),
+                details: Default::default(),
                 log_position: None,
             }));
         }

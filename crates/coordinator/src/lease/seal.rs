@@ -4,6 +4,8 @@ use protocol::messages::chunkserver_control::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use serde::{Deserialize, Serialize};
 
+use crate::recovery::denials::{self, Source};
+
 /// What is known from one of a lease's three replicas.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReplicaReport {
@@ -44,6 +46,8 @@ pub struct SealInput {
     /// The highest commit mark that the coordinator had been told of.
     pub commit: Offset,
     pub reports: [ReplicaReport; 3],
+    /// What the disk behind each report is to the lease.
+    pub sources: [Source; 3],
     /// Each chunk as far as the replicas hold it between them, frame by frame. Empty until they have been merged.
     pub merged: Vec<ChunkDigest>,
 }
@@ -80,7 +84,8 @@ pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
     let shortest_live = live()
         .map(|(_, chunks)| contiguous_prefix(chunks.iter().copied()))
         .min_by_key(|chunks| input.end_of(chunks));
-    let chunks = shortest_live.or_else(|| input.all_restarted_or_destroyed().then(|| longest(input)))?;
+    let can_use_disks = || input.all_restarted_or_destroyed() && denials::are_credible(input.sources_heard());
+    let chunks = shortest_live.or_else(|| can_use_disks().then(|| longest(input)))?;
 
     let commit = live().map(|(commit, _)| commit).fold(input.commit, Offset::max);
     let end = input.end_of(&chunks);
@@ -118,6 +123,12 @@ impl SealInput {
         let is_final = |report: &ReplicaReport| *report != ReplicaReport::Silent && report.live().is_none();
         let is_found = self.merged.first().is_some_and(|chunk| chunk.length > 0);
         self.reports.iter().all(is_final) && (is_found || !self.are_all_destroyed())
+    }
+
+    fn sources_heard(&self) -> impl Iterator<Item = Source> + Clone {
+        let heard =
+            self.reports.iter().zip(self.sources).filter(|(it, _)| matches!(it, ReplicaReport::Replied(_)));
+        heard.map(|(_, source)| source)
     }
 
     pub fn are_all_destroyed(&self) -> bool {

@@ -3,11 +3,13 @@
 //!
 //! | Module | Decides |
 //! |---|---|
+//! | [`denials`] | Which disks are believed when they say that a lease has no more frames |
 //! | [`walk`] | How far a chunk's replicas go between them, one run of frames at a time |
 //! | [`unreadable_frames`] | Which frames hold up a seal, and whether an operator may give up on one |
 //! | [`reseal`] | Whether a sealed chunk that has lost its holders is sealed again |
 //! | [`strays`] | When every disk that a lost history may have moved a chunk to has been searched |
 
+pub mod denials;
 pub mod reseal;
 pub mod strays;
 pub mod unreadable_frames;

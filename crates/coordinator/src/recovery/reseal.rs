@@ -20,6 +20,8 @@ pub enum Wait {
     Search,
     /// The walk through the frames has met an obstacle.
     NextFrame,
+    /// The chunk would be cut on the word of old images alone.
+    OldImages,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

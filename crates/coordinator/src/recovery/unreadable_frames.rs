@@ -1,10 +1,11 @@
-//! The frames that seals are waiting for because they are rotten or no disk can read them, and an operator's giving up on one (S10).
+//! The frames that seals are waiting for because no disk can give them or rule them out, and an operator's giving up on one (S10).
 
 use std::collections::BTreeMap;
 
 use protocol::messages::housekeeping::{GiveUp, UnreadableFrame};
 use protocol::{ChunkDigest, Handle, Holder};
 
+use super::denials::{self, Source};
 use crate::catalog::{Catalog, DiskNumber};
 
 const LISTED_MAX: usize = 1000;
@@ -13,15 +14,23 @@ const LISTED_MAX: usize = 1000;
 #[derive(Default)]
 pub struct UnreadableFrames(BTreeMap<Handle, Awaited>);
 
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Awaited {
     /// What the replicas hold between them.
     pub prefix: ChunkDigest,
-    /// The disks that can't read the next frame, or one on which it is rotten.
+    /// The disks that can't read the next frame, or one on which it is rotten, or one old image.
     pub disks: Vec<DiskNumber>,
-    pub is_rotten: bool,
+    pub cause: Cause,
     /// The disks that have a copy of the lease, and so perhaps the frame, but that didn't say.
     pub silent_copies: Vec<DiskNumber>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cause {
+    ReadError,
+    Rot,
+    /// Only old images say that there is no such frame.
+    OldImage,
 }
 
 /// A frame that an operator may give up on.
@@ -50,6 +59,32 @@ impl UnreadableFrames {
         let position = found.prefix.length;
         if self.0.insert(handle, found.clone()) != Some(found) {
             tracing::error!(%handle, position, "a seal waits for a frame that no disk can read");
+        }
+    }
+
+    /// Whether a lease may end in this chunk after `prefix`, since none of `disks` has more. If not, the next frame is awaited.
+    pub fn check_end(
+        &mut self,
+        catalog: &Catalog,
+        handle: Handle,
+        prefix: ChunkDigest,
+        disks: &[DiskNumber],
+    ) -> bool {
+        let source = |disk: &DiskNumber| catalog.source(handle.lease, *disk);
+        let is_credible = denials::are_credible(disks.iter().map(source));
+        // No operator can end a lease below its commit mark, and the lease's own alarm says so.
+        let can_give_up = !is_credible && catalog.is_committed_after(handle, &prefix) == Some(false);
+        let image = disks.iter().copied().find(|disk| can_give_up && source(disk) == Source::OldImage);
+        self.0.retain(|later, _| later.lease != handle.lease || later.index <= handle.index);
+        let disks = Vec::from_iter(image);
+        self.note(handle, Awaited { prefix, disks, cause: Cause::OldImage, silent_copies: Vec::new() });
+        is_credible
+    }
+
+    /// A walk has met no obstacle, and has ended after `prefix`. That leaves open whether the chunk may end there.
+    pub fn handle_walk_end(&mut self, handle: Handle, prefix: ChunkDigest) {
+        if self.0.get(&handle).is_some_and(|it| it.cause != Cause::OldImage || it.prefix != prefix) {
+            self.forget(handle);
         }
     }
 
@@ -94,7 +129,7 @@ impl UnreadableFrames {
 fn describe(
     catalog: &Catalog,
     handle: Handle,
-    Awaited { prefix, is_rotten, .. }: &Awaited,
+    Awaited { prefix, cause, .. }: &Awaited,
     disk: DiskNumber,
 ) -> Option<UnreadableFrame> {
     let (holder, offset) = (catalog.holder(disk)?, catalog.chunk_size().end_of(handle.index, prefix));
@@ -105,6 +140,7 @@ fn describe(
         addr: holder.addr,
         disk: holder.disk,
         is_committed: catalog.is_committed_after(handle, prefix)?,
-        is_rotten: *is_rotten,
+        is_rotten: *cause == Cause::Rot,
+        is_past_old_image: (*cause == Cause::OldImage).into(),
     })
 }

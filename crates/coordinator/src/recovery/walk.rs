@@ -4,14 +4,16 @@
 use protocol::ChunkDigest;
 use protocol::messages::chunkserver_control::{LostFrame, Rest};
 
+use super::denials::{self, Source};
 use crate::catalog::DiskNumber;
 
 /// One disk's answer to that question.
 #[derive(Clone, Debug)]
 pub struct Answer {
     pub disk: DiskNumber,
-    /// It is one of the lease's own three disks.
+    /// It is one of the lease's own three disks, though perhaps an old image.
     pub is_own: bool,
+    pub source: Source,
     pub reply: Reply,
 }
 
@@ -69,14 +71,21 @@ pub fn next_step(prefix: ChunkDigest, answers: &[Answer]) -> Step {
     }
 }
 
-/// What each answer counts as. Only the lease's own disks can show that an erased log hides nothing.
+/// What each answer counts as. Only the lease's own disks can show that an erased log hides nothing, and not if both
+/// are old images.
 fn continuations(prefix: ChunkDigest, answers: &[Answer]) -> Vec<Continuation> {
     let alone = |answer: &Answer| match answer.reply {
         Reply::Given(Rest::Verified(verified)) => Continuation::Verified(verified),
         Reply::Given(Rest::Lost(frame)) => Continuation::Lost(frame),
         Reply::Given(Rest::Erased) | Reply::Unreadable | Reply::Silent => Continuation::Unknown,
     };
-    let erased = judge_erased(prefix, answers.iter().filter(|it| it.is_own).map(alone));
+    let own = answers.iter().filter(|it| it.is_own);
+    let denials = own.clone().filter(|it| alone(it) == Continuation::Verified(prefix)).map(|it| it.source);
+    let erased = if denials::are_credible(denials) {
+        judge_erased(prefix, own.map(alone))
+    } else {
+        Continuation::Unknown
+    };
     let is_erased = |answer: &Answer| answer.is_own && answer.reply == Reply::Given(Rest::Erased);
     answers.iter().map(|answer| if is_erased(answer) { erased } else { alone(answer) }).collect()
 }

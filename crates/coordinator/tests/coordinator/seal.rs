@@ -5,6 +5,7 @@ use protocol::messages::chunkserver_control::{FenceReply, LostFrame};
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
 use tallyfs_coordinator::lease::seal::ReplicaReport::{Destroyed, Silent};
 use tallyfs_coordinator::lease::seal::{ReplicaReport, SealDecision, SealInput, choose_end, verified};
+use tallyfs_coordinator::recovery::denials::Source::{OldImage, Own};
 use tallyfs_coordinator::recovery::walk::{Continuation, Hole, extend, find_hole, judge_erased};
 
 /// So that offset 2300 reads as position 300 of chunk 2.
@@ -28,7 +29,14 @@ fn restarted(lengths: &[u64]) -> ReplicaReport {
 
 fn input(commit: u64, reports: [ReplicaReport; 3]) -> SealInput {
     let chunk_size = ChunkSize::try_from(CHUNK as u32).unwrap();
-    SealInput { chunk_size, from: ChunkIndex(0), commit: Offset(commit), reports, merged: Vec::new() }
+    SealInput {
+        chunk_size,
+        from: ChunkIndex(0),
+        commit: Offset(commit),
+        reports,
+        sources: [Own; 3],
+        merged: Vec::new(),
+    }
 }
 
 fn end(reports: [ReplicaReport; 3]) -> Option<u64> {
@@ -49,6 +57,14 @@ fn the_shortest_live_replica_decides() {
 fn a_restarted_replica_never_shortens_the_end() {
     assert_eq!(end([restarted(&[]), live(700, 300), restarted(&[100])]), Some(700));
     assert_eq!(end([restarted(&[100]), restarted(&[700]), restarted(&[])]), Some(700));
+}
+
+#[test]
+fn an_old_images_frames_count_and_its_denial_does_not() {
+    let end = |sources, reports| choose_end(&SealInput { sources, ..input(0, reports) }).map(|it| it.end.0);
+    assert_eq!(end([OldImage, Own, Own], [restarted(&[700]), restarted(&[300]), Destroyed]), Some(700));
+    assert_eq!(end([OldImage, Own, Own], [restarted(&[700]), Destroyed, Destroyed]), None);
+    assert_eq!(end([OldImage; 3], [700; 3].map(|length| restarted(&[length]))), None);
 }
 
 #[test]

@@ -120,6 +120,8 @@ pub struct UnreadableFrame {
     pub is_committed: bool,
     /// Its bytes can be read, and are wrong. Waiting won't mend that, but a disk that was thought lost may have the frame.
     pub is_rotten: bool,
+    /// The disk has no frame here, but it is an old image, so there may have been one.
+    pub is_past_old_image: crate::level::Hint<1, bool>,
 }
 
 impl UnreadableFrame {

@@ -92,6 +92,11 @@ impl Disk for Linux {
         blocking(move || Ok(mounts::missing_above(&path)))
     }
 
+    fn mount_of(&self, path: &Path) -> Io<Option<crate::disk::Mount>> {
+        let path = path.to_owned();
+        blocking(move || Ok(mounts::mount_of(&path)))
+    }
+
     fn sync_dir(&self, path: &Path) -> Io<()> {
         at_path(path, |path| fs::File::open(path)?.sync_all())
     }

@@ -1,7 +1,17 @@
-//! Telling a disk that isn't mounted from an empty one, by fstab(5).
+//! Telling a disk that isn't mounted from an empty one, by fstab(5) and proc_pid_mountinfo(5).
 
 use std::path::{Path, PathBuf};
 use std::{env, fs};
+
+use crate::disk::Mount;
+
+pub fn mount_of(path: &Path) -> Option<Mount> {
+    let mounted = mounted_points(&read_table("/proc/self/mountinfo")?);
+    let path = resolve(&std::path::absolute(path).ok()?)?;
+    // The root of a chroot needn't be listed.
+    let point = path.ancestors().find(|dir| dir.parent().is_none() || mounted.iter().any(|it| it == dir))?;
+    Some(Mount { point: point.to_owned(), path })
+}
 
 /// A mount point at or above `path` that fstab lists, and that has nothing mounted on it. If either table can't be read,
 /// none is known.
@@ -9,10 +19,9 @@ pub fn missing_above(path: &Path) -> Option<PathBuf> {
     // mount(8) takes the same variable.
     let fstab = env::var_os("LIBMOUNT_FSTAB").unwrap_or_else(|| "/etc/fstab".into());
     let listed = listed_points(&read_table(fstab)?);
-    let mounted = mounted_points(&read_table("/proc/self/mountinfo")?);
-    let path = resolve(&std::path::absolute(path).ok()?)?;
+    let Mount { path, point } = mount_of(path)?;
     // A mount further down hides whatever is missing above it.
-    let mut above = path.ancestors().take_while(|dir| !mounted.iter().any(|it| it == dir));
+    let mut above = path.ancestors().take_while(|dir| *dir != point);
     // Only an entry of the same name is looked up, since another may be a network mount that hangs.
     let is_listed = |dir: &&Path| {
         let mut alike =

@@ -29,7 +29,7 @@ pub enum Repair {
         #[arg(long)]
         no_wait: bool,
     },
-    /// Stop waiting for a frame that is rotten or can't be read, and seal its chunk without it
+    /// Stop waiting for a frame that is rotten, can't be read or is past the end of an old image, and seal its chunk without it
     ///
     /// The frame may have been acknowledged. The good frames after it are kept.
     /// The replica is kept whole in the disk's quarantine. `status` and `repair status` name the chunk and the disk.
@@ -138,10 +138,12 @@ async fn give_up(
     Ok(())
 }
 
-fn show_frame(UnreadableFrame { path, handle, offset, addr, disk, .. }: &UnreadableFrame) -> String {
+fn show_frame(frame: &UnreadableFrame) -> String {
+    let UnreadableFrame { path, handle, offset, addr, disk, .. } = frame;
     let file = handle.lease.file;
+    let cause = if *frame.is_past_old_image { ", which is an old image that ends there" } else { "" };
     format!(
-        "{path} (file {file}) at offset {offset}, in chunk {handle}, can't be read from disk {disk} of {addr}"
+        "{path} (file {file}) at offset {offset}, in chunk {handle}, can't be read from disk {disk} of {addr}{cause}"
     )
 }
 
@@ -265,10 +267,10 @@ fn to_json(info: &RepairInfo) -> Value {
     described["stuck"] =
         info.stuck.iter().map(|(why, chunks)| json!({ "reason": why, "chunks": chunks })).collect();
     let frame = |frame: &UnreadableFrame| {
-        let UnreadableFrame { path, handle, offset, addr, disk, is_committed, is_rotten } = frame;
+        let UnreadableFrame { path, handle, offset, addr, disk, is_committed, is_rotten, .. } = frame;
         json!({
             "path": path, "chunk": handle.to_string(), "offset": offset, "addr": addr, "disk": disk.to_string(),
-            "committed": is_committed, "rotten": is_rotten,
+            "committed": is_committed, "rotten": is_rotten, "past_old_image": *frame.is_past_old_image,
         })
     };
     described["unreadable_frames"] = info.unreadable_frames.iter().map(frame).collect();

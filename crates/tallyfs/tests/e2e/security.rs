@@ -281,6 +281,7 @@ fn nobody_can_act_above_their_role() {
         incarnation: Incarnation(1),
         disks: Vec::new(),
         failed: Vec::new(),
+        details: Default::default(),
         log_position: None,
     };
     let (order, confirm) = (NotifyLease { lease }, Confirm { lease, commit: Offset(0) });

@@ -94,6 +94,7 @@ impl Log {
                 incarnation,
                 disks,
                 failed: Vec::new(),
+                details: Default::default(),
                 log_position: None,
             }));
         }

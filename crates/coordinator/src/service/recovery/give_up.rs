@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use protocol::Refusal;
+use protocol::level::Added;
 use protocol::messages::chunkserver_control::SetAside;
 use protocol::messages::housekeeping::GiveUp;
 
@@ -20,6 +21,9 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     let log_position = leader.read(|catalog| catalog.log_position());
     tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
     leader.propose(Command::NoteLoss(handle.lease.file)).await?;
+    if *frame.is_past_old_image {
+        return leader.propose(Command::TrustOldImages(Added, handle.lease)).await.map(drop);
+    }
     let request = SetAside { log_position, disk, handle, after: prefix };
     let reply = chunkserver_calls::call(&leader, &frame.addr, number, &request).await;
     reply.map_err(|error| {

@@ -7,7 +7,7 @@ use protocol::messages::chunkserver_control::Leg;
 use protocol::{ChunkDigest, Handle};
 
 use super::examine::{examine_replica, examine_strays};
-use super::walk::{combined_prefix, follow_good_frames};
+use super::walk::{combined_prefix, follow_good_frames, is_end_credible};
 use crate::catalog::{DiskNumber, Housekeeping, Row};
 use crate::recovery::reseal::{self, Step, Wait};
 use crate::repair::propose;
@@ -38,6 +38,9 @@ pub async fn reseal(
     disks.extend(strays.ok_or(describe(Wait::Search))?.0);
     let merged = combined_prefix(leader, handle, &disks, reseal::longest(verified), length).await;
     let merged = merged.ok_or(describe(Wait::NextFrame))?;
+    if merged.length < length && !is_end_credible(leader, handle, merged, &disks) {
+        return Err(describe(Wait::OldImages).to_owned());
+    }
     match reseal::next_step(handle, row, verified, merged) {
         Step::Merge => {
             let walk = follow_good_frames(leader, handle, &disks, ChunkDigest::default(), length).await;
@@ -58,6 +61,7 @@ fn describe(wait: Wait) -> &'static str {
         Wait::SlowHolder => "a disk that is up is slow to verify a sealed chunk; repair is waiting for it",
         Wait::SilentHolders => NO_HOLDER,
         Wait::SilentDisk => "a disk that had the chunk is silent; bring it back, or `server forget` it",
+        Wait::OldImages => "only old images are left of a sealed chunk; see `status`",
         Wait::Search => "a restored chunk is being looked for on every server",
         Wait::NextFrame => {
             "a disk that has part of a sealed chunk doesn't answer, or can't give its next frame"

@@ -11,7 +11,7 @@ use rpc::CallError;
 use super::examine::examine_strays;
 use crate::catalog::{Catalog, DiskNumber};
 use crate::lease::seal::SealInput;
-use crate::recovery::unreadable_frames::Awaited;
+use crate::recovery::unreadable_frames::{Awaited, Cause};
 use crate::recovery::walk::{self, Answer, Hole, Obstacle, Reply, Step};
 use crate::repair::long_calls;
 use crate::service::Leader;
@@ -41,8 +41,15 @@ pub async fn merge_chunks(
         };
         input.merged.push(merged);
     }
-    leader.repair.unreadable_frames.lock().forget_from(lease.handle(input.index(input.merged.len())));
-    Some(input.merged)
+    let whole = input.merged.iter().take_while(|chunk| chunk.padded).count();
+    let handle = lease.handle(input.index(whole));
+    let end = input.merged.get(whole).copied().unwrap_or_default();
+    is_end_credible(leader, handle, end, disks).then_some(input.merged)
+}
+
+/// Whether a chunk may end after `prefix`, since none of `disks` has more. If not, that is noted for the alarm.
+pub fn is_end_credible(leader: &Leader, handle: Handle, prefix: ChunkDigest, disks: &[DiskNumber]) -> bool {
+    leader.read(|catalog| leader.repair.unreadable_frames.lock().check_end(catalog, handle, prefix, disks))
 }
 
 /// The longest prefix of a chunk that one disk has verified, if any has the chunk, and the disks to ask for the rest. `None`
@@ -134,8 +141,8 @@ pub async fn follow_good_frames(
             Step::Stop(obstacle) => {
                 let Copies { longer, silent_copies } =
                     extend_from_copies(leader, handle, disks, prefix, request).await;
-                let wait_for = |disks, is_rotten| {
-                    let awaited = Awaited { prefix, disks, is_rotten, silent_copies };
+                let wait_for = |disks, cause| {
+                    let awaited = Awaited { prefix, disks, cause, silent_copies };
                     leader.repair.unreadable_frames.lock().note(handle, awaited);
                     None
                 };
@@ -148,15 +155,15 @@ pub async fn follow_good_frames(
                         hole = Some(found);
                         break;
                     }
-                    (None, Obstacle::Rotten(disk)) => return wait_for(vec![disk], true),
-                    (None, Obstacle::Unreadable(disks)) => return wait_for(disks, false),
+                    (None, Obstacle::Rotten(disk)) => return wait_for(vec![disk], Cause::Rot),
+                    (None, Obstacle::Unreadable(disks)) => return wait_for(disks, Cause::ReadError),
                 }
             }
         };
         route.push(Leg { disk: leader.read(|catalog| catalog.disk(giver).id), end: longer.length });
         prefix = longer;
     }
-    leader.repair.unreadable_frames.lock().forget(handle);
+    leader.repair.unreadable_frames.lock().handle_walk_end(handle, prefix);
     Some(Walk { prefix, hole, route })
 }
 
@@ -225,11 +232,14 @@ async fn examine_rest(
         has_more |= matches!(reply, Reply::Given(Rest::Verified(verified)) if verified != prefix);
         replies[nth] = reply;
     }
-    let own_disks = leader.read(|catalog| match catalog.lease(lease) {
-        // Two disks that are known to be old images can't vouch for an erased log.
-        Some(grant) if grant.old_image_since.iter().flatten().count() > 1 => Vec::new(),
-        _ => catalog.own_disks(lease),
-    });
-    let answer = |(&disk, reply)| Answer { disk, is_own: own_disks.contains(&disk), reply };
-    disks.iter().zip(replies).map(answer).collect()
+    leader.read(|catalog| {
+        let own = catalog.own_disks(lease);
+        let answer = |(&disk, reply)| Answer {
+            disk,
+            is_own: own.contains(&disk),
+            source: catalog.source(lease, disk),
+            reply,
+        };
+        disks.iter().zip(replies).map(answer).collect()
+    })
 }

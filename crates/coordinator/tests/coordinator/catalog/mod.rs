@@ -143,6 +143,7 @@ fn registration(server: u64, incarnation: u64, disks: &[u64]) -> Register {
         incarnation: Incarnation(incarnation),
         disks,
         failed: Vec::new(),
+        details: Default::default(),
         log_position: None,
     }
 }

@@ -59,7 +59,7 @@ impl Harness {
             damaged: Vec::new(),
             stalled: self.stalled.contains(&server),
             late_replicas: Vec::new(),
-            saved: Default::default(),
+            stamp: Default::default(),
             device: 0,
         };
         let (incarnation, disks) = (Incarnation(server), vec![report]);

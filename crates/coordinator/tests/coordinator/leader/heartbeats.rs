@@ -13,7 +13,7 @@ fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -
     let disk = DiskReport {
         stalled: false,
         late_replicas: Vec::new(),
-        saved: Default::default(),
+        stamp: Default::default(),
         device: 0,
         disk: replica.disk,
         health: DiskHealth::Healthy,

@@ -4,6 +4,7 @@ mod cut_files;
 mod giving_up;
 mod late_disks;
 mod lease_copies;
+mod old_images;
 mod recorded_chunks;
 mod story;
 mod surviving_writers;

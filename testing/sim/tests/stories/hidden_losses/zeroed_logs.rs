@@ -118,16 +118,6 @@ fn two_old_images_do_not_end_a_chunk_beside_a_log_whose_end_is_unreadable() {
     });
 }
 
-/// Every node sees what it would if "c" had never been sent, and only the third disk were damaged.
-#[test]
-#[should_panic(expected = "the file ends in silence after ab")] // Known bug L55
-fn two_old_images_do_not_end_a_chunk_beside_a_zeroed_log() {
-    tell(async |cluster, client| {
-        go_back_on_two_disks(cluster, &client, |handle, it| zero_log(&it[2], handle, 2, ALL)).await;
-        expect_no_hidden_loss(&client).await;
-    });
-}
-
 /// Cuts the log off so many bytes into the group that has a frame. The server must be stopped before it writes again.
 async fn cut_log(server: &Node, handle: Handle, frame: usize, bytes: usize) {
     let (segment, position) = server.stored_replica(handle).unwrap().places(frame * FRAME_BYTES).remove(0);

@@ -171,7 +171,7 @@ fn heartbeat(server: u64) -> Heartbeat {
         damaged: Vec::new(),
         stalled: false,
         late_replicas: Vec::new(),
-        saved: Default::default(),
+        stamp: Default::default(),
         device: server,
     };
     Heartbeat {

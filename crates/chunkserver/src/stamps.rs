@@ -1,0 +1,44 @@
+//! Raising the disks' stamps, and keeping a disk out of seals until the catalog has checked its stamp (S10).
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::level::Feature;
+use protocol::messages::heartbeat::{DiskHealth, Heartbeat, HeartbeatReply};
+use protocol::{DiskId, Refusal};
+
+use crate::server::Server;
+
+/// How often a disk that has no lease is stamped. Until a new lease's first stamp is in the catalog, an image can be this
+/// old and not be known for one.
+const IDLE_INTERVAL: Duration = Duration::from_secs(30);
+
+/// The disks that this process has registered, and that the catalog therefore knows for old images or not.
+#[derive(Default)]
+pub(crate) struct CheckedDisks(Mutex<Vec<DiskId>>);
+
+impl CheckedDisks {
+    pub fn set(&self, disks: Vec<DiskId>) {
+        *self.0.lock() = disks;
+    }
+
+    /// A disk that fails this must not say where a replica ends.
+    pub fn require(&self, disk: DiskId) -> Result<(), Refusal> {
+        let unchecked = || Refusal::Unavailable(format!("disk {disk} has yet to be registered"));
+        self.0.lock().contains(&disk).then_some(()).ok_or_else(unchecked)
+    }
+}
+
+/// Stamps the disks that worked when `heartbeat` was sent. A failed one may have been forgotten, and so left unchecked.
+pub(crate) fn raise(server: &Server, heartbeat: &Heartbeat, reply: &HeartbeatReply) {
+    if !server.identity.level().has(Feature::DiskAges) {
+        return;
+    }
+    let working = heartbeat.disks.iter().filter(|report| report.health != DiskHealth::Failed);
+    for driver in working.filter_map(|report| server.disks.driver(report.disk).ok()) {
+        // That is every routine heartbeat, and few of those that only fetch a lease.
+        let interval =
+            if driver.with(|shard| shard.has_leases()) { reply.interval / 2 } else { IDLE_INTERVAL };
+        driver.store.raise_stamp(reply.log_position.index, interval);
+    }
+}

@@ -1,0 +1,34 @@
+//! Telling a disk that isn't mounted from one that has been replaced (S10).
+//!
+//! Either way its server finds an empty directory, and shows a new disk. But a replacement is mounted where the old disk was,
+//! while a bare mount point is on a file system further up.
+
+use std::path::Path;
+
+use protocol::level::Feature;
+use protocol::messages::heartbeat::{DiskDetails, Mount};
+
+use super::{Catalog, DiskNumber};
+
+impl Catalog {
+    /// Whether one of a server's directories is where this missing disk was mounted, and on a file system above that.
+    pub(super) fn is_unmounted(&self, missing: DiskNumber, shown: &[DiskDetails]) -> bool {
+        let Some(former) = self.mount_points.get(&missing) else { return false };
+        let mut mounts = shown.iter().filter_map(|details| details.mount.as_ref());
+        mounts.any(|Mount { dir, point }| {
+            Path::new(dir).starts_with(former) && !Path::new(point).starts_with(former)
+        })
+    }
+
+    /// The known disks that aren't recorded as mounted where they now are.
+    pub(super) fn new_mount_points(&self, shown: &[DiskDetails]) -> Vec<(DiskNumber, String)> {
+        let shown = shown.iter().filter(|_| self.has(Feature::DiskAges));
+        let points = shown.filter_map(|it| Some((self.disk_number(it.disk)?, it.mount.clone()?.point)));
+        points.filter(|(disk, point)| self.mount_points.get(disk) != Some(point)).collect()
+    }
+
+    pub(super) fn record_mount_points(&mut self, shown: &[DiskDetails]) {
+        let points = self.new_mount_points(shown);
+        self.mount_points.extend(points);
+    }
+}
