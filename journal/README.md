@@ -167,7 +167,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L38](bug-L38-excess-deleted-for-rotten-holders.md) | Fixed | An excess replica was deleted although its chunk's holders had all rotted |
 | [L39](bug-L39-a-short-frame-between-bad-sectors.md) | Fixed | The copy of an unsealed lease lost a short frame between two bad sectors |
 | [L40](bug-L40-a-last-chunk-cut-between-frames.md) | Fixed | A lease's last chunk that was cut between two frames was sealed short in silence |
-| [L41](bug-L41-restarted-numbering.md) | **Open** | An equal batch from a shipper that restarts its numbering is dropped |
+| [L41](bug-L41-restarted-numbering.md) | Fixed, with an epoch | An equal batch from a shipper that restarts its numbering is dropped |
 | [L45](bug-L45-a-table-mended-wrongly.md) | Fixed | A table of the log could be mended to a shorter extent |
 | [L50](bug-L50-a-lease-copy-lacked-a-verified-frame.md) | Fixed | The copy of an unsealed lease lacked a frame that a replica had verified |
 | [L51](bug-L51-a-lease-copy-was-listed-though-it-failed.md) | Fixed | The copy of an unsealed lease was listed though it had failed |

@@ -1434,6 +1434,10 @@ An independent review finds it as strict, since the old case has the same steps 
 | `test_outcomes_are_true_and_every_way_of_reading_gives_each_record_once` | Its threads replace a failed appender. Each appender's records must be a prefix, and a thread's acknowledged records in order across appenders. An unknown record is no longer ordered with a later appender's |
 | The simulator's writers | Each ends its bursts once its appender has closed, and opens the next |
 
+## A shipper that restarts its numbering
+
+The marked test of L41 sent the same bytes as a retry and demanded two records, while another test demands one. `test_a_shipper_that_restarts_its_numbering_loses_no_batch_unless_it_has_no_epoch` demands two with epochs, and exactly one without. It awaits an independent check.
+
 ## The tests of Ctrl-C in Python
 
 These await an independent check too. Three tests stepped through the code that borrowed the wake-up descriptor (H48, H65 and H90), which is deleted. `test_a_scan_never_touches_the_wake_up_descriptor…` replaces them. It sends two signals at every step of opening a scan, and demands that asyncio gets them all.

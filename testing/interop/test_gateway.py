@@ -302,11 +302,40 @@ def test_a_new_numbered_batch_is_no_resend_to_a_reader_whose_past_is_trimmed(clu
     assert cluster.gateway.get(f"{path}?cursor={cursor}").read() == b"new\n"
 
 
-@pytest.mark.known_bug("L41", "taken for a retry")
-def test_a_shipper_that_restarts_its_numbering_loses_no_batch(cluster, path):
-    for _run in range(2):
-        assert cluster.gateway.post(path, b"started", headers=numbered(0)).status == 200
-    assert cluster.lines(path) == [b"started"] * 2, "the second run's batch was taken for a retry"
+def start_run(gateway, name):
+    """Gives the headers for each batch number of a new run of the producer."""
+    epoch = json.loads(gateway.request("POST", f"/v1/producers/{name}").text)["epoch"]
+    return lambda sequence: {**numbered(sequence, name), "Tallyfs-Epoch": str(epoch)}
+
+
+def test_a_shipper_that_restarts_its_numbering_loses_no_batch_unless_it_has_no_epoch(cluster, path):
+    for _ in range(2):
+        run = start_run(cluster.gateway, path)
+        replies = [cluster.gateway.post(path, b"with an epoch", headers=run(0)) for _ in range(2)]
+        assert [(reply.status, reply.getheader("Tallyfs-Repeat")) for reply in replies] == [(200, None), (200, "true")]
+    # Without one, a second run sends the very bytes that a retry would.
+    replies = [cluster.gateway.post(path, b"without", headers=numbered(0, path)) for _ in range(2)]
+    assert [(reply.status, reply.getheader("Tallyfs-Repeat")) for reply in replies] == [(200, None), (200, "true")]
+    assert cluster.lines(path) == [b"with an epoch"] * 2 + [b"without"]
+
+
+def test_an_older_run_gets_its_retries_answered_and_appends_nothing_new(cluster, path):
+    def post(body, headers):
+        return cluster.gateway.post(path, body, headers=headers)
+
+    old = start_run(cluster.gateway, path)
+    first = post(b"old", old(0))
+    with cluster.another_gateway() as other:
+        new = start_run(other, path)
+    assert post(b"old", old(0)).json == first.json
+    fenced = post(b"twin", old(1))
+    assert fenced.status == 409 and "newer epoch" in fenced.json["error"]
+    assert post(b"new", new(0)).status == 200
+    for wrong, status in [({"Tallyfs-Epoch": str(2**60)}, 410), ({"Tallyfs-Producer": "nobody"}, 410), ({"Tallyfs-Epoch": "x"}, 400)]:
+        assert post(b"wrong", {**new(1), **wrong}).status == status
+    assert post(b"wrong", {"Tallyfs-Producer": path, "Tallyfs-Epoch": "1"}).status == 400
+    assert cluster.gateway.request("POST", f"/v1/producers/{path}", headers={"Origin": "null"}).status == 403
+    assert cluster.lines(path) == [b"old", b"new"]
 
 
 def test_equal_batches_are_all_appended_without_a_sequence_and_counted_as_repeats_under_one(cluster, path):
@@ -562,14 +591,18 @@ def test_the_documented_curl_lines_work(doomed, page):
             examples += [example.split("\n", 1) for example in re.split(r"^\$ ", block, flags=re.M)[1:]]
         else:
             examples += [(line, None) for line in block.replace("\\\n", "").splitlines()]
-    examples = [example for example in examples if re.search(r"\bcurl .*/v1/files", example[0])]
+    examples = [example for example in examples if re.search(r"\bcurl .*/v1/", example[0])]
     assert examples
+    epoch = None
     for command, shown in examples:
         command = re.sub(r"(127\.0\.0\.1|localhost):\d+", doomed.gateway.addr, command)
+        command = re.sub(r"Tallyfs-Epoch: \d+", f"Tallyfs-Epoch: {epoch}", command)
         is_tail = "follow=true" in command
         script = 'curl() { command curl --fail %s "$@"; }; %s' % ("--max-time 3" * is_tail, command)
         ended = subprocess.run(["bash", "-o", "pipefail", "-c", script], env=environment, capture_output=True, text=True)
         assert ended.returncode == (28 if is_tail else 0), (command, ended.stderr)
+        if "/v1/producers/" in command:
+            epoch = json.loads(ended.stdout)["epoch"]
         if shown is not None:
-            vague = lambda text: re.sub(r'"writer":"\w+"', "", text).split()
+            vague = lambda text: re.sub(r'"writer":"\w+"|(?<="epoch":)\d+', "", text).split()
             assert vague(ended.stdout) == vague(shown), command

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY
-from released import COORDINATORS, NODES, ReleasedCluster
+from released import COORDINATORS, GATEWAY, NODES, ReleasedCluster
 
 ARCHIVES = sorted((Path(__file__).parent / "releases").glob("*.tar.xz"))
 assert ARCHIVES
@@ -143,3 +143,15 @@ def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expe
     append_to_every_file(released, expected)
     check_records_and_cursors(released, expected)
     check_replicas(released)
+
+
+def test_a_producer_gets_an_epoch_only_once_the_upgrade_is_finalized(released):
+    released.start(*NODES)
+    released.await_health()
+    token = released.json("token", "create", "--rights", "append")["token"]
+    (authority,) = released.dir.rglob("ca.pem")
+    curl = ["curl", "-sS", "--noproxy", "*", "--cacert", authority, "-H", f"Authorization: Bearer {token}", "-X", "POST"]
+    curl.append(f"https://{GATEWAY}/v1/producers/shipper")
+    assert "tallyfs upgrade finalize" in json.loads(subprocess.check_output(curl))["error"]
+    released.run("upgrade", "finalize", "--yes")
+    assert json.loads(subprocess.check_output(curl)).keys() == {"epoch"}

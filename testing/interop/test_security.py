@@ -78,6 +78,19 @@ def test_the_sender_of_a_large_batch_is_told_that_its_token_is_no_good(secured):
         assert curl(secured, "/", token)[0] == status
 
 
+def test_only_a_token_that_may_append_gets_an_epoch_and_it_fences_no_other_tokens_producer(secured):
+    def bearer(*options):
+        return {"Authorization": f"Bearer {create(secured, *options)['token']}"}
+
+    mine, other = (bearer("--rights", "append", "--path", "/epochs") for _ in range(2))
+    with secured.another_gateway() as gateway:
+        replies = [gateway.request("POST", "/v1/producers/p", headers=it) for it in [mine, other, bearer("--rights", "read"), {}]]
+        assert [reply.status for reply in replies] == [200, 200, 403, 401]
+        label = {"Tallyfs-Producer": "p", "Tallyfs-Sequence": "0", "Tallyfs-Epoch": str(json.loads(replies[0].text)["epoch"])}
+        posts = [("/epochs/file", mine), ("/epochs/file", other), ("/elsewhere", mine)]
+        assert [gateway.post(path, "line", headers={**label, **token}).status for path, token in posts] == [200, 409, 403]
+
+
 def test_a_gateway_without_credentials_passes_tokens_on_and_has_no_rights_itself(secured):
     token = create(secured, "--rights", "append")["token"]
     with secured.another_gateway() as gateway:

@@ -32,6 +32,9 @@ pub enum Error {
         "this appender takes no more records, since an earlier one failed ({0}); open a new appender to go on"
     )]
     AppenderFailed(Box<Error>),
+    /// None of a numbered batch was appended, since its epoch isn't its producer's newest.
+    #[error(transparent)]
+    BadEpoch(protocol::messages::producers::BadEpoch),
 
     /// Nothing has this path.
     #[error("{0}: no such file or directory")]

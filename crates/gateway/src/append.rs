@@ -85,12 +85,15 @@ pub async fn handle(
         let digest = label.as_ref().and_then(|label| label.digest(opened.lost_through, &records));
         let appended = match label.as_ref().zip(digest) {
             Some((label, digest)) => append_numbered(&appender, label, digest, records, deadline).await,
-            None => append_all(&appender, records, deadline).await.map(|offsets| (offsets, false)),
+            None => append_all(&appender, records, deadline)
+                .await
+                .map(|offsets| (offsets, false))
+                .map_err(partly_appended),
         };
-        let (offsets, is_repeat) = appended.map_err(partly_appended)?;
+        let (offsets, is_repeat) = appended?;
         let oversized = offsets.iter().filter(|offset| offset.is_none()).count() as u64;
         let skipped = Skipped { blank: blank_lines, oversized };
-        if let Some(Label { producer, sequence }) = label.filter(|_| is_repeat) {
+        if let Some(Label { producer, sequence, .. }) = label.filter(|_| is_repeat) {
             shared.meter.lock().count_repeat();
             let producer = String::from_utf8_lossy(&producer);
             tracing::warn!(%path, ?producer, sequence, "took a batch for a retry, and didn't append it again");
@@ -145,13 +148,11 @@ async fn append_numbered(
     let fits = |record: &Bytes| record.len() <= appender.max_record_bytes();
     let fitting: Vec<bool> = records.iter().map(fits).collect();
     records.retain(fits);
-    let outcome = appender.append_numbered(&label.producer, digest, &records, deadline.at).await;
-    let NumberedOutcome { offsets, is_repeat } = outcome.map_err(|cause| {
-        if runtime::now() < deadline.at {
-            cause.into()
-        } else {
-            deadline.missed(format_args!("appending: {cause}"))
-        }
+    let outcome = appender.append_numbered(&label.producer, label.epoch, digest, &records, deadline.at).await;
+    let NumberedOutcome { offsets, is_repeat } = outcome.map_err(|cause| match cause {
+        Error::BadEpoch(_) => cause.into(),
+        _ if runtime::now() < deadline.at => partly_appended(cause.into()),
+        _ => partly_appended(deadline.missed(format_args!("appending: {cause}"))),
     })?;
     drop(records);
     let mut offsets = offsets.into_iter();

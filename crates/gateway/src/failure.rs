@@ -6,6 +6,7 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use client::{Error, ErrorKind};
+use protocol::messages::producers::BadEpoch;
 use serde_json::json;
 
 #[derive(Clone, Debug)]
@@ -55,6 +56,8 @@ impl From<Error> for Failure {
                      use 'at'"
                 ));
             }
+            Error::BadEpoch(BadEpoch::Fenced) => StatusCode::CONFLICT,
+            Error::BadEpoch(BadEpoch::Unknown) => StatusCode::GONE,
             Error::Unauthenticated(_) => StatusCode::UNAUTHORIZED,
             Error::Forbidden(_) => StatusCode::FORBIDDEN,
             Error::NotFound(_) | Error::NoRecord { .. } => StatusCode::NOT_FOUND,

@@ -2,6 +2,7 @@
 
 use axum::http::{HeaderMap, HeaderValue};
 use bytes::Bytes;
+use protocol::messages::producers::ProducerEpoch;
 use protocol::{Fingerprint, Version};
 
 use crate::failure::Failure;
@@ -11,18 +12,23 @@ use crate::failure::Failure;
 pub struct Label {
     pub producer: Vec<u8>,
     pub sequence: Option<u64>,
+    pub epoch: Option<ProducerEpoch>,
 }
 
 impl Label {
     pub fn of(headers: &HeaderMap) -> Result<Option<Self>, Failure> {
-        let bad_sequence = || Failure::bad("Tallyfs-Sequence must be a whole number");
-        let parse = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
-        let sequence = headers.get("tallyfs-sequence").map(|value| parse(value).ok_or_else(bad_sequence));
-        match (headers.get("tallyfs-producer"), sequence.transpose()?) {
+        let sequence = number(headers, "Tallyfs-Sequence")?;
+        let epoch = number(headers, "Tallyfs-Epoch")?.map(ProducerEpoch);
+        if epoch.is_some() && sequence.is_none() {
+            return Err(Failure::bad("Tallyfs-Epoch needs Tallyfs-Sequence"));
+        }
+        match (headers.get("tallyfs-producer"), sequence) {
             (None, None) => Ok(None),
             (None, Some(_)) => Err(Failure::bad("Tallyfs-Sequence needs Tallyfs-Producer")),
             (Some(producer), _) if producer.is_empty() => Err(Failure::bad("Tallyfs-Producer is empty")),
-            (Some(producer), sequence) => Ok(Some(Self { producer: producer.as_bytes().to_vec(), sequence })),
+            (Some(producer), sequence) => {
+                Ok(Some(Self { producer: producer.as_bytes().to_vec(), sequence, epoch }))
+            }
         }
     }
 
@@ -34,4 +40,10 @@ impl Label {
         let name = [&self.producer[..], &sequence, &lost_through];
         Some(Fingerprint::of_parts(name.into_iter().chain(records.iter().map(|record| &record[..]))))
     }
+}
+
+fn number(headers: &HeaderMap, name: &str) -> Result<Option<u64>, Failure> {
+    let parse = |value: &HeaderValue| value.to_str().ok()?.parse().ok();
+    let bad = || Failure::bad(format_args!("{name} must be a whole number"));
+    headers.get(name).map(|value| parse(value).ok_or_else(bad)).transpose()
 }

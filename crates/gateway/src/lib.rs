@@ -11,6 +11,7 @@ mod json;
 mod label;
 mod list;
 mod metrics;
+mod producers;
 mod quota;
 mod read;
 mod request;
@@ -29,7 +30,7 @@ use axum::handler::Handler;
 use axum::http::StatusCode;
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::Response;
-use axum::routing::{get, options};
+use axum::routing::{get, options, post};
 use monitor::AllowedHosts;
 use parking_lot::Mutex;
 use protocol::Addr;
@@ -137,6 +138,7 @@ fn routes(shared: Arc<Shared>) -> Router {
         .route("/v1/files/", get(list::handle))
         .route("/v1/files/{*path}", get(read_or_list).post(append::handle))
         .route_layer(from_fn_with_state(shared.clone(), metrics::count))
+        .route("/v1/producers/{*name}", post(producers::handle))
         .route("/metrics", get(metrics::handle))
         .route("/health", get(health).options(health))
         // This is HAProxy's default health check.

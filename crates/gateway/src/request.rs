@@ -66,18 +66,28 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Parameters<T> 
     }
 }
 
-/// The file that a request names. It is checked after percent-decoding, so `..` has no other spelling.
-///
-/// A gateway without credentials gives another site's web page no file at all.
-pub struct Target(pub FilePath);
+/// A gateway without credentials does nothing for another site's web page.
+pub struct OwnSite;
 
-impl FromRequestParts<Arc<Shared>> for Target {
+impl FromRequestParts<Arc<Shared>> for OwnSite {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Failure> {
         if shared.certificate.is_none() {
             shared.allowed_hosts.check(&parts.headers).map_err(Failure::forbidden)?;
         }
+        Ok(Self)
+    }
+}
+
+/// The file that a request names. It is checked after percent-decoding, so `..` has no other spelling.
+pub struct Target(pub FilePath);
+
+impl FromRequestParts<Arc<Shared>> for Target {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Failure> {
+        OwnSite::from_request_parts(parts, shared).await?;
         let path = Option::<Path<String>>::from_request_parts(parts, shared).await.map_err(Failure::bad)?;
         let path = path.map(|Path(path)| path).unwrap_or_default();
         format!("/{path}").parse().map(Self).map_err(Failure::bad)

@@ -18,6 +18,8 @@ pub enum Access<'a> {
     Move(&'a FilePath, &'a FilePath),
     /// A token with one of these rights over wherever the file is now. At a chunkserver, a file token that says so.
     File(Rights, FileId),
+    /// A token with one of these rights, whatever its scope.
+    Somewhere(Rights),
     /// A monitor's certificate, or a token that may read everything.
     Observer,
     /// A token with the admin right over everything.

@@ -71,6 +71,10 @@ impl fmt::Display for Level {
 /// Everything that waits for [`Level::NEWEST`]. A variant's uses are its gates, which lets the next release find them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Feature {
+    /// A producer's newest run fences its earlier ones (S23).
+    #[error("producers' epochs")]
+    ProducerEpochs,
+
     /// Chunkservers save the log position of each confirmed change (S19).
     #[error("witnesses")]
     Witnesses,

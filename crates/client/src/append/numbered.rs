@@ -9,16 +9,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::frame::HEADER_BYTES;
+use protocol::level::Added;
 use protocol::messages::batches::{
     BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
 };
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
-use protocol::{ChunkSize, Fingerprint, Offset, Sequence, WriterId};
+use protocol::messages::producers::{ProducerEpoch, RegisterProducer};
+use protocol::{ChunkSize, Fingerprint, Nonce, Offset, Sequence, WriterId};
 use runtime::Instant;
 
 use super::writer::{self, Deadlines};
 use super::{Ack, Appender};
-use crate::{AppendError, Error};
+use crate::{AppendError, Client, Error};
 
 const IDLE_WRITERS_MAX: usize = 16;
 /// How long the coordinators get to note a part's outcome. If they don't, a retry sends it again, and readers drop it.
@@ -70,9 +72,24 @@ impl Numbering {
     }
 }
 
+impl Client {
+    /// Begins a new run of a producer of numbered batches, and fences its earlier runs.
+    #[doc(hidden)]
+    pub async fn register_producer(&self, name: &[u8]) -> Result<ProducerEpoch, Error> {
+        self.call(&RegisterProducer {
+            added: Added,
+            nonce: Nonce(runtime::random()),
+            name: Fingerprint::of(name),
+        })
+        .await
+    }
+}
+
 impl Appender {
     /// Appends the records so that they are read once, if this or any other process with the same token gives the same
     /// `digest` within ten minutes. That has to be a hash of the records and of the batch's name.
+    ///
+    /// With an `epoch`, only a batch under the same one is a repeat, and a new batch fails unless the epoch is the newest.
     ///
     /// Nothing is first sent after `deadline`. A part that is in doubt then is settled before this returns, and the
     /// producer's next batch waits for that, so as not to overtake it.
@@ -84,19 +101,27 @@ impl Appender {
     pub async fn append_numbered(
         &self,
         producer: &[u8],
+        epoch: Option<ProducerEpoch>,
         mut digest: Fingerprint,
         mut records: &[Bytes],
         deadline: Instant,
     ) -> Result<NumberedOutcome, Error> {
         records.iter().try_for_each(|record| Error::check_record(record.len(), self.max_record_bytes()))?;
-        let turn = self.sender.numbering.turn_of(Fingerprint::of(producer));
+        let name = Fingerprint::of(producer);
+        if let Some(epoch) = epoch {
+            digest = Fingerprint::of_parts([digest.as_bytes(), &epoch.0.to_le_bytes()[..]]);
+        }
+        // Only the first part shows the epoch, so that a batch that has begun can be finished.
+        let mut producer = epoch.map(|epoch| (name, epoch));
+        let turn = self.sender.numbering.turn_of(name);
         let _turn = runtime::timeout_at(deadline, turn.lock()).await.map_err(|_| self.timeout_cause())?;
         let (mut offsets, mut is_repeat) = (Vec::with_capacity(records.len()), !records.is_empty());
         while !records.is_empty() {
             let part;
             (part, records) = records.split_at(part_length(records, self.chunk_size()));
-            let (first, outcome) =
-                self.append_part(BatchId { file: self.file(), digest }, part, deadline).await?;
+            let (first, outcome) = self
+                .append_part(BatchId { file: self.file(), digest }, producer.take(), part, deadline)
+                .await?;
             // A part's id depends on the last one's claim. So if one is appended anew, so are the rest, and they follow it.
             let claim = [first.writer.0, first.sequence.0, part.len() as u64].map(u64::to_le_bytes);
             digest = Fingerprint::of_parts([digest.as_bytes(), claim.as_flattened()]);
@@ -109,6 +134,7 @@ impl Appender {
     async fn append_part(
         &self,
         batch: BatchId,
+        producer: Option<(Fingerprint, ProducerEpoch)>,
         records: &[Bytes],
         deadline: Instant,
     ) -> Result<(FirstRecord, NumberedOutcome), Error> {
@@ -116,12 +142,14 @@ impl Appender {
         let bucket = self.sender.bucket.expect("only a bucket keeps a numbered batch's senders in order");
         // From here on another process may send under this writer, so it is used again only on the coordinators' word.
         let proposed = self.sender.numbering.take_writer();
-        let claim = runtime::timeout_at(deadline, client.call(&ClaimBatch { batch, bucket, proposed })).await;
+        let request = ClaimBatch { batch, bucket, proposed, producer: producer.into() };
+        let claim = runtime::timeout_at(deadline, client.call(&request)).await;
         let late =
             || Error::Unavailable("the coordinators didn't give the batch a writer in time".to_owned());
         let (first, look_back_to) =
             match claim.ok().filter(|_| runtime::now() < deadline).ok_or_else(late)?? {
                 Claim::Send { first, look_back_to } => (first, look_back_to),
+                Claim::BadEpoch(_, bad) => return Err(Error::BadEpoch(bad)),
                 Claim::Stored { first, placement } => {
                     let offsets = offsets_in(&placement, records).ok_or_else(|| bad_claim("offsets"))?;
                     return Ok((first, NumberedOutcome { offsets, is_repeat: true }));

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use imbl::{OrdMap, OrdSet};
+use protocol::level::Added;
 use protocol::messages::batches::{
     BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
 };
@@ -114,7 +115,7 @@ impl Catalog {
     }
 
     pub(super) fn claim_batch(&mut self, request: ClaimBatch) -> Result<Claim, Refusal> {
-        let ClaimBatch { batch: id, bucket, proposed } = request;
+        let ClaimBatch { batch: id, bucket, proposed, producer } = request;
         let (owner, now) = (self.caller, self.uptime());
         let file = self.live_file(id.file)?;
         let loss_count = file.loss_count;
@@ -131,6 +132,11 @@ impl Catalog {
                 return Ok(Claim::Send { first: batch.first, look_back_to: batch.look_back_to });
             }
             self.batches.remove(index);
+        }
+        if let Some((name, epoch)) = *producer
+            && let Err(bad) = self.producers.admit(owner, name, epoch, self.head.applied)
+        {
+            return Ok(Claim::BadEpoch(Added, bad));
         }
         let look_back_to = self.chunk_size().start_of(lowest);
         let batch = Batch {

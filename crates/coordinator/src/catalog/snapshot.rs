@@ -4,6 +4,7 @@ use consensus::{BadPart, PartId, StateMachine};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use protocol::level::Level;
+use protocol::messages::producers::ProducerEpoch;
 use protocol::wire::decode_message;
 use protocol::{ChunkIndex, FileId, LeaseId, LogIndex, TokenId, Version};
 use serde::Serialize;
@@ -36,6 +37,7 @@ const DOWN_SINCE: u8 = 18;
 const CONCURRENT_LEASE: u8 = 19;
 const WIDTH_RULE: u8 = 20;
 const REVISION: u8 = 21;
+const PRODUCER: u8 = 29;
 const BATCH: u8 = 30;
 const STAMP: u8 = 40;
 const OLD_IMAGES: u8 = 41;
@@ -108,6 +110,7 @@ impl StateMachine for Catalog {
                 |it| &it.revisions,
                 |it| PartId(REVISION, it.to_key().0, it.to_key().1),
             ))
+            .chain(changed(self, earlier, |it| &it.producers.by_epoch, |epoch| PartId(PRODUCER, epoch.0, 0)))
             .chain(changed(self, earlier, |it| &it.batches.by_claim, |index| PartId(BATCH, index.0, 0)))
             .chain(changed(self, earlier, |it| &it.old_images.stamps, of_disk(STAMP)))
             .chain(changed(self, earlier, |it| &it.old_images.by_lease, of_lease(OLD_IMAGES)))
@@ -142,6 +145,7 @@ impl Catalog {
             MOUNT_POINT => _ = self.mount_points.insert(disk()?, decode(bytes)?),
             NODE => _ = self.nodes.insert(FileId(major), decode(bytes)?),
             ANSWER => _ = self.answers.insert(LogIndex(major), decode(bytes)?),
+            PRODUCER => self.producers.insert(ProducerEpoch(major), decode(bytes)?),
             BATCH => _ = self.batches.by_claim.insert(LogIndex(major), decode(bytes)?),
             LEASE => _ = self.leases.insert(lease, decode(bytes)?),
             PROVISIONAL => _ = self.provisional.insert(lease, decode(bytes)?),

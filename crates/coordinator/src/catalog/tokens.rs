@@ -63,6 +63,7 @@ impl Catalog {
             Access::Move(from, to) => covers(Rights::ADMIN, from) && covers(Rights::ADMIN, to),
             Access::File(_, file) if self.node(file).is_none() => return Err(Refusal::Removed),
             Access::File(needed, file) => rights.cover_one_of(needed) && self.is_in_scope(file, scope),
+            Access::Somewhere(needed) => rights.cover_one_of(needed),
             Access::Observer => covers(Rights::READ, &FilePath::root()),
             Access::Admin => covers(Rights::ADMIN, &FilePath::root()),
             Access::Operator | Access::Chunkserver | Access::Coordinator => {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use protocol::level::Feature;
 use protocol::messages::batches::{Claim, ClaimBatch, FinishBatch, RETRY_WINDOW};
+use protocol::messages::producers::{ProducerEpoch, RegisterProducer};
 use protocol::{Principal, Refusal, TokenId};
 use rpc::FairQueue;
 use runtime::{Instant, Task};
@@ -76,6 +78,18 @@ impl Leader {
         match self.propose(Command::ClaimBatch(request).by(token)).await? {
             Answer::Claim(claim) => Ok(claim),
             other => unreachable!("a claim was answered with {other:?}"),
+        }
+    }
+
+    pub async fn register_producer(
+        self: Arc<Self>,
+        request: RegisterProducer,
+        token: Option<TokenId>,
+    ) -> Result<ProducerEpoch, Refusal> {
+        self.read(|catalog| catalog.require(Feature::ProducerEpochs))?;
+        match self.propose(Command::RegisterProducer(request).by(token)).await? {
+            Answer::ProducerEpoch(_, epoch) => Ok(epoch),
+            _ => Err(Refusal::Invalid("that nonce was used for another request".to_owned())),
         }
     }
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::producers::{BadEpoch, ProducerEpoch};
 use super::width::Bucket;
+use crate::level::{Added, Since};
 use crate::{FileId, Fingerprint, Offset, Rights, Sequence, WriterId};
 
 requests! {
@@ -37,6 +39,8 @@ pub struct ClaimBatch {
     pub batch: BatchId,
     pub bucket: Bucket,
     pub proposed: FirstRecord,
+    /// The hash of its producer's name, and the epoch that must be that producer's newest if the batch is new.
+    pub producer: Since<1, Option<(Fingerprint, ProducerEpoch)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +49,8 @@ pub enum Claim {
     Send { first: FirstRecord, look_back_to: Offset },
     /// It has been acknowledged, and the coordinators know of no loss of it.
     Stored { first: FirstRecord, placement: Placement },
+    /// It is new, and mustn't be sent.
+    BadEpoch(Added<1>, BadEpoch),
 }
 
 /// The offsets of a batch's first and last records in each chunk. One request's records have no others between them.

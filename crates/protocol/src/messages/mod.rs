@@ -5,6 +5,7 @@
 //! | [`namespace`] | client | coordinator | 100… |
 //! | [`layout`] | client | coordinator | 200… |
 //! | [`batches`] | client | coordinator | 221… |
+//! | [`producers`] | client | coordinator | 225 |
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
@@ -75,6 +76,7 @@ pub mod housekeeping;
 pub mod layout;
 pub mod members;
 pub mod namespace;
+pub mod producers;
 pub mod quotas;
 pub mod recovery;
 pub mod relay;
@@ -129,4 +131,5 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     housekeeping::visit(visitor);
     upgrade::visit(visitor);
     width::visit(visitor);
+    producers::visit(visitor);
 }

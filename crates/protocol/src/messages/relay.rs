@@ -28,7 +28,12 @@ pub enum Hop {
 pub fn can_be_relayed<R: Request>(request: &R) -> bool {
     let is_from_client = matches!(
         request.access(),
-        Access::Path(..) | Access::Move(..) | Access::File(..) | Access::Observer | Access::Admin
+        Access::Path(..)
+            | Access::Move(..)
+            | Access::File(..)
+            | Access::Somewhere(_)
+            | Access::Observer
+            | Access::Admin
     );
     is_from_client && !(800..900).contains(&R::METHOD)
 }

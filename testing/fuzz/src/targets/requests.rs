@@ -139,7 +139,7 @@ impl Sent {
     fn new<R: Request>(request: &R, payload: &[u8], bystander: FileId) -> Self {
         let is_own = |path: &FilePath| path.is_within(&TENANT.parse().unwrap());
         let is_tenant = match request.access() {
-            Access::Anyone => true,
+            Access::Anyone | Access::Somewhere(_) => true,
             Access::Path(_, path) => is_own(path),
             Access::Move(from, to) => is_own(from) && is_own(to),
             Access::File(_, file) => file != bystander,

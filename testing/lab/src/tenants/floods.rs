@@ -21,6 +21,7 @@ use protocol::messages::layout::{
 };
 use protocol::messages::members::{FindLeader, GetMembers};
 use protocol::messages::namespace::{Creation, List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
+use protocol::messages::producers::RegisterProducer;
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
 use protocol::messages::width::{self, GetWidth, WidthLimits};
 use protocol::messages::{Visitor, visit_requests};
@@ -98,6 +99,10 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         AwaitBucketLease => it.call(AwaitBucketLease { file: any_file(it), past: Version(0), bucket: client::Bucket::of(b"key") }).await;
         ClaimBatch => it.call(new_claim(it)).await;
+        RegisterProducer => {
+            let nonce = protocol::Nonce(runtime::random());
+            it.call(RegisterProducer { added: Default::default(), nonce, name: protocol::Fingerprint::of(&nonce.0.to_le_bytes()) }).await
+        };
         FinishBatch => {
             let claim = new_claim(it);
             it.call(claim.clone()).await?;
@@ -191,7 +196,11 @@ impl Visitor for Missing<'_> {
         known.add_all([path(DIRECTORY)]);
         let request: R = Input::new(&[]).draw(&known).expect("zeros and a path make any request");
         let is_allowed = match request.access() {
-            Access::Anyone | Access::Path(..) | Access::Move(..) | Access::File(..) => true,
+            Access::Anyone
+            | Access::Path(..)
+            | Access::Move(..)
+            | Access::File(..)
+            | Access::Somewhere(_) => true,
             Access::Observer
             | Access::Admin
             | Access::Operator
@@ -220,6 +229,7 @@ fn new_claim(it: &Sender) -> ClaimBatch {
         batch: BatchId { file: data_file(it), digest: protocol::Fingerprint::of(&number.to_le_bytes()) },
         bucket: client::Bucket::of(b"key"),
         proposed: FirstRecord { writer: WriterId(number), sequence: protocol::Sequence(0) },
+        producer: None.into(),
     }
 }
 

@@ -5,12 +5,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{AppendOptions, Appender, Bucket, Bytes, Client, Offset, ReadOptions, Start, WidthLimits};
+use client::{
+    AppendOptions, Appender, Bucket, Bytes, Client, Error, Offset, ReadOptions, Start, WidthLimits,
+};
 use futures::future::{join, join_all, join4};
 use protocol::messages::admin::FailOver;
 use protocol::messages::batches::{BatchId, ClaimBatch, FirstRecord, RETRY_WINDOW};
 use protocol::messages::housekeeping::Keep;
 use protocol::messages::layout::ListLeases;
+use protocol::messages::producers::{BadEpoch, ProducerEpoch};
 use protocol::{Fingerprint, Sequence, WriterId};
 use sim_runtime::Machine;
 use tallyfs_sim::{Cluster, QueueFile, Settings, Stop};
@@ -35,6 +38,16 @@ fn batch(shipper: u8, number: u8) -> Vec<Bytes> {
 
 impl Gateway {
     async fn post(self: Rc<Self>, cluster: Rc<Cluster>, shipper: u8, number: u8) -> Option<Vec<Offset>> {
+        self.post_under(None, cluster, shipper, number).await?.ok()
+    }
+
+    async fn post_under(
+        self: Rc<Self>,
+        epoch: Option<ProducerEpoch>,
+        cluster: Rc<Cluster>,
+        shipper: u8,
+        number: u8,
+    ) -> Option<Result<Vec<Offset>, Error>> {
         if !self.appenders.borrow().contains_key(&shipper) {
             let options =
                 AppendOptions { bucket: Some(Bucket::of(&[shipper / 2])), ..AppendOptions::default() };
@@ -43,8 +56,9 @@ impl Gateway {
         }
         let appender = self.appenders.borrow()[&shipper].clone();
         let (digest, deadline) = (Fingerprint::of(&[shipper, number]), runtime::now() + 3 * SECOND);
-        let outcome = appender.append_numbered(&[shipper], digest, &batch(shipper, number), deadline).await;
-        outcome.ok().map(|outcome| outcome.offsets)
+        let outcome =
+            appender.append_numbered(&[shipper], epoch, digest, &batch(shipper, number), deadline).await;
+        Some(outcome.map(|outcome| outcome.offsets))
     }
 
     /// Stops it at any await.
@@ -186,6 +200,12 @@ async fn look_at_the_end(client: &Client, is_done: &Cell<bool>) {
     }
 }
 
+fn start_gateways(cluster: &Cluster) -> [Rc<Gateway>; 3] {
+    let gateway =
+        |name| Rc::new(Gateway { machine: cluster.world.machine(name), appenders: RefCell::default() });
+    ["gateway1", "gateway2", "gateway3"].map(gateway)
+}
+
 /// Ships every batch while `read` runs, and gives the offsets that the shippers were told.
 async fn ship_through_faults(
     cluster: &Rc<Cluster>,
@@ -194,9 +214,7 @@ async fn ship_through_faults(
 ) -> Vec<(Offset, Bytes)> {
     let (operator, is_done) = (cluster.operator_client(), Cell::new(false));
     operator.open(PATH, true).await.unwrap();
-    let gateway =
-        |name| Rc::new(Gateway { machine: cluster.world.machine(name), appenders: RefCell::default() });
-    let gateways = ["gateway1", "gateway2", "gateway3"].map(gateway);
+    let gateways = start_gateways(cluster);
     let shipping = async {
         let answers =
             join_all((0..SHIPPERS).map(|shipper| ship(cluster, &gateways, shipper, pause_max))).await;
@@ -247,6 +265,69 @@ fn play<F: Future<Output = ()> + 'static>(seed: u64, story: fn(Rc<Cluster>) -> F
     })
 }
 
+/// Runs a shipper again and again. Each run sends the very same batches under the same numbers, and the run before it then
+/// tries a new one.
+async fn restart_shipper(cluster: &Rc<Cluster>, gateways: &[Rc<Gateway>], runs: usize) {
+    let (random, client) = (cluster.random(), cluster.client());
+    let post = async |epoch, number| loop {
+        let gateway = random.pick(gateways);
+        let posting =
+            gateway.machine.spawn(gateway.clone().post_under(Some(epoch), cluster.clone(), 0, number));
+        match runtime::timeout(random.time(SECOND / 1000..=SECOND), posting).await {
+            Ok(Some(Some(answer @ (Ok(_) | Err(Error::BadEpoch(_)))))) => return answer,
+            _ => runtime::sleep(SECOND / 10).await,
+        }
+    };
+    let mut previous = None;
+    for _ in 0..runs {
+        let epoch = client.register_producer(&[0]).await.unwrap();
+        for number in [0, 1, 2, random.below(3) as u8] {
+            post(epoch, number).await.unwrap();
+            runtime::sleep(random.time(SECOND / 100..=SECOND)).await;
+        }
+        if let Some(previous) = previous.replace(epoch) {
+            post(previous, 2).await.unwrap();
+            assert_eq!(post(previous, 5).await, Err(Error::BadEpoch(BadEpoch::Fenced)));
+        }
+    }
+}
+
+#[test]
+fn each_run_of_a_producer_is_read_once_and_fences_the_run_before() {
+    const RUNS: usize = 20;
+    for seed in 0..6 {
+        play(seed, |cluster| async move {
+            let operator = cluster.operator_client();
+            operator.open(PATH, true).await.unwrap();
+            let gateways = start_gateways(&cluster);
+            let is_done = Cell::new(false);
+            let shipping = async {
+                restart_shipper(&cluster, &gateways, RUNS).await;
+                is_done.set(true);
+            };
+            let failing = async {
+                while !is_done.get() {
+                    join(gateways[1].fail(&cluster), disturb_cluster(&cluster, &operator)).await;
+                }
+            };
+            join(shipping, failing).await;
+            gateways.iter().for_each(|gateway| std::mem::forget(gateway.appenders.take()));
+
+            let mut reader = operator.reader(PATH, ReadOptions::default()).await.unwrap();
+            for expected in (0..RUNS).flat_map(|_| 0..3).flat_map(|number| batch(0, number)) {
+                assert_eq!(
+                    reader.next().await.unwrap().expect("a record is missing").data[..3],
+                    expected[..3]
+                );
+            }
+            assert!(
+                reader.next().await.unwrap().is_none(),
+                "a record is repeated, or a fenced one was stored"
+            );
+        });
+    }
+}
+
 #[test]
 fn a_numbered_batch_is_read_once_and_in_order_whichever_gateways_send_it() {
     assert!((8_100_000..8_100_004).map(|seed| play(seed, tell)).sum::<u64>() > 10);
@@ -268,7 +349,10 @@ fn a_batch_whose_first_part_is_forgotten_is_appended_again_whole() {
         let records = vec![Bytes::from(vec![0; 3000]); 8];
         let post = async |count| {
             let deadline = runtime::now() + 10 * SECOND;
-            appender.append_numbered(b"", Fingerprint::of(b""), &records[..count], deadline).await.unwrap()
+            appender
+                .append_numbered(b"", None, Fingerprint::of(b""), &records[..count], deadline)
+                .await
+                .unwrap()
         };
         let first_part = post(5).await;
         runtime::sleep(300 * SECOND).await;
@@ -287,7 +371,7 @@ fn a_flood_of_claims_is_paced_and_has_no_batch_forgotten_or_kept_waiting() {
         let appender = cluster.client().appender_with(PATH, options).await.unwrap();
         let is_repeat = async |number| {
             let (digest, deadline) = (Fingerprint::of(&[number]), runtime::now() + 3 * SECOND);
-            appender.append_numbered(b"", digest, &batch(0, 0), deadline).await.unwrap().is_repeat
+            appender.append_numbered(b"", None, digest, &batch(0, 0), deadline).await.unwrap().is_repeat
         };
         assert!(!is_repeat(0).await);
         let (file, duration) = (appender.file(), RETRY_WINDOW - 10 * SECOND);
@@ -300,8 +384,14 @@ fn a_flood_of_claims_is_paced_and_has_no_batch_forgotten_or_kept_waiting() {
                         let number: u64 = runtime::random();
                         let batch = BatchId { file, digest: Fingerprint::of(&number.to_le_bytes()) };
                         let proposed = FirstRecord { writer: WriterId(number), sequence: Sequence(0) };
-                        let claim =
-                            client.call(&ClaimBatch { batch, bucket: Bucket::of(b""), proposed }).await;
+                        let claim = client
+                            .call(&ClaimBatch {
+                                batch,
+                                bucket: Bucket::of(b""),
+                                proposed,
+                                producer: None.into(),
+                            })
+                            .await;
                         claims.set(claims.get() + u32::from(claim.is_ok()));
                     }
                 };

@@ -279,7 +279,8 @@ fn a_replica_that_is_given_up_on_is_kept_whole_and_its_readable_frames_still_cou
         let batch = BatchId { file: lease.id.file, digest: Fingerprint::of(b"") };
         let first = |writer| FirstRecord { writer: WriterId(writer), sequence: Sequence(0) };
         let is_stored = async |writer| {
-            let claim = ClaimBatch { batch, bucket: Bucket::of(b""), proposed: first(writer) };
+            let claim =
+                ClaimBatch { batch, bucket: Bucket::of(b""), proposed: first(writer), producer: None.into() };
             matches!(client.call(&claim).await.unwrap(), Claim::Stored { .. })
         };
         let finish = |writer| FinishBatch { batch, first: first(writer), placement: Some(Vec::new()) };

@@ -39,7 +39,12 @@ impl Attempts {
     }
 
     fn claim(&mut self, writer: u64) -> Claim {
-        let request = ClaimBatch { batch: self.batch(), bucket: Bucket::of(b""), proposed: first(writer) };
+        let request = ClaimBatch {
+            batch: self.batch(),
+            bucket: Bucket::of(b""),
+            proposed: first(writer),
+            producer: None.into(),
+        };
         let Ok(Answer::Claim(claim)) = self.log.apply(Command::ClaimBatch(request).by(self.token)) else {
             panic!()
         };
@@ -156,8 +161,14 @@ fn a_batch_is_still_stored_though_a_seal_lacks_a_later_one() {
     it.claim(1);
     it.finish(1, true);
     let batch = BatchId { digest: Fingerprint::of(b"later"), ..it.batch() };
-    let claim =
-        |writer| Command::ClaimBatch(ClaimBatch { batch, bucket: Bucket::of(b""), proposed: first(writer) });
+    let claim = |writer| {
+        Command::ClaimBatch(ClaimBatch {
+            batch,
+            bucket: Bucket::of(b""),
+            proposed: first(writer),
+            producer: None.into(),
+        })
+    };
     it.log.apply(claim(8)).unwrap();
     let placement = Some(vec![Offset(100)..=Offset(150)]);
     it.log.apply(Command::FinishBatch(FinishBatch { batch, first: first(8), placement })).unwrap();

@@ -29,6 +29,7 @@ enum Needs {
     AnyRightOnTarget,
     ReadTarget,
     AppendTarget,
+    AppendSomewhere,
     AdminTarget,
     ReadRoot,
     Observer,
@@ -44,6 +45,7 @@ fn needs(method: u16) -> Needs {
         100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
         102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
         103 | 200 | 206 | 220..=222 | 300 | 770 => Needs::AppendTarget,
+        225 => Needs::AppendSomewhere,
         104 | 105 | 726 | 727 | 729..=732 | 740 => Needs::AdminTarget,
         700 | 701 | 704 | 720 | 723 | 800 => Needs::Observer,
         706 | 721 | 722 | 724 | 725 | 733 | 750 | 760..=762 | 764 | 780 | 781 | 801 | 802 | 808 => {
@@ -260,9 +262,11 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
     stale.run();
     drop(stale);
 
-    let (reads, appends) =
-        ([Needs::AnyRightOnTarget, Needs::ReadTarget], [Needs::AnyRightOnTarget, Needs::AppendTarget]);
-    let owns = [&reads[..], &[Needs::AppendTarget, Needs::AdminTarget]].concat();
+    let (reads, appends) = (
+        [Needs::AnyRightOnTarget, Needs::ReadTarget],
+        [Needs::AnyRightOnTarget, Needs::AppendTarget, Needs::AppendSomewhere],
+    );
+    let owns = [&reads[..], &appends, &[Needs::AdminTarget]].concat();
     let observes = [&reads[..], &[Needs::ReadRoot, Needs::Observer]].concat();
     let administers = [&owns[..], &observes, &[Needs::AdminRoot]].concat();
     let operates = [&administers[..], &[Needs::Operator]].concat();
@@ -272,7 +276,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
         showing("nobody", None, &[]),
         bearer("a wrong secret", forged, &[]),
         bearer("a revoked token", revoked, &[]),
-        bearer("admin on /a", neighbour, &[]),
+        bearer("admin on /a", neighbour, &[Needs::AppendSomewhere]),
         bearer("read on /ab", reader, &reads),
         bearer("append on /ab", writer, &appends),
         bearer("admin on /ab", owner, &owns),
@@ -288,7 +292,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
         holder(Role::Chunkserver, &[Needs::Chunkserver]),
         holder(Role::Operator, &operates),
         relay("a relay for a revoked token", revoked, &[]),
-        relay("a relay for admin on /a", neighbour, &[]),
+        relay("a relay for admin on /a", neighbour, &[Needs::AppendSomewhere]),
         relay("a relay for read on /ab", reader, &reads),
     ] {
         sweep(principal).run();
