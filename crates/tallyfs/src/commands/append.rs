@@ -191,12 +191,16 @@ fn read_stdin(format: Format) -> mpsc::Receiver<Result<Line>> {
 fn read_whole() -> Result<Bytes> {
     let mut bytes = Vec::new();
     io::stdin().take(MAX_RECORD_BYTES as u64 + 1).read_to_end(&mut bytes).context("can't read stdin")?;
+    ensure!(bytes.len() <= MAX_RECORD_BYTES, TOO_LARGE);
     check_record(bytes)
 }
 
 fn check_record(bytes: Vec<u8>) -> Result<Bytes> {
     ensure!(!bytes.is_empty(), Error::EmptyRecord);
-    ensure!(bytes.len() <= MAX_RECORD_BYTES, TOO_LARGE);
+    ensure!(
+        bytes.len() <= MAX_RECORD_BYTES,
+        Error::RecordTooLarge { bytes: bytes.len(), limit: MAX_RECORD_BYTES }
+    );
     Ok(bytes.into())
 }
 
