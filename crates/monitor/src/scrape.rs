@@ -136,9 +136,7 @@ impl Rows {
         label: &'static str,
         values: impl IntoIterator<Item = (K, V)>,
     ) -> Self {
-        // The library writes a label's value just as it is given.
-        let escape = |key: K| key.to_string().replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
-        let row = |(key, value): (K, V)| (vec![(label, escape(key))], value.to_f64());
+        let row = |(key, value): (K, V)| (vec![(label, key.to_string())], value.to_f64());
         Self(kind, values.into_iter().map(row).collect())
     }
 }
@@ -169,4 +167,12 @@ impl EncodeMetric for Latencies {
     fn metric_type(&self) -> MetricType {
         MetricType::Histogram
     }
+}
+
+#[test]
+fn a_label_is_escaped_once() {
+    let mut scrape = Scrape::new("test");
+    scrape.gauges(("disk", "dir"), "A disk", [("a\\b\"c\nd", 1u64)]);
+    let text = scrape.finish();
+    assert!(text.contains(r#"tallyfs_disk{dir="a\\b\"c\nd"}"#), "{text}");
 }

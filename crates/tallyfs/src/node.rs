@@ -82,7 +82,10 @@ impl Callers {
     /// Others could make nothing of a wildcard address, so a node that listens on one has to be given a name.
     pub fn advertise(&self, listen: &Addr) -> Result<Option<Addr>> {
         let named = self.advertise.as_ref().unwrap_or(listen);
-        if named.parse().is_ok_and(|addr: SocketAddr| addr.ip().is_unspecified()) {
+        // The resolver knows every spelling, such as `0:7410`. An advertised name may not resolve until the node is up.
+        let is_wildcard = |addr: SocketAddr| addr.ip().to_canonical().is_unspecified();
+        let is_advertised_name = self.advertise.is_some() && named.starts_with(char::is_alphabetic);
+        if !is_advertised_name && named.to_socket_addrs().is_ok_and(|mut addrs| addrs.any(is_wildcard)) {
             return Err(Exit::Usage.because(format!("others can't reach {named}; add --advertise HOST:PORT")));
         }
         Ok(self.advertise.clone())

@@ -22,6 +22,8 @@ static NAMES: Mutex<BTreeMap<(u32, String), Name>> = Mutex::new(BTreeMap::new())
 struct Name {
     last_answer: Option<Vec<SocketAddr>>,
     under_way: Option<Arc<LookUp>>,
+    /// The addresses at which a connection brought nothing, the latest last.
+    silent: Vec<SocketAddr>,
 }
 
 struct LookUp {
@@ -30,9 +32,22 @@ struct LookUp {
 }
 
 pub async fn resolve(addr: &str) -> io::Result<Vec<SocketAddr>> {
-    match addr.parse() {
-        Ok(numeric) => Ok(vec![numeric]),
-        Err(_) => resolve_with(addr, |addr| Ok(addr.to_socket_addrs()?.collect())).await,
+    if let Ok(numeric) = addr.parse() {
+        return Ok(vec![numeric]);
+    }
+    let mut addrs = resolve_with(addr, |addr| Ok(addr.to_socket_addrs()?.collect())).await?;
+    if let Some(Name { silent, .. }) = names().get_mut(&(std::process::id(), addr.to_owned())) {
+        silent.retain(|addr| addrs.contains(addr));
+        addrs.sort_by_key(|addr| silent.iter().position(|it| it == addr));
+    }
+    Ok(addrs)
+}
+
+/// Puts one of a name's addresses behind the others from now on.
+pub fn try_last(name: String, addr: SocketAddr) {
+    if let Some(Name { silent, .. }) = names().get_mut(&(std::process::id(), name)) {
+        silent.retain(|it| *it != addr);
+        silent.push(addr);
     }
 }
 

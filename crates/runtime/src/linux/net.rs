@@ -3,34 +3,49 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 use super::{Linux, names};
-use crate::net::{Listener, Net, Stream};
+use crate::net::{Listener, Net, ReadHalf, Stream};
 
 /// The length of the accept queue. Thousands of writers connect to a new primary in the same millisecond.
 const BACKLOG: u32 = 8192;
 
+/// How long one of a name's addresses is tried alone, before the next is tried beside it.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(100);
+
+/// Stateful firewalls forget a connection that is idle, and then drop its packets without a word. Keepalives prevent that,
+/// and they close within 15 s a connection that was forgotten all the same, so that no call is made on it.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(5)).with_interval(Duration::from_secs(2)).with_retries(5);
+
 impl Net for Linux {
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
-        let addr = addr.to_owned();
-        Box::pin(async move { split(TcpStream::connect(&*names::resolve(&addr).await?).await?) })
+        let name = addr.to_owned();
+        Box::pin(async move {
+            let addrs = names::resolve(&name).await?;
+            let (stream, addr) = first_to_connect(&addrs, TcpStream::connect).await?;
+            SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+            let mut stream = split(stream)?;
+            if addrs.len() > 1 {
+                stream.reader = Box::new(SilenceWatcher { reader: stream.reader, unheard: Some((name, addr)) });
+            }
+            Ok(stream)
+        })
     }
 
     fn probe(&self, addr: &str) -> BoxFuture<'static, io::Result<()>> {
-        let addr = addr.to_owned();
-        Box::pin(async move {
-            let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-            for addr in names::resolve(&addr).await? {
-                outcome = connect_and_reset(addr).await;
-                if outcome.is_ok() {
-                    break;
-                }
-            }
-            outcome
-        })
+        let name = addr.to_owned();
+        Box::pin(async move { first_to_connect(&names::resolve(&name).await?, connect_and_reset).await.map(drop) })
     }
 
     fn listen(&self, addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {
@@ -73,6 +88,53 @@ impl Listener for TcpListener {
             )
         };
         if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    }
+}
+
+/// Tries the addresses in order, without waiting long for any, since a machine that is off says nothing.
+async fn first_to_connect<T, F: Future<Output = io::Result<T>>>(
+    addrs: &[SocketAddr],
+    connect: impl Fn(SocketAddr) -> F,
+) -> io::Result<(T, SocketAddr)> {
+    let (mut untried, mut attempts) = (addrs.iter().copied(), FuturesUnordered::new());
+    let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+    loop {
+        if let Some(addr) = untried.next() {
+            attempts.push(connect(addr).map_ok(move |connected| (connected, addr)));
+        }
+        tokio::select! {
+            biased;
+            attempt = attempts.next() => match attempt {
+                Some(Ok(connected)) => return Ok(connected),
+                Some(Err(error)) => last_error = error,
+                None => return Err(last_error),
+            },
+            () = tokio::time::sleep(NEXT_ADDRESS_DELAY), if untried.len() > 0 => {}
+        }
+    }
+}
+
+/// Reads a connection to one of a name's several addresses. A frozen process's machine still accepts connections, so if
+/// this is dropped before any byte has come, the next connection tries the other addresses first.
+struct SilenceWatcher {
+    reader: ReadHalf,
+    unheard: Option<(String, SocketAddr)>,
+}
+
+impl AsyncRead for SilenceWatcher {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let filled = buffer.filled().len();
+        let outcome = Pin::new(&mut self.reader).poll_read(cx, buffer);
+        self.unheard.take_if(|_| buffer.filled().len() > filled);
+        outcome
+    }
+}
+
+impl Drop for SilenceWatcher {
+    fn drop(&mut self) {
+        if let Some((name, addr)) = self.unheard.take() {
+            names::try_last(name, addr);
+        }
     }
 }
 
