@@ -80,6 +80,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} coordinators aren't taking part"}
+      - alert: TallyfsServerDown
+        expr: max(tallyfs_servers{state="down"}) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} chunkservers are silent, or out of their peers' reach"}
       - alert: TallyfsNodeDown
         expr: up{job=~"tallyfs.*"} == 0 or tallyfs_node_healthy == 0
         for: 15m

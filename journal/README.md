@@ -18,6 +18,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [A fence on a dead connection](fence-on-a-dead-connection.md): why a lease stayed unsealed for 10 s after a power cut.
 - [A client's word](a-clients-word.md) ends no leader's term, and a reader's ends no lease: their calls are relayed instead.
 - [Timers and elections](timers-and-elections.md): what a new leader carries on, and what it starts again.
+- [Which node answers](which-node-answers.md): each connection names the node that it wants, so a reused IP address does no lasting harm.
+- [Reachability](reachability.md): a server is up only while its peers can move data to it.
 - [What healthy means](what-healthy-means.md): nothing known to be wrong, and nothing left to hear.
 - [A failover on a busy disk](failover-under-load.md): the writers go first, and the tidying-up gives way.
 - [Rotation interval](rotation-interval.md): a lease stays put for a minute.
@@ -318,7 +320,8 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H72](bug-H72-starved-by-light-users.md) | Fixed | A stream of light users kept a heavier one waiting |
 | [H73](bug-H73-a-cut-in-a-handshake.md) | Fixed | A cut in the middle of a handshake stalled a writer for 5.8 s |
 | [H76](bug-H76-zeros-at-the-end-of-one-log.md) | Fixed | Zeros at the end of one disk's log held up a seal, though the other two were sound |
-| [H82](bug-H82-a-starved-server-that-keeps-going-missing.md) | **Open** | A starved server that keeps missing heartbeats keeps its excess replicas |
+| [H82](bug-H82-a-starved-server-that-keeps-going-missing.md) | Fixed | A starved server that kept missing heartbeats kept its excess replicas |
+| [H170](bug-H170-failovers-starve-raft.md) | **Partly open** | A leader that is behind with failovers blamed sound servers, and can still lose its quorum |
 | [H86](bug-H86-a-slow-disk-lengthened-maintenance.md) | Fixed | A slow disk lengthened other servers' maintenance windows |
 | [H90](bug-H90-a-signal-on-another-thread.md) | Fixed | Opening a scan can cost an asyncio program a signal that another thread takes |
 | [H91](bug-H91-a-stop-stuck-on-its-last-words.md) | Fixed | A stopped `tail --cursor` never ended if its stderr was stuck too |

@@ -1,4 +1,4 @@
-# H82: A starved server that keeps missing heartbeats keeps its excess replicas (open)
+# H82: A starved server that keeps missing heartbeats keeps its excess replicas
 
 ## How it showed
 
@@ -14,16 +14,16 @@ This server hardly ever stayed up for a listing and one group. The review of [H2
 
 Two were built, and the seed failed in the same way with each, so neither was kept. The first waited for an adoption's answer for as long as the server answered pings. The second also had the audit wait up to 5 s between groups for the server to return.
 
+Both tried to make the server finish verifying its replicas, which it was asked to do because it was alone in its rack. That aim was the mistake: such a server is a worse holder than the one that it would replace.
+Now a server that has gone missing and come back twice in 20 s is *flapping*. If three other servers are steady, it gets no copies, and its replica of a chunk that has three holders up is discarded and not verified.
+A holder still reads the chunk first. All that the server has to do is to list its replicas and delete them.
+
 ## Test
 
-    cargo test --workspace --test slow_sources keeps_missing_heartbeats    # expected to fail
+    cargo test --workspace --test stories keeps_missing_heartbeats
 
-The server is up for 1.5 s at a time. With 3 s it takes some replicas back, and with no pauses all.
+The server is up for 1.5 s at a time. The test failed before the fix, and only its mark was removed.
 
 ## Cost
 
-None, since no fix was kept.
-
-## What is left
-
-All of it, for as long as the server is starved.
+A flapping server's chunks stay in two racks. If it recovers, they are copied back to it, where verifying them would have cost one read.

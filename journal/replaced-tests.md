@@ -1463,3 +1463,9 @@ So a chunk without three good replicas on the disks at the count always fails, a
 One difference is left, which the disks can't tell from a move: a missing replica whose replacement was already on another disk when the chunk was counted. The old count passed the same repair if it was made in place.
 `only_a_chunk_that_had_three_replicas_when_it_was_counted_is_excused` tests the rule. No test scripts the race itself, and the review ran no scenario.
 A second person read the replacement, and agrees that it excuses no chunk that had fewer than three good replicas on the disks when it was counted.
+
+## A damaged replica that had already been moved
+
+`a_damaged_replica_is_mended_by_one_copy` rotted the replica on the lease's first secondary, ten seconds after the append. Its own comment says that repair may have moved the chunk to a third rack by then. When the seeds took
+other paths, the move took that very replica, and the test stopped in its set-up with "there is such a replica". It now rots the first secondary that still has one. Its assertions, times and seeds are unchanged.
+Nobody else has checked this yet.

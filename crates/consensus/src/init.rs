@@ -48,7 +48,7 @@ pub async fn init<M: StateMachine>(
     if !(1..=MAX_MEMBERS).contains(&addrs.len()) {
         return Err(InitError::Invalid(format!("name 1 to {MAX_MEMBERS} coordinators; 5 or 3 are usual")));
     }
-    let identity = Identity::outsider().with(credentials).to_coordinators();
+    let identity = Identity::outsider().with(credentials).to_coordinators().allowing_aliases(true);
     let pool = Pool::new(identity.clone());
     let blanks = find_blanks(&pool, &addrs).await?;
     check_nobody_is_left_out(&pool, &blanks).await?;

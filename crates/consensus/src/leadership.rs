@@ -22,6 +22,7 @@ use crate::messages::RequestVote;
 use crate::peers::Peers;
 use crate::raft::{Command, LiveState, Raft};
 use crate::raft_types::{Ballot, LoggedMembership, RaftId, Vote};
+use crate::stalls::Stalls;
 use crate::{MAX_COMMAND_BYTES, StateMachine};
 
 /// Entries are replicated in batches, so one can't be timed alone. This is 100 MB/s.
@@ -43,6 +44,7 @@ pub(crate) struct Term<M: StateMachine> {
     rounds_confirmed: watch::Sender<u64>,
     /// Held across the steps of one change to the membership.
     pub changing_membership: tokio::sync::Mutex<MemberRevisions>,
+    pub stalls: parking_lot::Mutex<Stalls>,
 }
 
 impl<M: StateMachine> Leadership<M> {
@@ -128,6 +130,13 @@ impl<M: StateMachine> Leadership<M> {
 
     pub(crate) fn check_disks(&self) -> Result<(), Refusal> {
         self.0.check_disks()
+    }
+
+    /// The members that are running, and that this leader's log has not reached for several seconds.
+    pub fn stalled_members(&self) -> Vec<protocol::Addr> {
+        let members = self.0.peers.log.membership().into_iter().flat_map(|logged| logged.membership.members);
+        let stalls = self.0.stalls.lock();
+        members.filter(|(id, _)| stalls.is_stalled(*id)).map(|(_, addr)| addr).collect()
     }
 
     pub async fn lost(&self) {
@@ -302,6 +311,7 @@ impl<M: StateMachine> Member<M> {
             round_wanted: Notify::new(),
             rounds_begun: AtomicU64::new(0),
             rounds_confirmed: watch::Sender::new(0),
+            stalls: Default::default(),
             changing_membership: MemberRevisions::new(self.peers.log.membership()).into(),
         });
         let lost_on_drop = LostOnDrop(term.clone());

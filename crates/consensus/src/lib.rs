@@ -26,6 +26,7 @@ mod reply_expiry;
 mod restart_recovery;
 mod restore;
 mod routes;
+mod stalls;
 mod starvation;
 mod state_machine;
 mod status;

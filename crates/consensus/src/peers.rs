@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use protocol::Addr;
-use rpc::{CallError, Identity, Pool};
+use rpc::{CallError, Callee, Identity, Pool};
 use runtime::Instant;
 
 use crate::Config;
@@ -72,7 +72,7 @@ pub struct Peers {
     proxied: Mutex<Option<EntryId>>,
     /// See [`Consensus::is_history_checked`](crate::Consensus::is_history_checked).
     pub is_history_checked: AtomicBool,
-    /// Members whose disks are gone: another Raft id answers at the address, or an operator has said so (S17, S18).
+    /// Members whose disks are gone: another Raft id advertises the address, or an operator has said so (S17, S18).
     pub gone: Mutex<MemberIds>,
     /// The gone members for which an operator accepts the loss of entries that only they held.
     pub loss_accepted: Mutex<MemberIds>,
@@ -370,13 +370,16 @@ impl Peers {
             Channel::Snapshots => &self.snapshots,
         };
         let is_history_checked = self.is_history_checked.load(Ordering::Relaxed);
-        match pool
-            .call(&target.addr, &ToMember { member: target.id, is_history_checked, message }, timeout)
-            .await?
-        {
+        let connection = pool.get(&target.addr);
+        match connection.call(&ToMember { member: target.id, is_history_checked, message }, timeout).await? {
             MemberReply::Reply { reply, log_percent } => {
                 self.log_percents.lock().insert(target.id, (log_percent, runtime::now()));
                 Ok(reply)
+            }
+            // A node that doesn't say its name may be another member. A poll of the statuses will tell.
+            MemberReply::DiskGone if connection.callee() != Callee::Verified => {
+                pool.forget(&target.addr);
+                Err(PeerError::Withheld("another member answers at its address"))
             }
             MemberReply::DiskGone => {
                 self.gone.lock().insert(target.id);

@@ -117,6 +117,10 @@ impl<M: StateMachine> Member<M> {
             runtime::sleep(if changed_recently { interval / 4 } else { interval * 4 }).await;
             let statuses = self.poll_statuses().await;
             self.admit_blank_members(&statuses).await;
+            let mut running = self.followers(term);
+            running
+                .retain(|id, _| statuses.of(*id).is_some_and(|status| status.active && !status.is_disk_hung));
+            term.stalls.lock().update(running, applied, runtime::now());
 
             match term.check_disks() {
                 Err(_) if last_warning.elapsed() < WARN_INTERVAL => {}

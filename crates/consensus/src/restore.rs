@@ -61,7 +61,7 @@ impl<M: StateMachine> Backup<M> {
         if !members.contains(addr) || members.len() > MAX_MEMBERS {
             return Err(RestoreError::Members(addr.clone()));
         }
-        let pool = Pool::new(identity);
+        let pool = Pool::new(identity.allowing_aliases(true));
         for member in &members {
             check_stopped_or_blank(&pool, member).await?;
         }

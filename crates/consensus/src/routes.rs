@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use protocol::Refusal;
+use protocol::messages::reach::NodeName;
 use protocol::wire::decode_at;
 use rpc::Router;
 
@@ -19,6 +20,7 @@ use crate::{StateMachine, starvation};
 
 pub fn add<M: StateMachine>(member: &Arc<Member<M>>, router: &mut Router) {
     router
+        .identify_as(NodeName { addr: member.options.addr.clone(), is_coordinator: true })
         .call(member, async |member, _: GetStatus| member.disk().map(|_| member.status()))
         .call(member, async |_, MeasureCpu| Ok(starvation::measure_cpu().await))
         .call(member, bootstrap)

@@ -11,7 +11,7 @@ use crate::messages::{GetStatus, MemberStatus};
 use crate::raft_types::{Generation, LoggedMembership, RaftId};
 
 /// Sends [`GetStatus`]. Its connections name no cluster, so that a node of the wrong one can be told from one that is
-/// down.
+/// down. They allow aliases, since an operator gives some of the addresses.
 pub struct StatusClient {
     pub pool: Pool,
     timeout: Duration,
@@ -23,12 +23,16 @@ pub struct MemberStatuses(pub BTreeMap<Addr, MemberStatus>);
 
 impl StatusClient {
     pub fn new(identity: &Identity, timeout: Duration) -> Self {
-        Self { pool: Pool::new(Identity::outsider().with(identity.credentials()).to_coordinators()), timeout }
+        let identity = Identity::outsider().with(identity.credentials()).to_coordinators();
+        Self { pool: Pool::new(identity.allowing_aliases(true)), timeout }
     }
 
     pub async fn ask(&self, addrs: BTreeSet<Addr>) -> MemberStatuses {
         let asking = addrs.into_iter().map(async |addr| {
             let status = self.pool.call(&addr, &GetStatus, self.timeout).await.ok()?;
+            if status.addr != addr {
+                self.pool.forget(&addr);
+            }
             Some((addr, status))
         });
         MemberStatuses(join_all(asking).await.into_iter().flatten().collect())
@@ -40,9 +44,15 @@ impl MemberStatuses {
         self.0.values().find(|status| status.id == member)
     }
 
-    /// Whether something other than `member` answered at its address.
+    /// Drops the answers that came from the wrong node. A member's address is never an alias, so a node of another name
+    /// that answers there has only been given its IP address, and says nothing of that member's disk.
+    pub fn drop_wrong_nodes(&mut self, members: &[Addr]) {
+        self.0.retain(|addr, status| status.addr == *addr || !members.contains(addr));
+    }
+
+    /// Whether a process that advertises `member`'s address has another disk.
     pub fn is_gone(&self, member: RaftId, addr: &Addr) -> bool {
-        self.0.get(addr).is_some_and(|status| status.id != member)
+        self.0.get(addr).is_some_and(|status| status.id != member && status.addr == *addr)
     }
 
     /// Forgets what members of other generations said of their logs, which can't be compared with ours.

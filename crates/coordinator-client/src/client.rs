@@ -77,7 +77,7 @@ impl CoordinatorClient {
     /// Any one live member among `seeds` is enough to find the rest.
     pub fn new(seeds: Vec<Addr>, identity: Identity) -> Self {
         Self(Arc::new(Caller {
-            pool: Arc::new(Pool::new(identity.to_coordinators())),
+            pool: Arc::new(Pool::new(identity.to_coordinators().allowing_aliases(true))),
             members: Arc::new(Mutex::new(Members::new(seeds))),
             refreshing: OnceLock::new(),
             servers: Mutex::new(Servers::new(identity)),
@@ -122,6 +122,7 @@ impl CoordinatorClient {
     }
 
     pub fn learn_members(&self, addrs: &[Addr]) {
+        self.0.pool.note_advertised(addrs);
         self.0.members.lock().learn(addrs);
     }
 
@@ -213,6 +214,7 @@ impl Caller {
             let was_redirected = relay_to.is_none() && self.likely_leader() != addr && sent.elapsed() < limit;
             let hinted = match &error {
                 CallError::Refused(Refusal::NotLeader { leader, members }) => {
+                    self.pool.note_advertised(members);
                     let mut ours = self.members.lock();
                     ours.learn(members);
                     ours.advance_leader(&addr, leader.as_ref());

@@ -68,6 +68,7 @@ pub(crate) async fn refresh(members: Arc<Mutex<Members>>, pool: Arc<Pool>) {
     let is_leader = async |addr: &Addr| {
         let answer = pool.call(addr, &GetMembers, REFRESH_TIMEOUT).await;
         if let Ok(addrs) | Err(CallError::Refused(Refusal::NotLeader { members: addrs, .. })) = &answer {
+            pool.note_advertised(addrs);
             members.lock().learn(addrs);
         }
         answer.is_ok()

@@ -104,6 +104,7 @@ impl Coordinator {
         let consensus = consensus?;
         let service = Arc::new(CoordinatorService::new(consensus.clone(), &identity));
         service.add_routes(&mut router);
+        router.check_reach_as(&identity);
         router.authorizer(service.clone()).limits(config.connections).share_threads().refuse_lower_levels();
         let stats_source = service.clone();
         hook(&mut router, addr.clone(), identity.to_coordinators(), Arc::new(move || stats_source.stats()));

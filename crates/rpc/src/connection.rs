@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::level::Level;
+use protocol::messages::reach::Identify;
 use protocol::messages::upgrade::GetLevel;
 use protocol::wire::{BadWire, Envelope, decode_at, encode_at};
 use protocol::{Addr, Refusal, Request};
@@ -20,6 +21,7 @@ use runtime::net::Stream;
 use rustc_hash::FxHashMap;
 use tokio::sync::{SetOnce, oneshot};
 
+use crate::callee::Callee;
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::inbox::Inbox;
 use crate::levels::KnownLevel;
@@ -61,6 +63,7 @@ struct Calls {
     connected: bool,
     /// The handshake is done, so requests may have left this process.
     established: bool,
+    callee: Callee,
     sent: u64,
     answered: u64,
     /// Counts the replies of several connections to one server.
@@ -93,10 +96,11 @@ impl Connection {
             closed: SetOnce::new(),
             opened: SetOnce::new(),
         });
+        shared.outbox.push_without_call(Identify::METHOD, &shared.identity.identify(&shared.addr));
         if shared.asks_level {
             shared.outbox.push_without_call(GetLevel::METHOD, &GetLevel);
-            shared.outbox.send(false);
         }
+        shared.outbox.send(false);
         let driven = shared.clone();
         let (in_use, dropped) = oneshot::channel();
         runtime::spawn(async move {
@@ -263,6 +267,11 @@ impl Connection {
         self.shared.calls.lock().established
     }
 
+    /// Which node is at the other end. That is known before any reply arrives.
+    pub fn callee(&self) -> Callee {
+        self.shared.calls.lock().callee
+    }
+
     pub fn is_closed(&self) -> bool {
         self.shared.closed.initialized()
     }
@@ -322,7 +331,9 @@ impl Shared {
             let message = inbox.take_message(envelope).await?;
             let payload = inbox.take(envelope.payload_bytes).await?;
             if envelope.call == Envelope::NO_CALL {
-                if envelope.method == GetLevel::METHOD {
+                if envelope.method == Identify::METHOD {
+                    self.check_callee(&message)?;
+                } else if envelope.method == GetLevel::METHOD {
                     self.handle_level(decode_at(envelope.level, &message).map_err(io::Error::other)?);
                 }
                 continue;
@@ -361,6 +372,20 @@ impl Shared {
             tracing::error!(method, "a request wasn't sent, since it needs a newer level than the cluster's");
         }
         self.calls.lock().waiting.remove(&call)
+    }
+
+    fn check_callee(&self, reply: &[u8]) -> io::Result<()> {
+        match Callee::from_reply(&self.identity.identify(&self.addr), &self.addr, reply) {
+            Ok(callee) => {
+                self.calls.lock().callee = callee;
+                Ok(())
+            }
+            Err(reason) => {
+                // The wrong node acts on no request, so none is in doubt.
+                self.end(|_| CallError::Unreachable { addr: self.addr.clone(), reason });
+                Err(io::ErrorKind::ConnectionAborted.into())
+            }
+        }
     }
 
     fn fail(&self, error: &io::Error) {

@@ -7,8 +7,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use protocol::level::Level;
+use protocol::messages::reach::Identify;
 use protocol::wire::{Hello, MAGIC};
-use protocol::{Authorization, ClusterId, Refusal, Request, Role};
+use protocol::{Addr, Authorization, ClusterId, Refusal, Request, Role};
 use runtime::net::{ReadHalf, Stream};
 use serde::{Serialize, Serializer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
@@ -38,6 +39,7 @@ pub struct Identity {
     pub(crate) is_node: bool,
     credentials: Option<Credentials>,
     calls_coordinators: bool,
+    allows_aliases: bool,
     authorization_source: Option<Arc<dyn AuthorizationSource>>,
 }
 
@@ -100,6 +102,19 @@ impl Identity {
 
     pub fn to_coordinators(&self) -> Self {
         Self { calls_coordinators: true, ..self.clone() }
+    }
+
+    /// Whether a node may be called by another address than the one that it advertises, as users do. An address that the
+    /// cluster gave out is never an alias, so by default a node of another name is the wrong node.
+    pub fn allowing_aliases(self, allows_aliases: bool) -> Self {
+        Self { allows_aliases, ..self }
+    }
+
+    pub(crate) fn identify(&self, addr: &Addr) -> Identify {
+        Identify {
+            addr: (!self.allows_aliases).then(|| addr.clone()),
+            must_be_coordinator: self.calls_coordinators,
+        }
     }
 
     pub fn credentials(&self) -> Option<Credentials> {

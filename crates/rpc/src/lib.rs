@@ -1,5 +1,6 @@
 //! Calls between nodes and clients: many at a time over one connection, and delivered in the order sent.
 
+mod callee;
 mod connection;
 mod credentials;
 mod fair_queue;
@@ -15,6 +16,7 @@ mod old_clients;
 mod outbox;
 mod peer;
 mod pool;
+mod reach;
 mod replies;
 mod router;
 mod scheduler;
@@ -24,6 +26,7 @@ mod weak_map;
 
 use protocol::{Addr, Refusal};
 
+pub use callee::Callee;
 pub use connection::{Connection, Pending};
 pub use credentials::{AuthorizationSource, Authorizer, Credentials, TransportSecurity};
 pub use fair_queue::{FairQueue, Turn};
@@ -35,6 +38,7 @@ pub use outbox::Payload;
 pub use peer::{HttpConnection, Peer};
 pub use pool::Pool;
 pub use protocol::Principal;
+pub use reach::check_reach;
 pub use replies::{Call, Charge, Responder};
 pub use router::{InOrder, Router};
 pub use scheduler::{Scheduler, Share, current_principal};

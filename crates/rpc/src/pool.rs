@@ -5,9 +5,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use protocol::{Addr, Request};
 use runtime::Instant;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{CallError, Connection, Identity};
+use crate::{CallError, Callee, Connection, Identity};
 
 /// A pool drops a connection that nobody has asked for in this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -18,27 +18,43 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Pool {
     identity: Identity,
     connections: Mutex<FxHashMap<Addr, (Connection, Instant)>>,
+    /// The addresses that are known not to be aliases, though `identity` allows those.
+    advertised: Mutex<FxHashSet<Addr>>,
 }
 
 impl Pool {
     pub fn new(identity: Identity) -> Self {
-        Self { identity, connections: Mutex::default() }
+        Self { identity, connections: Mutex::default(), advertised: Mutex::default() }
+    }
+
+    /// Notes addresses that the cluster has given out. From now on only the nodes that advertise them are called there.
+    pub fn note_advertised(&self, addrs: &[Addr]) {
+        self.advertised.lock().extend(addrs.iter().cloned());
     }
 
     pub fn get(&self, addr: &Addr) -> Connection {
         let now = runtime::now();
+        let is_advertised = || self.advertised.lock().contains(addr);
         let mut connections = self.connections.lock();
         if let Some((connection, last_used)) = connections.get_mut(addr)
             && !connection.is_closed()
+            && !(connection.callee() == Callee::Aliased && is_advertised())
         {
             *last_used = now;
             return connection.clone();
         }
         connections
             .retain(|_, (connection, last_used)| !connection.is_closed() && now - *last_used < IDLE_TIMEOUT);
-        let connection = Connection::open(addr.clone(), self.identity.clone());
+        let identity = self.identity.clone();
+        let identity = if is_advertised() { identity.allowing_aliases(false) } else { identity };
+        let connection = Connection::open(addr.clone(), identity);
         connections.insert(addr.clone(), (connection.clone(), now));
         connection
+    }
+
+    /// Has the next call open a new connection, and so resolve `addr` again. Calls that are waiting go on.
+    pub fn forget(&self, addr: &Addr) {
+        self.connections.lock().remove(addr);
     }
 
     /// Fails the calls that are waiting on `addr`. The next call opens a new connection.

@@ -3,9 +3,11 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
+use protocol::messages::reach::{Identify, NodeName};
 use protocol::messages::upgrade::ListOldClients;
 use protocol::wire::Envelope;
 use protocol::{Principal, Refusal, Request};
@@ -15,6 +17,9 @@ use crate::incoming::{Dispatch, IncomingConnection};
 use crate::old_clients::OldClients;
 use crate::peer::Recheck;
 use crate::{Authorizer, Call, HttpConnection, Limits, Responder};
+
+/// How long a caller that has the wrong node is given to read that. Hanging up on its unread requests resets the connection.
+const WRONG_NODE_DELAY: Duration = Duration::from_secs(1);
 
 type Route = Box<
     dyn for<'a> Fn(&'a mut IncomingConnection, Envelope, BytesMut) -> BoxFuture<'a, io::Result<()>>
@@ -156,6 +161,28 @@ impl Router {
                         Err(refusal) => responder.reply(Err(refusal)),
                     }
                     Ok(())
+                })
+            }),
+        )
+    }
+
+    /// Tells each caller which node this is, and serves none that wants another.
+    pub fn identify_as(&mut self, name: NodeName) -> &mut Self {
+        self.add(
+            Identify::METHOD,
+            Box::new(move |incoming, envelope, message| {
+                let name = name.clone();
+                Box::pin(async move {
+                    let accepted =
+                        incoming.accept_request::<Identify>(envelope, &message, Dispatch::InOrder).await?;
+                    let Some((request, _, responder)) = accepted else { return Ok(()) };
+                    let is_wanted = request.accepts(&name);
+                    responder.reply(Ok(name));
+                    if is_wanted {
+                        return Ok(());
+                    }
+                    runtime::sleep(WRONG_NODE_DELAY).await;
+                    Err(io::Error::other("the caller wants another node"))
                 })
             }),
         )

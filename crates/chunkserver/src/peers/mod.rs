@@ -11,6 +11,7 @@ use bytes::BytesMut;
 use parking_lot::Mutex;
 use protocol::messages::data::Ping;
 use protocol::messages::heartbeat::Cause;
+use protocol::messages::reach::Echo;
 use protocol::{Incarnation, LeaseId, ReplicaSlot};
 use rpc::{Connection, Identity, InOrder, Keepalive, Pool, Responder};
 use runtime::{FailureDetector, Task};
@@ -80,6 +81,16 @@ impl InOrder<Ping> for Server {
 
     fn take(&self, _: Ping, _: BytesMut, (): (), responder: Responder<Ping>) {
         responder.reply(Ok(self.incarnation));
+    }
+}
+
+impl InOrder<Echo> for Server {
+    type Admission = ();
+
+    async fn admit(&self, _: &Echo, _: usize) {}
+
+    fn take(&self, Echo(padding): Echo, _: BytesMut, (): (), responder: Responder<Echo>) {
+        responder.reply(Ok(padding));
     }
 }
 

@@ -10,9 +10,11 @@
 
 use coordinator_client::Purpose;
 use protocol::ReplicaSlot;
+use protocol::messages::data;
 use protocol::messages::heartbeat::Cause;
 use protocol::messages::layout::CannotReach;
-use rpc::{GRACE, HANDSHAKE_TIMEOUT, Keepalive};
+use protocol::messages::reach::Echo;
+use rpc::{CallError, GRACE, HANDSHAKE_TIMEOUT, Keepalive};
 use runtime::{FailureDetector, Instant};
 use tokio::sync::Mutex;
 
@@ -25,6 +27,8 @@ pub struct PrimaryCheck {
     last_ping: Mutex<Option<Ping>>,
     /// When the last probe ended, and whether it was answered. Locked while one is under way.
     last_probe: Mutex<Option<(Instant, bool)>>,
+    /// When the last echo ended, and whether it was dropped. Locked while one is under way.
+    last_echo: Mutex<Option<(Instant, bool)>>,
     reporting: Mutex<()>,
 }
 
@@ -106,6 +110,26 @@ impl PrimaryCheck {
         }
         *last_probe = Some((runtime::now(), is_answered));
         is_answered
+    }
+
+    /// Whether the path to a primary that answers pings drops full packets, as it does with a wrong MTU. That takes an echo
+    /// which is unanswered, and then a ping which is answered, since a server that is only busy is late with both.
+    pub async fn drops_data(&self, client: &Client, primary: &ReplicaSlot) -> bool {
+        let (asked_at, config) = (runtime::now(), client.config());
+        let mut last_echo = self.last_echo.lock().await;
+        if let Some((_, is_dropped)) = last_echo.filter(|(at, _)| *at + config.ping_interval > asked_at) {
+            return is_dropped;
+        }
+        let (pool, addr) = (&client.shared.control, &primary.addr);
+        let echo = pool.call(addr, &Echo::default(), config.ping_interval.max(2 * config.ping_delay)).await;
+        let is_dropped = matches!(echo, Err(CallError::Lost { .. }))
+            && pool.call(addr, &data::Ping, config.ping_delay).await.is_ok();
+        if is_dropped {
+            runtime::cover("a primary answers pings, but gets no data");
+            client.deprioritize(addr);
+        }
+        *last_echo = Some((runtime::now(), is_dropped));
+        is_dropped
     }
 
     pub async fn report(&self, client: &Client, report: CannotReach) {

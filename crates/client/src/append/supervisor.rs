@@ -177,7 +177,11 @@ async fn check_primary(sender: &FileSender, version: Version) {
     let mut failures: u32 = 0;
     wait_while_connecting(sender, &lease, &shared_check, false).await;
     loop {
+        let is_stuck =
+            |count: &ReplyCount| count.is_unchanged() && count.at.elapsed() >= config.ping_interval;
+        let may_drop_data = failures > 0 || before.as_ref().is_some_and(is_stuck);
         let answers = match shared_check.ping(client, lease.primary(), &mut detector).await {
+            PingOutcome::Answered if may_drop_data => !shared_check.drops_data(client, lease.primary()).await,
             PingOutcome::Answered => true,
             // Its writers have somewhere better to go.
             PingOutcome::Busy if has_moved(sender, version) => false,

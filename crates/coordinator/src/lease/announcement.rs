@@ -12,6 +12,7 @@ pub struct Announcement {
     /// A server has failed if it sends neither its acknowledgement nor a heartbeat for this long.
     timeout: Duration,
     timeout_began: Instant,
+    check_at: Instant,
     /// The timeout is over, and the leader is making sure that the silence isn't its own.
     is_confirming: bool,
 }
@@ -28,7 +29,13 @@ impl Announcement {
             let timeout = timeout.max(cx.config.heartbeat_timeout);
             actions.push(LeaseAction::Call(Call::Notify { slot, addr, timeout }));
         }
-        Self { is_acknowledged: [false; 3], timeout, timeout_began: cx.now, is_confirming: false }
+        Self {
+            is_acknowledged: [false; 3],
+            timeout,
+            timeout_began: cx.now,
+            check_at: cx.now + timeout,
+            is_confirming: false,
+        }
     }
 
     pub fn handle_notified(&mut self, lease: &Lease, slot: usize, is_acknowledged: bool) -> Option<Outcome> {
@@ -53,16 +60,24 @@ impl Announcement {
             last_heard.is_none_or(|heard| heard <= self.timeout_began)
         };
         let awaited = (0..3).filter(|slot| !self.is_acknowledged[*slot]);
-        if let Some(suspect) = awaited.map(|slot| lease.replicas[slot].incarnation).find(is_silent) {
-            return Some(Outcome::Failed { suspect });
+        let deadline = self.timeout_began + self.timeout + cx.servers.lateness_allowance(cx.now);
+        self.check_at = cx.now + self.timeout;
+        match awaited.map(|slot| lease.replicas[slot].incarnation).find(is_silent) {
+            Some(suspect) if cx.now >= deadline => return Some(Outcome::Failed { suspect }),
+            Some(_) => {
+                runtime::cover("a leader that is behind waits longer for a lease's acknowledgement");
+                self.check_at = self.check_at.min(deadline);
+            }
+            None => {
+                runtime::cover("a busy server is given longer to acknowledge a lease");
+                self.timeout_began = cx.now;
+            }
         }
-        runtime::cover("a busy server is given longer to acknowledge a lease");
-        self.timeout_began = cx.now;
         self.is_confirming = false;
         None
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        (!self.is_confirming).then(|| self.timeout_began + self.timeout)
+        (!self.is_confirming).then_some(self.check_at)
     }
 }

@@ -101,7 +101,7 @@ impl LeaseManager {
         let lifecycle = self.lifecycle(lease)?;
         if let Some(reported_at) = lifecycle.unreachable_at {
             // Hundreds of appenders may report one lease at once, and that counts as one move.
-            if cx.now < reported_at + cx.config.notify_timeout {
+            if cx.now < reported_at + cx.config.notify_timeout + cx.servers.lateness_allowance(cx.now) {
                 return None;
             }
             if grant.stage != Stage::Active {

@@ -54,6 +54,8 @@ pub struct DiskStatus {
     pub accepts_copies: bool,
     /// Its server may leave at any moment, so nothing is moved off it just for balance.
     pub in_maintenance: bool,
+    /// Its server keeps going missing, and three others don't, so it is no better a holder than one that is up.
+    pub is_flapping: bool,
     pub has_damage: bool,
     /// Its server is up and reports it as failed. It may have only gone read-only.
     pub has_failed: bool,
@@ -84,15 +86,21 @@ impl DiskStatusTable {
         let slots = catalog.disks().last().map_or(0, |(disk, _)| disk.index() + 1);
         let mut status_table = Self { statuses: vec![DiskStatus::default(); slots], ..Self::default() };
         let mut racks = BTreeSet::new();
+        let has_steady_servers =
+            registry.states().filter(|(_, it)| it.is_up() && !it.is_flapping(clocks.now)).nth(2).is_some();
         for (number, disk) in catalog.disks().filter(|(_, disk)| disk.state != DiskState::Destroyed) {
             let Some(server) = catalog.server(disk.server) else { continue };
             let report = registry.disk_report(number);
             let liveness = liveness(catalog, registry, number, clocks);
+            let is_flapping = registry.state_of(disk.server).is_some_and(|it| it.is_flapping(clocks.now))
+                && has_steady_servers;
             let status = DiskStatus {
                 liveness,
+                is_flapping,
                 location: NetworkLocation { server: disk.server, rack: FxBuildHasher.hash_one(&server.rack) },
                 accepts_copies: liveness == Liveness::Up
                     && server.mode == Mode::InService
+                    && !is_flapping
                     && report.is_some()
                     && registry.has_space(number),
                 in_maintenance: matches!(server.mode, Mode::Maintenance { .. }),
@@ -161,7 +169,7 @@ fn liveness(
         return if mode == Mode::Draining { Liveness::Draining } else { Liveness::Up };
     }
     let has_failed = registry.disk_report(disk).is_some_and(|report| report.health == DiskHealth::Failed);
-    let silence = state.silence(clocks.now);
+    let silence = state.downtime(clocks.now);
     let has_grace_ended = silence >= catalog.settings().repair_delay;
     // An election doesn't lengthen a grace period. The server has had its time to find this leader before going missing.
     let may_be_finding_leader =

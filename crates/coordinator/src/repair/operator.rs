@@ -54,7 +54,7 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
             addr: server.addr.clone(),
             rack: server.rack.to_string(),
             mode: server.mode,
-            silent_for: down.map(|state| state.silence(runtime::now())),
+            silent_for: down.map(|state| state.downtime(runtime::now())),
             leases: holdings.lease_count_on(server),
             earlier_leases: holdings.earlier_lease_count_on(server),
             drain_waits_for: describe_drain(&catalog, &holdings, &registry, server),
@@ -157,7 +157,7 @@ async fn check_forget(
         let (last_up, is_up) = {
             let registry = leader.registry.read();
             let last_up = |disk| registry.state_of(number)?.disks_last_up.get(disk).copied();
-            (disks.iter().filter_map(last_up).max(), disks.iter().any(|disk| registry.is_up(*disk)))
+            (disks.iter().filter_map(last_up).max(), disks.iter().any(|disk| registry.is_running(*disk)))
         };
         // A server's last heartbeat may have been on its way during the look.
         if last_up.is_some_and(|at| at.elapsed() + tick_interval < since_look) {

@@ -45,7 +45,7 @@ impl ServerRegistry {
         uptime: Uptime,
     ) -> Vec<(ServerNumber, Option<Uptime>)> {
         let threshold = INTERVALS_BEFORE_RECORDING * self.config.heartbeat_interval;
-        let is_silent = |state: &ServerState| state.silence(now) > threshold;
+        let is_silent = |state: &ServerState| state.downtime(now) > threshold;
         let are_most = |holds: &dyn Fn(&ServerState) -> bool| {
             2 * self.states.values().filter(|state| holds(state)).count() > self.states.len()
         };
@@ -61,7 +61,7 @@ impl ServerRegistry {
                 .filter(|(number, it)| is_silent(it) && !catalog.down_since().contains_key(number));
             changes.extend(
                 unrecorded
-                    .map(|(number, it)| (number, Some(Uptime(uptime.0.saturating_sub(it.silence(now)))))),
+                    .map(|(number, it)| (number, Some(Uptime(uptime.0.saturating_sub(it.downtime(now)))))),
             );
         }
         changes

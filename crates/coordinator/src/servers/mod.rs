@@ -7,11 +7,13 @@ mod copy_placement;
 mod copysets;
 mod delays;
 mod downtime;
+mod lateness;
 mod lease_rates;
 mod load;
 mod penalties;
 mod placement;
 mod planner;
+mod reach;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -26,12 +28,19 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use self::copysets::Copysets;
 pub use self::delays::Delays;
 pub(crate) use self::delays::decay;
+use self::lateness::Lateness;
+pub use self::lateness::is_late;
 use self::lease_rates::LeaseRates;
 use self::load::Survey;
 use self::penalties::FailureHistory;
 pub use self::placement::{Placement, PlacementRequest};
+use self::reach::Reach;
+pub use self::reach::{REACH_TICK_INTERVAL, ReachOutcome, ReachTrouble};
 use crate::Config;
 use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, Server, ServerNumber};
+
+/// A server is flapping if it has gone missing and come back twice in this time.
+const FLAPPING_WINDOW: Duration = Duration::from_secs(20);
 
 pub struct ServerRegistry {
     config: Config,
@@ -44,6 +53,7 @@ pub struct ServerRegistry {
     /// Silence before this says nothing about a server, since this leader wasn't listening, or couldn't yet be found.
     listening_since: Instant,
     last_tick: Instant,
+    lateness: Lateness,
     /// The servers that are `Eligible`.
     copysets: Copysets,
     excluded: BTreeSet<ServerNumber>,
@@ -71,10 +81,13 @@ pub struct ServerState {
     pub disks_last_up: BTreeMap<DiskNumber, Instant>,
     /// When this leader learned of the process.
     known_since: Instant,
-    /// How long earlier leaders had not heard from it.
+    /// How long earlier leaders had not heard from it, or had found it out of reach.
     inherited_silence: Duration,
     /// It has been silent for the heartbeat timeout.
     pub missing: bool,
+    /// The last two times that it came back from being missing, the earlier first.
+    returns: [Option<Instant>; 2],
+    pub reach: Reach,
     /// Its process has said that it is stopping.
     pub leaving: bool,
     pub failed_disks: Vec<FailedDisk>,
@@ -113,6 +126,7 @@ impl ServerRegistry {
             // Servers have to find the new leader before they can be heard.
             listening_since: now + config.heartbeat_timeout,
             last_tick: now,
+            lateness: Lateness::default(),
             config,
             chunk_bytes: catalog.chunk_size().bytes().into(),
             states: BTreeMap::new(),
@@ -177,6 +191,11 @@ impl ServerRegistry {
 
     /// Whether the disk can be read, for all that is known.
     pub fn is_up(&self, disk: DiskNumber) -> bool {
+        self.is_running(disk) && !self.states[&self.disk_entries[&disk].server].is_unreachable()
+    }
+
+    /// Whether a running server has the disk in working order, even if nobody can reach that server.
+    pub fn is_running(&self, disk: DiskNumber) -> bool {
         self.disk_entries.get(&disk).is_some_and(|entry| {
             let failed = entry.report.as_ref().is_some_and(|report| report.health == DiskHealth::Failed);
             !failed && !self.states[&entry.server].missing
@@ -234,6 +253,8 @@ impl ServerRegistry {
         if let Some(state) = self.states.get_mut(&number) {
             if std::mem::take(&mut state.missing) {
                 tracing::info!(server = %state.server.addr, "a missing server is back");
+                state.returns = [state.returns[1], Some(now)];
+                state.reach.handle_return();
             }
             (state.last_heard, state.suspected, state.in_failed_rack) = (Some(now), false, false);
             self.update_eligibility(number, now);
@@ -279,12 +300,13 @@ impl ServerRegistry {
             self.listening_since = self.listening_since.max(now);
         }
         self.last_tick = now;
+        let allowance = self.lateness_allowance(now);
         let mut gone = Vec::new();
         for (number, state) in self.states.iter_mut().filter(|(_, state)| !state.missing) {
             let silence = now - self.listening_since.max(state.last_heard.unwrap_or(state.known_since));
             // The time to find a new leader is allowed once, and not again at each election.
             let was_silent = state.was_down_before_election();
-            state.missing = silence > self.config.heartbeat_timeout
+            state.missing = silence > self.config.heartbeat_timeout + allowance
                 || (was_silent && state.silence(now) > 2 * self.config.heartbeat_timeout);
             gone.extend(state.missing.then_some(*number));
         }
@@ -303,7 +325,8 @@ impl ServerRegistry {
         self.disk_entries.get(&disk).is_some_and(|entry| {
             let nearly_full =
                 entry.report.as_ref().is_some_and(|it| it.free_bytes < self.reserve_bytes(it) / 2);
-            nearly_full || self.states[&entry.server].is_leaving_service()
+            let state = &self.states[&entry.server];
+            nearly_full || state.is_leaving_service() || state.is_unreachable()
         })
     }
 
@@ -368,6 +391,8 @@ impl ServerState {
             known_since: now,
             inherited_silence: Duration::ZERO,
             missing: false,
+            returns: [None; 2],
+            reach: Reach::default(),
             leaving: false,
             failed_disks: Vec::new(),
             suspected: false,
@@ -379,7 +404,17 @@ impl ServerState {
     }
 
     pub fn is_up(&self) -> bool {
+        self.is_running() && !self.is_unreachable()
+    }
+
+    /// Whether its heartbeats are arriving.
+    pub fn is_running(&self) -> bool {
         self.last_heard.is_some() && !self.missing
+    }
+
+    /// Whether it keeps going missing. Each absence ends the repairs that are under way on it, so it is given none.
+    pub fn is_flapping(&self, now: Instant) -> bool {
+        self.returns[0].is_some_and(|earlier| now < earlier + FLAPPING_WINDOW)
     }
 
     fn is_leaving_service(&self) -> bool {

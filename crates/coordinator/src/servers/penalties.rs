@@ -39,6 +39,9 @@ impl ServerRegistry {
             }
             let is_newly_suspected = is_suspect && !state.suspected && !state.in_failed_rack;
             state.suspected |= is_suspect;
+            if is_suspect {
+                self.doubt_reach(number);
+            }
             self.update_eligibility(number, now);
             if is_newly_suspected {
                 self.suspect_rack_of(number, now);

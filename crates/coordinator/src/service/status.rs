@@ -119,6 +119,7 @@ impl Leader {
         alarms.add_slow_servers(registry);
         alarms.add_files_short_of_indices(catalog);
         alarms.add_coordinators(members);
+        alarms.add_stalled_coordinators(&self.leadership.stalled_members());
         alarms.warnings.extend(self.cloned_disk_alarm());
         alarms.add_space_and_failovers(catalog, registry, catalog.excess_failovers(self.clock.uptime()));
         alarms

@@ -9,6 +9,7 @@
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
+//! | [`reach`] | anyone | any node | 510…, 650 |
 //! | [`chunkserver_control`] | coordinator | chunkserver | 600… |
 //! | [`admin`] | operator | coordinator | 700… |
 //! | [`traffic`] | operator | coordinator | 701 |
@@ -78,6 +79,7 @@ pub mod members;
 pub mod namespace;
 pub mod producers;
 pub mod quotas;
+pub mod reach;
 pub mod recovery;
 pub mod relay;
 pub mod replication;
@@ -123,6 +125,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     namespace::visit(visitor);
     chunkserver_control::visit(visitor);
     quotas::visit(visitor);
+    reach::visit(visitor);
     recovery::visit(visitor);
     replication::visit(visitor);
     visitor.visit::<replication::Fetch>();

@@ -25,8 +25,10 @@ const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(100);
 
 /// Stateful firewalls forget a connection that is idle, and then drop its packets without a word. Keepalives prevent that,
 /// and they close within 15 s a connection that was forgotten all the same, so that no call is made on it.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(5)).with_interval(Duration::from_secs(2)).with_retries(5);
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(5))
+    .with_interval(Duration::from_secs(2))
+    .with_retries(5);
 
 impl Net for Linux {
     fn connect(&self, addr: &str) -> BoxFuture<'static, io::Result<Stream>> {
@@ -37,7 +39,8 @@ impl Net for Linux {
             SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
             let mut stream = split(stream)?;
             if addrs.len() > 1 {
-                stream.reader = Box::new(SilenceWatcher { reader: stream.reader, unheard: Some((name, addr)) });
+                stream.reader =
+                    Box::new(SilenceWatcher { reader: stream.reader, unheard: Some((name, addr)) });
             }
             Ok(stream)
         })
@@ -45,7 +48,9 @@ impl Net for Linux {
 
     fn probe(&self, addr: &str) -> BoxFuture<'static, io::Result<()>> {
         let name = addr.to_owned();
-        Box::pin(async move { first_to_connect(&names::resolve(&name).await?, connect_and_reset).await.map(drop) })
+        Box::pin(
+            async move { first_to_connect(&names::resolve(&name).await?, connect_and_reset).await.map(drop) },
+        )
     }
 
     fn listen(&self, addr: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {

@@ -22,6 +22,7 @@ use protocol::messages::layout::{
 use protocol::messages::members::{FindLeader, GetMembers};
 use protocol::messages::namespace::{Creation, List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
 use protocol::messages::producers::RegisterProducer;
+use protocol::messages::reach::{Echo, Identify};
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
 use protocol::messages::width::{self, GetWidth, WidthLimits};
 use protocol::messages::{Visitor, visit_requests};
@@ -148,6 +149,10 @@ pub fn all() -> Result<Vec<Flood>> {
         };
 
         Ping => it.call_server(&lease(it).primary().addr, Ping, &[]).await;
+        Echo => it.call_server(&lease(it).primary().addr, Echo::default(), &[]).await;
+        Identify => {
+            it.call_server(&lease(it).primary().addr, Identify { addr: None, must_be_coordinator: false }, &[]).await
+        };
         Append => {
             let (lease, writer) = (lease(it), WriterId(runtime::random()));
             let frame = [&Header::record(writer, Sequence(0), b"x").encode()[..], b"x"].concat();

@@ -93,6 +93,20 @@ impl Network {
         self.tcp().interfaces[machine.hardware.id.0].accept_queue_max = connections;
     }
 
+    /// Has `machine`'s name resolve to `other`, as when that has been given its IP address and the name server lags. With
+    /// `None` the name is right again. Connections stay where they were opened to.
+    pub fn set_stale_name(&self, machine: &Machine, other: Option<&Machine>) {
+        self.tcp().interfaces[machine.hardware.id.0].stale_name = other.map(|other| other.hardware.id);
+    }
+
+    /// Holds back each write to `machine` that is longer than `bytes`, and all that follows it on its connection, as a
+    /// wrong MTU does.
+    pub fn limit_packets(&self, machine: &Machine, bytes: Option<usize>) {
+        let mut tcp = self.tcp();
+        tcp.interfaces[machine.hardware.id.0].packet_bytes_max = bytes.unwrap_or(usize::MAX);
+        tcp.retransmit();
+    }
+
     /// Holds back what `from` sends to `to`. No connection can be opened either way, but old ones still carry
     /// bytes the other way. Cuts nest: each needs its own [`heal_link`](Self::heal_link).
     pub fn cut(&self, from: &Machine, to: &Machine) {
@@ -134,12 +148,16 @@ impl Network {
         }
     }
 
-    /// Ends every cut, firewall and delay.
+    /// Ends every cut, firewall, delay, stale name and limit on packets.
     pub fn heal(&self) {
         let mut tcp = self.tcp();
         tcp.cuts.clear();
         tcp.firewalls.clear();
-        tcp.interfaces.iter_mut().for_each(|interface| interface.delay = Duration::ZERO);
+        for interface in &mut tcp.interfaces {
+            interface.delay = Duration::ZERO;
+            interface.stale_name = None;
+            interface.packet_bytes_max = usize::MAX;
+        }
         tcp.retransmit();
     }
 

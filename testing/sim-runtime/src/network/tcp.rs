@@ -45,6 +45,10 @@ pub(super) struct Interface {
     powered: bool,
     pub delay: Duration,
     pub accept_queue_max: usize,
+    /// The machine that this one's name wrongly resolves to.
+    pub stale_name: Option<MachineId>,
+    /// Longer writes don't reach this machine.
+    pub packet_bytes_max: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,6 +88,12 @@ enum Packet {
     Data(Bytes),
     Finish,
     Reset,
+}
+
+impl Packet {
+    fn fits(&self, bytes_max: usize) -> bool {
+        !matches!(self, Self::Data(bytes) if bytes.len() > bytes_max)
+    }
 }
 
 impl End {
@@ -139,12 +149,15 @@ impl TcpState {
             powered: true,
             delay: Duration::ZERO,
             accept_queue_max: usize::MAX,
+            stale_name: None,
+            packet_bytes_max: usize::MAX,
         });
         MachineId(self.interfaces.len() - 1)
     }
 
     pub fn resolve(&self, asker: MachineId, name: &str) -> io::Result<MachineId> {
         let named = self.interfaces.iter().position(|interface| *interface.name == *name).map(MachineId);
+        let named = named.map(|machine| self.interfaces[machine.0].stale_name.unwrap_or(machine));
         let own = matches!(name, "localhost" | "127.0.0.1").then_some(asker);
         named.or(own).ok_or_else(|| io::Error::other("failed to look up the address"))
     }
@@ -401,6 +414,12 @@ impl TcpState {
             && !self.firewalls.contains(&machines.into())
     }
 
+    fn can_deliver_next(&self, ends: &[End; 2], from_side: usize) -> bool {
+        let bytes_max = self.interfaces[ends[1 - from_side].machine.0].packet_bytes_max;
+        self.can_deliver([ends[0].machine, ends[1].machine], from_side)
+            && ends[from_side].outgoing.front().is_none_or(|(_, packet)| packet.fits(bytes_max))
+    }
+
     fn send(&mut self, id: EndId, packet: Packet) {
         let arrival = self.timeline.now() + self.latency(self.connections[&id.connection][id.side].machine);
         let outgoing = &mut self.connections.get_mut(&id.connection).expect("just found")[id.side].outgoing;
@@ -417,14 +436,16 @@ impl TcpState {
 
     fn deliver(&mut self, id: EndId) {
         let Some(ends) = self.connections.get(&id.connection) else { return };
-        if !self.can_deliver([ends[0].machine, ends[1].machine], id.side) {
+        if !self.can_deliver_next(ends, id.side) {
             return self.held.push(id);
         }
         let ends = self.connections.get_mut(&id.connection).expect("just found");
         let [from, to] = ends.get_disjoint_mut([id.side, 1 - id.side]).expect("two sides");
         let mut unwanted = false;
-        while let Some((_, packet)) =
-            from.outgoing.pop_front_if(|(arrival, _)| *arrival <= self.timeline.now())
+        let bytes_max = self.interfaces[to.machine.0].packet_bytes_max;
+        while let Some((_, packet)) = from
+            .outgoing
+            .pop_front_if(|(arrival, packet)| *arrival <= self.timeline.now() && packet.fits(bytes_max))
         {
             match packet {
                 Packet::Data(_) if to.halves == 0 => unwanted = true,
@@ -452,7 +473,7 @@ impl TcpState {
     pub fn retransmit_after(&mut self, back_off: impl Fn(&Random) -> Duration) {
         for id in mem::take(&mut self.held) {
             let Some(ends) = self.connections.get(&id.connection) else { continue };
-            if self.can_deliver([ends[0].machine, ends[1].machine], id.side) {
+            if self.can_deliver_next(ends, id.side) {
                 self.deliver_at(self.timeline.now() + back_off(&self.timeline.random), id);
             } else {
                 self.held.push(id);

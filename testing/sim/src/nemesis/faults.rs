@@ -31,6 +31,10 @@ pub enum Fault {
     Firewall,
     Delay,
     ResetConnections,
+    /// It restarts, and for a while its name leads to another node of its kind.
+    StaleName,
+    /// It receives only small packets.
+    WrongMtu,
 
     DriftClock,
     StepWallTime,
@@ -58,7 +62,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 28] = {
+    pub const ALL: [Self; 30] = {
         use Fault::*;
         [
             Crash,
@@ -73,6 +77,8 @@ impl Fault {
             Firewall,
             Delay,
             ResetConnections,
+            StaleName,
+            WrongMtu,
             DriftClock,
             StepWallTime,
             SlowDisk,
@@ -132,6 +138,11 @@ impl Nemesis {
                 network.set_delay(&node.machine, Duration::ZERO);
             }
             Fault::ResetConnections => network.reset_connections(&node.machine, random.spread(1..=8)),
+            Fault::WrongMtu => {
+                network.limit_packets(&node.machine, Some(1500));
+                runtime::sleep(time).await;
+                network.limit_packets(&node.machine, None);
+            }
             Fault::DriftClock => {
                 node.machine.set_clock_drift(*random.pick(&[-MOST_DRIFT_PPM, MOST_DRIFT_PPM]))
             }
@@ -139,6 +150,7 @@ impl Nemesis {
                 node.machine.step_wall_time(random.spread(1..=1_000_000) as i64 * random.pick(&[-1, 1]));
             }
             _ if node.role == Role::Client => {}
+            Fault::StaleName => self.restart_with_stale_name(node, time).await,
             Fault::SlowDisk | Fault::FailSyncs | Fault::FailWrites | Fault::FailReads | Fault::FillDisk => {
                 self.degrade_disk(fault, node, time).await;
             }
@@ -186,6 +198,18 @@ impl Nemesis {
         pairs().for_each(|(caller, callee)| network.raise_firewall(&caller.machine, &callee.machine));
         runtime::sleep(time).await;
         pairs().for_each(|(caller, callee)| network.lower_firewall(&caller.machine, &callee.machine));
+    }
+
+    async fn restart_with_stale_name(&self, node: &Rc<Node>, time: Duration) {
+        let (network, mut others) = (self.cluster.world.network(), self.all_but(node));
+        others.retain(|other| other.role == node.role);
+        network.set_stale_name(
+            &node.machine,
+            others.get(self.random().below(others.len())).map(|it| &it.machine),
+        );
+        self.keep_down(node, Stop::Crash, time / 8, || ()).await;
+        runtime::sleep(time).await;
+        network.set_stale_name(&node.machine, None);
     }
 
     async fn degrade_disk(&self, fault: Fault, node: &Node, time: Duration) {

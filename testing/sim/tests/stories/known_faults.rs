@@ -349,7 +349,9 @@ fn a_damaged_replica_is_mended_by_one_copy() {
         sleep(10 * SECOND).await;
         // Repair may have moved the chunk to a third rack by now.
         let earlier_copies = client.call(&GetRepairInfo).await.unwrap().totals.copies;
-        cluster.rot(&replicas[1], lease.id.handle(lease.first), |_| 100);
+        let handle = lease.id.handle(lease.first);
+        let secondary = replicas[1..].iter().find(|it| it.stored_replica(handle).is_some()).unwrap();
+        cluster.rot(secondary, handle, |_| 100);
         // The idle lease's seal, which comes later, may make copies of its own.
         sleep(20 * SECOND).await;
         let copies = client.call(&GetRepairInfo).await.unwrap().totals.copies - earlier_copies;

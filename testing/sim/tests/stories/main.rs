@@ -14,6 +14,7 @@ mod hung_disks;
 mod known_faults;
 mod late_changes;
 mod limits;
+mod network_faults;
 mod numbered_batches;
 mod operators;
 mod permanent_faults_and_attacks;

@@ -13,6 +13,7 @@ use client::{Appender, Client};
 use coordinator::Coordinator;
 use futures::future::join_all;
 use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::ListServers;
 use protocol::messages::namespace::{Creation, Open};
 use protocol::{Addr, Nonce};
 use sim_runtime::{CpuQuota, Machine, World};
@@ -293,4 +294,40 @@ fn a_crowd_that_starts_at_once_causes_no_failover_on_a_server_that_can_only_just
             "a server that was only busy lost leases"
         );
     }
+}
+
+/// Kills one of six servers while so many files are open. Gives the server's leases, and the failovers in the next 20 s if there
+/// is then a leader to ask.
+fn failovers_after_a_death(seed: u64, files: usize) -> (u64, Option<u64>) {
+    sim_runtime::run(seed, move |world| async move {
+        let crowd = Crowd::without_clients(&world).await;
+        let story = async move {
+            let client = Client::connect(crowd.members()).await.unwrap();
+            for file in 0..files {
+                let appender = client.appender(&format!("/queues/{file}")).await.unwrap();
+                appender.append(&b"record"[..]).await.unwrap().await.unwrap();
+            }
+            let servers = client.call(&ListServers).await.unwrap();
+            let leases = servers.iter().find(|it| it.addr == addr(&crowd.servers[0])).unwrap().leases;
+            crowd.coordinators.iter().for_each(|it| it.set_cpu_quota(Some(COORDINATOR_CPU)));
+            crowd.servers[0].crash();
+            runtime::sleep(20 * SECOND).await;
+            (leases, client.call(&Status).await.ok().map(|status| status.failover_count))
+        };
+        world.machine("client").run(story).await
+    })
+}
+
+/// Failing over all of a server's leases puts the leader seconds behind, and the other servers' heartbeats wait in that queue.
+#[test]
+fn a_leader_that_is_behind_with_one_servers_failovers_blames_no_other() {
+    let (leases, failovers) = failovers_after_a_death(0, 600);
+    assert_eq!(failovers, Some(leases));
+}
+
+#[test]
+#[should_panic(expected = "no leader outlasts the failovers")] // Known bug H170
+fn a_leader_that_is_behind_with_one_servers_failovers_keeps_its_quorum() {
+    let (leases, failovers) = failovers_after_a_death(1, 1500);
+    assert!(failovers.expect("no leader outlasts the failovers") <= leases);
 }

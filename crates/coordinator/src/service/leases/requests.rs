@@ -178,6 +178,12 @@ pub async fn cannot_reach(
         commit.inspect(|commit| manager.handle_writers_commit(lease, *commit, cx));
         manager.handle_cannot_reach(lease, principal, cx)
     });
+    if command.is_some()
+        && let Some(primary) =
+            leader.read(|it| it.server_of_incarnation(it.lease(lease)?.lease.primary().incarnation))
+    {
+        leader.registry.write().doubt_reach(primary);
+    }
     match command {
         Some(command) => unless_ended(leader.propose(command).await),
         None => Ok(()),

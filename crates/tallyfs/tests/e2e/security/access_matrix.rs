@@ -54,6 +54,8 @@ fn needs(method: u16) -> Needs {
         702 | 703 | 705 | 803 | 809 | 900 | 901 => Needs::Operator,
         400..=403 | 500..=505 => Needs::Chunkserver,
         600..=609 | 620 | 630 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
+        510 | 511 => Needs::Nothing,
+        650 => Needs::Coordinator,
         _ => panic!("method {method} isn't in the access matrix"),
     }
 }
@@ -134,7 +136,7 @@ impl Sweep<'_> {
     }
 
     fn check<R: Request>(&self, request: R, needs: Needs) {
-        let is_for_chunkservers = matches!(R::METHOD, 300..500 | 600..700);
+        let is_for_chunkservers = matches!(R::METHOD, 300..500 | 510..520 | 600..700);
         let kind = if is_for_chunkservers { Kind::Chunkserver } else { Kind::Coordinator };
         let is_taken_here = match self.principal.authorization {
             Some(Authorization::FileToken(_)) => is_for_chunkservers,

@@ -1,0 +1,33 @@
+# Health means that peers can move data to a server
+
+**Chosen:** the leader has other servers send each server a full-sized echo on a new connection. [The protocol](../docs/protocol.md#reachability) has the rule and its limits.
+
+## The problem
+
+An independent check put three of six servers behind a firewall that rejected incoming connections. `cat` failed, while `status` said "healthy", and nothing was copied in six minutes.
+It also had a primary drop packets over 1,500 bytes. An append of 10 kB waited out its timeout, with no failover. Heartbeats go outward, and they and pings are small.
+
+## The options
+
+These were compared by arithmetic for 4,000 servers. Only the last was built, and it hasn't been run at that size.
+
+| Option | Cost | Why it lost |
+|---|---|---|
+| Pad the heartbeats and their replies | 80 MB/s at the leader | It misses the firewall |
+| Pad the keepalives between peers | 200 kB/s for each busy pair | A server with no lease is never tried |
+| The leader calls each server every 10 s | 400 handshakes a second | One faulty observer would condemn every server |
+| Count the failures that peers report | None | A reader's failure isn't reported, and an idle server is never tried |
+| The leader asks peers, as SWIM's indirect probe does, within a fixed budget | 20 handshakes and 400 kB a second at the leader, and twice that after an election | Chosen |
+
+The witnesses' failures are trusted only if none succeeds, and only from witnesses that have just moved data with the leader. The leader's own success doesn't pass a server that two peers have failed to reach,
+since data goes between servers.
+
+The peers can't see a fault that lies only between a writer and its primary, and their verdict takes about ten seconds. So a stalled writer sends its own echo, and asks for a hand-over as it does for a
+primary that it can't ping. Reporting every connection that is silent for a second would have been simpler, but backpressure looks the same.
+
+An unreachable server still counts as running for `server forget` and for the check of cloned disks, and its leases still run out only by its heartbeats.
+
+## Tests
+
+`cargo test --workspace --test stories network_faults` and `testing/interop/test_network_faults.py` failed before the fix, but for the story of faulty observers, which guards against the fix itself.
+The nemesis has the fault `WrongMtu`.
