@@ -114,8 +114,8 @@ impl StateMachine for Catalog {
             .chain(changed(self, earlier, |it| &it.batches.by_claim, |index| PartId(BATCH, index.0, 0)))
             .chain(changed(self, earlier, |it| &it.old_images.stamps, of_disk(STAMP)))
             .chain(changed(self, earlier, |it| &it.old_images.by_lease, of_lease(OLD_IMAGES)))
-            .chain(changed(self, earlier, |it| &it.old_images.restarts, of_disk(RESTARTS)))
             .chain(changed(self, earlier, |it| &it.mount_points, of_disk(MOUNT_POINT)))
+            .chain(changed(self, earlier, |it| &it.old_images.restarts, of_disk(RESTARTS)))
     }
 
     fn restore_part(&mut self, id: PartId, bytes: &[u8]) -> Result<(), BadPart> {
