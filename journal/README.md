@@ -69,6 +69,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Raft's timing](raft-timing.md): quick elections on slow disks.
 - [Old images](raft-old-images.md): a member whose disk forgets, and three holes in S18.
 - [Lost history](lost-history.md): noticing that all the coordinators have gone back in time, and carrying on.
+- [Witnesses](witnesses.md): chunkservers save the position of each change, so a rollback shows, and a majority can go on after a power cut.
 - [Rereading the coordinator](rereading-the-coordinator.md): five faults that no seed had reached.
 
 ## Repair and retention
@@ -140,7 +141,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L9](bug-L09-init-through-one-address.md) | Fixed | `init` through one address started a second cluster, or a cluster of one |
 | [L10](bug-L10-restore-over-running-coordinators.md) | Fixed | `restore` overwrote coordinators that had their data |
 | [L100](bug-L100-giving-up-after-one-copy-is-forgotten.md) | Fixed | A frame could be given up just after one of two silent copies was forgotten |
-| [L104](bug-L104-servers-newer-than-a-backup.md) | **Partly open** | A restore seals a lease short if its chunks are on servers that are newer than the backup, and down |
+| [L104](bug-L104-servers-newer-than-a-backup.md) | Fixed | A restore seals a lease short if its chunks are on servers that are newer than the backup, and down |
 | [L108](bug-L108-a-copy-that-was-not-mended.md) | Fixed | A lease's copy missed frames that a returning disk had after a bad one |
 | [L109](bug-L109-a-log-freed-with-no-inode-for-a-length.md) | Fixed | A disk with no room for a record freed the log that showed a replica's length |
 | [L11](bug-L11-backup-replaces-other-files.md) | Fixed | `backup` replaced another cluster's backup, a link or a device |
@@ -207,7 +208,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W18](bug-W18-a-repeat-of-a-lost-batch.md) | Fixed | A gateway took a batch for a repeat after its three replicas were lost |
 | [W19](bug-W19-a-change-cut-short.md) | Fixed | A trim or a purge that a revocation cut short was reported as refused |
 | [W20](bug-W20-ctrl-c-in-a-scan.md) | Fixed | `except Exception` around a scan swallowed Ctrl-C |
-| [W21](bug-W21-false-end-with-three-servers-down.md) | **Partly open** | Coordinators on old images give a false end of file if the lost lease's servers are down too |
+| [W21](bug-W21-false-end-with-three-servers-down.md) | Fixed, but for a proven limit | Coordinators on old images give a false end of file if the lost lease's servers are down too |
 | [W22](bug-W22-a-frame-hidden-in-a-record.md) | Fixed | A frame that is hidden in a record was read once that record was given up on |
 | [W23](bug-W23-damage-under-a-provisional-seal.md) | Fixed | A reader gave up on a first copy that a silent replica might still have |
 | [W24](bug-W24-order-after-giving-up.md) | Fixed | A resent copy of a record that was given up on was read out of order |
@@ -235,7 +236,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W59](bug-W59-one-repair-was-many-copies.md) | Fixed | One damaged replica was mended many times over |
 | [W61](bug-W61-an-interrupted-append.md) | Fixed | A Python `append` that is interrupted may have queued its record |
 | [W62](bug-W62-a-stop-cuts-off-a-slow-consumer.md) | Fixed | A stopped `tail --cursor` gives up on a consumer that is still reading |
-| [W73](bug-W73-changes-on-an-unchecked-history.md) | **Partly open** | Coordinators on old images took changes and revoked tokens until a chunkserver had reported |
+| [W73](bug-W73-changes-on-an-unchecked-history.md) | Fixed | Coordinators on old images took changes and revoked tokens until a chunkserver had reported |
 | [W74](bug-W74-member-list-without-a-leader.md) | Fixed | A coordinator that found no leader listed the members for a revoked token |
 | [W78](bug-W78-a-young-answer-was-evicted.md) | Fixed | A resent change was reported as refused, since its answer had been evicted at once |
 | [W92](bug-W92-the-whole-file-lacked-its-first-record.md) | Fixed | A read of more records than the file had could leave out its first |
@@ -263,7 +264,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H125](bug-H125-a-copy-undid-a-give-up.md) | Fixed | A copy that was under way could undo an operator's giving up on a frame |
 | [H126](bug-H126-p99-of-a-skewed-load.md) | **Open** | The scenario `wide/reshuffle` misses its p99, even before its reshuffle |
 | [H13](bug-H13-a-dropped-connection-hung-a-writer.md) | Fixed | A writer hung when its lease moved to the connection for floods |
-| [H134](bug-H134-a-needless-copy-at-a-leader-that-was-cut-off.md) | **Open** | A leader that was cut off or down while two others restarted keeps a needless copy |
+| [H134](bug-H134-a-needless-copy-at-a-leader-that-was-cut-off.md) | Fixed | A leader that was cut off or down while two others restarted keeps a needless copy |
 | [H139](bug-H139-a-new-file-hid-an-overdue-sync.md) | Fixed | Creating a replica's file hid a disk's overdue sync, and appends waited for 15 s |
 | [H14](bug-H14-a-primarys-memory-grew-with-its-leases.md) | Fixed | A primary's memory grew with its leases, past its limit |
 | [H140](bug-H140-a-lease-on-a-stalled-disk.md) | Fixed | A new lease went to a stalled disk if that was the last of its rack |
@@ -276,7 +277,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H20](bug-H20-out-of-descriptors.md) | Fixed | A server that could open no file stalled its writers |
 | [H21](bug-H21-forgotten-disk-works-again.md) | Fixed | A forgotten disk that worked again was not taken back if its server had another |
 | [H22](bug-H22-runbooks-and-dev.md) | Fixed | Two runbooks could not be followed, and `dev` never returned after `member remove` |
-| [H23](bug-H23-four-of-five-after-a-power-cut.md) | **Open** | Five coordinators stop together, four return, and there is no leader |
+| [H23](bug-H23-four-of-five-after-a-power-cut.md) | Fixed | Five coordinators stop together, four return, and there is no leader |
 | [H24](bug-H24-starved-server-never-discards.md) | Fixed | A starved server never discarded a stale replica |
 | [H25](bug-H25-torn-writes-that-pass-for-rot.md) | Fixed | Two rare torn writes passed for rot, so that a seal could wait for an operator |
 | [H26](bug-H26-requests-for-leases-starved-in-the-window.md) | Fixed | Requests for leases starved in a client's window |

@@ -1,4 +1,6 @@
-# H134: A leader that was cut off or down while two others restarted keeps a needless copy (open)
+# H134: A leader that was cut off or down while two others restarted keeps a needless copy
+
+**Fixed from level 1, by [witnesses](witnesses.md).** The copy is still made, since nothing on that disk shows it to be needless. But it is only a notice once the history has passed its check, so `status` is healthy. The test is `a_copy_of_entries_that_were_never_confirmed_is_only_a_notice`. The rest of this entry describes 0.1.0.
 
 ## How it showed
 

@@ -1,4 +1,6 @@
-# L104: A restore seals a lease short if its chunks are on servers that are newer than the backup, and down (partly open)
+# L104: A restore seals a lease short if its chunks are on servers that are newer than the backup, and down
+
+**Fixed from level 1, by [witnesses](witnesses.md).** The second design below was built: each log position counts the servers that have joined, and the seal waits for those that the restored catalog doesn't know. `server forget --unknown` gives up on them. The refusal described below remains only for backups at level 0. The rest of this entry describes 0.1.0.
 
 ## How it showed
 

@@ -1,4 +1,6 @@
-# W21: Coordinators on old images give a false end of file if the lost lease's servers are down too (partly open)
+# W21: Coordinators on old images give a false end of file if the lost lease's servers are down too
+
+**Fixed from level 1, by [witnesses](witnesses.md).** Four servers now sync each grant before it is offered. What is left is proven impossible, and is the limit of the promise: lost history is always detected if one server that witnessed it is running. `lost_history_goes_unnoticed_only_until_a_witness_is_running` shows the limit, and `one_witness_among_servers_that_know_nothing_is_enough` shows its other side. The rest of this entry describes 0.1.0.
 
 ## How it showed
 

@@ -1,4 +1,6 @@
-# W73: Coordinators on old images took changes and revoked tokens until a chunkserver had reported (partly open)
+# W73: Coordinators on old images took changes and revoked tokens until a chunkserver had reported
+
+**Fixed from level 1, by [witnesses](witnesses.md).** Every token is now refused while the alarm stands, with the alarm's own text, so a monitor still sees it. `member list` takes no token on an unchecked history, changes of members wait for the check, and an unchecked `server forget` exits 5. The rest of this entry describes 0.1.0.
 
 ## How it showed
 

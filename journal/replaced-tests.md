@@ -1469,3 +1469,15 @@ A second person read the replacement, and agrees that it excuses no chunk that h
 `a_damaged_replica_is_mended_by_one_copy` rotted the replica on the lease's first secondary, ten seconds after the append. Its own comment says that repair may have moved the chunk to a third rack by then. When the seeds took
 other paths, the move took that very replica, and the test stopped in its set-up with "there is such a replica". It now rots the first secondary that still has one. Its assertions, times and seeds are unchanged.
 Nobody else has checked this yet.
+## Tests that demanded the rules from before witnesses
+
+[Witnesses](witnesses.md) change what these tests demanded. An independent check of these replacements is still to be made.
+
+| Test | What it demanded | What it demands now |
+|---|---|---|
+| `four_of_five_go_on_with_no_operator…` (marked H23) | Four of five bare Raft members elect within a minute | The same, once their logs say that changes have witnesses, and a witness has called them. A twin shows that they wait otherwise, and `a_majority_serves_soon_after_a_power_cut…` runs whole clusters |
+| The two `two_restarts_while_the_leader…if_one_old_image_is_tolerated` (marked H134) | No copy is kept | One copy is kept, and `a_copy_of_entries_that_were_never_confirmed_is_only_a_notice` demands a healthy status with it |
+| `a_copy_of_a_change_that_was_replaced…` | The copy's alarm is the only one, and removing the copy makes the cluster healthy | There is also the alarm for lost history, and health takes `accept-loss` too |
+| `no_token_is_taken_on_old_images…` | An operator's unchecked `server forget` succeeds | It is made, and reported as in doubt. A token can't list the members, and an operator can't change them |
+| `names_can_be_listed_once_every_lost_chunkserver_is_forgotten` | Every `server forget` succeeds | All but the last are in doubt |
+| `test_accept_loss_asks_for_newer_servers…` | `accept-loss` refuses a backup that has a skipped lease | It is accepted, and the file is whole. `the_seal_waits_for_servers_that_joined_after_the_backup` covers what the refusal guarded against |

@@ -157,7 +157,7 @@ pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<O
             Ok(store) => {
                 runtime::cover("a disk that failed to open comes back");
                 tracing::info!(dir = %disk.dir.display(), "this disk works again");
-                store.log_position().inspect(|log_position| server.note_log_position(*log_position));
+                store.log_position().inspect(|log_position| server.note_checked_position(*log_position));
             }
             Err(error) => {
                 tracing::error!(dir = %disk.dir.display(), %error, "leaving this disk out");

@@ -166,9 +166,9 @@ impl Server {
         }
     }
 
-    /// For the newest grant to any server, as the leader that has just checked our position gives it. That grant may be
-    /// from an earlier leader epoch.
-    pub fn note_grant(&self, log_position: LogPosition) {
+    /// For a position that may be from an earlier leader epoch: one that the leader which has just checked ours gives us
+    /// to remember, or one that a disk which opens late had saved.
+    pub fn note_checked_position(&self, log_position: LogPosition) {
         let mut newest = self.newest_log_position.lock();
         *newest = newest.max(Some(log_position));
     }

@@ -11,7 +11,7 @@ use protocol::messages::members::{
 };
 use protocol::messages::namespace::{Creation, MakeDirectory, Remove, Rename};
 use protocol::messages::quotas::SetQuota;
-use protocol::messages::recovery::AcceptLoss;
+use protocol::messages::recovery::{AcceptLoss, ForgetUnknown, Resume};
 use protocol::messages::tokens::{CreateToken, RevokeToken, RotateSigningKey};
 use protocol::messages::upgrade::Finalize;
 use protocol::messages::width::SetWidth;
@@ -83,6 +83,8 @@ sent_once! {
     SetLimits: |_| None;
     SetMode: |_| None;
     Forget: |_| None;
+    ForgetUnknown: |_| None;
+    Resume: |_| None;
     Rebalance: |_| None;
     RotateSigningKey: |_| None;
 }

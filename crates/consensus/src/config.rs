@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use protocol::Addr;
 
+/// Five members survive this many old images at once (S18).
+pub const OLD_IMAGES_TOLERATED: usize = 2;
+
 #[derive(Clone, Debug)]
 pub struct StartOptions {
     /// Where the others reach this member. A data directory is bound to it.
@@ -33,9 +36,12 @@ pub struct Config {
     /// How long a vote or an acknowledgement counts toward a quorum, and so how long a restarted member waits
     /// when some voter doesn't answer it (S18). A call between members may take half of this.
     pub reply_lifetime: Duration,
-    /// How many members may be on old images of their disks at once (S18). With 2, five members that all restart
-    /// wait for the fifth, or for an operator to forget it. With 1, four will do.
+    /// How many members may be on old images of their disks at once, in a cluster that has no witnesses (S18). With 2, five
+    /// members that all restart wait for the fifth, or for an operator to forget it. With 1, four will do.
     pub old_images_tolerated: usize,
+    /// How long restarted members wait for the others, from the first call by a witness, before a majority goes on without
+    /// them (S18). Every witness that is running must be able to call within this time.
+    pub absence_timeout: Duration,
     /// How long a member may take to answer a status request.
     pub status_timeout: Duration,
     /// A voter that has been silent for this long becomes a learner until it returns, unless that would make a
@@ -65,7 +71,8 @@ impl Default for Config {
             check_quorum_timeout: Duration::from_secs(1),
             log_stall_timeout: Duration::from_secs(8),
             reply_lifetime: Duration::from_secs(4),
-            old_images_tolerated: 2,
+            old_images_tolerated: OLD_IMAGES_TOLERATED,
+            absence_timeout: Duration::from_secs(5),
             status_timeout: Duration::from_millis(500),
             demotion_timeout: Duration::from_secs(30),
             snapshot_after_bytes: 16 << 20,

@@ -13,7 +13,7 @@ use openraft::{EntryPayload, Precondition, ReadPolicy};
 use protocol::wire::encode_at;
 use protocol::{Addr, Refusal};
 use runtime::Instant;
-use tokio::sync::{Notify, SetOnce, watch};
+use tokio::sync::{Notify, SetOnce, oneshot, watch};
 
 use crate::member::Member;
 use crate::member_revisions::MemberRevisions;
@@ -35,8 +35,8 @@ pub struct Leadership<M: StateMachine>(pub(crate) Arc<Term<M>>);
 pub(crate) struct Term<M: StateMachine> {
     pub ballot: Ballot,
     pub raft: Raft<M>,
-    peers: Arc<Peers>,
-    state: Arc<LiveState<M>>,
+    pub peers: Arc<Peers>,
+    pub state: Arc<LiveState<M>>,
     _relies_on_machine: Arc<()>,
     lost: SetOnce<()>,
     round_wanted: Notify,
@@ -45,6 +45,8 @@ pub(crate) struct Term<M: StateMachine> {
     /// Held across the steps of one change to the membership.
     pub changing_membership: tokio::sync::Mutex<MemberRevisions>,
     pub stalls: parking_lot::Mutex<Stalls>,
+    /// The changes to the membership that have been committed, and are waiting for witnesses.
+    pub unwitnessed_changes: watch::Sender<Vec<oneshot::Sender<()>>>,
 }
 
 impl<M: StateMachine> Leadership<M> {
@@ -176,7 +178,7 @@ impl<M: StateMachine> Term<M> {
         self.confirmed(needed).await
     }
 
-    async fn unless_lost<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+    pub async fn unless_lost<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
             done = work => Some(done),
@@ -313,6 +315,7 @@ impl<M: StateMachine> Member<M> {
             rounds_confirmed: watch::Sender::new(0),
             stalls: Default::default(),
             changing_membership: MemberRevisions::new(self.peers.log.membership()).into(),
+            unwitnessed_changes: watch::Sender::default(),
         });
         let lost_on_drop = LostOnDrop(term.clone());
         let serving = async {

@@ -31,9 +31,9 @@ mod starvation;
 mod state_machine;
 mod status;
 mod storage;
+mod witnesses;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use protocol::messages::members;
@@ -84,14 +84,16 @@ impl<M: StateMachine> Consensus<M> {
     }
 
     /// Whether the caller of a leader has found its history complete, by evidence from outside Raft. It is kept only in
-    /// memory, and each leader passes it to its followers. So it is lost exactly when every member may have gone back to
-    /// older data, which takes a restart of each.
+    /// memory, and each leader passes it to its followers. It is lost whenever a leader may have been elected by members
+    /// that have gone back to older data.
     pub fn is_history_checked(&self) -> bool {
-        self.member.peers.is_history_checked.load(Ordering::Relaxed)
+        self.member.peers.is_history_checked()
     }
 
-    pub fn set_history_checked(&self, is_checked: bool) {
-        self.member.peers.is_history_checked.store(is_checked, Ordering::Relaxed);
+    /// Tells a member that doesn't lead that a witness has called it, and knows of the log up to `index`. See
+    /// [`StateMachine::witness_offset`].
+    pub fn note_witness_report(&self, index: LogIndex) {
+        self.member.note_witness_report(index);
     }
 
     /// How full the log is, here or on the followers that a quorum needs. It grows while a follower is behind or a snapshot is slow, and

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use protocol::level::{Level, Since};
+use protocol::level::{Hint, Level, Since};
 use protocol::messages::Visitor;
 use protocol::messages::members::Absence;
 use protocol::{Access, Addr, ClusterId, Incarnation, Request};
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Membership;
 use crate::raft_types::{Entry, EntryId, Generation, LoggedMembership, RaftId, SnapshotMeta, Vote};
+use crate::witnesses::HistoryVerdict;
 
 macro_rules! requests {
     ($($method:literal: $request:ty => $reply:ty, $access:ident;)*) => {$(
@@ -130,6 +131,7 @@ pub struct MemberStatus {
     pub is_new: bool,
     /// The last index that each other member has told this process it holds, when this process was leading.
     pub matched: BTreeMap<RaftId, u64>,
+    pub history_verdict: Hint<1, HistoryVerdict>,
 }
 
 /// Has a member compute flat out for up to a second, to see how much CPU time it can get.

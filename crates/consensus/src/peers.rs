@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -21,6 +20,7 @@ use crate::messages::{
 use crate::raft_types::{Ballot, EntryId, RaftId, Vote};
 use crate::reply_expiry::{QuorumReplies, QuorumReply};
 use crate::storage::Log;
+use crate::witnesses::HistoryVerdict;
 
 /// An election takes a sync at the candidate and then one at each voter, so it is allowed this many times as long as
 /// our own sync took.
@@ -71,7 +71,7 @@ pub struct Peers {
     /// The last index that proxies have acknowledged for a gone member, and the ballot under which they did.
     proxied: Mutex<Option<EntryId>>,
     /// See [`Consensus::is_history_checked`](crate::Consensus::is_history_checked).
-    pub is_history_checked: AtomicBool,
+    pub history_verdict: Mutex<HistoryVerdict>,
     /// Members whose disks are gone: another Raft id advertises the address, or an operator has said so (S17, S18).
     pub gone: Mutex<MemberIds>,
     /// The gone members for which an operator accepts the loss of entries that only they held.
@@ -101,7 +101,7 @@ impl Peers {
             log_percents: Mutex::default(),
             matched: Mutex::default(),
             proxied: Mutex::default(),
-            is_history_checked: AtomicBool::new(false),
+            history_verdict: Mutex::default(),
             gone: Mutex::default(),
             loss_accepted: Mutex::default(),
             log_bound: Mutex::default(),
@@ -369,7 +369,7 @@ impl Peers {
             Channel::Entries => &self.entries,
             Channel::Snapshots => &self.snapshots,
         };
-        let is_history_checked = self.is_history_checked.load(Ordering::Relaxed);
+        let is_history_checked = self.is_history_checked();
         let connection = pool.get(&target.addr);
         match connection.call(&ToMember { member: target.id, is_history_checked, message }, timeout).await? {
             MemberReply::Reply { reply, log_percent } => {

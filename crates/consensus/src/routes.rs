@@ -1,7 +1,7 @@
 //! The handlers of the RPCs between members.
 
+use std::any::Any;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use protocol::Refusal;
 use protocol::messages::reach::NodeName;
@@ -49,9 +49,10 @@ fn add_raft<
         }
         let waiting = || Refusal::Unavailable("this coordinator isn't taking part yet".to_owned());
         let raft = member.raft.get().ok_or_else(waiting)?.clone();
+        let leader = (&request.message as &dyn Any).downcast_ref().map(|it: &AppendEntries| it.vote.ballot);
         let reply = handler(member.clone(), raft, request.message).await?;
-        if T::METHOD == AppendEntries::METHOD {
-            member.peers.is_history_checked.store(request.is_history_checked, Ordering::Relaxed);
+        if let Some(ballot) = leader {
+            member.peers.set_history_checked(ballot, request.is_history_checked);
         }
         Ok(MemberReply::Reply { reply, log_percent: member.peers.log_percent() })
     });

@@ -38,6 +38,13 @@ pub trait StateMachine: Default + Clone + Send + Sync + 'static {
 
     /// Called after the last part, to rebuild whatever is derived from them.
     fn restored(&mut self);
+
+    /// `Some` once the leaders confirm a change only when witnesses outside Raft can show its loss. A majority of the
+    /// members may then go on after a restart without the rest (S18). The number is how far the log indices that
+    /// witnesses report are ahead of Raft's.
+    fn witness_offset(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// Names a part of a snapshot: a kind, and two numbers whose meaning the machine chooses.

@@ -220,7 +220,7 @@ impl Caller {
                     ours.advance_leader(&addr, leader.as_ref());
                     leader.is_some()
                 }
-                CallError::Refused(Refusal::InDoubt) => false,
+                CallError::Refused(Refusal::InDoubt | Refusal::Unconfirmed(..)) => false,
                 CallError::Refused(Refusal::NotYet(_)) => {
                     // The leader's own reason says more than an earlier failure, unless that may have made a change.
                     best_error.take_if(|_| purpose != Purpose::Change);

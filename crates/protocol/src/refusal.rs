@@ -2,9 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::level::Added;
 use crate::{Addr, FileId, FilePath, LogIndex, Offset};
 
-/// Unless it is [`InDoubt`](Self::InDoubt), a refusal means that this send of the request changed nothing.
+/// Unless it is [`InDoubt`](Self::InDoubt) or [`Unconfirmed`](Self::Unconfirmed), a refusal means that this send of the
+/// request changed nothing.
 ///
 /// Variants travel by position, so new ones go at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -70,4 +72,8 @@ pub enum Refusal {
     /// The leader can't answer until something has happened that may be moments away. The caller asks again until its timeout.
     #[error("{0}")]
     NotYet(String),
+    /// The change has been made, but nothing could show its loss if the coordinators went back to older data (S19). The
+    /// caller asks again until its timeout, and is then left in doubt.
+    #[error("{1}")]
+    Unconfirmed(Added<1>, String),
 }

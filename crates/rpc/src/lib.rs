@@ -60,6 +60,6 @@ pub enum CallError {
 impl CallError {
     /// Whether the request may have taken effect all the same.
     pub fn is_in_doubt(&self) -> bool {
-        matches!(self, Self::Lost { .. } | Self::Refused(Refusal::InDoubt))
+        matches!(self, Self::Lost { .. } | Self::Refused(Refusal::InDoubt | Refusal::Unconfirmed(..)))
     }
 }

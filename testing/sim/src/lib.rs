@@ -28,7 +28,7 @@ mod workload;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use protocol::level::Level;
+use protocol::level::{Feature, Level};
 
 pub use crate::cluster::{Cluster, QueueFile};
 pub use crate::damage::{Place, StoredReplica};
@@ -70,6 +70,7 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
         nemesis::run_safety_phase(&cluster).await;
         cluster.run_liveness_phase().await;
         let random = world.random();
+        let has_witnesses = cluster.level().has(Feature::Witnesses);
         if random.one_in(if cluster.settings.secured { 2 } else { 8 }) {
             let mut attacks = Attack::ALL.to_vec();
             random.shuffle(&mut attacks);
@@ -77,8 +78,13 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
             cluster.run_under_attack(attacks).await;
         } else if random.one_in(4) {
             cluster.run_with_permanent_faults(nemesis::permanent::draw(&cluster)).await;
+        } else if has_witnesses && random.one_in(5) {
+            cluster.run_without_some_coordinators().await;
         }
         cluster.expect_no_alarm();
+        if has_witnesses && cluster.permanent_faults.borrow().is_empty() && random.one_in(3) {
+            cluster.run_on_old_images().await;
+        }
         let acknowledged = cluster.history.borrow().acknowledged_count;
         Report {
             trace: world.trace(),

@@ -329,7 +329,10 @@ impl LivenessPhase<'_> {
 }
 
 /// Tries until it succeeds, and ends the run if that takes too long.
-async fn eventually<T, E: Display>(what: &str, mut attempt: impl AsyncFnMut() -> Result<T, E>) -> T {
+pub(crate) async fn eventually<T, E: Display>(
+    what: &str,
+    mut attempt: impl AsyncFnMut() -> Result<T, E>,
+) -> T {
     let (began, mut message) = (runtime::now(), "no answer".to_owned());
     while began.elapsed() < RECOVERY_TIMEOUT {
         match runtime::timeout_at(began + RECOVERY_TIMEOUT, attempt()).await {

@@ -48,7 +48,7 @@ impl<M: StateMachine> LiveState<M> {
         Self { identity, ..self }
     }
 
-    fn apply(&self, entry: Entry) -> io::Result<Outcome> {
+    pub fn apply(&self, entry: Entry) -> io::Result<Outcome> {
         self.unsaved_bytes.fetch_add(entry.bytes(), Ordering::Relaxed);
         let index = LogIndex(entry.id.index);
         let level = entry.content.level();

@@ -32,6 +32,7 @@ fn member(id: u64, last: u64, voter_sets: &[&[u64]]) -> MemberStatus {
         kept_copy: None,
         is_new: false,
         matched: Default::default(),
+        history_verdict: Default::default(),
         leads: false,
         vote: None,
         last: Some(at(last)),

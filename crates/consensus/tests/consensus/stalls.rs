@@ -5,7 +5,7 @@ use sim_runtime::{Conditions, DiskLatency, Hang, World};
 use tallyfs_consensus::Config;
 
 use crate::cluster::{Cluster, Node, millis, seconds};
-use crate::test_machine::Put;
+use crate::test_machine::{Put, TURN_ON_WITNESSES};
 
 /// Fails unless some member commits a command within a minute.
 async fn expect_a_commit(cluster: &Cluster) {
@@ -288,12 +288,38 @@ fn a_removal_that_would_leave_a_hung_disk_in_every_quorum_is_refused() {
     });
 }
 
+/// All five lose power, four return, and a witness that knows of no loss calls those.
+async fn restart_four_of_five(world: &World, has_witnesses: bool) -> Cluster {
+    let cluster = Cluster::new(world, 5).await;
+    if has_witnesses {
+        let leader = cluster.leader().await;
+        let leadership = leader.leadership().unwrap();
+        leader.machine.run(async move { leadership.propose(TURN_ON_WITNESSES).await }).await.unwrap();
+    }
+    // Members save their commit index once a second.
+    runtime::sleep(seconds(2)).await;
+    cluster.nodes.iter().for_each(|node| node.machine.cut_power());
+    cluster.nodes[1..].iter().for_each(|node| cluster.start(node));
+    runtime::sleep(seconds(1)).await;
+    for node in &cluster.nodes[1..] {
+        let member = node.consensus().unwrap();
+        node.machine.run(async move { member.note_witness_report(protocol::LogIndex(0)) }).await;
+    }
+    cluster
+}
+
 #[test]
 fn four_of_five_go_on_with_no_operator_after_all_have_stopped_together() {
-    sim_runtime::run(1, |world| async move {
-        let cluster = Cluster::new(&world, 5).await;
-        cluster.nodes.iter().for_each(|node| node.machine.cut_power());
-        cluster.nodes[1..].iter().for_each(|node| cluster.start(node));
-        expect_a_commit(&cluster).await;
-    });
+    sim_runtime::run(
+        1,
+        |world| async move { expect_a_commit(&restart_four_of_five(&world, true).await).await },
+    );
+}
+
+#[test]
+fn four_of_five_wait_for_the_fifth_unless_their_logs_say_that_changes_have_witnesses() {
+    sim_runtime::run(
+        1,
+        |world| async move { restart_four_of_five(&world, false).await.stays_leaderless().await },
+    );
 }

@@ -21,6 +21,8 @@ pub struct Put {
     pub bytes: Option<usize>,
 }
 
+pub const TURN_ON_WITNESSES: Put = Put { nonce: 1, slot: u64::MAX, bytes: Some(1) };
+
 const HISTORY: u8 = 0;
 const SLOT: u8 = 1;
 
@@ -65,6 +67,10 @@ impl StateMachine for TestMachine {
         assert!(self.parts.get_max().is_none_or(|(last, _)| *last < id), "parts come in order");
         self.parts.insert(id, bytes.to_vec());
         Ok(())
+    }
+
+    fn witness_offset(&self) -> Option<u64> {
+        self.parts.contains_key(&PartId(SLOT, TURN_ON_WITNESSES.slot, 0)).then_some(0)
     }
 
     fn restored(&mut self) {

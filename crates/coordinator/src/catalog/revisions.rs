@@ -190,7 +190,7 @@ impl Catalog {
         if self.is_set_since(setting, seen) { Err(setting.conflict()) } else { Ok(()) }
     }
 
-    fn is_set_since(&self, setting: Setting, seen: LogIndex) -> bool {
+    pub(super) fn is_set_since(&self, setting: Setting, seen: LogIndex) -> bool {
         self.revisions.get(&setting).is_some_and(|set| *set > seen)
     }
 
@@ -262,6 +262,8 @@ impl Catalog {
                 let latest = servers.map(Setting::Registration).max_by_key(|it| self.revisions.get(it));
                 return Ok(latest.map(|setting| (setting, false)));
             }
+            // A loss that was accepted since the caller looked has had these refused already.
+            Command::Resume(_) | Command::ForgetUnknown(_) => return Ok(None),
             // These two undo nothing, however late they come.
             Command::Housekeeping(Housekeeping::SetRebalancedThrough(_)) | Command::SetSigningKey(_) => {
                 return Ok(None);

@@ -3,7 +3,7 @@
 use consensus::{BadPart, PartId, StateMachine};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use protocol::level::Level;
+use protocol::level::{Feature, Level};
 use protocol::messages::producers::ProducerEpoch;
 use protocol::wire::decode_message;
 use protocol::{ChunkIndex, FileId, LeaseId, LogIndex, TokenId, Version};
@@ -58,6 +58,10 @@ impl StateMachine for Catalog {
 
     fn level_after(first: &Proposal) -> Level {
         first.first_level()
+    }
+
+    fn witness_offset(&self) -> Option<u64> {
+        self.has(Feature::Witnesses).then_some(self.head.lost_history.skipped)
     }
 
     fn parts<'a>(

@@ -56,6 +56,9 @@ impl Catalog {
     }
 
     fn allows(&self, TokenInfo { id, rights, scope, .. }: &TokenInfo, access: Access) -> Result<(), Refusal> {
+        if access != Access::Anyone {
+            self.check_not_suspended(*id)?;
+        }
         let covers = |needed, path: &FilePath| rights.cover_one_of(needed) && path.is_within(scope);
         let is_allowed = match access {
             Access::Anyone => true,
@@ -124,6 +127,11 @@ impl Catalog {
 
     pub(super) fn set_signing_key(&mut self, key: Secret) {
         self.head.file_tokens.key = Some(key);
+    }
+
+    /// Ends every file token. The leader epoch must end too, and the next begins by making a new key.
+    pub(super) fn discard_signing_key(&mut self) {
+        self.head.file_tokens.key = None;
     }
 
     pub(super) fn create_token(&mut self, request: CreateToken) -> Result<(), Refusal> {

@@ -21,8 +21,10 @@ pub async fn expiry_loop(leader: Arc<Leader>) {
     loop {
         let (catalog, now, began) = (leader.read(Catalog::clone), leader.clock.uptime(), runtime::now());
         let (past_retention, expired): (_, Vec<_>) = runtime::on_disk_thread(async move {
-            let entries = catalog.recoverable();
-            (catalog.files_past_retention(now), entries.take_while(|(expires, _)| *expires <= now).collect())
+            let mut files = catalog.files_past_retention(now);
+            files.retain(|file| !catalog.is_retention_suspended(*file));
+            let due = catalog.recoverable().take_while(|(expires, _)| *expires <= now);
+            (files, due.filter(|(expires, _)| !catalog.is_expiry_suspended(*expires)).collect())
         })
         .await;
         let pause = began.elapsed() * SCAN_PAUSE_FACTOR;

@@ -169,6 +169,8 @@ pub(crate) fn start(leader: &Arc<Leader>) {
     leader.spawn(expiry::expiry_loop(leader.clone()));
 }
 
+/// An old catalog would drop data by rules that have since been changed, so this waits for the check of the history (S19).
 pub(crate) async fn propose(leader: &Arc<Leader>, command: Housekeeping) -> Result<Answer, Refusal> {
+    leader.await_checked_history().await?;
     leader.propose(Command::Housekeeping(command)).await
 }

@@ -19,19 +19,8 @@ use crate::service::changes::{in_doubt_if, nonce_reused};
 
 const DRAIN_REASONS_MAX: usize = 3;
 
-async fn current_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
-    leader.confirm().await?;
-    Ok(leader.read(Catalog::clone))
-}
-
-/// Like [`current_catalog`], for a request that an operator can do without while no chunkserver is up (S19).
-async fn checked_catalog(leader: &Leader) -> Result<Catalog, Refusal> {
-    leader.confirm_for_reader().await?;
-    Ok(leader.read(Catalog::clone))
-}
-
 pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Result<Vec<ServerInfo>, Refusal> {
-    let catalog = current_catalog(&leader).await?;
+    let catalog = leader.read(Catalog::clone);
     let holdings = catalog.holdings();
     let registry = leader.registry.read();
     let disk_info = |disk: &DiskNumber| {
@@ -110,7 +99,7 @@ pub async fn set_mode(
 }
 
 async fn check_mode(leader: &Leader, SetMode { addr, mode }: SetMode) -> Result<Command, Refusal> {
-    let catalog = checked_catalog(leader).await?;
+    let catalog = leader.read(Catalog::clone);
     let number = catalog.find_server(&addr)?;
     let is_working = |disk: &DiskNumber| leader.registry.read().is_up(*disk);
     let others = catalog.servers().filter(|(other, it)| *other != number && it.mode == Mode::InService);
@@ -138,7 +127,7 @@ async fn check_forget(
     seen: Revision,
     Forget { addr, disk }: Forget,
 ) -> Result<Command, Refusal> {
-    let catalog = current_catalog(leader).await?;
+    let catalog = leader.read(Catalog::clone);
     let server = catalog.server(catalog.find_server(&addr)?).expect("it was just found");
     let is_named = |number: &DiskNumber| disk.is_none_or(|id| catalog.disk(*number).id == id);
     let disks: Vec<_> = server.disks.iter().copied().filter(is_named).collect();
@@ -178,7 +167,6 @@ pub async fn get_repair_info(
     leader: Arc<Leader>,
     GetRepairInfo: GetRepairInfo,
 ) -> Result<RepairInfo, Refusal> {
-    leader.confirm().await?;
     let (repair, replication) = (&leader.repair, replication_stats(&leader).await);
     let (catalog, status_table) = repair.cached_disk_status(&leader);
     let limits = catalog.limits();
@@ -276,7 +264,7 @@ pub async fn get_retention(
     leader: Arc<Leader>,
     request: GetRetention,
 ) -> Result<Option<RetentionInfo>, Refusal> {
-    let catalog = checked_catalog(&leader).await?;
+    let catalog = leader.read(Catalog::clone);
     Ok(catalog.retention_of(catalog.resolve(&request.path)?).map(|(node, retention)| RetentionInfo {
         retention,
         set_on: catalog.path_of(node).parse().unwrap_or_else(|_| FilePath::root()),
@@ -287,7 +275,6 @@ pub async fn list_trash(
     leader: Arc<Leader>,
     ListTrash { within, after }: ListTrash,
 ) -> Result<TrashPage, Refusal> {
-    leader.confirm_for_reader().await?;
     let limit = leader.config.entries_per_page;
     let (now, time_of_day) = (leader.clock.uptime(), runtime::wall_time());
     let page = move |catalog: Catalog| {
@@ -303,7 +290,6 @@ pub async fn undelete(
     Undelete { nonce, seen, path, node, to }: Undelete,
     token: Option<TokenId>,
 ) -> Result<(), Refusal> {
-    leader.confirm_for_reader().await?;
     if let Some(answer) = leader.read(|catalog| catalog.answer_to(nonce).cloned()) {
         return answer.map(drop);
     }
@@ -324,7 +310,7 @@ pub async fn empty_trash(
     if entries.len() > EmptyTrash::ENTRIES_MAX {
         return Err(Refusal::Invalid(format!("name at most {} entries at once", EmptyTrash::ENTRIES_MAX)));
     }
-    let catalog = checked_catalog(&leader).await?;
+    let catalog = leader.read(Catalog::clone);
     let named = entries.iter().filter(move |key| catalog.was_removed_within(key.node, &within));
     let trash: Vec<_> = named.map(|key| (Uptime(key.expires), key.node)).collect();
     expiry::purge(&leader, &trash).await

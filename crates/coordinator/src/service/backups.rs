@@ -26,7 +26,6 @@ pub(super) struct BackupStream {
 
 impl Leader {
     pub async fn begin_backup(self: Arc<Self>, begin: BeginBackup) -> Result<CatalogInfo, Refusal> {
-        self.confirm().await?;
         if let Some((cluster, earlier)) = begin.replaces
             && cluster == self.cluster()
             && !self.read(|catalog| catalog.is_in_history(earlier))

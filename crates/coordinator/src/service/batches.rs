@@ -67,12 +67,10 @@ impl Leader {
         request: ClaimBatch,
         token: Option<TokenId>,
     ) -> Result<Claim, Refusal> {
-        let stored = || self.read(|catalog| catalog.stored_batch(token, request.batch, self.clock.uptime()));
-        if stored() != Ok(None) {
-            self.confirm_for_reader().await?;
-            if let Some(claim) = stored()? {
-                return Ok(claim);
-            }
+        if let Some(claim) =
+            self.read(|catalog| catalog.stored_batch(token, request.batch, self.clock.uptime()))?
+        {
+            return Ok(claim);
         }
         self.pace_claim().await?;
         match self.propose(Command::ClaimBatch(request).by(token)).await? {

@@ -34,7 +34,6 @@ impl Leader {
     }
 
     pub async fn locate(self: Arc<Self>, locate: Locate) -> Result<Layout, Refusal> {
-        self.confirm_for_reader().await?;
         let locate = Locate { limit: locate.limit.min(self.config.chunks_per_layout), ..locate };
         let mut layout = self.layout(&locate)?;
         while self.awaits_announcement(&layout, locate.from) {
@@ -69,19 +68,16 @@ impl Leader {
 
     /// This waits for no announcement, since a dead server in one lease would hide the others from followers.
     pub async fn list_leases(self: Arc<Self>, ListLeases { file }: ListLeases) -> Result<LeaseList, Refusal> {
-        self.confirm_for_reader().await?;
         self.read(|catalog| catalog.lease_list(file))
     }
 
     pub async fn find_resend_horizon(self: Arc<Self>, request: FindResendHorizon) -> Result<Offset, Refusal> {
-        self.confirm_for_reader().await?;
         let now = self.clock.uptime();
         self.read(|catalog| catalog.resend_horizon(&request, now))
     }
 
     pub async fn watch(self: Arc<Self>, Watch { file, past }: Watch) -> Result<Version, Refusal> {
         let deadline = runtime::now() + LONG_POLL;
-        self.confirm_for_reader().await?;
         loop {
             let changed = self.file_watchers.changed(file);
             let version = self.read(|catalog| catalog.live_file(file).map(|file| file.version))?;

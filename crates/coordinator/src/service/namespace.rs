@@ -20,15 +20,12 @@ impl Leader {
     ) -> Result<Opened, Refusal> {
         let file = match create {
             Some(creation) => self.create(creation, path, token).await?,
-            None => {
-                self.confirm_for_reader().await?;
-                self.read(|catalog| match catalog.resolve_file(&path) {
-                    Err(Refusal::NotFound(path)) => {
-                        Err(Refusal::NoFile { path, seen: catalog.log_position().index })
-                    }
-                    found => found,
-                })?
-            }
+            None => self.read(|catalog| match catalog.resolve_file(&path) {
+                Err(Refusal::NotFound(path)) => {
+                    Err(Refusal::NoFile { path, seen: catalog.log_position().index })
+                }
+                found => found,
+            })?,
         };
         let cluster = self.cluster();
         self.read(|catalog| {
@@ -51,12 +48,10 @@ impl Leader {
         if proposing.is_none() {
             drop(under_way.read().await);
         }
-        let existing = || self.read(|catalog| catalog.resolve_file(&path)).ok();
-        if self.answer_to(creation.nonce).is_none() && existing().is_some() {
-            self.confirm_for_reader().await?;
-            if let Some(file) = existing() {
-                return Ok(file);
-            }
+        if self.answer_to(creation.nonce).is_none()
+            && let Ok(file) = self.read(|catalog| catalog.resolve_file(&path))
+        {
+            return Ok(file);
         }
         match self.propose_once(creation.nonce, Command::Create(creation, path).by(token)).await? {
             Answer::File(file) => Ok(file),
@@ -65,22 +60,14 @@ impl Leader {
     }
 
     pub async fn stat(self: Arc<Self>, Stat { path }: Stat) -> Result<Entry, Refusal> {
-        // The root is in every history, and clients ask for it to learn whether anybody answers.
-        if path.split_last().is_none() {
-            self.confirm().await?;
-        } else {
-            self.confirm_for_reader().await?;
-        }
         self.read(|catalog| catalog.stat(&path))
     }
 
     pub async fn list(self: Arc<Self>, list: List) -> Result<Page, Refusal> {
-        self.confirm_for_reader().await?;
         self.read(Catalog::clone).list(&list, self.config.entries_per_page)
     }
 
     pub async fn list_files(self: Arc<Self>, list: ListFiles) -> Result<FilesPage, Refusal> {
-        self.confirm_for_reader().await?;
         let limit = self.config.entries_per_page;
         let mut page = self.query(move |catalog| catalog.list_files(&list, limit)).await??;
         let (catalog, registry) = (self.read(Catalog::clone), self.registry.read());

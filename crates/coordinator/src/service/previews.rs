@@ -19,7 +19,6 @@ const PRIMARIES_ASKED_AT_ONCE: usize = 32;
 
 impl Leader {
     pub async fn preview_drop(self: Arc<Self>, change: PreviewDrop) -> Result<DropPreview, Refusal> {
-        self.confirm_for_reader().await?;
         let mut uncounted = BTreeSet::new();
         if let PreviewDrop::Trim(Trim { path, file, keep }) = &change {
             // A trim drops only what is counted here, so it needn't be sure of having counted everything.

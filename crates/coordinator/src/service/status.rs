@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use protocol::Refusal;
+use protocol::level::Feature;
 use protocol::messages::admin::{ClusterStatus, RackStatus, Status, WideFile};
 use protocol::messages::heartbeat::DiskReport;
 use protocol::messages::housekeeping::ReplicationStats;
@@ -11,6 +12,7 @@ use protocol::messages::members::{Condition, Member};
 use protocol::messages::traffic::{GetTraffic, Traffic};
 
 use super::Leader;
+use super::accept_loss::describe_suspended;
 use super::alarms::{Alarms, first_few};
 use crate::catalog::{Catalog, Stage};
 use crate::repair;
@@ -113,12 +115,14 @@ impl Leader {
         });
         alarms.add_late_replicas(catalog, registry);
         alarms.add_quotas(catalog);
+        alarms.warnings.extend(catalog.suspended().map(describe_suspended));
         alarms.add_chunks(replication);
         alarms.add_servers(catalog, registry, now, runtime::wall_time());
         alarms.add_failed_disks(registry);
         alarms.add_slow_servers(registry);
         alarms.add_files_short_of_indices(catalog);
-        alarms.add_coordinators(members);
+        let is_history_whole = catalog.has(Feature::Witnesses) && self.require_checked_history().is_ok();
+        alarms.add_coordinators(members, is_history_whole);
         alarms.add_stalled_coordinators(&self.leadership.stalled_members());
         alarms.warnings.extend(self.cloned_disk_alarm());
         alarms.add_space_and_failovers(catalog, registry, catalog.excess_failovers(self.clock.uptime()));

@@ -40,24 +40,21 @@ impl Leader {
     }
 
     pub async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenInfo>, Refusal> {
-        self.confirm_for_reader().await?;
         Ok(self.read(Catalog::clone).tokens().cloned().collect())
     }
 
-    /// It confirms first, so no file token is made for a token whose revocation has been acknowledged.
+    /// The router has confirmed leadership, so no file token is made for a token whose revocation has been acknowledged.
     pub async fn grant_file_token(
         self: Arc<Self>,
         GetFileToken { token, file }: GetFileToken,
     ) -> Result<GrantedFileToken, Refusal> {
         self.check_secured()?;
-        self.confirm().await?;
         let lifetime = self.config.file_token_lifetime;
         let file_token =
             self.read(|catalog| catalog.file_token(&token, file, runtime::wall_time(), lifetime))?;
         Ok(GrantedFileToken { file_token, lifetime })
     }
 
-    /// The key never changes, so there is no need to confirm.
     pub async fn get_writer_id(
         self: Arc<Self>,
         GetWriterId { file, writer }: GetWriterId,
@@ -68,7 +65,6 @@ impl Leader {
     }
 
     pub async fn get_quotas(self: Arc<Self>, _: GetQuotas) -> Result<QuotaReport, Refusal> {
-        self.confirm_for_reader().await?;
         Ok(self.read(Catalog::quota_report))
     }
 

@@ -15,7 +15,6 @@ use crate::catalog::{Answer, Catalog, Command};
 const FILES_PER_ROUND: usize = 256;
 
 pub async fn get_width(leader: Arc<Leader>, GetWidth { path }: GetWidth) -> Result<WidthInfo, Refusal> {
-    leader.confirm_for_reader().await?;
     leader.read(|catalog| catalog.width_info(&path))
 }
 

@@ -5,6 +5,8 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::changes::Once;
+use crate::level::Added;
 use crate::{Addr, ClusterId, LogIndex, LogPosition, Nonce};
 
 requests! {
@@ -12,6 +14,8 @@ requests! {
     703: ReadBackup => Option<Bytes>, |_| Operator, waits Duration::from_secs(5), repeatable "it changes nothing in the catalog";
     704: GetLoss => Option<Loss>, |_| Observer, repeatable "it changes nothing";
     705: AcceptLoss => (), |_| Operator, waits Duration::from_secs(15), repeatable "it ends only the alarm that its caller saw";
+    710: Once<Resume> => (), |_| Operator, once nonce;
+    711: Once<ForgetUnknown> => (), |_| Admin, once nonce;
 }
 
 /// Accepting a loss raises each file's version by at least this much, which is how a reader notices it (S19).
@@ -70,3 +74,29 @@ pub struct AcceptLoss {
     /// Go ahead even if so many servers are silent that a whole lease could have been on them.
     pub without_silent: bool,
 }
+
+/// What accepting a loss suspends until an operator has looked at it, since the lost history may have changed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Suspended {
+    /// The retention rules that haven't been set since.
+    #[error("retention")]
+    Retention,
+    /// The expiry of what was in the trash.
+    #[error("trash")]
+    Trash,
+    /// The tokens that had been made.
+    #[error("tokens")]
+    Tokens,
+}
+
+impl Suspended {
+    pub const ALL: [Self; 3] = [Self::Retention, Self::Trash, Self::Tokens];
+}
+
+/// Ends a suspension. It is no error if there is none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resume(pub Added<1>, pub Suspended);
+
+/// Declares destroyed the servers that joined in a lost history and haven't been back, so that no seal waits for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForgetUnknown(pub Added<1>);

@@ -1,5 +1,6 @@
 use anyhow::Result;
-use protocol::messages::recovery::{self, GetLoss};
+use protocol::level::Added;
+use protocol::messages::recovery::{self, GetLoss, Resume, Suspended};
 
 use crate::Global;
 use crate::consent::Consent;
@@ -19,13 +20,36 @@ pub struct AcceptLoss {
     /// Go ahead even though more than two servers are silent, or may be. They may know of more that was lost
     #[arg(long)]
     without_silent: bool,
+    /// End what an accepted loss has suspended, once you have checked it: `retention`, `trash` or `tokens`
+    #[arg(long, value_name = "WHAT", value_parser = suspended, conflicts_with = "without_silent")]
+    resume: Option<Suspended>,
     #[command(flatten)]
     consent: Consent,
+}
+
+fn suspended(text: &str) -> Result<Suspended, String> {
+    let named = Suspended::ALL.into_iter().find(|what| what.to_string() == text);
+    named.ok_or_else(|| "expected `retention`, `trash` or `tokens`".to_owned())
+}
+
+fn resume_warning(what: Suspended) -> &'static str {
+    match what {
+        Suspended::Retention => {
+            "Every retention rule will apply again, and what is past it will be deleted at once."
+        }
+        Suspended::Trash => "Whatever has expired in the trash will be deleted at once.",
+        Suspended::Tokens => "Every token will work again, unless `token list` shows that it has ended.",
+    }
 }
 
 impl AcceptLoss {
     pub async fn run(self, global: &Global) -> Result<()> {
         let client = global.cluster.connect().await?;
+        if let Some(what) = self.resume {
+            let seen = client.revision(None).await?;
+            self.consent.ask(resume_warning(what))?;
+            return Ok(client.change_over(seen, Resume(Added, what)).await?);
+        }
         let Some(loss) = client.call(&GetLoss).await? else {
             say!("The coordinators know of no lost history. Nothing was changed.");
             return Ok(());
@@ -44,7 +68,9 @@ impl AcceptLoss {
         client
             .change(&recovery::AcceptLoss { alarm: loss.alarm, without_silent: self.without_silent })
             .await?;
-        say!("The cluster is running again. Check it with `tallyfs fsck`, and take a new backup.");
+        say!(
+            "The cluster is running again. See `tallyfs status` for what is suspended, run `tallyfs fsck`, and take a new backup."
+        );
         Ok(())
     }
 }

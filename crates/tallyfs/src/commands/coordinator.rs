@@ -18,8 +18,8 @@ pub struct Coordinator {
     /// A directory for the log and the snapshots
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// How many members may be put back to old images of their disks at once. With 2, five members that all
-    /// restart wait for the fifth, or for `member forget`; with 1, four will do [default: 2]
+    /// How many members may be put back to old images of their disks at once. With 2, five members that all restart wait
+    /// for the fifth; with 1, four will do. It has an effect only until an upgrade from 0.1.0 is finalized [default: 2]
     #[arg(long, value_name = "N")]
     old_images_tolerated: Option<NonZero<usize>>,
     #[arg(long, value_name = "HOST:PORT", value_parser = units::addr)]

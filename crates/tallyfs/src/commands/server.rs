@@ -2,10 +2,12 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use client::Client;
+use protocol::level::Added;
 use protocol::messages::heartbeat::DiskHealth;
 use protocol::messages::housekeeping::{
     DiskInfo, Forget, GetRepairInfo, ListServers, Mode, ServerInfo, SetMode,
 };
+use protocol::messages::recovery::ForgetUnknown;
 use protocol::{Addr, DiskId};
 use serde_json::{Value, json};
 
@@ -44,8 +46,11 @@ pub enum Server {
     },
     /// Declare a stopped server's disks destroyed, so that nothing waits for them any longer
     Forget {
-        #[arg(value_parser = units::addr)]
-        addr: Addr,
+        #[arg(value_parser = units::addr, required_unless_present = "unknown")]
+        addr: Option<Addr>,
+        /// Instead, all the servers that joined in a lost history, and haven't been back since `accept-loss`
+        #[arg(long, conflicts_with_all = ["addr", "disk"])]
+        unknown: bool,
         /// Only this disk, by the id that `server list --json` gives
         #[arg(long, value_name = "ID", value_parser = disk_id)]
         disk: Option<DiskId>,
@@ -77,7 +82,15 @@ impl Server {
                 after_change("the maintenance was begun", follow_maintenance(&client, &addr, until).await)
             }
             Self::Resume { addr } => Ok(client.change(&SetMode { addr, mode: Mode::InService }).await?),
-            Self::Forget { addr, disk, consent } => {
+            Self::Forget { addr: None, consent, .. } => {
+                let seen = client.revision(None).await?;
+                consent.ask(
+                    "Seals will stop waiting for the servers that joined in a lost history. Any record that is only on \
+                     those will be given up for good.",
+                )?;
+                Ok(client.change_over(seen, ForgetUnknown(Added)).await?)
+            }
+            Self::Forget { addr: Some(addr), disk, consent, .. } => {
                 let seen = client.revision(None).await?;
                 consent.ask(&forget_warning(&find(&client, &addr).await?, disk))?;
                 Ok(client.change_over(seen, Forget { addr, disk }).await?)

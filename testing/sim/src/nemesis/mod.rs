@@ -6,6 +6,7 @@
 mod faults;
 mod late_copies;
 mod late_first_copies;
+mod lost_coordinators;
 mod lost_frames;
 mod operator;
 pub(crate) mod permanent;

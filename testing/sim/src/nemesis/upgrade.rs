@@ -29,7 +29,7 @@ impl Cluster {
     pub fn keep_checking_levels(self: &Rc<Self>) {
         let (cluster, mut catalogs) = (self.clone(), SeenCatalogs::default());
         self.world.spawn(async move {
-            loop {
+            while !cluster.may_have_lost_history.get() {
                 old_formats::check_nodes(&cluster);
                 catalogs.compare(&cluster);
                 runtime::sleep(CHECK_INTERVAL).await;

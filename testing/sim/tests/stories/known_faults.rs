@@ -246,7 +246,7 @@ fn coordinators_that_all_go_back_in_time_give_no_false_end_of_file_though_its_se
     read_from_old_images_with_its_servers_down(35 * SECOND, true);
 }
 
-/// No disk that is running knows of the lease, and waiting for every server would let any three stop all reads.
+/// No heartbeat has spread the grant, but a fourth server has witnessed it.
 #[test]
 fn coordinators_that_all_go_back_in_time_give_no_false_end_of_file_though_only_its_servers_knew_of_the_lease()
 {

@@ -1,5 +1,7 @@
 //! Scripted runs of the whole cluster in simulated time, arranged by subject.
 
+mod absent_coordinators;
+mod accepted_losses;
 mod buckets;
 mod cloned_disks;
 mod crowded_seals;
@@ -32,3 +34,4 @@ mod tokens;
 mod traps;
 mod unreadable_frames;
 mod upgrades;
+mod witnesses;

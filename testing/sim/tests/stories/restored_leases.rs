@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use client::{Client, ReadOptions};
 use protocol::Nonce;
+use protocol::level::Added;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{Forget, Mode, SetMode};
-use protocol::messages::recovery::{AcceptLoss, BeginBackup, GetLoss};
+use protocol::messages::recovery::{BeginBackup, ForgetUnknown};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Stop};
+
+use crate::rolled_back_coordinators::accept_loss;
 
 const PATH: &str = "/queues/0";
 const SECOND: Duration = Duration::from_secs(1);
@@ -88,11 +91,6 @@ fn restore_after_a_drain_to(
     }
 }
 
-async fn accept_loss(client: &Client) {
-    let alarm = client.call(&GetLoss).await.unwrap().expect("history has been lost").alarm;
-    client.change(&AcceptLoss { alarm, without_silent: true }).await.unwrap();
-}
-
 async fn alarms(client: &Client) -> Vec<String> {
     client.call(&Status).await.unwrap().alarms
 }
@@ -163,4 +161,35 @@ fn the_seal_waits_for_servers_that_joined_after_the_backup() {
 #[test]
 fn they_are_found_on_servers_that_joined_after_the_backup_if_those_are_up() {
     restore_after_a_drain_to(Others::New, async |_, client, _, _| accept_loss(client).await);
+}
+
+/// Four of the six that joined after the backup are gone for good. The other two have every chunk between them.
+#[test]
+fn the_seal_goes_on_once_the_unknown_servers_are_forgotten() {
+    restore_after_a_drain_to(Others::New, async |cluster, client, _, others| {
+        others.iter().for_each(|server| server.stop(Stop::PowerCut));
+        accept_loss(client).await;
+        let lease = cluster.lease(cluster.files()[0].id).unwrap();
+        let has_all = |pair: &[&Rc<Node>; 2]| {
+            (0..4).all(|nth| {
+                pair.iter().any(|it| it.stored_replica(lease.id.handle(lease.first + nth)).is_some())
+            })
+        };
+        let mut pairs = others.iter().flat_map(|one| others.iter().map(move |other| [one, other]));
+        let survivors = pairs.find(|pair| pair[0].addr != pair[1].addr && has_all(pair)).unwrap();
+        // The others return blank, which must not count as their return.
+        for server in others {
+            if survivors.iter().all(|it| it.addr != server.addr) {
+                server.disks[0].1.wipe();
+            }
+            server.restart();
+        }
+        sleep(60 * SECOND).await;
+        read(client).await.unwrap_err();
+        let alarms = alarms(client).await;
+        let is_advice =
+            |it: &String| it.starts_with("4 servers") && it.contains("`tallyfs server forget --unknown`");
+        assert!(alarms.iter().any(is_advice), "{alarms:?}");
+        client.change(&ForgetUnknown(Added)).await.unwrap();
+    });
 }

@@ -4,24 +4,24 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{AppendOptions, Client, Error, ReadOptions};
+use client::{AppendOptions, Client, Error, ErrorKind, ReadOptions};
 use protocol::Rights;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::{Forget, GetRetention, Mode, PreviewDrop, Rebalance, SetMode};
-use protocol::messages::members::RemoveMember;
+use protocol::messages::members::{ListMembers, RemoveMember};
 use protocol::messages::recovery::{AcceptLoss, GetLoss};
 use protocol::messages::tokens::{GetFileToken, RevokeToken};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Settings, Stop};
 
-const PATH: &str = "/queues/0";
-const SECOND: Duration = Duration::from_secs(1);
+pub(super) const PATH: &str = "/queues/0";
+pub(super) const SECOND: Duration = Duration::from_secs(1);
 
-fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + 'static) {
+pub(super) fn tell(story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + 'static) {
     tell_on(Settings::plain(1 << 20), story);
 }
 
-fn tell_on(settings: Settings, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + 'static) {
+pub(super) fn tell_on(settings: Settings, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy + 'static) {
     sim_runtime::run(0, move |world| async move {
         let cluster = Cluster::start(&world, settings).await;
         let operator = cluster.operator.clone();
@@ -29,7 +29,11 @@ fn tell_on(settings: Settings, story: impl AsyncFn(&Rc<Cluster>, Client) + Copy 
     });
 }
 
-async fn roll_back(cluster: &Cluster, restarts_servers: bool, meanwhile: impl Future<Output = ()>) {
+pub(super) async fn roll_back(
+    cluster: &Cluster,
+    restarts_servers: bool,
+    meanwhile: impl Future<Output = ()>,
+) {
     let images = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
     meanwhile.await;
     sleep(3 * SECOND).await;
@@ -43,11 +47,16 @@ async fn roll_back(cluster: &Cluster, restarts_servers: bool, meanwhile: impl Fu
     sleep(20 * SECOND).await;
 }
 
-async fn has_lost_history(client: &Client) -> bool {
+pub(super) async fn has_lost_history(client: &Client) -> bool {
     client.call(&Status).await.unwrap().alarms.iter().any(|alarm| alarm.contains("lost history"))
 }
 
-async fn count_records(client: &Client) -> Result<usize, Error> {
+pub(super) async fn accept_loss(client: &Client) {
+    let alarm = client.call(&GetLoss).await.unwrap().expect("history has been lost").alarm;
+    client.change(&AcceptLoss { alarm, without_silent: true }).await.unwrap();
+}
+
+pub(super) async fn count_records(client: &Client) -> Result<usize, Error> {
     let (mut reader, mut count) = (client.reader(PATH, ReadOptions::default()).await?, 0);
     while reader.next().await?.is_some() {
         count += 1;
@@ -147,7 +156,7 @@ fn a_late_acceptance_of_one_loss_does_not_accept_another() {
     });
 }
 
-async fn append_one(client: &Client) {
+pub(super) async fn append_one(client: &Client) {
     client.appender(PATH).await.unwrap().append("a").await.unwrap().await.unwrap();
 }
 
@@ -210,7 +219,7 @@ fn readers_are_told_nothing_until_some_server_has_reported() {
 }
 
 /// The coordinators go back to images from before `meanwhile`, and no chunkserver is up to say so.
-async fn roll_back_unseen(cluster: &Cluster, meanwhile: impl Future<Output = ()>) {
+pub(super) async fn roll_back_unseen(cluster: &Cluster, meanwhile: impl Future<Output = ()>) {
     sleep(3 * SECOND).await;
     let old = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
     meanwhile.await;
@@ -221,7 +230,7 @@ async fn roll_back_unseen(cluster: &Cluster, meanwhile: impl Future<Output = ()>
 }
 
 #[track_caller]
-fn expect_it_waited<T>(outcome: Result<T, Error>) {
+pub(super) fn expect_it_waited<T>(outcome: Result<T, Error>) {
     let error = outcome.err().expect("a leader that has lost history answered");
     assert!(error.to_string().contains("start the chunkservers"), "{error}");
 }
@@ -259,7 +268,12 @@ fn no_token_is_taken_on_old_images_until_some_server_has_reported() {
         expect_it_waited(revoked.change(&remove).await);
         expect_it_waited(operator.change(&revoke).await);
         operator.call(&Status).await.unwrap();
-        operator.change(&forget).await.unwrap();
+        expect_it_waited(revoked.call(&ListMembers).await);
+        operator.call(&ListMembers).await.unwrap();
+        expect_it_waited(operator.change(&remove).await);
+        assert_eq!(operator.call(&ListMembers).await.unwrap().len(), 3);
+        assert!(matches!(operator.change(&forget).await, Err(Error::Unknown(_))));
+        assert_eq!(operator.call(&Status).await.unwrap().servers, 5);
     });
 }
 
@@ -276,6 +290,14 @@ fn a_leader_with_the_alarm_for_lost_history_takes_no_revoked_token() {
         sleep(20 * SECOND).await;
         let answer = cluster.client_of(token).call(&Status).await;
         assert!(answer.is_err(), "a leader that has lost history took a revoked token");
+        assert!(answer.unwrap_err().to_string().contains("have lost history"), "a monitor isn't told why");
+        cluster.client_of(token).call(&ListMembers).await.expect_err("a revoked token listed the members");
+        let remove = RemoveMember { addr: cluster.coordinators[0].addr.clone() };
+        cluster
+            .operator_client()
+            .change(&remove)
+            .await
+            .expect_err("a leader that has lost history changed its members");
     });
 }
 
@@ -310,7 +332,12 @@ fn names_can_be_listed_once_every_lost_chunkserver_is_forgotten() {
         let error = client.list("/queues").await.unwrap_err();
         assert!(error.to_string().contains("start the chunkservers"), "{error}");
         for server in &cluster.servers {
-            client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
+            let outcome = client.change(&Forget { addr: server.addr.clone(), disk: None }).await;
+            let is_last = server.addr == cluster.servers[5].addr;
+            assert_eq!(
+                outcome.map_err(|it| it.kind()),
+                if is_last { Ok(()) } else { Err(ErrorKind::Unknown) }
+            );
         }
         assert_eq!(client.list("/queues").await.unwrap().len(), 1);
     });
@@ -359,14 +386,13 @@ fn a_copy_of_a_change_that_was_replaced_is_an_alarm_until_it_is_removed() {
             follower.stop(Stop::Crash);
             follower.restart();
             sleep(10 * SECOND).await;
-            client.call(&Status).await.unwrap().alarms
+            let alarms = client.call(&Status).await.unwrap().alarms;
+            Vec::from_iter(alarms.into_iter().filter(|alarm| alarm.contains("/replaced-")))
         };
         let alarms = alarms_after_restart().await;
-        assert!(
-            matches!(&alarms[..], [it] if it.contains(&*follower.addr) && it.contains("/replaced-")),
-            "{alarms:?}"
-        );
+        assert!(matches!(&alarms[..], [it] if it.contains(&*follower.addr)), "{alarms:?}");
         assert_eq!(alarms_after_restart().await, alarms);
+        assert!(has_lost_history(&client).await);
 
         let copy = PathBuf::from(alarms[0].split(' ').find(|word| word.contains("/replaced-")).unwrap());
         let emptying = async move {
@@ -375,50 +401,8 @@ fn a_copy_of_a_change_that_was_replaced_is_an_alarm_until_it_is_removed() {
             }
         };
         follower.machine.run(emptying).await;
+        accept_loss(&client).await;
         sleep(5 * SECOND).await;
         assert!(client.call(&Status).await.unwrap().healthy);
     });
-}
-
-/// Every chunkserver stays up, but no lease is granted after the change.
-#[test]
-fn a_revocation_that_no_grant_follows_is_not_lost_in_silence() {
-    tell_on(Settings { secured: true, ..Settings::plain(1 << 20) }, async |cluster, _| {
-        let token = cluster.create_token(Rights::ADMIN, "/").await;
-        sleep(3 * SECOND).await;
-        let old = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
-        cluster.operator_client().change(&RevokeToken { id: token.id }).await.unwrap();
-        sleep(600 * SECOND).await;
-        cluster.restore_coordinators(&old);
-        sleep(60 * SECOND).await;
-        let made = cluster.client_of(token).make_directory("/new").await;
-        let is_healthy = cluster.operator_client().call(&Status).await.unwrap().healthy;
-        assert!(made.is_err() && !is_healthy, "a revoked token's mkdir: {made:?}; healthy: {is_healthy}");
-    });
-}
-
-/// Three of five commit a change, and the whole site loses power. One of those three stays down, and the other two may be
-/// on images from before the change. The four that return hold the same bytes as if it had never been made.
-#[test]
-fn four_of_five_go_on_after_a_power_cut_and_two_old_images_among_them_undo_nothing_in_silence() {
-    for are_images_old in [false, true] {
-        tell_on(Settings { coordinators: 5, ..Settings::plain(1 << 20) }, async move |cluster, client| {
-            sleep(3 * SECOND).await;
-            let members = &cluster.coordinators;
-            members[3..].iter().for_each(|node| node.stop(Stop::PowerCut));
-            let old = Vec::from_iter(members[1..3].iter().map(|node| (node, node.images())));
-            client.make_directory("/kept").await.unwrap();
-            cluster.servers.iter().chain(&members[..3]).for_each(|node| node.stop(Stop::PowerCut));
-            if are_images_old {
-                cluster.restore_coordinators(&[]);
-                old.iter().for_each(|(node, images)| node.restore(images));
-            }
-            cluster.servers.iter().chain(&members[1..]).for_each(|node| node.restart());
-            sleep(35 * SECOND).await;
-            assert_eq!(has_lost_history(&client).await, are_images_old);
-            let found =
-                client.stat("/kept").await.map(drop).map_err(|it| it.to_string().contains("lost history"));
-            assert_eq!(found, if are_images_old { Err(true) } else { Ok(()) });
-        });
-    }
 }

@@ -131,28 +131,25 @@ fn return_slowly(is_one_silent: bool) {
 
 #[test]
 fn two_restarts_while_the_leader_is_cut_off_keep_nothing_aside() {
-    restart_two_without_the_leader(Config::default(), false);
+    assert_eq!(restart_two_without_the_leader(Config::default(), false), 0, "a needless copy");
 }
 
 #[test]
 fn two_restarts_while_the_leader_is_down_keep_nothing_aside() {
-    restart_two_without_the_leader(Config::default(), true);
+    assert_eq!(restart_two_without_the_leader(Config::default(), true), 0, "a needless copy");
 }
 
+/// Nothing on its disk says that its command was never committed. That is for the witnesses to say.
 #[test]
-#[should_panic(expected = "a needless copy")] // Known bug H134
-fn two_restarts_while_the_leader_is_cut_off_keep_nothing_aside_if_one_old_image_is_tolerated() {
-    restart_two_without_the_leader(Config { old_images_tolerated: 1, ..Config::default() }, false);
+fn a_leader_keeps_a_copy_if_two_restarted_members_have_gone_on_without_it() {
+    for is_leader_down in [false, true] {
+        let config = Config { old_images_tolerated: 1, ..Config::default() };
+        assert_eq!(restart_two_without_the_leader(config, is_leader_down), 1);
+    }
 }
 
-#[test]
-#[should_panic(expected = "a needless copy")] // Known bug H134
-fn two_restarts_while_the_leader_is_down_keep_nothing_aside_if_one_old_image_is_tolerated() {
-    restart_two_without_the_leader(Config { old_images_tolerated: 1, ..Config::default() }, true);
-}
-
-/// The leader has a command that no other member has. Two followers run throughout.
-fn restart_two_without_the_leader(config: Config, is_leader_down: bool) {
+/// The leader has a command that no other member has. Two followers run throughout. Returns how many copies it keeps.
+fn restart_two_without_the_leader(config: Config, is_leader_down: bool) -> usize {
     sim_runtime::run(1, move |world| async move {
         let cluster = Cluster::blank(&world, "m", 5, config);
         cluster.init().await;
@@ -170,8 +167,8 @@ fn restart_two_without_the_leader(config: Config, is_leader_down: bool) {
         cluster.start_all();
         cluster.commit(1).await;
         cluster.converge().await;
-        assert!(copies_kept_by(&deposed).is_empty(), "a needless copy");
-    });
+        copies_kept_by(&deposed).len()
+    })
 }
 
 /// Its own process took the command, as in the tests above, but the others have restarted since.

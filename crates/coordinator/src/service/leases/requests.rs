@@ -48,7 +48,6 @@ async fn await_offers(
 ) -> Result<Vec<LeaseOffer>, Refusal> {
     let (file, deadline) = (past.file, runtime::now() + LONG_POLL);
     let mut writer = WaitingWriter::new(past, runtime::random()).in_bucket(bucket);
-    leader.confirm().await?;
     loop {
         leader.authorise(token, Access::File(Rights::APPEND, file))?;
         let changed = leader.file_watchers.changed(file);
@@ -79,7 +78,6 @@ async fn await_offers(
 
 pub async fn await_fence(leader: Arc<Leader>, AwaitFence { lease }: AwaitFence) -> Result<bool, Refusal> {
     let deadline = runtime::now() + LONG_POLL;
-    leader.confirm().await?;
     loop {
         let changed = leader.file_watchers.changed(lease.file);
         leader.read(|catalog| catalog.live_file(lease.file).map(drop))?;

@@ -14,7 +14,6 @@ use crate::service::Leader;
 
 pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal> {
     let GiveUp { handle, disk, .. } = request;
-    leader.confirm().await?;
     let judged =
         leader.read(|catalog| leader.repair.unreadable_frames.lock().judge_giving_up(catalog, &request));
     let Expendable { frame, disk: number, prefix } = judged.map_err(|it| refusal(&request, it))?;

@@ -1,0 +1,91 @@
+//! What accepting a loss of history suspends (S19).
+//!
+//! The lost history may have loosened a retention rule, undeleted a file or revoked a token. So the rules, the trash and
+//! the tokens that the catalog has at that moment do nothing until an operator resumes them. Later ones work as usual.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use protocol::level::Feature;
+use protocol::messages::housekeeping::Retention;
+use protocol::messages::recovery::Suspended;
+use protocol::{FileId, Refusal, TokenId};
+use serde::{Deserialize, Serialize};
+
+use super::revisions::Setting;
+use super::{Catalog, Uptime};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Suspensions {
+    has_retention: bool,
+    /// The latest expiry among the suspended entries of the trash.
+    trash_through: Option<Uptime>,
+    tokens: Arc<BTreeSet<TokenId>>,
+}
+
+impl Catalog {
+    /// The suspensions that apply to something.
+    pub fn suspended(&self) -> impl Iterator<Item = Suspended> {
+        let suspensions = self.suspensions();
+        Suspended::ALL.into_iter().filter(move |what| match what {
+            Suspended::Retention => {
+                let mut limits = self.retentions.iter().filter(|(_, rule)| **rule != Retention::default());
+                suspensions.has_retention && limits.any(|(node, _)| self.is_rule_suspended(*node))
+            }
+            Suspended::Trash => {
+                self.recoverable().next().is_some_and(|(expires, _)| self.is_expiry_suspended(expires))
+            }
+            Suspended::Tokens => suspensions.tokens.iter().any(|id| self.check_not_ended(*id).is_ok()),
+        })
+    }
+
+    pub fn is_retention_suspended(&self, file: FileId) -> bool {
+        self.retention_of(file).is_some_and(|(set_on, _)| self.is_rule_suspended(set_on))
+    }
+
+    /// Whether the entry of the trash that was to expire at this time is kept.
+    pub fn is_expiry_suspended(&self, expires: Uptime) -> bool {
+        Some(expires) <= self.suspensions().trash_through
+    }
+
+    /// The refusal is a passing one, so that writers carry on once their tokens are resumed.
+    pub(super) fn check_not_suspended(&self, id: TokenId) -> Result<(), Refusal> {
+        if !self.suspensions().tokens.contains(&id) {
+            return Ok(());
+        }
+        Err(Refusal::Unavailable(format!(
+            "token {id} is suspended, since it may have been revoked in history that was lost; ask an operator to run \
+             `tallyfs accept-loss --resume tokens`"
+        )))
+    }
+
+    pub(super) fn suspend(&mut self) {
+        if !self.has(Feature::Witnesses) {
+            return;
+        }
+        *self.head.lost_history.suspensions = Suspensions {
+            has_retention: true,
+            trash_through: self.recoverable().last().map(|(expires, _)| expires),
+            tokens: Arc::new(self.tokens.keys().copied().collect()),
+        };
+        self.discard_signing_key();
+    }
+
+    pub(super) fn resume(&mut self, what: Suspended) {
+        let suspensions = &mut *self.head.lost_history.suspensions;
+        match what {
+            Suspended::Retention => suspensions.has_retention = false,
+            Suspended::Trash => suspensions.trash_through = None,
+            Suspended::Tokens => suspensions.tokens = Arc::default(),
+        }
+    }
+
+    fn is_rule_suspended(&self, set_on: FileId) -> bool {
+        self.suspensions().has_retention
+            && !self.is_set_since(Setting::Retention(set_on), self.head.lost_history.abandoned_through)
+    }
+
+    fn suspensions(&self) -> &Suspensions {
+        &self.head.lost_history.suspensions
+    }
+}

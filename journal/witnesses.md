@@ -1,0 +1,53 @@
+# Witnesses
+
+**Chosen:** four chunkservers sync the log position of each change before it is confirmed (S19). Because a lost change then shows, a majority of restarted coordinators may go on without the rest (S18).
+
+## The problem
+
+A rollback shows only to somebody outside it who has saved a later position. In 0.1.0 a chunkserver saved only the positions of grants, and of commands that it had carried out.
+So when every coordinator returned on an old image, changes that no grant had followed were undone in silence, with every chunkserver up. On real processes, `retention --forever` was undone, the old rule deleted all 1,000 records, and `status` exited 0. In the simulator, a revoked token made a directory.
+
+The same blindness caused [H23](bug-H23-four-of-five-after-a-power-cut.md). Four members of five can't tell an ordinary power cut from one after which two of them are on old images, so they waited for the fifth for ever.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| Who saves a position | Every server saves every position | Tried in the prototype. It gave false alarms |
+| | Four servers at once, and the rest by heartbeat | Chosen. Six are asked, from different racks, so two slow ones cost nothing |
+| Which four | A different six for each round, as in the prototype | Dropped by reasoning: among 4,000 servers nearly every round would open six connections. The same six are now asked for a minute |
+| When a majority goes on | After 30 s, counting every answer, as in the prototype | Four of five served in 35 s, and two of three or three of five never did. If old images had hidden a change, they elected a leader that raised the alarm, and an operator had to restore |
+| | After 5 s, unless a chunkserver knows of entries that they lack | Chosen. Chunkservers already call every member while they look for a leader, and each call carries the newest position that they have heard. So the members can wait instead of forking, and recover by themselves when the absent one returns |
+| When a running member checks again | After 15 s with no leader, as in the prototype | Dropped: a member that restarted long ago can elect one that lost its leader only now |
+| | Whenever the term has leapt | Chosen. A member that goes on without others always leaps, so no timing is involved |
+| Where the history is checked | A `Confirmed` type that each handler takes | Not built. The router is the only way to a handler, so the type would prove nothing more, and a handler that took the plain leader would escape the check |
+| | One rule on the request's type, with the strictest as the default | Chosen. A new route is checked and witnessed without its author doing anything. The price is one ReadIndex round before each change, which has no sync |
+| Claims of numbered batches | Witnessed like any change | That is two syncs on six disks for each round, all the time. A claim now waits for four coordinators, or all of three, and calls witnesses only if they are slow |
+
+## Costs
+
+These are simulated times, on six servers and three coordinators with the shipped settings and no other load. Each is the median of five seeds, with the worst in brackets. "Without" is the same build at level 0, so both columns include the router's ReadIndex round.
+
+| | Syncs of 0.5 ms, without | With witnesses | Syncs of 5 ms, without | With witnesses |
+|---|---|---|---|---|
+| A change (`mkdir`) | 2.4 ms (3.5) | 3.7 ms (4.1) | 12.1 ms (12.8) | 17.5 ms (17.9) |
+| A grant, with the file's first append | 7.8 ms (9.2) | 7.8 ms (8.3) | 30.5 ms (31.4) | 38.4 ms (39.0) |
+| An append across the kill of its primary | 10.2 ms (11.5) | 10.1 ms (10.8) | 41.8 ms (42.4) | 49.4 ms (50.3) |
+
+A witness makes two syncs. They overlap the leader's own sync of its commit index, and the announcement of a lease. A grant waits for them for at most 20 ms, and pays that in full only if fewer than four of the six that were asked are prompt, as in a cluster of four servers with one hung disk.
+
+After a power cut of the whole site, a name can be looked up 0.5 s after the boot if every machine returns, with witnesses or without. With one coordinator and one server dead it takes 13.4 s. Of that, 5 s is the wait for the coordinator and 3 s the wait for the server. The rest wasn't broken down.
+
+## Wrong guesses
+
+- The check used to end when all but two servers had reported. That is too early if only one or two witnesses are running, so it now waits for every server that isn't missing. That takes 3 s whenever a server is dead.
+  We guessed that only a restart of most members would pay that. But a single restarted member that won the next election had forgotten the check, and a test that holds an election every 3 s never repaired anything. A restarted member now takes the verdict from the members that it polls.
+- A blank server can't be told by its having no log position, since its first heartbeat's reply gives it one. It is kept from registering until the check is done.
+- A change of members isn't a command, so no log position named it. The leader now commits a command after it, and has that witnessed.
+
+## The limit
+
+Of six servers, three are up when a lease is granted. Later every coordinator is rolled back, and only the other three are up. Every running node has the bytes of a history without that grant, in which the cluster must serve. So no rule can do better than this one: lost history is always detected if one server that witnessed it is running.
+
+Going on without a member has a price too. Suppose that a minority is on old images, the only other holders of the last entries are away for over 5 s, and no chunkserver within reach has heard of those entries. In 0.1.0 the members waited. Now they go on.
+If the entries were confirmed changes, a witness raises the alarm when it returns. A holder that knows them to have been committed stops when it returns, and keeps its directory.

@@ -1,0 +1,140 @@
+//! A majority of the coordinators goes on after a restart without the rest, unless a witness shows that it mustn't (S18).
+
+use std::rc::Rc;
+
+use client::Client;
+use protocol::messages::admin::Status;
+use protocol::messages::members::FindLeader;
+use runtime::sleep;
+use sim_runtime::Hang;
+use tallyfs_sim::{Cluster, Node, Settings};
+
+use crate::rolled_back_coordinators::{SECOND, append_one, has_lost_history, tell, tell_on};
+use crate::witnesses::{cut_power, restart};
+
+#[test]
+fn a_majority_serves_soon_after_a_power_cut_with_no_operator() {
+    for (coordinators, dead) in [(5, 1), (5, 2), (3, 1)] {
+        tell_on(Settings { coordinators, ..Settings::plain(1 << 20) }, async move |cluster, client| {
+            sleep(3 * SECOND).await;
+            client.make_directory("/kept").await.unwrap();
+            let mut members = cluster.coordinators.clone();
+            members.sort_by_key(|member| member.addr != cluster.leader().addr);
+            cut_power(&cluster.servers);
+            cut_power(&members);
+            restart(&cluster.servers[1..]);
+            restart(&members[dead..]);
+            let booted = runtime::now();
+            while client.stat("/kept").await.is_err() {
+                assert!(booted.elapsed() < 60 * SECOND, "{dead} of {coordinators} have stopped the cluster");
+            }
+            append_one(&client).await;
+            assert!(booted.elapsed() < 20 * SECOND, "the cluster served after {:?}", booted.elapsed());
+        });
+    }
+}
+
+/// A bare majority commits a change, and the site loses power. One of that majority stays down, and the rest of it returns
+/// on images from before the change. The members that are running hold the same bytes as if it had never been made.
+#[test]
+fn a_majority_that_lacks_a_witnessed_change_waits_for_the_member_that_has_it() {
+    for (coordinators, old_images_tolerated) in [(3, 2), (5, 2), (5, 1)] {
+        let mut settings = Settings { coordinators, ..Settings::plain(1 << 20) };
+        settings.coordinator.consensus.old_images_tolerated = old_images_tolerated;
+        tell_on(settings, async move |cluster, client| {
+            let holder = hide_a_change(cluster, &client).await;
+            restart(&cluster.servers);
+            sleep(120 * SECOND).await;
+            let error = client.stat("/kept").await.unwrap_err();
+            assert!(error.to_string().contains("no leader"), "{error}");
+            holder.restart();
+            sleep(10 * SECOND).await;
+            client.stat("/kept").await.unwrap();
+            assert!(client.call(&Status).await.unwrap().healthy);
+        });
+    }
+}
+
+/// Leaves every chunkserver down, and the one member that has `/kept`, which it returns.
+async fn hide_a_change(cluster: &Cluster, client: &Client) -> Rc<Node> {
+    sleep(3 * SECOND).await;
+    let members = &cluster.coordinators;
+    let (majority, minority) = members.split_at(members.len() / 2 + 1);
+    cut_power(minority);
+    let old = Vec::from_iter(majority[1..].iter().map(|node| (node, node.images())));
+    client.make_directory("/kept").await.unwrap();
+    cut_power(&cluster.servers);
+    cut_power(majority);
+    cluster.restore_coordinators(&[]);
+    old.iter().for_each(|(node, images)| node.restore(images));
+    restart(&members[1..]);
+    members[0].clone()
+}
+
+#[test]
+fn a_witness_that_returns_after_such_a_majority_has_gone_on_raises_the_alarm() {
+    tell_on(Settings { coordinators: 5, ..Settings::plain(1 << 20) }, async |cluster, client| {
+        sleep(3 * SECOND).await;
+        cut_power(&cluster.servers[..1]);
+        hide_a_change(cluster, &client).await;
+        restart(&cluster.servers[..1]);
+        restart(&cluster.servers[..1]);
+        sleep(20 * SECOND).await;
+        restart(&cluster.servers[1..]);
+        sleep(2 * SECOND).await;
+        assert!(has_lost_history(&client).await);
+    });
+}
+
+/// The member that missed the change has run throughout, and last heard that the history was checked. The server that
+/// lets the other go on missed the change too, and the witnesses return just after the election.
+#[test]
+fn a_member_that_never_restarted_checks_the_history_if_an_old_image_elects_it() {
+    tell(async |cluster, client| {
+        sleep(3 * SECOND).await;
+        let mut members = cluster.coordinators.clone();
+        members.sort_by_key(|member| member.addr != cluster.leader().addr);
+        let machines = Vec::from_iter(members.iter().map(|member| member.machine.clone()));
+        let old = members[1].images();
+        cut_power(&cluster.servers[..1]);
+        sleep(5 * SECOND).await;
+        cluster.world.network().partition(&machines[..2], &machines[2..]);
+        client.make_directory("/kept").await.unwrap();
+        cut_power(&cluster.servers[1..]);
+        cut_power(&members[..2]);
+        cluster.restore_coordinators(&[]);
+        members[1].restore(&old);
+        cluster.world.network().reset_connections(&machines[2], 1);
+        cluster.world.network().heal();
+        members[1].restart();
+        cluster.servers[0].restart();
+        while client.call(&FindLeader).await.is_err() {}
+        let returning = async {
+            sleep(SECOND / 2).await;
+            restart(&cluster.servers[1..]);
+        };
+        let (found, ()) = futures::join!(client.stat("/kept"), returning);
+        assert!(found.as_ref().is_err_and(|it| it.to_string().contains("lost history")), "{found:?}");
+    });
+}
+
+/// The leader has an entry that it couldn't commit, and returns only after the others have gone on without it.
+#[test]
+fn a_copy_of_entries_that_were_never_confirmed_is_only_a_notice() {
+    tell_on(Settings { coordinators: 5, ..Settings::plain(1 << 20) }, async |cluster, client| {
+        sleep(3 * SECOND).await;
+        let (leader, others): (Vec<_>, Vec<_>) =
+            cluster.coordinators.iter().cloned().partition(|member| member.addr == cluster.leader().addr);
+        others.iter().for_each(|member| member.disks[0].1.hang(Hang::AllCalls));
+        runtime::timeout(SECOND / 2, client.make_directory("/never")).await.unwrap_err();
+        cut_power(&cluster.coordinators);
+        others.iter().for_each(|member| member.disks[0].1.end_hang());
+        restart(&others);
+        sleep(20 * SECOND).await;
+        restart(&leader);
+        sleep(10 * SECOND).await;
+        let status = client.call(&Status).await.unwrap();
+        assert!(status.healthy, "{:?}", status.alarms);
+        assert!(status.notices.iter().any(|it| it.contains("/replaced-")), "{:?}", status.notices);
+    });
+}

@@ -1,0 +1,112 @@
+//! After `accept-loss`, the old retention rules, trash and tokens do nothing until an operator resumes them (S19).
+
+use client::Client;
+use protocol::Rights;
+use protocol::level::Added;
+use protocol::messages::admin::Status;
+use protocol::messages::recovery::{Resume, Suspended};
+use protocol::messages::tokens::RevokeToken;
+use runtime::sleep;
+use tallyfs_sim::Settings;
+
+use crate::rolled_back_coordinators::{
+    PATH, SECOND, accept_loss, append_one, count_records, roll_back, tell, tell_on,
+};
+use crate::witnesses::{cut_power, restart, set_retention};
+
+/// Does as the only alarm says.
+async fn resume(operator: &Client, what: Suspended) {
+    let alarms = operator.call(&Status).await.unwrap().alarms;
+    let command = format!("`tallyfs accept-loss --resume {what}`");
+    assert!(matches!(&alarms[..], [alarm] if alarm.contains(&command)), "{alarms:?}");
+    operator.change(&Resume(Added, what)).await.unwrap();
+    sleep(10 * SECOND).await;
+    assert!(operator.call(&Status).await.unwrap().healthy);
+}
+
+#[test]
+fn an_old_retention_rule_drops_nothing_until_it_is_resumed_or_set_again() {
+    for is_set_again in [false, true] {
+        tell(async move |cluster, client| {
+            append_one(&client).await;
+            set_retention(&client, PATH, Some(300)).await;
+            roll_back(cluster, false, set_retention(&client, PATH, None)).await;
+            accept_loss(&client).await;
+            cut_power(&cluster.coordinators);
+            restart(&cluster.coordinators);
+            sleep(900 * SECOND).await;
+            assert_eq!(count_records(&client).await, Ok(1));
+
+            cluster.release(&cluster.files()[0], protocol::Offset(u64::MAX));
+            if is_set_again {
+                set_retention(&client, PATH, Some(300)).await;
+                sleep(10 * SECOND).await;
+            } else {
+                resume(&client, Suspended::Retention).await;
+            }
+            let status = client.call(&Status).await.unwrap();
+            assert_eq!((status.chunks, status.alarms), (0, Vec::new()));
+        });
+    }
+}
+
+#[test]
+fn the_old_trash_is_kept_until_it_is_resumed_and_later_entries_expire() {
+    let mut settings = Settings::plain(1 << 20);
+    settings.cluster.trash_retention = 60 * SECOND;
+    tell_on(settings, async |cluster, client| {
+        let make_and_remove = async |path| {
+            client.make_directory(path).await.unwrap();
+            client.remove(path, true).await.unwrap();
+        };
+        let trash = async || {
+            Vec::from_iter(
+                client.list_trash("/").await.unwrap().into_iter().map(|entry| entry.path.to_string()),
+            )
+        };
+        make_and_remove("/old").await;
+        roll_back(cluster, false, make_and_remove("/lost")).await;
+        accept_loss(&client).await;
+        make_and_remove("/new").await;
+        sleep(120 * SECOND).await;
+        assert_eq!(trash().await, ["/old"]);
+        resume(&client, Suspended::Trash).await;
+        assert!(trash().await.is_empty());
+    });
+}
+
+#[test]
+fn old_tokens_are_refused_until_they_are_resumed_and_new_ones_work() {
+    tell_on(Settings { secured: true, ..Settings::plain(1 << 20) }, async |cluster, client| {
+        let (operator, token) = (cluster.operator_client(), cluster.create_token(Rights::ADMIN, "/").await);
+        let (revoked, revoke) = (cluster.client_of(token), RevokeToken { id: token.id });
+        sleep(3 * SECOND).await;
+        roll_back(cluster, false, async { operator.change(&revoke).await.unwrap() }).await;
+        accept_loss(&operator).await;
+        sleep(10 * SECOND).await;
+
+        let error = revoked.make_directory("/new").await.expect_err("a revoked token works again");
+        assert!(error.to_string().contains("is suspended"), "{error}");
+        revoked.change(&Resume(Added, Suspended::Tokens)).await.unwrap_err();
+        append_one(&cluster.client_of(cluster.create_token(Rights::APPEND, "/").await)).await;
+
+        operator.change(&revoke).await.unwrap();
+        resume(&operator, Suspended::Tokens).await;
+        assert_eq!(count_records(&client).await, Ok(1));
+        revoked.make_directory("/new").await.unwrap_err();
+    });
+}
+
+#[test]
+fn a_late_request_to_resume_does_not_end_the_next_suspension() {
+    tell(async |cluster, client| {
+        set_retention(&client, PATH, Some(300)).await;
+        let seen = client.revision(None).await.unwrap();
+        sleep(3 * SECOND).await;
+        roll_back(cluster, false, set_retention(&client, PATH, None)).await;
+        accept_loss(&client).await;
+        client.change_over(seen, Resume(Added, Suspended::Retention)).await.unwrap_err();
+        sleep(10 * SECOND).await;
+        resume(&client, Suspended::Retention).await;
+    });
+}

@@ -1,0 +1,210 @@
+//! Lost history is always detected if one server that witnessed it is running (S19).
+
+use std::rc::Rc;
+
+use client::{Client, Error};
+use protocol::Rights;
+use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::{Mode, Retention, SetMode, SetRetention};
+use protocol::messages::members::RemoveMember;
+use protocol::messages::tokens::RevokeToken;
+use runtime::sleep;
+use sim_runtime::Hang;
+use tallyfs_sim::{Cluster, Node, Settings, Stop};
+
+use crate::rolled_back_coordinators::{
+    PATH, SECOND, append_one, count_records, expect_it_waited, has_lost_history, roll_back, roll_back_unseen,
+    tell, tell_on,
+};
+
+pub(super) fn cut_power(nodes: &[Rc<Node>]) {
+    nodes.iter().for_each(|node| node.stop(Stop::PowerCut));
+}
+
+pub(super) fn restart(nodes: &[Rc<Node>]) {
+    nodes.iter().for_each(|node| node.restart());
+}
+
+pub(super) async fn set_retention(client: &Client, path: &str, age_seconds: Option<u32>) {
+    let node = client.open(path, false).await.unwrap().file;
+    let retention = Some(Retention { age: age_seconds.map(|age| age * SECOND), bytes: None });
+    client.change(&SetRetention { path: path.parse().unwrap(), node, retention }).await.unwrap();
+}
+
+/// The chunkservers are down for `seconds_down` after the rollback, so the old rule may fall due before any has reported.
+fn undo_a_rule_to_keep_forever(seconds_down: u32) {
+    tell(async move |cluster, client| {
+        let images = || Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        append_one(&client).await;
+        set_retention(&client, PATH, Some(600)).await;
+        sleep(300 * SECOND).await;
+        let old = images();
+        set_retention(&client, PATH, None).await;
+        let newest = images();
+        cut_power(&cluster.servers);
+        cluster.restore_coordinators(&old);
+        sleep(seconds_down * SECOND).await;
+        restart(&cluster.servers);
+        sleep(900 * SECOND).await;
+        assert_eq!(client.call(&Status).await.unwrap().chunks, 1, "the old rule has dropped the record");
+        assert!(has_lost_history(&client).await);
+
+        cluster.restore_coordinators(&newest);
+        sleep(20 * SECOND).await;
+        assert_eq!(count_records(&client).await, Ok(1));
+        assert!(client.call(&Status).await.unwrap().healthy);
+    });
+}
+
+#[test]
+fn old_images_do_not_undo_a_rule_to_keep_forever() {
+    undo_a_rule_to_keep_forever(0);
+}
+
+#[test]
+fn an_old_rule_drops_nothing_while_the_history_is_unchecked() {
+    undo_a_rule_to_keep_forever(900);
+}
+
+/// Every chunkserver stays up, but no lease is granted after the change.
+#[test]
+fn a_revocation_that_no_grant_follows_is_not_lost_in_silence() {
+    tell_on(Settings { secured: true, ..Settings::plain(1 << 20) }, async |cluster, _| {
+        let token = cluster.create_token(Rights::ADMIN, "/").await;
+        sleep(3 * SECOND).await;
+        let old = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+        cluster.operator_client().change(&RevokeToken { id: token.id }).await.unwrap();
+        sleep(600 * SECOND).await;
+        cluster.restore_coordinators(&old);
+        sleep(60 * SECOND).await;
+        let made = cluster.client_of(token).make_directory("/new").await;
+        let is_healthy = cluster.operator_client().call(&Status).await.unwrap().healthy;
+        assert!(made.is_err() && !is_healthy, "a revoked token's mkdir: {made:?}; healthy: {is_healthy}");
+    });
+}
+
+#[test]
+fn the_removal_of_a_member_is_not_lost_in_silence() {
+    tell_on(Settings { coordinators: 4, ..Settings::plain(1 << 20) }, async |cluster, client| {
+        sleep(3 * SECOND).await;
+        let follower = cluster.coordinators.iter().find(|node| node.addr != cluster.leader().addr).unwrap();
+        let removal = RemoveMember { addr: follower.addr.clone() };
+        roll_back(cluster, true, async { client.change(&removal).await.unwrap() }).await;
+        assert!(has_lost_history(&client).await);
+    });
+}
+
+/// Only the first three servers are up when a record is appended. The coordinators then go back to before that, and only
+/// `returning` are started. The first of those comes a little after the rest.
+async fn read_after_a_grant_that_three_saw(cluster: &Cluster, returning: &[Rc<Node>]) -> Result<u64, Error> {
+    let client = cluster.client();
+    sleep(3 * SECOND).await;
+    cut_power(&cluster.servers[3..]);
+    sleep(5 * SECOND).await;
+    let old = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+    append_one(&client).await;
+    cut_power(&cluster.servers[..3]);
+    cluster.restore_coordinators(&old);
+    sleep(10 * SECOND).await;
+    restart(&returning[1..]);
+    let returning_late = async {
+        sleep(2 * SECOND).await;
+        returning[0].restart();
+    };
+    // A reader's false end of file would fail the checkers, so this asks for the file's size.
+    let (entry, ()) = futures::join!(client.stat(PATH), returning_late);
+    Ok(entry?.file.unwrap().records)
+}
+
+/// This is the limit. Every running node holds just what it would if the record had never been appended, and the cluster
+/// has to serve in that case.
+#[test]
+fn lost_history_goes_unnoticed_only_until_a_witness_is_running() {
+    tell(async |cluster, client| {
+        assert_eq!(read_after_a_grant_that_three_saw(cluster, &cluster.servers[3..]).await, Ok(0));
+        assert!(!has_lost_history(&client).await);
+        cluster.servers[0].restart();
+        sleep(2 * SECOND).await;
+        assert!(has_lost_history(&client).await);
+    });
+}
+
+#[test]
+fn one_witness_among_servers_that_know_nothing_is_enough() {
+    tell(async |cluster, _| {
+        let error = read_after_a_grant_that_three_saw(cluster, &cluster.servers[2..]).await.unwrap_err();
+        assert!(error.to_string().contains("lost history"), "{error}");
+    });
+}
+
+#[test]
+fn the_check_waits_for_the_last_server_since_that_may_be_the_only_witness() {
+    tell(async |cluster, client| {
+        sleep(3 * SECOND).await;
+        let (witness, others) = cluster.servers.split_first().unwrap();
+        cut_power(others);
+        roll_back_unseen(cluster, async { client.make_directory("/kept").await.unwrap() }).await;
+        restart(others);
+        restart(others);
+        let returning_late = async {
+            sleep(2 * SECOND).await;
+            witness.restart();
+        };
+        let (found, ()) = futures::join!(client.stat("/kept"), returning_late);
+        assert!(found.as_ref().is_err_and(|it| it.to_string().contains("lost history")), "{found:?}");
+    });
+}
+
+#[test]
+fn blank_servers_do_not_vouch_for_an_old_history() {
+    tell(async |cluster, client| {
+        roll_back_unseen(cluster, async { client.make_directory("/kept").await.unwrap() }).await;
+        for server in &cluster.servers[1..] {
+            server.disks[0].1.wipe();
+            server.restart();
+        }
+        sleep(60 * SECOND).await;
+        expect_it_waited(client.stat("/kept").await);
+    });
+}
+
+#[test]
+fn a_change_with_no_witness_is_confirmed_only_by_four_coordinators_or_all() {
+    for (coordinators, down, is_confirmed) in [(3, 0, true), (3, 1, false), (5, 1, true), (5, 2, false)] {
+        tell_on(Settings { coordinators, ..Settings::plain(1 << 20) }, async move |cluster, client| {
+            sleep(3 * SECOND).await;
+            cut_power(&cluster.servers);
+            cut_power(&cluster.coordinators[..down]);
+            sleep(10 * SECOND).await;
+            match client.make_directory("/new").await {
+                Ok(()) => assert!(is_confirmed, "{down} of {coordinators} lack a change that has no witness"),
+                Err(Error::Unknown(why)) => {
+                    assert!(!is_confirmed && why.contains("could yet be undone"), "{why}")
+                }
+                Err(other) => panic!("a change that was made is reported as {other:?}"),
+            }
+            cluster.servers[0].restart();
+            client.make_directory("/new").await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn witnesses_that_are_dead_or_hung_hold_up_neither_a_grant_nor_a_change() {
+    for servers in [4, 9] {
+        let settings = Settings { disks_by_server: vec![1; servers], ..Settings::plain(1 << 20) };
+        tell_on(settings, async move |cluster, client| {
+            sleep(3 * SECOND).await;
+            for server in &cluster.servers[3..] {
+                client.change(&SetMode { addr: server.addr.clone(), mode: Mode::Draining }).await.unwrap();
+            }
+            cluster.servers[3].disks[0].1.hang(Hang::Syncs);
+            cut_power(&cluster.servers[4..]);
+            let began = runtime::now();
+            append_one(&client).await;
+            assert!(began.elapsed() < SECOND / 20, "a first append took {:?}", began.elapsed());
+            client.make_directory("/new").await.unwrap();
+            assert!(began.elapsed() < 2 * SECOND, "a change took {:?}", began.elapsed());
+        });
+    }
+}
