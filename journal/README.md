@@ -10,6 +10,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The lease manager](lease-manager.md): a lease's life as a state machine, which leases a writer is offered, and why lying gains it nothing.
 - [Sealing again needs a fence](sealing-again-needs-a-fence.md): a flaw in S13, which the model found.
 - [Sealing from slow disks and bad sectors](sealing-from-disks.md): one scan a replica, and a read error is silence until an operator says otherwise.
+- [Reopening a seal](reopening-a-seal.md): a late disk's frames go back in place, whether or not they prove a commit, and readers catch up.
 - [Hung disks](hung-disks.md): judged by calls that finish, and not by how long any one takes.
 - [The failure detector](failure-detector.md): one adaptive timeout for all silence, a second witness for a brief one, and what became of the rules before it.
 - [Suspicion time](suspicion-time.md): 250 ms of silence, or half that under load, with keepalives that outrun TCP's timer.
@@ -162,7 +163,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L26](bug-L26-zeros-in-the-last-group.md) | Fixed | A sector of the log's last group that turns to zeros lost that group in silence |
 | [L27](bug-L27-last-second-of-a-newer-directory.md) | Fixed | A stale history replaced a change that was committed as the power failed |
 | [L28](bug-L28-restore-and-moved-replicas.md) | Fixed | A restore didn't find an open lease's replicas once they had all moved |
-| [L29](bug-L29-a-seal-from-one-old-image.md) | **Partly open** | Two empty disks and one old image are sealed short |
+| [L29](bug-L29-a-seal-from-one-old-image.md) | Fixed | Two empty disks and one old image are sealed short |
 | [L30](bug-L30-giving-up-beside-an-old-image.md) | Fixed | Giving up on a frame beside an old image dropped the records after it |
 | [L31](bug-L31-giving-up-on-a-hidden-end.md) | Fixed | Giving up on a chunk's hidden end dropped the lease's later chunks |
 | [L32](bug-L32-a-replica-cut-between-frames.md) | Fixed | A last replica that was cut between two frames took the lease's later chunks with it |

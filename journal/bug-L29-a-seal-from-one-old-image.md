@@ -1,4 +1,4 @@
-# L29: Two empty disks and one old image are sealed short (partly open)
+# L29: Two empty disks and one old image are sealed short
 
 ## How it showed
 
@@ -10,6 +10,8 @@ and the 24 records that had been acknowledged since the last heartbeat stayed mi
 The seal sees exactly what it would see after two disks were replaced and the third lost its power. Promises 2 and 17 of [the frozen list](../testing/promises/PROMISES.md) demand that it then goes ahead with no operator. So no rule for the seal can tell the two apart.
 
 ## Fix
+
+**The records are now put back when a real disk returns.** [Reopening a seal](reopening-a-seal.md) has that design. What follows are the earlier steps, which still apply. The quarantine is now only for frames that can't be put back.
 
 The likeliest way to such an empty directory is closed: a chunkserver makes no new disk below a mount point that `/etc/fstab` lists and that has nothing mounted on it.
 That directory counts as one that hasn't opened, so its disk is absent and not destroyed.
@@ -39,9 +41,9 @@ No seal lacks such a record unless all three were harmed, so the alarm is never 
     cargo test --workspace --test hidden_losses -- a_disk_that_returns_with_more proves_the_loss never_committed
     cargo test --workspace --test e2e status_and_fsck_exit_3
     cargo test --workspace --test hidden_losses surviving_writers
-    cargo test --workspace --test hidden_losses two_disks_that_return    # expected to fail
+    cargo test --workspace --test hidden_losses two_disks_that_return
 
-`a_disk_that_returns_with_more…` and `one_frame_after_the_first…` fail if the commit marks are ignored. Of the first six stories in `surviving_writers`, four fail if the writer's mark is ignored, two if it never reaches the log, and one if its tag isn't checked. The test that is expected to fail has no writer left.
+`a_disk_that_returns_with_more…` and `one_frame_after_the_first…` fail if the commit marks are ignored. Of the first six stories in `surviving_writers`, four fail if the writer's mark is ignored, two if it never reaches the log, and one if its tag isn't checked. `two_disks_that_return_after…` has no writer left, and fails without the reopening.
 
 ## Cost
 
@@ -62,14 +64,12 @@ A writer reports nothing if it has finished, has died too, or has no record outs
 A report that comes after `accept-loss` is ignored, since the catalog then no longer has the incarnation that its tag covers.
 A disk that isn't in `/etc/fstab`, on a mount point that the server can write to, still looks replaced.
 
-When a disk returns, `status` still exits 0, with a notice and an alert, if no good frame of the same chunk was placed after the first lost record was committed. That is so when only the chunk's last batches were lost, and `one_frame_after_the_first…` shows both sides of it.
+When a disk returns too late for its frames to be put back, `status` still exits 0, with a notice and an alert, if no good frame of the same chunk was placed after the first lost record was committed. That is so when only the chunk's last batches were lost, and `one_frame_after_the_first…` shows both sides of it.
 Those batches are the same bytes whether or not the third disk ever got them. So a second disk that returns with them proves no more, and nor does a later frame with no mark, since a primary sends batches without waiting for earlier ones.
 
 One thing would narrow this further, and doesn't close it. A second round of syncs before each acknowledgement would leave a mark after every acknowledged batch. That doubles the latency of every append, only to turn a notice into an alarm, so it wasn't built.
 
-The records aren't put back in their file, because that would lose records in the innocent history. There the frames were never acknowledged, and their writers have sent them again under a later lease.
-A reader that had passed the seal would meet such a resent record, look back, find the first copy that had just been put behind it, and drop the only copy that it would ever get. Promise 4 of the frozen list forbids that.
-Nor can they be appended at the file's end. Under their own writer and number they would follow that writer's later records, which breaks promise 19. Under a new writer, those that had been sent again would be read twice, which breaks promise 6.
+We first argued that the records couldn't be put back, since a reader that had passed the seal would look back, find a first copy that it had never delivered, and drop the resent one. That holds only for a reader that isn't told of the change.
 
 ## Review
 

@@ -1481,3 +1481,17 @@ Nobody else has checked this yet.
 | `no_token_is_taken_on_old_images…` | An operator's unchecked `server forget` succeeds | It is made, and reported as in doubt. A token can't list the members, and an operator can't change them |
 | `names_can_be_listed_once_every_lost_chunkserver_is_forgotten` | Every `server forget` succeeds | All but the last are in doubt |
 | `test_accept_loss_asks_for_newer_servers…` | `accept-loss` refuses a backup that has a skipped lease | It is accepted, and the file is whole. `the_seal_waits_for_servers_that_joined_after_the_backup` covers what the refusal guarded against |
+## Late disks, and losses that were accepted
+
+Five stories in `late_disks.rs` expected a late disk's frames to go to quarantine, with an alarm or a notice. They are now [put back](reopening-a-seal.md). The faults, timing and seeds are unchanged. Each story now demands every record, three holders, a healthy cluster, an empty quarantine, and an amendment whose proof of a commit is what used to decide between the alarm and the notice.
+
+- `a_disk_that_returns_with_more_than_a_seal_from_disks_alone…` and `…from_copies_alone…`, which now end in `brings_its_records_back`
+- `one_frame_after_the_first_that_a_seal_lacks_proves_the_loss`
+- `a_disk_that_returns_with_a_frame_that_was_never_acknowledged…` and `two_disks_that_return_with_many_frames…`
+
+The quarantine, its alarm, `fsck`'s report and their end are now checked by `a_disk_that_returns_after_its_seal_was_trimmed…`.
+
+Three stories expected a reader to pass an acknowledged record that was given up on with no error. They now demand `Lost` at that record, and the same records as before from a reader that allows repeats:
+`a_copy_takes_a_frame_that_its_source_reads_only_later`, `an_operator_can_give_up_on_a_frame_that_only_a_writer_knew…` and `a_frame_below_a_reported_commit_mark…`.
+
+The simulator's checker has one new exemption, for the ranges that amendments name. A read that began before one was first listed may go back to it, may take a record from its resent copy, and may stop with `Missed`. A read that starts above the range may also take the resent copy. It excuses no repeat, no disorder within a writer, and no miss of an acknowledged record.

@@ -102,6 +102,33 @@ pub enum Error {
         /// Where the resent record is.
         offset: Offset,
     },
+    /// Records have been put back at offsets that this reader, or an earlier one of its cursor, had passed, and can't be
+    /// delivered in order (S11). See [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
+    #[error(
+        "records between offsets {from} and {to} were missed: they were on a disk that was away when this reader passed \
+         there, and have been put back since; to get them late and go on, read once from the same cursor with repeats \
+         allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library), or with no cursor read again from \
+         offset {from}"
+    )]
+    Missed {
+        /// Where the records that were put back start.
+        from: Offset,
+        /// Where they end.
+        to: Offset,
+    },
+    /// An operator has accepted the loss of acknowledged records, by `repair give-up --acknowledged` or `accept-loss`. See
+    /// [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
+    #[error(
+        "acknowledged records may be missing between offsets {from} and {to}, where an operator has accepted a loss \
+         (`repair give-up --acknowledged` or `accept-loss`); to go on without them, make the same read once with repeats \
+         allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
+    )]
+    Lost {
+        /// Where the loss starts.
+        from: Offset,
+        /// Where it ends.
+        to: Offset,
+    },
     /// [`Client::read_at`](crate::Client::read_at) was given an offset at which no record starts.
     #[error("no record starts at offset {offset}")]
     NoRecord {

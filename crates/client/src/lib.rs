@@ -94,4 +94,4 @@ pub use rpc::Credentials;
 #[doc(hidden)]
 pub use read::dedup::filter as duplicate_filter;
 pub use read::dedup::memory::ReaderMemory;
-pub use read::{Cursor, ReadOptions, Reader, Record, RecordKind, Split, Start, Stop};
+pub use read::{Cursor, ReadOptions, Reader, Record, RecordKind, SealWatch, Split, Start, Stop};

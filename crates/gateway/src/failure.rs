@@ -61,7 +61,11 @@ impl From<Error> for Failure {
             Error::Unauthenticated(_) => StatusCode::UNAUTHORIZED,
             Error::Forbidden(_) => StatusCode::FORBIDDEN,
             Error::NotFound(_) | Error::NoRecord { .. } => StatusCode::NOT_FOUND,
-            Error::Trimmed { .. } | Error::MayRepeat { .. } | Error::OutOfOrder { .. } => StatusCode::GONE,
+            Error::Trimmed { .. }
+            | Error::MayRepeat { .. }
+            | Error::OutOfOrder { .. }
+            | Error::Missed { .. }
+            | Error::Lost { .. } => StatusCode::GONE,
             Error::NotADirectory(_) | Error::IsADirectory(_) => StatusCode::CONFLICT,
             Error::RecordTooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
             // The next request will find whichever file has the name by then.

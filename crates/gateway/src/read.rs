@@ -12,7 +12,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use client::{Offset, ReadOptions, Reader, Record, Start, Stop};
+use client::{Offset, ReadOptions, Reader, Record, SealWatch, Start, Stop};
 use futures::{FutureExt, StreamExt, stream};
 use runtime::Task;
 use serde::Deserialize;
@@ -165,12 +165,26 @@ pub async fn handle(
     let (reader, warning) = deadline.run("finding where to start", opening).await?;
 
     let token_ended = Task::spawn(session.clone().until_token_ends());
-    let mut pieces =
-        Pieces { shared, reader, token_ended, format, cursors, sends_keepalives, _claims: claims };
+    let seal_watch = reader.seal_watch();
+    let mut pieces = Pieces {
+        shared,
+        reader,
+        seal_watch,
+        token_ended,
+        format,
+        cursors,
+        sends_keepalives,
+        follow,
+        _claims: claims,
+    };
     let first = if follow {
         runtime::timeout(FIRST_RECORD_TIMEOUT, pieces.next()).await.unwrap_or(Ok(None))?
     } else {
-        deadline.run("waiting for the first record", pieces.next()).await?
+        match deadline.run("waiting for the first record", pieces.next().map(Ok::<_, Failure>)).await {
+            // A retry would start the same search over, and never get further.
+            Err(_) if pieces.reader.is_catching_up() => None,
+            first => first??,
+        }
     };
     // A reader that has no records yet still needs a place to come back to.
     let first = first.or_else(|| cursors.then(|| pieces.cursor_line().into_bytes()));
@@ -195,12 +209,14 @@ pub fn check_can_show_failure(version: Version) -> Result<(), Failure> {
 struct Pieces {
     shared: Arc<Shared>,
     reader: Reader,
+    seal_watch: SealWatch,
     /// A task, since the token must be watched while the client isn't reading, too.
     token_ended: Task<Failure>,
     format: Format,
     /// Each piece ends with the cursor after it.
     cursors: bool,
     sends_keepalives: bool,
+    follow: bool,
     _claims: [Claim; 2],
 }
 
@@ -212,10 +228,20 @@ impl Pieces {
         }
         let first = match self.reader.next_ready() {
             Some(record) => Some(record),
-            None => tokio::select! {
-                failure = &mut self.token_ended => return Err(failure),
-                record = self.reader.next() => record?,
-                () = self.shared.until_leaving() => return Err(Failure::unavailable("the gateway is stopping")),
+            None => loop {
+                tokio::select! {
+                    failure = &mut self.token_ended => return Err(failure),
+                    record = self.reader.next() => break record?,
+                    () = self.shared.until_leaving() => return Err(Failure::unavailable("the gateway is stopping")),
+                    wait = self.seal_watch.next_wait(), if self.follow => {
+                        let cursor = self.reader.cursor();
+                        tracing::warn!(file = %cursor.file(), reason = %wait, "a tail is waiting for a seal");
+                        if self.cursors {
+                            let waiting = serde_json::Value::from(wait.to_string());
+                            return Ok(Some(format!("{{\"cursor\":\"{cursor}\",\"waiting\":{waiting}}}\n").into_bytes()));
+                        }
+                    }
+                }
             },
         };
         let Some(first) = first else { return Ok(None) };

@@ -83,6 +83,10 @@ pub enum Feature {
     #[error("the ages of disks")]
     DiskAges,
 
+    /// A disk that returns with more than a seal has it reopened, and readers are told of that and of accepted losses (S11).
+    #[error("amendments")]
+    Amendments,
+
     /// A disk that was given to its clone goes back to the process that had it.
     #[error("giving a disk back")]
     DisplacedDisks,

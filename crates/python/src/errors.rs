@@ -14,6 +14,8 @@ mod class {
     pyo3::import_exception!(tallyfs.errors, Exists);
     pyo3::import_exception!(tallyfs.errors, Denied);
     pyo3::import_exception!(tallyfs.errors, Trimmed);
+    pyo3::import_exception!(tallyfs.errors, Missed);
+    pyo3::import_exception!(tallyfs.errors, Lost);
     pyo3::import_exception!(tallyfs.errors, Unhealthy);
     pyo3::import_exception!(tallyfs.errors, Unreachable);
     pyo3::import_exception!(tallyfs.errors, Unknown);
@@ -33,6 +35,8 @@ pub fn raise(error: Error) -> PyErr {
         Error::Exists(_) => class::Exists::new_err(message),
         Error::Unauthenticated(_) | Error::Forbidden(_) => class::Denied::new_err(message),
         Error::Trimmed { .. } => class::Trimmed::new_err(message),
+        Error::Missed { .. } => class::Missed::new_err(message),
+        Error::Lost { .. } => class::Lost::new_err(message),
         _ => match error.kind() {
             ErrorKind::Unhealthy => class::Unhealthy::new_err(message),
             ErrorKind::Unreachable => class::Unreachable::new_err(message),

@@ -20,6 +20,7 @@ type SharedState = ProcessLocal<Mutex<State>>;
 
 struct State {
     reader: client::Reader,
+    seal_watch: client::SealWatch,
     /// The main thread's latest record, which is put back if it doesn't [reach the caller](crate::receipt).
     latest: Option<(Receipt, Given)>,
     put_back: Option<Box<Taken>>,
@@ -77,7 +78,8 @@ impl State {
 
 impl Reader {
     pub fn new(py: Python<'_>, reader: client::Reader) -> PyResult<Self> {
-        let state = Mutex::new(State { reader, latest: None, put_back: None });
+        let state =
+            Mutex::new(State { seal_watch: reader.seal_watch(), reader, latest: None, put_back: None });
         Ok(Self(Arc::new(ProcessLocal::new(ProcessRuntime::current(py)?, state))))
     }
 }
@@ -89,22 +91,32 @@ impl Reader {
     }
 
     fn __next__(&self, py: Python<'_>) -> PyResult<Option<Record>> {
-        let site = CallSite::enter(py)?;
-        let next = self.0.poll_until(py, None, |state, context| {
-            let mut state = lock(state);
-            let Some((mut record, given)) = ready!(state.poll_next(py, context))? else {
-                return Poll::Ready(Ok(None));
-            };
-            if let Some(site) = site {
-                let receipt = site.leave(py, || ());
-                state.latest = Some((receipt, given));
-                record.origin = Some((receipt, Arc::downgrade(&self.0)));
-            } else if let Given::Peeked = given {
-                state.reader.next_ready();
-            }
-            Poll::Ready(Ok(Some(record)))
-        });
-        next?.map_err(raise)
+        loop {
+            let site = CallSite::enter(py)?;
+            let mut wait = None;
+            let next = self.0.poll_until(py, None, |state, context| {
+                let mut state = lock(state);
+                let polled = state.poll_next(py, context);
+                wait = polled.is_pending().then(|| state.seal_watch.new_wait()).flatten();
+                if wait.is_some() {
+                    return Poll::Ready(Ok(None));
+                }
+                let Some((mut record, given)) = ready!(polled)? else {
+                    return Poll::Ready(Ok(None));
+                };
+                if let Some(site) = site {
+                    let receipt = site.leave(py, || ());
+                    state.latest = Some((receipt, given));
+                    record.origin = Some((receipt, Arc::downgrade(&self.0)));
+                } else if let Given::Peeked = given {
+                    state.reader.next_ready();
+                }
+                Poll::Ready(Ok(Some(record)))
+            });
+            let Some(wait) = wait else { return next?.map_err(raise) };
+            let logger = py.import("logging")?.call_method1("getLogger", ("tallyfs",))?;
+            logger.call_method1("warning", ("waiting for a seal, since %s", wait.to_string()))?;
+        }
     }
 
     /// The position after the last record that was returned, to resume from. Save it only once every record returned

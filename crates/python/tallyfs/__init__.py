@@ -21,13 +21,13 @@ from typing import Any
 from . import _exit, _interrupts, _native  # noqa: F401 (the native half calls the first two, even as Python shuts down)
 from ._native import Ack, Appender, Reader, Record
 from .errors import (
-    AmbiguousOffset, AppenderFailed, Denied, Error, Exists, Invalid, NotFound, Refused, Trimmed, Unhealthy, Unknown,
-    Unreachable, WideFileWarning,
+    AmbiguousOffset, AppenderFailed, Denied, Error, Exists, Invalid, Lost, Missed, NotFound, Refused, Trimmed,
+    Unhealthy, Unknown, Unreachable, WideFileWarning,
 )  # fmt: skip
 
 __all__ = [
     "connect", "FileSystem", "Appender", "Ack", "Reader", "Record", "Split", "Scan", "Entry", "WidthLimits",
-    "AmbiguousOffset", "AppenderFailed", "WideFileWarning",
+    "AmbiguousOffset", "AppenderFailed", "Lost", "Missed", "WideFileWarning",
     "Denied", "Error", "Exists", "Invalid", "NotFound", "Refused", "Trimmed", "Unhealthy", "Unknown", "Unreachable",
 ]  # fmt: skip
 

@@ -33,6 +33,14 @@ class Trimmed(Error):
     """That part of the file has been dropped."""
 
 
+class Missed(Error):
+    """Records have been put back behind this reader. Read once from its cursor with `allow_repeats` to get them."""
+
+
+class Lost(Error):
+    """An operator has accepted a loss of records. Make the same read once with `allow_repeats` to go on."""
+
+
 class Unhealthy(Error):
     """The cluster can't do this now. Try again later."""
 

@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use protocol::frame::{self, FrameKey, HEADER_BYTES, Header, Kind, crc};
-use protocol::messages::chunkserver_control::LostFrame;
+use protocol::messages::chunkserver_control::{LateFrames, LostFrame};
 use protocol::{ChunkDigest, Handle};
 
 use crate::StoreError;
 use crate::disk::{Disk, ReplicaGuard, State};
 use crate::read::{Source, read};
 use crate::receive::Draft;
+use crate::scan::examine_rest;
 use crate::state::{Class, Replica};
 use crate::verifier::Verifier;
 
@@ -78,6 +79,31 @@ pub async fn find_next_frame(
         start += searched as u32;
     }
     Ok(None)
+}
+
+/// The good frames that follow `sealed`, in this chunk and the lease's later ones, up to the first that is bad or missing (S11).
+pub async fn examine_late(
+    disk: &Arc<Disk>,
+    mut handle: Handle,
+    mut sealed: ChunkDigest,
+    key: FrameKey,
+) -> Result<LateFrames, StoreError> {
+    let mut late = LateFrames::default();
+    while late.chunks.last().is_none_or(|chunk| chunk.padded)
+        && disk.state().replicas.get(handle).is_some_and(|replica| replica.length > sealed.length)
+    {
+        let digest = match examine_rest(disk, handle, sealed, u32::MAX).await {
+            Ok(digest) if digest != sealed => digest,
+            Err(error @ StoreError::Exhausted(_)) => return Err(error),
+            // A replica with a bad frame here goes to quarantine, and is reported, before it is cut.
+            Ok(_) | Err(_) => break,
+        };
+        late.was_committed = late.was_committed || has_commit_beyond(disk, handle, sealed, key).await?;
+        late.chunks.push(digest);
+        handle.index = handle.index + 1;
+        sealed = ChunkDigest::default();
+    }
+    Ok(late)
 }
 
 /// Whether a good frame's tag shows that the first record after `sealed` was committed. The seal has then lost a record

@@ -30,9 +30,16 @@ pub struct Exemptions {
     pub look_backs: FxHashMap<AppendId, Offset>,
     /// The places of the frames that an operator has given up on (S10).
     pub voids: Vec<Range<Offset>>,
+    /// The ranges that reopened seals have filled (S11), each with a time by which it had been.
+    pub reopened: Vec<(Range<Offset>, Time)>,
 }
 
 impl Exemptions {
+    /// A time by which the frame at this offset had been put back, if a seal once lacked it.
+    pub(crate) fn reopened_at(&self, offset: Offset) -> Option<Time> {
+        self.reopened.iter().filter(|(range, _)| range.contains(&offset)).map(|(_, at)| *at).reduce(Time::max)
+    }
+
     /// Whether an operator has given up on a frame between where this record was first sent and its resent copy at `offset`.
     fn may_have_voided_copy(&self, id: AppendId, offset: Offset) -> bool {
         let Some(&first_sent) = self.look_backs.get(&id) else { return false };

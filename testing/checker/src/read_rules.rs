@@ -18,6 +18,8 @@ use crate::{Ack, Anomaly, AppendId, Checker, Delivery, Read, ReadStart, Report, 
 pub struct ReadCheck<'a> {
     checker: &'a Checker,
     read: Read,
+    /// When the first of its readers was asked for.
+    first_began: Time,
     /// `None` until a read of the last records has shown where it starts.
     start: Option<Offset>,
     /// By segment.
@@ -57,6 +59,7 @@ impl<'a> ReadCheck<'a> {
         let mut check = Self {
             checker,
             read,
+            first_began: read.began,
             start: None,
             positions: checker.segments.iter().map(at_start).collect(),
             first_unfinished: 0,
@@ -83,7 +86,13 @@ impl<'a> ReadCheck<'a> {
         }
         let history = self.checker.history();
         let id = history.check_delivery(delivery, &mut |anomaly, what| self.report(report, anomaly, what));
-        let is_acked_copy = self.advance(delivery, id, report);
+        let is_acked_copy = if self.is_catching_up(delivery.offset) {
+            let acks = self.checker.acks();
+            acks.binary_search_by_key(&delivery.offset, |ack| ack.offset)
+                .is_ok_and(|nth| Some(acks[nth].id) == id)
+        } else {
+            self.advance(delivery, id, report)
+        };
         let id = id?;
         if !is_acked_copy {
             self.checker.unacked_copies.lock().check(history, delivery.offset, id, report);
@@ -136,6 +145,12 @@ impl<'a> ReadCheck<'a> {
         let ahead = segments
             .flat_map(|(segment, position)| &self.checker.acks()[position.next_ack..segment.acks.end]);
         ahead.copied().filter(|&ack| self.is_owed(ack))
+    }
+
+    /// Whether the reader has gone back for a record that was put back after it began (S11).
+    fn is_catching_up(&self, offset: Offset) -> bool {
+        self.checker.exemptions.reopened_at(offset).is_some_and(|at| self.first_began <= at)
+            && offset < self.reached
     }
 
     fn start_at(&mut self, offset: Offset) {
@@ -291,8 +306,13 @@ impl<'a> ReadCheck<'a> {
     }
 
     /// Whether a look-back may pass over the copy at this offset. A reader that starts at the end, or at the last
-    /// records, doesn't wait long for a seal to be finalized.
+    /// records, doesn't wait long for a seal to be finalized. A copy that was put back counts only for a reader that began
+    /// below it, and afterwards.
     fn may_pass_over(&self, copy: Offset) -> bool {
+        if let Some(at) = self.checker.exemptions.reopened_at(copy) {
+            return self.first_began <= at
+                || !matches!(self.read.from, ReadStart::Offset(from) if from <= copy);
+        }
         let mut provisional = self.checker.exemptions.provisional.iter();
         !matches!(self.read.from, ReadStart::Offset(_))
             && provisional.any(|(range, last_shown)| range.contains(&copy) && *last_shown >= self.read.began)

@@ -1,10 +1,12 @@
 //! The cluster's state as the wiretap has seen it: leases, leader epochs, replicated bytes and acknowledgements.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use protocol::messages::amendments::{Amendment, AmendmentKind};
 use protocol::{
     ChunkIndex, ChunkSize, ConcurrentLease, FileId, Handle, LeaderEpoch, Lease, LeaseId, LogIndex, Offset,
     Version,
@@ -63,6 +65,8 @@ pub(crate) struct FileWireState {
     pub released_below: Offset,
     /// The offsets of the frames that an operator has given up on.
     pub given_up: BTreeSet<Offset>,
+    /// The amendments that readers have been told of, each with the first time that one was.
+    pub amendments: BTreeMap<Version, (Amendment, Duration)>,
     /// When a removal returned that no undelete can have undone.
     pub removed_at: Option<Duration>,
     /// The hostile client made it, and nothing is expected of its replicas.
@@ -82,6 +86,13 @@ impl FileWireState {
         if !self.look_backs.contains_key(&record) && !self.acknowledged.values().any(|it| *it == record) {
             self.look_backs.insert(record, look_back_to);
         }
+    }
+
+    /// The ranges that reopened seals have filled, each with a time by which it had been (S11).
+    pub fn reopened(&self) -> impl Iterator<Item = (Range<Offset>, f64)> {
+        let reopened =
+            self.amendments.values().filter(|(it, _)| matches!(it.kind, AmendmentKind::Reopened { .. }));
+        reopened.map(|(amendment, at)| (amendment.offsets.clone(), at.as_secs_f64()))
     }
 
     pub fn advance(&mut self, now: Duration, lease: Version, end: Offset) {

@@ -75,8 +75,13 @@ impl Client {
     /// [`Error::AmbiguousOffset`] for a bare offset where the file was wide, and [`Error::Invalid`] for a cursor from
     /// another file or cluster, or from a history that a restored backup lacks if new records lie below it.
     pub async fn prepare_trim(&self, path: &str, before: &Stop) -> Result<Trim, Error> {
-        let source = self.source(self.open(path, false).await?, self.config().timeout);
+        let opened = self.open(path, false).await?;
+        let amended = *opened.amended;
+        let source = self.source(opened, self.config().timeout);
         let mut offset = source.resolve_stop(before, path).await?.lowest();
+        if let Stop::Cursor(cursor) = before {
+            offset = offset.min(source.catch_up_start(cursor, amended).await?);
+        }
         let window = self.config().resend_window;
         if matches!(before, Stop::Cursor(_)) && !window.is_zero() {
             offset = offset.min(self.call(&FindResendHorizon { file: source.file, offset, window }).await?);

@@ -1,7 +1,7 @@
 //! The cursor: a reader's position, which can be saved and resumed from.
 //!
-//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`. The
-//! first two numbers are decimal, and the rest are hexadecimal.
+//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-rAMENDED][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`.
+//! The first two numbers are decimal, and the rest are hexadecimal.
 
 use std::str::FromStr;
 use std::{fmt, iter};
@@ -35,6 +35,10 @@ pub struct Cursor {
     pub(super) leases: Vec<LeasePosition>,
     #[serde(default)]
     pub(super) recent_writers: RecentWriters,
+    /// Its readers have dealt with the file's amendments up to this version. The text leaves out a 0, so that the previous
+    /// release can read it.
+    #[serde(default)]
+    pub(super) amended: Version,
 }
 
 /// Where the first of a cursor's readers began. The two offsets differ only on a wide file.
@@ -50,6 +54,11 @@ impl Origin {
     pub fn at(offset: Offset) -> Self {
         Self { scanned_from: offset, delivered_from: offset }
     }
+
+    /// The origin of readers that have gone back to `offset`.
+    pub fn lowered_to(self, offset: Offset) -> Self {
+        Self { scanned_from: self.scanned_from.min(offset), delivered_from: self.delivered_from.min(offset) }
+    }
 }
 
 impl Cursor {
@@ -58,8 +67,8 @@ impl Cursor {
         self.file
     }
 
-    /// Every record still to come is at this offset or after it. On a wide file, so may be some that have been returned,
-    /// and this is no place to resume from.
+    /// Every record still to come is at this offset or after it, unless a seal is reopened (S11). On a wide file, so may be
+    /// some that have been returned, and this is no place to resume from.
     pub fn offset(&self) -> Offset {
         self.leases.first().map_or(self.offset, |lease| lease.next.offset)
     }
@@ -77,6 +86,7 @@ impl Cursor {
             version,
             leases,
             recent_writers: RecentWriters::default(),
+            amended: Version(0),
         }
     }
 
@@ -105,13 +115,14 @@ impl Cursor {
     fn checksum(&self) -> String {
         let fields = [self.file.0, self.offset.0, self.is_boundary.into(), self.leases.len() as u64];
         let numbers = fields.into_iter().chain(self.place_numbers()).chain(self.dedup_numbers());
-        checksum(numbers.chain(self.recent_writers.to_numbers()), b"")
+        let mut bytes: Vec<_> =
+            numbers.chain(self.recent_writers.to_numbers()).flat_map(u64::to_le_bytes).collect();
+        if self.amended > Version(0) {
+            // These are four bytes, so they can't pass for another field's.
+            bytes.extend(self.amended.0.to_le_bytes());
+        }
+        format!("{:08x}", protocol::frame::crc(&bytes))
     }
-}
-
-fn checksum(numbers: impl Iterator<Item = u64>, suffix: &[u8]) -> String {
-    let bytes: Vec<_> = numbers.flat_map(u64::to_le_bytes).chain(suffix.iter().copied()).collect();
-    format!("{:08x}", protocol::frame::crc(&bytes))
 }
 
 impl fmt::Display for Cursor {
@@ -119,6 +130,9 @@ impl fmt::Display for Cursor {
         write!(f, "{}-{}", self.file, self.offset)?;
         for (nth, number) in self.place_numbers().enumerate() {
             write!(f, "{}{number:x}", if nth == 0 { "-w" } else { "." })?;
+        }
+        if self.amended > Version(0) {
+            write!(f, "-r{:x}", self.amended.0)?;
         }
         self.dedup_numbers().try_for_each(|number| write!(f, "-{number:x}"))?;
         for (nth, number) in self.recent_writers.to_numbers().enumerate() {
@@ -133,15 +147,7 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         // The text isn't quoted, since the wrong file may have been read, and that may hold a secret.
-        let fields = Fields::split(text.trim()).ok_or_else(not_a_cursor)?;
-        if let Some(offset) = fields.offset_in_first_format() {
-            return Err(Error::Invalid(format!(
-                "that cursor was saved by an earlier version, and doesn't say which cluster it is for; if it is for this \
-                 one, start a new cursor with a seek to offset {offset} (`--from {offset} --seek`), which misses \
-                 nothing, and on a wide file may repeat records"
-            )));
-        }
-        fields.cursor().ok_or_else(not_a_cursor)
+        Fields::split(text.trim()).and_then(|fields| fields.cursor()).ok_or_else(not_a_cursor)
     }
 }
 
@@ -155,8 +161,8 @@ struct Fields<'a> {
     offset: Offset,
     /// The field that begins with `w`.
     place: Vec<u64>,
-    /// The field that begins with `l`, which only the first format has.
-    debt: Option<u64>,
+    /// The field that begins with `r`.
+    amended: Vec<u64>,
     dedup: Vec<u64>,
     /// The field after those, which alone among them has dots.
     recent_writers: Vec<u64>,
@@ -174,18 +180,31 @@ impl<'a> Fields<'a> {
             parse_numbers(field.into_iter().flat_map(|field| field[1..].split('.')))
         };
         let place = tagged('w')?;
-        let debt = tagged('l')?.pop();
+        let amended = tagged('r')?;
         let dedup = parse_numbers(iter::from_fn(|| fields.next_if(|field| !field.contains('.'))))?;
         let recent_writers = parse_numbers(fields.next().into_iter().flat_map(|field| field.split('.')))?;
-        fields.next().is_none().then_some(Self { file, offset, place, debt, dedup, recent_writers, checksum })
+        fields.next().is_none().then_some(Self {
+            file,
+            offset,
+            place,
+            amended,
+            dedup,
+            recent_writers,
+            checksum,
+        })
     }
 
     fn cursor(&self) -> Option<Cursor> {
-        let ([cluster, version], leases) = self.place.split_first_chunk().filter(|_| self.debt.is_none())?;
+        let ([cluster, version], leases) = self.place.split_first_chunk()?;
         let (leases, []) = leases.as_chunks() else { return None };
         let mut cursor = Cursor::new(ClusterId(*cluster), self.file, Position::before(self.offset));
         cursor.version = version.checked_sub(1).map(u32::try_from).transpose().ok()?.map(Version);
         cursor.leases = leases.iter().map(parse_lease).collect::<Option<_>>()?;
+        cursor.amended = match self.amended[..] {
+            [] => Version(0),
+            [version @ 1..=u64::MAX] => Version(version.try_into().ok()?),
+            _ => return None,
+        };
         if !self.dedup.is_empty() {
             let (origin, provisional) = self.dedup.split_first_chunk()?;
             let [scanned_from, delivered_from] = origin.map(Offset);
@@ -196,22 +215,6 @@ impl<'a> Fields<'a> {
         let candidates = [true, false].map(|is_boundary| Cursor { is_boundary, ..cursor.clone() });
         let cursor = candidates.into_iter().find(|cursor| cursor.checksum() == self.checksum)?;
         cursor.position().is_valid().then_some(cursor)
-    }
-
-    /// The lowest position, if this is an intact cursor of the first format. That named no cluster, so its `w` field
-    /// is missing or is one number shorter.
-    fn offset_in_first_format(&self) -> Option<Offset> {
-        let lease_count = match self.place.len() {
-            0 => None,
-            count if count % 4 == 1 => Some(count as u64 / 4),
-            _ => return None,
-        };
-        let is_intact = [0, 1].into_iter().any(|is_boundary| {
-            let head = [self.file.0, self.offset.0, is_boundary].into_iter().chain(lease_count);
-            let numbers = head.chain(self.place.iter().chain(&self.dedup).copied()).chain(self.debt);
-            checksum(numbers, if self.debt.is_some() { b"l" } else { b"" }) == self.checksum
-        });
-        is_intact.then(|| self.place.get(2).copied().map_or(self.offset, Offset))
     }
 }
 
@@ -246,19 +249,14 @@ mod tests {
     }
 
     #[test]
-    fn a_cursor_of_the_first_format_is_refused_with_the_offset_to_go_on_from() {
-        let sign = |text: &str, numbers: &[u64], suffix| {
-            format!("{text}-{}", checksum(numbers.iter().copied(), suffix))
-        };
-        for (text, offset) in [
-            (sign("7-4096", &[7, 4096, 0], b""), 4096),
-            (sign("7-4096-ff", &[7, 4096, 1, 255], b""), 4096),
-            (sign("7-4096-w3-l9-ff-a-1-2-3", &[7, 4096, 1, 0, 3, 255, 10, 1, 2, 3, 9], b"l"), 4096),
-            (sign("7-4096-w3.2.10.1.20-0", &[7, 4096, 1, 1, 3, 2, 16, 1, 32, 0], b""), 16),
-        ] {
-            let message = text.parse::<Cursor>().unwrap_err().to_string();
-            assert!(message.contains(&format!("--from {offset} --seek")), "{message}");
-            assert_eq!(text.replace("4096", "4097").parse::<Cursor>(), Err(not_a_cursor()));
+    fn a_cursor_names_an_amendment_only_if_there_is_one_and_the_checksum_covers_it() {
+        let plain = Cursor::new(ClusterId(0), FileId(1), Position::before(Offset(9)));
+        assert!(!plain.to_string().contains('r'));
+        let amended = Cursor { amended: Version(26), ..plain };
+        let text = amended.to_string();
+        assert_eq!(text.parse(), Ok(amended));
+        for edited in ["", "-r0", "-r1b", "-r1a.1a", "-r10000001a"] {
+            assert_eq!(text.replace("-r1a", edited).parse::<Cursor>(), Err(not_a_cursor()));
         }
     }
 }

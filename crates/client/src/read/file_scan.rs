@@ -250,6 +250,7 @@ impl FileScanner {
         locator.history = self.position.history();
         let mut scanner = FrameScanner::with_locator(locator, self.source.boundary_at_or_before(from), until);
         scanner.lease_floor = self.entered_at;
+        scanner.stops_at = self.source.given_up.within(from.offset..until);
         scanner
     }
 

@@ -12,7 +12,7 @@ use super::source_file::SourceFile;
 use crate::{Error, Record};
 
 /// A file's last records, as they were when counted. A seal may be finalized, or made again, before they are read.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Estimate {
     pub start: Offset,
     pub records: u64,

@@ -118,7 +118,12 @@ impl LastReader {
                 // The next rehearsal begins above that trim.
                 Err(Error::Trimmed { start }) if start <= request.end.lowest() => continue,
                 // The caller is owed the records before such a stop, and a cursor to go on from.
-                Err(Error::OutOfOrder { .. } | Error::MayRepeat { .. } | Error::Trimmed { .. }) => {
+                Err(
+                    Error::OutOfOrder { .. }
+                    | Error::MayRepeat { .. }
+                    | Error::Lost { .. }
+                    | Error::Trimmed { .. },
+                ) => {
                     request.source.check_estimate(estimate, &request.end).await?;
                     let most = if estimate.is_whole_file { estimate.records } else { u64::MAX };
                     return Ok(request.read_again(estimate, estimate.start, request.count.min(most)));

@@ -1,6 +1,7 @@
 //! Locating the next part of a file: recorded chunks from the coordinator, and then the commit mark from the primary
 //! (S15).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use super::lease_watch::{LeaseWatch, watch};
 use super::offset_set::OffsetSet;
 use super::plan::{MAX_FRAME_BYTES, ReadPlan};
 use super::position::{LeasePosition, Place};
+use super::seal_wait::SealWait;
 use super::source_file::SourceFile;
 use super::visibility::{ReadMode, StopReason, Visibility};
 use crate::{Client, Error};
@@ -58,6 +60,7 @@ pub struct Locator {
     pub skips_provisional: bool,
     /// When a follower began waiting for a seal to be finalized.
     held_back_since: Option<Instant>,
+    seal_wait: Option<Arc<SealWait>>,
 }
 
 impl Locator {
@@ -78,6 +81,7 @@ impl Locator {
             failing_since: None,
             skips_provisional: false,
             held_back_since: None,
+            seal_wait: None,
         }
     }
 
@@ -117,7 +121,9 @@ impl Locator {
             let (from, last) = (chunk_size.index_of(at), chunk_size.index_of(until));
             let layout = self.source.locate(from, (last.0 - from.0).saturating_add(1)).await?;
             self.check_history(layout.version, at).await?;
-            self.read_layout(layout, &mut plan, until)?;
+            let planned = self.read_layout(layout, &mut plan, until);
+            self.note_seal_wait(&planned);
+            planned?;
         }
         if let Some(lease) = self.open.take() {
             let waits = self.mode == ReadMode::Follow && plan.end == at;
@@ -175,6 +181,14 @@ impl Locator {
             }
         }
         Ok(())
+    }
+
+    fn note_seal_wait(&mut self, planned: &Result<(), Error>) {
+        let earlier = self.seal_wait.take();
+        if let Err(Error::Unsealed { offset }) = *planned {
+            let same = earlier.filter(|wait| wait.offset == offset);
+            self.seal_wait = same.or_else(|| Some(self.source.seal_waits.begin(offset)));
+        }
     }
 
     fn note_gone(&mut self, layout: &Layout, at: Offset) {

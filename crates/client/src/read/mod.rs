@@ -5,9 +5,11 @@
 //! [`decode`] turns bytes into verified frames. [`scan`] drives those steps, with read-ahead, over one range.
 //! [`file_scan`] runs such a scan for each concurrent lease of a wide file, and keeps the reader's [`position`].
 //! [`dedup`] then drops padding and duplicates, and [`Reader`] gives out the records and the [`cursor`]. A read of
-//! the last records has [`last_reader`] between those two.
+//! the last records has [`last_reader`] between those two. [`pipeline`] builds those stages, and puts a [`catch_up`]
+//! before them if a seal has been reopened behind the reader.
 
 mod bounds;
+mod catch_up;
 mod cursor;
 mod decode;
 pub mod dedup;
@@ -20,11 +22,13 @@ mod lease_watch;
 mod locate;
 mod offset_set;
 mod options;
+mod pipeline;
 mod plan;
 mod position;
 mod read_ahead;
 mod record;
 mod scan;
+mod seal_wait;
 mod seek;
 mod source_file;
 mod split;
@@ -32,14 +36,11 @@ mod split;
 mod tests;
 mod visibility;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use std::{fmt, vec};
 
-use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
+use futures::FutureExt;
 use protocol::messages::layout::Layout;
 use protocol::messages::namespace::Opened;
 use protocol::{Offset, Version};
@@ -47,32 +48,30 @@ use runtime::Task;
 
 pub use self::cursor::Cursor;
 use self::cursor::Origin;
+use self::dedup::RecordBatch;
 use self::dedup::provisional::ProvisionalDeliveries;
 use self::dedup::recent_writers::RecentWriters;
-use self::dedup::{DedupReader, RecordBatch};
 pub(crate) use self::fetch::ReplicaSelector;
-use self::file_scan::{FileScanner, Order};
-use self::last_reader::{LastReader, Request};
 pub use self::options::{ReadOptions, Start, Stop};
+use self::pipeline::{Pipeline, Query, Step};
 use self::plan::Finality;
 use self::position::{Place, Position};
 pub use self::record::{Record, RecordKind};
+pub use self::seal_wait::SealWatch;
 use self::source_file::SourceFile;
 pub use self::split::Split;
-use self::visibility::ReadMode;
 use crate::{Client, Error};
 
 /// Returns a file's records, each once and with its checksum verified. It sees every record that was acknowledged
 /// before it was opened (S15, S16).
 ///
 /// They come in the order of their offsets, except that a follower of a wide file reads its leases side by side. Each
-/// writer's records are in order even then (W3).
+/// writer's records are in order even then (W3). The last records of a writer that died in a power cut may also come late,
+/// if they were only on a disk that was slow to return (S11).
 ///
 /// [`Client::reader`] and [`Client::read_split`] make one. It is bound to the file, not to its name.
 pub struct Reader {
-    /// The pipeline, as a stream. The stream holds the work in progress, which makes [`next`](Self::next) safe to
-    /// cancel.
-    batches: BoxStream<'static, Result<Option<RecordBatch>, Error>>,
+    pipeline: Pipeline,
     /// The rest of the current batch.
     ready: vec::IntoIter<Record>,
     /// The offsets of the current batch's records that were resent.
@@ -92,9 +91,6 @@ pub struct Reader {
     provisional_deliveries: ProvisionalDeliveries,
     /// The last offset that this reader has returned from an open lease, at the head and in each unfinished lease.
     last_committed: BTreeMap<Option<Version>, Offset>,
-    /// Where look-backs find the last offsets of those deliveries.
-    last_offsets: Arc<Mutex<BTreeSet<Offset>>>,
-    source: SourceFile,
     /// A look-up of the chunks that the cursor's provisional deliveries came from, to see if they are finalized.
     pruning: Option<Task<Option<(Offset, Layout)>>>,
 }
@@ -113,16 +109,20 @@ impl Client {
                 "offset order is for followers, since it waits for each lease to be sealed".to_owned(),
             ));
         }
+        let opened = self.open(path, false).await?;
+        let as_of = if let Some(Stop::Cursor(cursor)) = &options.to { Some(cursor.clone()) } else { None };
+        let amended = as_of.as_ref().map_or(*opened.amended, |cursor| cursor.amended);
         let source = SourceFile {
             hold_back_for: options.hold_back_for,
             allows_repeats: options.allow_repeats || matches!(options.from, Start::End | Start::Last(_)),
-            ..self.source(self.open(path, false).await?, options.give_up_after)
+            ..self.source(opened, options.give_up_after)
         };
         let mut to = match &options.to {
             Some(stop) => Some(source.resolve_stop(stop, path).await?),
             None => None,
         };
-        let cursor_at = |position| source.cursor_at(position);
+        let cursor_at = |position| Cursor { amended, ..source.cursor_at(position) };
+        let mut last = None;
         let mut may_skip_below = Offset(0);
         let cursor = match options.from {
             Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
@@ -150,9 +150,16 @@ impl Client {
                 }
                 cursor_at(end)
             }
-            Start::Last(count) => return Reader::of_last(source, count, to, options).await,
+            Start::Last(count) => {
+                let end = source.find_end().await?;
+                let estimate = source.estimate_last(count, &end, !options.allow_repeats).await?;
+                source.check_estimate(&estimate, &end).await?;
+                let cursor = cursor_at(estimate.position(&end));
+                last = Some((count, end, estimate));
+                cursor
+            }
         };
-        Ok(Reader::scanning(&source, cursor, to, &options, ReadMode::Delivered, may_skip_below))
+        Ok(Reader::new(source, cursor, Query { may_skip_below, last, ..Query::new(options, to, as_of) }))
     }
 
     fn source(
@@ -170,71 +177,19 @@ impl Client {
             hold_back_for,
             allows_repeats: false,
             open_when_split: Default::default(),
+            hidden: Default::default(),
+            given_up: Default::default(),
+            known_amendment: None,
+            seal_waits: Default::default(),
         }
     }
 }
 
 impl Reader {
-    /// `delivered_mode` is how a look-back reads the range from the cursor's origin to its offset, which other
-    /// readers deliver.
-    fn scanning(
-        source: &SourceFile,
-        cursor: Cursor,
-        to: Option<Position>,
-        options: &ReadOptions,
-        delivered_mode: ReadMode,
-        may_skip_below: Offset,
-    ) -> Self {
-        let mut scan = FileScanner::new(source, Order::of(options), cursor.position(), to);
-        scan.may_skip_below = may_skip_below;
-        let mut dedup = DedupReader::new(
-            source,
-            scan,
-            cursor.origin,
-            cursor.provisional_deliveries.clone(),
-            cursor.recent_writers.clone(),
-        );
-        dedup.apply(options);
-        dedup.look_backs.delivered_mode = delivered_mode;
-        let last_offsets = dedup.look_backs.last_offsets.clone();
-        let batches = stream::unfold(dedup, |mut dedup| async { Some((dedup.next().await, dedup)) });
-        Self::new(source, cursor, batches.boxed(), last_offsets)
-    }
-
-    async fn of_last(
-        source: SourceFile,
-        count: u64,
-        to: Option<Position>,
-        options: ReadOptions,
-    ) -> Result<Self, Error> {
-        let end = source.find_end().await?;
-        let estimate = source.estimate_last(count, &end, !options.allow_repeats).await?;
-        source.check_estimate(&estimate, &end).await?;
-        let cursor = source.cursor_at(estimate.position(&end));
-        let last_offsets = Arc::default();
-        let request = Request {
-            source: source.clone(),
-            options,
-            count,
-            end,
-            to,
-            last_offsets: Arc::clone(&last_offsets),
-        };
-        let last = LastReader::new(request, estimate);
-        let batches = stream::unfold(last, |mut last| async { Some((last.next().await, last)) });
-        Ok(Self::new(&source, cursor, batches.boxed(), last_offsets))
-    }
-
-    fn new(
-        source: &SourceFile,
-        cursor: Cursor,
-        batches: BoxStream<'static, Result<Option<RecordBatch>, Error>>,
-        last_offsets: Arc<Mutex<BTreeSet<Offset>>>,
-    ) -> Self {
+    fn new(source: SourceFile, cursor: Cursor, query: Query) -> Self {
         let start = cursor.position();
         let mut reader = Self {
-            last_offsets,
-            batches,
+            pipeline: Pipeline::new(source, query, cursor.clone()),
             ready: Vec::new().into_iter(),
             ready_resent: Vec::new(),
             ready_finality: Finality::Final,
@@ -250,7 +205,6 @@ impl Reader {
                 RecentWriters::complete()
             },
             provisional_deliveries: cursor.provisional_deliveries,
-            source: source.clone(),
             pruning: None,
         };
         reader.prune_provisional_deliveries(Duration::ZERO);
@@ -278,13 +232,18 @@ impl Reader {
                 self.last_committed.insert(self.ready_lease, last);
             }
             self.last_returned = None;
-            self.prune_provisional_deliveries(self.source.client.config().finalize_timeout);
-            self.last_offsets.lock().clone_from(self.provisional_deliveries.last_offsets());
-            let Some(RecordBatch { records, resent, lease, start, end, finality }) =
-                self.batches.next().await.expect("it never ends")?
-            else {
-                return Ok(None);
-            };
+            self.prune_provisional_deliveries(self.pipeline.source.client.config().finalize_timeout);
+            self.pipeline.last_offsets.lock().clone_from(self.provisional_deliveries.last_offsets());
+            let RecordBatch { records, resent, lease, start, end, finality } =
+                match self.pipeline.next().await? {
+                    Step::Batch(batch) => batch,
+                    Step::End => return Ok(None),
+                    Step::Restart => {
+                        self.pruning = None;
+                        self.pipeline.start(self.cursor());
+                        continue;
+                    }
+                };
             self.ready = records.into_iter();
             self.ready_resent = resent;
             self.ready_finality = finality;
@@ -303,15 +262,22 @@ impl Reader {
             self.origin = Some(self.origin_given(self.ready.as_slice().first()?.offset));
         }
         let record = self.ready.next()?;
+        if let Some((amendment, origin)) = self.pipeline.pending().zip(self.origin.as_mut()) {
+            *origin = origin.lowered_to(amendment.offsets.start);
+        }
         if record.kind == RecordKind::Record {
             let is_provisional = self.ready_finality == Finality::Provisional;
-            self.provisional_deliveries.handle_delivery(&record, is_provisional, self.source.chunk_size);
+            self.provisional_deliveries.handle_delivery(
+                &record,
+                is_provisional,
+                self.pipeline.source.chunk_size,
+            );
             self.last_returned = Some(record.offset);
             let is_resent = self.ready_resent.binary_search(&record.offset).is_ok();
             self.recent_writers.handle_delivery(
                 &record,
                 is_resent,
-                self.source.client.config().cursor_writers,
+                self.pipeline.source.client.config().cursor_writers,
             );
         }
         Some(record)
@@ -327,9 +293,21 @@ impl Reader {
         Cursor {
             origin: self.origin,
             recent_writers: self.recent_writers.saved(),
+            amended: self.pipeline.amended,
             provisional_deliveries,
-            ..self.source.cursor_at(self.position())
+            ..self.pipeline.source.cursor_at(self.position())
         }
+    }
+
+    /// A watch by which a follower's caller can tell a wait for a seal from a quiet file.
+    pub fn seal_watch(&self) -> SealWatch {
+        SealWatch::new(self.pipeline.source.seal_waits.clone())
+    }
+
+    /// Whether it has gone back for records that a reopened seal has put behind it (S11). That can take as long as reading
+    /// all that it has passed since, and a reader that is dropped meanwhile leaves the next one to start over.
+    pub fn is_catching_up(&self) -> bool {
+        self.pipeline.pending().is_some()
     }
 
     /// If the current batch is from an open lease, that lease's start and the last offset that has been returned.
@@ -340,7 +318,7 @@ impl Reader {
 
     fn position(&self) -> Position {
         let mut position = self.end.clone();
-        if let Some(next) = self.ready.as_slice().first() {
+        if let Some(next) = self.ready.as_slice().first().filter(|_| !self.is_catching_up()) {
             *position.place_mut(self.ready_lease) = Place::boundary(next.offset);
         }
         position
@@ -355,7 +333,7 @@ impl Reader {
         if first >= self.start.offset && first == delivered_from {
             return Origin::at(first);
         }
-        Origin { scanned_from: self.source.boundary_at_or_after(self.start), delivered_from }
+        Origin { scanned_from: self.pipeline.source.boundary_at_or_after(self.start), delivered_from }
     }
 
     /// Drops the cursor's provisional deliveries whose chunks have been finalized, to keep the cursor short. The
@@ -363,14 +341,16 @@ impl Reader {
     fn prune_provisional_deliveries(&mut self, delay: Duration) {
         self.finish_pruning();
         let is_passed = |offset| {
-            let rest_of_chunk = offset..self.source.chunk_end(offset);
+            let rest_of_chunk = offset..self.pipeline.source.chunk_end(offset);
             !self.end.places().any(|place| rest_of_chunk.contains(&place.offset))
                 && !self.last_committed.values().any(|last| *last == offset)
         };
+        // A catch-up relies on the last offsets that were delivered from its range.
         if self.pruning.is_none()
+            && !self.is_catching_up()
             && let Some(offset) = self.provisional_deliveries.random_offset(is_passed)
         {
-            let source = self.source.clone();
+            let source = self.pipeline.source.clone();
             self.pruning = Some(Task::spawn(async move {
                 runtime::sleep(delay).await;
                 Some((offset, source.locate(source.chunk_size.index_of(offset), u32::MAX).await.ok()?))
@@ -382,7 +362,7 @@ impl Reader {
         let Some(found) = self.pruning.as_mut().and_then(FutureExt::now_or_never) else { return };
         self.pruning = None;
         if let Some((asked, layout)) = found {
-            self.provisional_deliveries.handle_layout(asked, &layout, self.source.chunk_size);
+            self.provisional_deliveries.handle_layout(asked, &layout, self.pipeline.source.chunk_size);
         }
     }
 }

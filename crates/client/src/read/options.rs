@@ -75,6 +75,9 @@ pub struct ReadOptions {
     /// the record. A look-back also goes no further than [`Config::look_back_bytes_max`](crate::Config::look_back_bytes_max).
     /// [`Start::End`] and [`Start::Last`] imply it, since they continue from no other reader, but never for a record that
     /// the reader has returned itself or that is out of order, and no longer once it has passed a frame that was given up on.
+    ///
+    /// It also goes on without the records of [`Error::Lost`](crate::Error::Lost), and goes back for those of
+    /// [`Error::Missed`](crate::Error::Missed). No start implies either.
     pub allow_repeats: bool,
 }
 

@@ -8,7 +8,7 @@ use crate::Bytes;
 /// One record of a file, with its checksum verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
-    /// Where it starts in the file. Offsets rise, but have gaps.
+    /// Where it starts in the file. Each writer's offsets rise, with gaps.
     pub offset: Offset,
     /// The [`Appender`](crate::Appender) that wrote it.
     pub writer: WriterId,

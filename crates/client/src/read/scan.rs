@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
 
 use bytes::Bytes;
 use protocol::{Holder, Offset, Version};
@@ -11,6 +12,7 @@ use runtime::Task;
 use super::decode::{Frame, FrameDecoder};
 use super::fetch::Preference;
 use super::locate::Locator;
+use super::offset_set::OffsetSet;
 use super::plan::{Extent, ExtentEnd, Finality};
 use super::read_ahead::{ReadAhead, Share};
 use super::source_file::SourceFile;
@@ -36,6 +38,10 @@ pub struct FrameScanner {
     finality: Finality,
     /// It has passed a frame that an operator gave up on.
     pub has_passed_void: bool,
+    /// It doesn't pass a void that covers one of these offsets.
+    pub stops_at: OffsetSet,
+    /// The void that it has stopped at.
+    lost: Option<Range<Offset>>,
     /// The lease of the frames that were returned last has none below this.
     pub lease_floor: Offset,
     /// The lease that it last decoded bytes of, and where those frames end.
@@ -66,6 +72,8 @@ impl FrameScanner {
             refetches_frame: false,
             finality: Finality::Final,
             has_passed_void: false,
+            stops_at: OffsetSet::default(),
+            lost: None,
             lease_floor: Offset(0),
             last_decoded: None,
         }
@@ -92,6 +100,9 @@ impl FrameScanner {
     pub async fn next(&mut self) -> Result<Option<Vec<Frame>>, Error> {
         let from = self.at;
         while self.at < self.until {
+            if let Some(void) = &self.lost {
+                return Err(Error::Lost { from: void.start, to: void.end });
+            }
             match self.step().await {
                 Ok(frames) if self.at > from => {
                     self.locator.handle_progress();
@@ -136,10 +147,16 @@ impl FrameScanner {
             let next = self.fetches.front().map(|(extent, _)| extent).or(self.extents.front());
             self.at = next.map_or(self.planned_to, Extent::start).max(self.at);
         }
+        if let Some(void) = self.lost.clone() {
+            frames.retain(|frame| frame.offset < void.start);
+            self.at = void.start;
+            self.drop_plan();
+        }
         if let Some(unwanted) = frames.iter().position(|frame| frame.offset >= self.until) {
             self.at = frames[unwanted].offset;
             frames.truncate(unwanted);
         }
+        frames.retain(|frame| !self.locator.source.hidden.contains(frame.offset));
         Ok(frames)
     }
 
@@ -200,6 +217,14 @@ impl FrameScanner {
             _ => {}
         }
         for void in mem::take(&mut decoder.voids) {
+            if let Some(lost) = &mut self.lost {
+                lost.end = if lost.end == void.start { void.end } else { lost.end };
+                continue;
+            }
+            if !self.stops_at.within(void.clone()).is_empty() {
+                self.lost = Some(void);
+                continue;
+            }
             self.has_passed_void = true;
             self.locator.gone.insert(void);
         }

@@ -160,7 +160,9 @@ impl Client {
     /// [`Error::Unfinalized`] if that takes longer than [`Config::timeout`](crate::Config::timeout), and otherwise as
     /// [`reader`](Self::reader).
     pub async fn cursor_at_end(&self, path: &str, since: &Cursor) -> Result<Cursor, Error> {
-        let source = self.source(self.open(path, false).await?, self.config().timeout);
+        let opened = self.open(path, false).await?;
+        let amended = *opened.amended;
+        let source = self.source(opened, self.config().timeout);
         source.check_cursor(since, path)?;
         let start = since.position();
         let (end, committed) = source.find_end_and_marks().await?;
@@ -174,7 +176,9 @@ impl Client {
         {
             let before = provisional_deliveries.clone();
             let layout = source.locate(source.chunk_size.index_of(asked), u32::MAX).await?;
-            provisional_deliveries.handle_layout(asked, &layout, source.chunk_size);
+            if *layout.amended == amended {
+                provisional_deliveries.handle_layout(asked, &layout, source.chunk_size);
+            }
             if provisional_deliveries == before {
                 break;
             }
@@ -182,7 +186,8 @@ impl Client {
         for Range { start, end } in committed {
             provisional_deliveries.handle_committed(start, Offset(end.0 - 1));
         }
-        Ok(Cursor { origin: since.origin.or(Some(origin)), provisional_deliveries, ..source.cursor_at(end) })
+        let origin = since.origin.unwrap_or(origin).lowered_to(source.catch_up_start(since, amended).await?);
+        Ok(Cursor { origin: Some(origin), amended, provisional_deliveries, ..source.cursor_at(end) })
     }
 
     /// Reads the one record that starts at `offset`, such as an offset that an [`Ack`](crate::Ack) gave. It returns

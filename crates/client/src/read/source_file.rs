@@ -1,14 +1,19 @@
 //! The file that a reader reads, with the reader's timeouts, and the queries on the file's layout.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use protocol::level::Added;
+use protocol::messages::amendments::{Amendment, ListAmendments};
 use protocol::messages::layout::{Layout, LayoutTail, Locate};
 use protocol::{ChunkIndex, ChunkSize, ClusterId, ConcurrentLease, FileId, Offset, Version};
+use tokio::sync::Notify;
 
 use super::Cursor;
 use super::offset_set::OffsetSet;
 use super::position::{Place, Position};
+use super::seal_wait::SealWaits;
 use crate::{Client, Error};
 
 #[derive(Clone)]
@@ -25,6 +30,13 @@ pub struct SourceFile {
     pub allows_repeats: bool,
     /// For a split, the parts of the file that were in open leases when the splits were made.
     pub open_when_split: OffsetSet,
+    /// The offsets that a reopened seal has filled, and that the reader is to see as empty (S11).
+    pub hidden: OffsetSet,
+    /// The offsets of the acknowledged records that were given up on, and that the reader is to stop at.
+    pub given_up: OffsetSet,
+    /// The version of the last amendment that the reader knows of, and where to say that the file has another.
+    pub known_amendment: Option<(Version, Arc<Notify>)>,
+    pub seal_waits: SealWaits,
 }
 
 impl SourceFile {
@@ -39,7 +51,19 @@ impl SourceFile {
                 self.cluster, layout.cluster
             )));
         }
+        if let Some((version, outdated)) = &self.known_amendment
+            && *version != *layout.amended
+        {
+            // No scan may act on this layout. The pipeline drops them all, and starts again from the reader's cursor.
+            outdated.notify_one();
+            return std::future::pending().await;
+        }
         Ok(layout)
+    }
+
+    pub async fn list_amendments(&self) -> Result<Vec<Amendment>, Error> {
+        let timeout = self.give_up_after.min(self.client.config().timeout);
+        self.client.call_within(&ListAmendments { file: self.file, added: Added }, timeout).await
     }
 
     pub fn cursor_at(&self, position: Position) -> Cursor {

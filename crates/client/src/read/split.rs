@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use protocol::messages::namespace::Opened;
-use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset};
+use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, Version};
 use serde::{Deserialize, Serialize};
 
 use super::cursor::Origin;
 use super::locate::Locator;
+use super::pipeline::Query;
 use super::plan::{Extent, Finality, ReadPlan};
 use super::position::{LeasePosition, Position};
 use super::visibility::ReadMode;
@@ -47,6 +48,9 @@ pub struct Split {
     /// there after one of them has delivered it.
     #[serde(default)]
     open_before: Vec<Range<Offset>>,
+    /// The version of the file's last amendment when the splits were made. They all see the file as it was then.
+    #[serde(default)]
+    amended: Version,
 }
 
 impl Client {
@@ -103,18 +107,25 @@ impl Client {
                 file: split.file,
                 chunk_size: split.chunk_size,
                 lost_through: Default::default(),
+                amended: split.amended.into(),
             },
             options.give_up_after,
         );
         source.allows_repeats = split.allow_repeats;
         let from = Position::new(source.place_at(split.from));
-        let mut cursor = Cursor { origin: Some(Origin::at(split.origin)), ..source.cursor_at(from) };
+        let mut cursor = Cursor {
+            origin: Some(Origin::at(split.origin)),
+            amended: split.amended,
+            ..source.cursor_at(from)
+        };
         for open in split.open_before.iter().filter(|open| !open.is_empty()) {
             cursor.provisional_deliveries.handle_committed(open.start, Offset(open.end.0 - 1));
             source.open_when_split.insert(open.clone());
         }
         let to = Some(Position { leases: split.marks.clone(), ..Position::before(split.to) });
-        Ok(Reader::scanning(&source, cursor, to, &options, ReadMode::OtherSplits, Offset(0)))
+        let as_of = Cursor { amended: split.amended, ..source.cursor_at(Position::before(split.to)) };
+        let query = Query { delivered_mode: ReadMode::OtherSplits, ..Query::new(options, to, Some(as_of)) };
+        Ok(Reader::new(source, cursor, query))
     }
 }
 
@@ -167,6 +178,7 @@ impl Splitter {
                     allow_repeats: false,
                     marks: Vec::new(),
                     open_before: self.open.clone(),
+                    amended: *self.opened.amended,
                 });
             }
         }

@@ -104,7 +104,8 @@ impl Catalog {
         let asked_from = self.chunk_size().start_of(locate.from);
         let trimmed_gap =
             file.trimmed_gaps.iter().map(|gap| &gap.offsets).find(|gap| asked_from < gap.end).cloned();
-        Ok(Layout { cluster, version, start, trimmed_to, trimmed_gap, chunks, tail, concurrent })
+        let amended = file.amended().into();
+        Ok(Layout { cluster, version, start, trimmed_to, trimmed_gap, chunks, tail, concurrent, amended })
     }
 
     pub fn lease_list(&self, id: FileId) -> Result<LeaseList, Refusal> {

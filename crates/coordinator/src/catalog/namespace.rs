@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use protocol::level::Since;
+use protocol::messages::amendments::Amendment;
 use protocol::messages::namespace::{Entry, FileInfo, FilesPage, List, ListFiles, Page, Remove, Rename};
 use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, LogIndex, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
@@ -85,6 +87,8 @@ pub struct File {
     pub loss_count: u32,
     /// Its latest seals that no live replica vouched for, oldest first.
     pub disk_seals: Vec<DiskSeal>,
+    /// The changes to its past that readers must hear of, oldest first.
+    pub amendments: Since<1, Vec<Amendment>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,7 +31,7 @@ const CONCURRENT_COPIES_PER_LEASE: usize = 4;
 pub async fn finalize_loop(leader: Arc<Leader>) {
     let start = |lease| {
         if leader.repair.pending_seals.lock().begin(lease) {
-            leader.spawn(finalize_seal(leader.clone(), lease));
+            leader.spawn(keep_finalizing(leader.clone(), lease));
         }
     };
     let mut seals = leader.seals.subscribe();
@@ -59,6 +59,18 @@ impl PendingSeals {
     pub fn stuck_reasons<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = &'a String> {
         let current = self.0.iter().filter(|(lease, _)| catalog.provisional(**lease).is_some());
         current.filter_map(|(_, reason)| reason.as_ref())
+    }
+}
+
+/// A seal may be reopened between its last entry and the end of its task, when no other task would be started for it.
+async fn keep_finalizing(leader: Arc<Leader>, lease: LeaseId) {
+    loop {
+        finalize_seal(leader.clone(), lease).await;
+        if leader.read(|it| it.provisional(lease).is_none())
+            || !leader.repair.pending_seals.lock().begin(lease)
+        {
+            return;
+        }
     }
 }
 

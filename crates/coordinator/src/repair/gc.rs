@@ -7,7 +7,7 @@ use protocol::Handle;
 use super::budget::Transfer;
 use super::disk_status::{DiskStatusTable, Liveness};
 use super::priority::ChunkHealth;
-use super::{chunkserver_calls, long_calls, propose};
+use super::{chunkserver_calls, long_calls, propose, reopen};
 use crate::catalog::{Catalog, DiskNumber, Housekeeping, ReplicaState};
 use crate::service::Leader;
 
@@ -47,8 +47,14 @@ pub async fn discard_replicas(leader: &Arc<Leader>, disk: DiskNumber, unwanted: 
         status_table.status(disk).liveness.is_up()
             && can_discard(leader, &catalog, &status_table, disk, *handle)
     };
-    let handles: Vec<_> = unwanted.iter().copied().filter(can_discard).collect();
+    let discardable: Vec<_> = unwanted.iter().copied().filter(can_discard).collect();
     drop(catalog);
+    let mut handles = Vec::new();
+    for handle in discardable {
+        if reopen::check_seal(leader, disk, handle).await.is_ok() {
+            handles.push(handle);
+        }
+    }
     let is_all = handles.len() == unwanted.len();
     let mut is_done = false;
     if !handles.is_empty()

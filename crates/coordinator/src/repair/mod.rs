@@ -31,6 +31,7 @@ pub(crate) mod operator;
 mod plan;
 mod priority;
 mod reconcile;
+mod reopen;
 mod scan;
 mod scrub;
 mod source_turns;

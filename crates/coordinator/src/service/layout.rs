@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use protocol::messages::LONG_POLL;
+use protocol::messages::amendments::{Amendment, ListAmendments};
 use protocol::messages::data::{CommitMark, Tail};
 use protocol::messages::layout::{
     FindResendHorizon, Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader, Watch,
@@ -69,6 +70,13 @@ impl Leader {
     /// This waits for no announcement, since a dead server in one lease would hide the others from followers.
     pub async fn list_leases(self: Arc<Self>, ListLeases { file }: ListLeases) -> Result<LeaseList, Refusal> {
         self.read(|catalog| catalog.lease_list(file))
+    }
+
+    pub async fn list_amendments(
+        self: Arc<Self>,
+        request: ListAmendments,
+    ) -> Result<Vec<Amendment>, Refusal> {
+        self.read(|catalog| Ok(catalog.live_file(request.file)?.amendments.to_vec()))
     }
 
     pub async fn find_resend_horizon(self: Arc<Self>, request: FindResendHorizon) -> Result<Offset, Refusal> {

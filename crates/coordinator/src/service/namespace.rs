@@ -30,7 +30,8 @@ impl Leader {
         let cluster = self.cluster();
         self.read(|catalog| {
             let lost_through = catalog.file(file).map(|file| file.lost_through).unwrap_or_default();
-            Ok(Opened { cluster, file, chunk_size: catalog.chunk_size(), lost_through })
+            let amended = catalog.file(file).map(|file| file.amended()).unwrap_or_default().into();
+            Ok(Opened { cluster, file, chunk_size: catalog.chunk_size(), lost_through, amended })
         })
     }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::LONG_POLL;
 use super::data::CommitMark;
 use super::width::Bucket;
+use crate::level::Since;
 use crate::{Chunk, ChunkIndex, ClusterId, ConcurrentLease, FileId, Lease, LeaseId, Offset, Rights, Version};
 
 requests! {
@@ -85,12 +86,14 @@ pub struct Layout {
     /// Trimmed offsets at or after chunk `from` that held no record, if the coordinator still knows of any. A reader with
     /// a position there has missed nothing of that concurrent lease (W8).
     pub trimmed_gap: Option<Range<Offset>>,
-    /// In order. An index that is skipped holds nothing, and never will.
+    /// In order. An index that is skipped holds nothing, and never will unless the file is amended.
     pub chunks: Vec<Chunk>,
     pub tail: LayoutTail,
     /// In order, each concurrent lease whose range has a part between `from` and the end of this layout, the tail's
     /// included. Any other lease here is exclusive.
     pub concurrent: Vec<ConcurrentLease>,
+    /// The version of the file's last [amendment](super::amendments::Amendment), or 0 if it has none.
+    pub amended: Since<1, Version>,
 }
 
 impl Layout {

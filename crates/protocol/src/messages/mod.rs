@@ -68,6 +68,7 @@ macro_rules! requests {
 }
 
 pub mod admin;
+pub mod amendments;
 pub mod batches;
 pub mod changes;
 pub mod chunkserver_control;
@@ -114,6 +115,7 @@ pub trait Visitor {
 
 pub fn visit_requests(visitor: &mut impl Visitor) {
     admin::visit(visitor);
+    amendments::visit(visitor);
     batches::visit(visitor);
     changes::visit(visitor);
     data::visit(visitor);

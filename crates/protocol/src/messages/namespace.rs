@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
+use crate::level::Since;
 use crate::{
     Addr, ChunkIndex, ChunkSize, ClusterId, FileId, FilePath, LogIndex, Nonce, Offset, Rights, Version,
 };
@@ -54,6 +55,8 @@ pub struct Opened {
     pub chunk_size: ChunkSize,
     /// It rises each time that the coordinators accept a loss of history (S19), which may drop acknowledged records.
     pub lost_through: Version,
+    /// The version of the file's last [amendment](super::amendments::Amendment), or 0 if it has none.
+    pub amended: Since<1, Version>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

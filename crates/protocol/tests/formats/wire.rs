@@ -6,8 +6,8 @@ use proptest::prelude::*;
 use tallyfs_protocol::level::Level;
 use tallyfs_protocol::messages::changes::{self, Once};
 use tallyfs_protocol::messages::{
-    admin, batches, chunkserver_control, data, heartbeat, housekeeping, layout, namespace, replication,
-    tokens, width,
+    admin, amendments, batches, chunkserver_control, data, heartbeat, housekeeping, layout, namespace,
+    replication, tokens, width,
 };
 use tallyfs_protocol::wire::{
     BadWire, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, decode_message,
@@ -133,13 +133,14 @@ proptest! {
         for decode in decoders! {
             namespace: Open Stat List ListFiles MakeDirectory Rename Remove;
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease;
+            amendments: ListAmendments;
             batches: ClaimBatch FinishBatch;
             width: GetWidth;
             changes: GetRevision;
             data: Append Read Tail Ping ReportDamage Check;
             replication: Replicate Confirm Fetch Probe;
             heartbeat: Register Heartbeat ReportFailure Release RegisterPartial Close;
-            chunkserver_control: NotifyLease Fence Adopt MakeCopy Examine ExamineRest SetAside FillHole Discard Audit Scrub;
+            chunkserver_control: NotifyLease Fence Adopt MakeCopy Examine ExamineLate ExamineRest SetAside FillHole Discard Audit Scrub;
             tokens: CreateToken RevokeToken ListTokens GetFileToken;
             admin: Status FailOver;
             housekeeping: ListServers GiveUp GetRepairInfo TrimTo GetRetention ListTrash Undelete

@@ -45,6 +45,9 @@ pub struct Cat {
     #[arg(long)]
     frames: bool,
     /// Print a resent record, and don't wait or fail, where it may be a repeat or is out of its writer's order
+    ///
+    /// It also goes back for records that were put back behind the cursor, and goes on past a loss that an operator
+    /// has accepted.
     #[arg(long)]
     allow_repeats: bool,
 }

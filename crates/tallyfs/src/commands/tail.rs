@@ -43,6 +43,9 @@ pub struct Tail {
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
     /// Print a resent record, and don't wait or fail, where it may be a repeat or is out of its writer's order
+    ///
+    /// It also goes back for records that were put back behind the cursor, and goes on past a loss that an operator
+    /// has accepted.
     #[arg(long)]
     allow_repeats: bool,
     /// [default: lines]
@@ -92,6 +95,13 @@ impl Tail {
             "go back to --from 0 or an offset that was accepted, and keep the place with --cursor FILE";
         let mut reader = reader.map_err(|error| advise(error, instead))?;
         warn_of_order(&client, &self.path, &from).await;
+        let mut seal_watch = reader.seal_watch();
+        let _reporting = runtime::Task::spawn(async move {
+            loop {
+                let wait = seal_watch.next_wait().await;
+                say!("waiting for a seal, since {wait}");
+            }
+        });
         let format = Format::choose(self.format, global.json);
         if let Some(cursor_file) = cursor_file {
             return print_and_save(&mut reader, format, cursor_file).await.map(drop);

@@ -5,6 +5,7 @@
 
 mod faults;
 mod late_copies;
+mod late_disks;
 mod late_first_copies;
 mod lost_coordinators;
 mod lost_frames;
@@ -72,7 +73,7 @@ impl Nemesis {
             if self.is_over() {
                 return;
             }
-            match self.random().below(20) {
+            match self.random().below(21) {
                 0..=2 => self.fail_any_node().await,
                 3..=5 => self.fail_node_at_reply().await,
                 6 | 7 => self.fail_node_at_coverage_mark().await,
@@ -82,6 +83,7 @@ impl Nemesis {
                 14 => self.fail_many_nodes().await,
                 15 => self.lose_acknowledgements().await,
                 16 | 17 => self.shrink_a_seal().await,
+                19 => self.mount_a_disk_late().await,
                 18 => self.lose_a_frame_in_flight().await,
                 _ => self.operate().await,
             }

@@ -35,6 +35,7 @@ use std::collections::BTreeMap;
 
 use protocol::Offset;
 use protocol::frame::Header;
+use protocol::messages::amendments::ListAmendments;
 use protocol::messages::chunkserver_control::{Adopt, Discard};
 use protocol::messages::data::{Append, Read, Tail};
 use protocol::messages::heartbeat::{Heartbeat, Register, RegisterPartial};
@@ -79,6 +80,10 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
     } else if let Some((relayed, layout)) = exchange.granted::<Relayed<Locate>>() {
         runtime::cover("a relayed layout is judged");
         same_bytes::on_layout(cluster, exchange, &relayed.request, &layout);
+    } else if let Some((request, amendments)) = exchange.granted::<ListAmendments>() {
+        read_once::on_amendments(cluster, request.file, amendments);
+    } else if let Some((relayed, amendments)) = exchange.granted::<Relayed<ListAmendments>>() {
+        read_once::on_amendments(cluster, relayed.request.file, amendments);
     } else if let Some((adopt, true)) = exchange.granted::<Adopt>() {
         same_bytes::on_adoption(cluster, exchange, &adopt);
     } else if let Some((discard, ())) = exchange.granted::<Discard>() {

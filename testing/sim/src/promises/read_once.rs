@@ -9,6 +9,7 @@ use std::fmt::Arguments;
 
 use checker::{Anomaly, Checker, Delivery, Exemptions, Payload, ReadCheck};
 use client::Record;
+use protocol::messages::amendments::Amendment;
 use protocol::{FileId, Offset};
 
 use super::stops::FileAtRest;
@@ -45,6 +46,15 @@ pub(crate) fn on_delivery(cluster: &Cluster, file: FileId, record: &Record) -> D
     }
     same_bytes::on_delivery(cluster, file, offset, record_id);
     Delivery { at: Some(cluster.world.now().as_secs_f64()), ..delivery }
+}
+
+pub(crate) fn on_amendments(cluster: &Cluster, file: FileId, amendments: Vec<Amendment>) {
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    for amendment in amendments {
+        let known = wire_state.file(file).amendments.entry(amendment.version);
+        let (known, _) = known.or_insert((amendment.clone(), cluster.world.now()));
+        require!(*known == amendment, "file {file} has both {known:?} and {amendment:?}");
+    }
 }
 
 /// Judges a read at the offset where `expected` was acknowledged.
@@ -108,11 +118,15 @@ pub(crate) fn on_bare_offsets(cluster: &Cluster, file: FileId, offsets: &[Offset
     }
 }
 
-/// A reader gets nothing below the offset of a cursor that it gave, so a trim to that takes nothing unread (W8).
-pub(crate) fn is_above_cursor(recorded: &RecordedRead, offset: Offset) {
+/// A reader gets nothing below the offset of a cursor that it gave, so a trim to that takes nothing unread (W8). The
+/// exception is a record that was put back after the read began (S11).
+pub(crate) fn is_above_cursor(cluster: &Cluster, recorded: &RecordedRead, offset: Offset) {
     let RecordedRead { read, file, cursor_offset, .. } = recorded;
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let is_late =
+        wire_state.file(*file).reopened().any(|(range, at)| range.contains(&offset) && read.began <= at);
     require!(
-        offset >= *cursor_offset,
+        offset >= *cursor_offset || is_late,
         "a {} of file {file} got offset {offset}, after giving a cursor at {cursor_offset}",
         read.name
     );
@@ -207,5 +221,6 @@ fn exemptions(cluster: &Cluster, file: FileId, contents: &Contents) -> Exemption
         trimmed_below: wire_state.released_below,
         provisional: provisional.collect(),
         look_backs: look_backs.collect(),
+        reopened: wire_state.reopened().collect(),
     }
 }

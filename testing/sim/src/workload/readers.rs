@@ -140,6 +140,14 @@ impl<'a> FileReader<'a> {
                 let file = wire_state.file(self.file.id);
                 released_below > Offset(0) || !file.given_up.is_empty() || !file.provisional.is_empty()
             }
+            // A follower in offset order is stopped even by a record that was never acknowledged.
+            Error::Missed { from, to } => self
+                .cluster
+                .wire_state
+                .borrow_mut()
+                .file(self.file.id)
+                .reopened()
+                .any(|(it, _)| it == (*from..*to)),
             Error::AmbiguousLast => {
                 !self.cluster.wire_state.borrow_mut().file(self.file.id).concurrent.is_empty()
             }
@@ -186,7 +194,7 @@ impl<'a> FileReader<'a> {
         tracing::trace!(read, offset = %record.offset, writer = %record.writer, sequence = %record.sequence, "delivered");
         let delivery = read_once::on_delivery(self.cluster, self.file.id, record);
         let recorded = &mut self.cluster.history.borrow_mut().reads[read];
-        read_once::is_above_cursor(recorded, record.offset);
+        read_once::is_above_cursor(self.cluster, recorded, record.offset);
         if recorded.deliveries.last().is_some_and(|last| last.offset > record.offset) {
             runtime::cover("a reader goes back to a lower lease");
         }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use client::{Client, ReadOptions};
+use client::{Client, Error, ReadOptions, Start};
 use protocol::Nonce;
 use protocol::level::Added;
 use protocol::messages::admin::Status;
@@ -191,5 +191,54 @@ fn the_seal_goes_on_once_the_unknown_servers_are_forgotten() {
             |it: &String| it.starts_with("4 servers") && it.contains("`tallyfs server forget --unknown`");
         assert!(alarms.iter().any(is_advice), "{alarms:?}");
         client.change(&ForgetUnknown(Added)).await.unwrap();
+    });
+}
+
+#[test]
+fn readers_from_before_an_accepted_loss_are_told_of_it_once() {
+    sim_runtime::run(0, |world| async move {
+        let cluster = Cluster::start(&world, Settings::plain(4096)).await;
+        let operator = cluster.operator.clone();
+        let telling = async move {
+            let client = cluster.client();
+            let append =
+                async |record| client.appender(PATH).await?.append(record).await?.await.map_err(Error::from);
+            // The loss budget of `saved_on_three` doesn't know of accepted losses.
+            cluster.release(&cluster.files()[0], protocol::Offset(u64::MAX));
+            let following = ReadOptions { follow: true, ..ReadOptions::default() };
+            let mut follower = client.reader(PATH, following).await.unwrap();
+            append("kept").await.unwrap();
+            assert_eq!(follower.next().await.unwrap().unwrap().data, "kept");
+            let splits = client.splits(PATH, 1).await.unwrap();
+            sleep(1800 * SECOND).await;
+            client.call(&BeginBackup { nonce: Nonce(1), replaces: None }).await.unwrap();
+            let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+            let lost = append("lost").await.unwrap();
+            sleep(10 * SECOND).await;
+            cluster.restore_coordinators(&backup);
+            sleep(10 * SECOND).await;
+            accept_loss(&client).await;
+            append("new").await.unwrap();
+
+            let resume = async |cursor, allow_repeats| {
+                let options =
+                    ReadOptions { from: Start::Cursor(cursor), allow_repeats, ..ReadOptions::default() };
+                client.reader(PATH, options).await.unwrap()
+            };
+            let (mut resumed, mut split) =
+                (resume(follower.cursor(), false).await, client.read_split(&splits[0]).await.unwrap());
+            for reader in [&mut follower, &mut resumed, &mut split] {
+                let error = reader.next().await;
+                assert!(
+                    matches!(error, Err(Error::Lost { from, to }) if (from..to).contains(&lost)),
+                    "{error:?}"
+                );
+            }
+            let mut allowing = resume(follower.cursor(), true).await;
+            assert_eq!(allowing.next().await.unwrap().unwrap().data, "new");
+            assert_eq!(resume(allowing.cursor(), false).await.next().await, Ok(None));
+            assert_eq!(read(&client).await.unwrap(), "kn");
+        };
+        operator.run(telling).await;
     });
 }

@@ -135,6 +135,10 @@ impl LookBacks {
         let wanted = found.wanted().clone();
         found.holes.expect_to_reach(&wanted);
         found.holes.expect_frames_at(&self.last_offsets.lock());
+        // Whoever read up to this reader's start may have come before a seal was reopened, or after it.
+        for range in self.source.hidden.intersection(&self.before_origin()).ranges() {
+            found.holes.observe(range.clone(), true);
+        }
         let parts = self.parts(&wanted);
         let mut charge = TableCharge::new(self.source.client.config().reader_memory.clone());
         for (mode, part) in &parts {

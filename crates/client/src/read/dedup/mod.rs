@@ -13,7 +13,7 @@ mod look_back;
 pub(crate) mod memory;
 pub(super) mod provisional;
 pub(super) mod recent_writers;
-mod sequence_set;
+pub(super) mod sequence_set;
 
 use std::collections::{BTreeSet, VecDeque};
 

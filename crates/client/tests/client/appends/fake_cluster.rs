@@ -217,6 +217,7 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
                 file,
                 chunk_size: ChunkSize::try_from(CHUNK_BYTES).unwrap(),
                 lost_through: Version(0),
+                amended: Default::default(),
             })
         })
         .call(script, |_, _: Ping| async { Ok(Incarnation(1)) })

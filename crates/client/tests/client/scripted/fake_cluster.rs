@@ -56,6 +56,7 @@ impl FakeCluster {
         let tail = LayoutTail::End { next: ChunkIndex(0) };
         let layout = Layout {
             cluster: CLUSTER,
+            amended: Default::default(),
             version: Version(1),
             start: Offset(0),
             trimmed_to: Offset(0),
@@ -170,6 +171,7 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
                 file: FILE,
                 chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap(),
                 lost_through: Version(0),
+                amended: Default::default(),
             })
         })
         .call(script, |script, Locate { from, limit, .. }| async move {

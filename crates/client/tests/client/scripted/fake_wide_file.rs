@@ -267,6 +267,7 @@ impl WideFile {
         chunks.truncate(limit as usize);
         Layout {
             cluster: CLUSTER,
+            amended: Default::default(),
             version: self.version,
             start,
             trimmed_to: start,
@@ -397,6 +398,7 @@ fn router(file: &Arc<Mutex<WideFile>>) -> Router {
                 file: FILE,
                 chunk_size: ChunkSize::try_from(CHUNK_BYTES as u32).unwrap(),
                 lost_through: Version(0),
+                amended: Default::default(),
             })
         })
         .call(file, |file, locate: Locate| async move {

@@ -156,7 +156,10 @@ impl Catalog {
                         DiscardMode::Delete
                     }
                 }
-                ReplicaState::Deleted => DiscardMode::Delete,
+                ReplicaState::Deleted => match self.sealed_part_of(handle) {
+                    Some(sealed) => DiscardMode::PreserveIfLonger(sealed, self.frame_key()),
+                    None => DiscardMode::Delete,
+                },
                 ReplicaState::Unknown if may_have_more => {
                     DiscardMode::PreserveIfLonger(ChunkDigest::default(), self.frame_key())
                 }

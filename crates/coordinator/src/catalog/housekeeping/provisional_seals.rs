@@ -85,8 +85,12 @@ impl Catalog {
                 self.set_row(lease.file, later.index, None);
             }
         }
-        if digest.length < before.digest().length {
-            self.note_disk_seal(lease, reseal.verified.iter().flatten().count());
+        let end = self.seal_end(lease).map(|end| match digest.padded && handle.index < end.index {
+            true => end,
+            false => end.after(handle.index, &[digest]),
+        });
+        if digest.length < before.digest().length || end.is_some() {
+            self.note_disk_seal(lease, reseal.verified.iter().flatten().count(), end);
         }
         let version = self.raise_version(lease.file);
         let seal = &mut self.provisional[&lease];

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::Refusal;
-use protocol::level::Added;
+use protocol::level::{Added, Feature};
 use protocol::messages::chunkserver_control::SetAside;
 use protocol::messages::housekeeping::GiveUp;
 
@@ -19,7 +19,11 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     let Expendable { frame, disk: number, prefix } = judged.map_err(|it| refusal(&request, it))?;
     let log_position = leader.read(|catalog| catalog.log_position());
     tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
-    leader.propose(Command::NoteLoss(handle.lease.file)).await?;
+    let note = match frame.is_committed && leader.read(|catalog| catalog.has(Feature::Amendments)) {
+        true => Command::NoteAcknowledgedLoss(Added, handle.lease.file, frame.offset),
+        false => Command::NoteLoss(handle.lease.file),
+    };
+    leader.propose(note).await?;
     if *frame.is_past_old_image {
         return leader.propose(Command::TrustOldImages(Added, handle.lease)).await.map(drop);
     }

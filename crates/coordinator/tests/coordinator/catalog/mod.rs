@@ -2,6 +2,7 @@
 
 mod batches;
 mod closed_leases;
+mod disk_seals;
 mod holders;
 mod lease_manager;
 mod leases;

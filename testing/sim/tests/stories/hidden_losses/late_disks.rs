@@ -1,22 +1,21 @@
 //! Seals that rest on disks alone, and the disks that return afterwards (S11).
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use client::Client;
-use protocol::ReplicaSlot;
 use protocol::frame::HEADER_BYTES;
+use protocol::level::Added;
 use protocol::messages::admin::Status;
+use protocol::messages::amendments::{AmendmentKind, ListAmendments};
 use protocol::messages::housekeeping::Forget;
-use protocol::messages::namespace::ListFiles;
+use protocol::{Offset, ReplicaSlot};
 use runtime::sleep;
-use tallyfs_sim::{Node, Settings, Stop};
+use tallyfs_sim::{Settings, Stop};
 
 use crate::hidden_losses::story::*;
 
-/// Nothing tells the leader that the two empty disks aren't replacements, or that the third is an old image.
+/// Until they return, nothing tells the leader that the two empty disks aren't replacements, or that the third is an old image.
 #[test]
-#[should_panic(expected = "left: ((\"ab\", None), [")] // Known bug L29
 fn two_disks_that_return_after_a_seal_from_an_old_image_bring_their_records_back() {
     tell(async |cluster, client| {
         let (_, replicas, old) = append_after_an_image(cluster, &client).await;
@@ -48,29 +47,22 @@ fn a_seal_that_rests_on_disks_alone_gives_no_offset_out_again() {
     });
 }
 
-/// Moves a server's `late_` files out of quarantine, as `status` says to, and gives the letters in them.
-async fn take_late_replicas(server: &Node) -> BTreeSet<char> {
-    let (mut letters, volume) = (BTreeSet::new(), &server.disks[0].1);
-    for (path, _) in volume.files().into_iter().filter(|(path, _)| path.to_str().unwrap().contains("/late_"))
-    {
-        let bytes = volume.read(&path).unwrap();
-        letters.extend(bytes.chunks_exact(FRAME_BYTES).map(|frame| char::from(frame[HEADER_BYTES])));
-        server.machine.run(async move { runtime::disk::remove(&path).await.unwrap() }).await;
-    }
-    letters
-}
-
-/// Whether `fsck` is told that the file's seal has lost records.
-async fn has_short_seal(client: &Client) -> bool {
-    let node = client.stat(PATH).await.unwrap().id;
-    let list = ListFiles { path: PATH.parse().unwrap(), node, from: node };
-    client.call(&list).await.unwrap().short_seals.contains_key(&node)
+/// Expects these letters, nothing for an operator to do, and a reopening that tells readers whether it proved a loss.
+async fn expect_reopened(client: &Client, letters: &str, is_proved: bool) {
+    expect_a_healthy_file(client, letters).await;
+    let status = client.call(&Status).await.unwrap();
+    assert!(status.healthy && (status.late_replicas, status.under_replicated) == (0, 0), "{status:?}");
+    let file = client.stat(PATH).await.unwrap().id;
+    let [amendment] = client.call(&ListAmendments { file, added: Added }).await.unwrap().try_into().unwrap();
+    assert!(
+        matches!(amendment.kind, AmendmentKind::Reopened { was_committed, .. } if was_committed == is_proved)
+    );
 }
 
 /// The lease is sealed after "ab", from old images and empty disks. Then some of its real disks return. With three
-/// servers they take the seal's version, and with six they are told to discard their replicas.
+/// servers the short chunk is about to be copied onto them, and with six they are about to discard their replicas.
 #[test]
-fn a_disk_that_returns_with_more_than_a_seal_from_disks_alone_is_reported_and_keeps_its_records() {
+fn a_disk_that_returns_with_more_than_a_seal_from_disks_alone_brings_its_records_back() {
     for (servers, old_images, returning) in
         [(3, 1, 1..3), (6, 1, 1..3), (6, 1, 0..1), (6, 2, 2..3), (6, 3, 0..1)]
     {
@@ -94,19 +86,7 @@ fn a_disk_that_returns_with_more_than_a_seal_from_disks_alone_is_reported_and_ke
             while_down(back, || {});
             sleep(60 * SECOND).await;
 
-            let status = client.call(&Status).await.unwrap();
-            let said = &status.alarms;
-            let names_it =
-                |it: &String| it.contains(PATH) && it.contains("`tallyfs inspect /disk0/quarantine/late_");
-            assert!(said.iter().any(names_it) && status.late_replicas > 0, "{status:?}");
-            assert!(!status.healthy && has_short_seal(&client).await);
-            for server in back {
-                assert_eq!(String::from_iter(take_late_replicas(server).await), ALPHABET);
-            }
-            sleep(60 * SECOND).await;
-            let status = client.call(&Status).await.unwrap();
-            assert!(status.healthy && !status.notices.iter().any(names_it), "{status:?}");
-            assert_eq!((status.late_replicas, has_short_seal(&client).await), (0, false));
+            expect_reopened(&client, ALPHABET, true).await;
         });
     }
 }
@@ -128,9 +108,7 @@ fn a_disk_that_returns_with_a_frame_that_was_never_acknowledged_needs_no_operato
             sent.await.unwrap();
             sleep(60 * SECOND).await;
             while_down(late, || late.iter().zip(&real).for_each(|(server, images)| server.restore(images)));
-            expect_a_healthy_file(&client, "abc").await;
-            let notices = client.call(&Status).await.unwrap().notices;
-            assert!(notices.iter().any(|it| it.contains("/quarantine/late_")), "{notices:?}");
+            expect_reopened(&client, "abc", false).await;
         });
     }
 }
@@ -156,9 +134,8 @@ fn two_disks_that_return_with_many_frames_that_were_never_committed_raise_no_ala
         futures::future::try_join_all(sent).await.unwrap();
         sleep(60 * SECOND).await;
         while_down(late, || late.iter().zip(&real).for_each(|(server, images)| server.restore(images)));
-        expect_a_healthy_file(&client, &ALPHABET[..10]).await;
-        assert!(!has_short_seal(&client).await);
-        assert!(take_late_replicas(&late[1]).await.is_superset(&"cdef".chars().collect()));
+        expect_reopened(&client, &ALPHABET[..10], false).await;
+        assert_eq!(client.read_at(PATH, Offset(u64::from(CHUNK_BYTES) + 1000)).await.unwrap().data[0], b'f');
     });
 }
 
@@ -180,15 +157,14 @@ fn one_frame_after_the_first_that_a_seal_lacks_proves_the_loss() {
             sleep(60 * SECOND).await;
             while_down(&replicas[1..2], || replicas[1].restore(&real));
             sleep(60 * SECOND).await;
-            let status = client.call(&Status).await.unwrap();
-            assert_eq!((status.late_replicas, status.healthy), (1, !is_proved), "{status:?}");
+            expect_reopened(&client, &format!("a{lost}"), is_proved).await;
         });
     }
 }
 
 /// The lease is sealed from a copy of an old image, after all three of its disks have been forgotten.
 #[test]
-fn a_disk_that_returns_with_more_than_a_seal_from_copies_alone_raises_an_alarm() {
+fn a_disk_that_returns_with_more_than_a_seal_from_copies_alone_brings_its_records_back() {
     tell_on(
         Settings { disks_by_server: vec![1; 7], ..Settings::plain(CHUNK_BYTES) },
         async |cluster, client| {
@@ -200,8 +176,7 @@ fn a_disk_that_returns_with_more_than_a_seal_from_copies_alone_raises_an_alarm()
             sleep(60 * SECOND).await;
             replicas[1].restart();
             sleep(60 * SECOND).await;
-            let status = client.call(&Status).await.unwrap();
-            assert!(status.alarms.iter().any(|it| it.contains("/quarantine/late_")), "{status:?}");
+            expect_reopened(&client, ALPHABET, true).await;
         },
     );
 }

@@ -391,7 +391,7 @@ fn a_copy_takes_a_frame_that_its_source_reads_only_later() {
         forget(&client, &replicas).await;
         sleep(60 * SECOND).await;
         give_up_an_acknowledged_frame(&client).await;
-        expect_a_healthy_file(&client, "acd").await;
+        expect_a_reported_loss(&client, "a", "cd").await;
     });
 }
 

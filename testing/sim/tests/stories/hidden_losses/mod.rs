@@ -6,6 +6,7 @@ mod late_disks;
 mod lease_copies;
 mod old_images;
 mod recorded_chunks;
+mod reopened_seals;
 mod story;
 mod surviving_writers;
 mod voids;

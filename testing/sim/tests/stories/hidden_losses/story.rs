@@ -60,13 +60,18 @@ pub async fn append(cluster: &Cluster, client: &Client, letters: &str) -> (Lease
 
 /// The letters that a reader gets, and the error that stops it, if any does.
 pub async fn read(client: &Client) -> (String, Option<String>) {
-    let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+    let (letters, error) = read_with(client, ReadOptions::default()).await;
+    (letters, error.map(|error| error.to_string()))
+}
+
+async fn read_with(client: &Client, options: ReadOptions) -> (String, Option<client::Error>) {
+    let mut reader = client.reader(PATH, options).await.unwrap();
     let mut letters = String::new();
     loop {
         match reader.next().await {
             Ok(Some(record)) => letters.push(record.data[0].into()),
             Ok(None) => return (letters, None),
-            Err(error) => return (letters, Some(error.to_string())),
+            Err(error) => return (letters, Some(error)),
         }
     }
 }
@@ -138,6 +143,18 @@ pub async fn expect_a_healthy_file(client: &Client, letters: &str) {
     sleep(60 * SECOND).await;
     let alarms = client.call(&Status).await.unwrap().alarms;
     assert_eq!((read(client).await, alarms), ((letters.to_owned(), None), Vec::new()));
+}
+
+/// Expects a reader to stop after `before`, at an acknowledged record that was given up on, unless it allows repeats.
+pub async fn expect_a_reported_loss(client: &Client, before: &str, after: &str) {
+    sleep(60 * SECOND).await;
+    assert_eq!(client.call(&Status).await.unwrap().alarms, Vec::<String>::new());
+    let (letters, error) = read_with(client, ReadOptions::default()).await;
+    let lost = Offset((before.len() * FRAME_BYTES) as u64);
+    let names_it = matches!(error, Some(client::Error::Lost { from, to }) if from == lost && from < to);
+    assert!(letters == before && names_it, "{letters} and {error:?}");
+    let allowing = ReadOptions { allow_repeats: true, ..ReadOptions::default() };
+    assert_eq!(read_with(client, allowing).await, (format!("{before}{after}"), None));
 }
 
 /// Like [`append_unreported`], and also gives images of the first replica's disks from when they had only "ab".

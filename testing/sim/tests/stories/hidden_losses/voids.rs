@@ -113,7 +113,8 @@ fn a_frame_below_a_reported_commit_mark_is_given_up_on_only_in_so_many_words() {
             assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
             client.change(&frame.give_up()).await.unwrap_err();
             client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
-            expect_a_healthy_file(&client, left).await;
+            let (before, after) = left.split_at(position / FRAME_BYTES);
+            expect_a_reported_loss(&client, before, after).await;
         });
     }
 }

@@ -1,0 +1,78 @@
+//! Telling a follower's caller that it is waiting for a seal, and not for new records.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use protocol::Offset;
+use runtime::Instant;
+
+use crate::Error;
+
+/// Every hand-over and failover has followers wait for a moment, which isn't worth a word.
+const QUIET_TIME: Duration = Duration::from_secs(5);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One scan's wait, which ends when it is dropped.
+pub struct SealWait {
+    pub offset: Offset,
+    since: Instant,
+}
+
+/// The waits of all of one reader's scans.
+#[derive(Clone, Default)]
+pub struct SealWaits(Arc<Mutex<Vec<Weak<SealWait>>>>);
+
+impl SealWaits {
+    pub fn begin(&self, offset: Offset) -> Arc<SealWait> {
+        let wait = Arc::new(SealWait { offset, since: runtime::now() });
+        let mut waits = self.0.lock();
+        waits.retain(|wait| wait.strong_count() > 0);
+        waits.push(Arc::downgrade(&wait));
+        wait
+    }
+
+    /// The lowest offset at which a scan has waited for long.
+    pub fn overdue(&self) -> Option<Offset> {
+        let waits = self.0.lock();
+        let overdue =
+            waits.iter().filter_map(Weak::upgrade).filter(|wait| wait.since.elapsed() >= QUIET_TIME);
+        overdue.map(|wait| wait.offset).min()
+    }
+}
+
+/// Tells when a [`Reader`](crate::Reader) has been waiting for a seal for five seconds, which a follower does without limit.
+///
+/// [`Reader::seal_watch`](crate::Reader::seal_watch) makes one. It can be used while the reader's `next` is being awaited.
+pub struct SealWatch {
+    waits: SealWaits,
+    reported: Option<Error>,
+}
+
+impl SealWatch {
+    pub(super) fn new(waits: SealWaits) -> Self {
+        Self { waits, reported: None }
+    }
+
+    /// [`Error::Unsealed`], for as long as the reader is waiting.
+    pub fn waiting(&self) -> Option<Error> {
+        self.waits.overdue().map(|offset| Error::Unsealed { offset })
+    }
+
+    /// Like [`waiting`](Self::waiting), but gives each wait only once.
+    pub fn new_wait(&mut self) -> Option<Error> {
+        let waiting = self.waiting();
+        let reported = std::mem::replace(&mut self.reported, waiting.clone());
+        waiting.filter(|wait| Some(wait) != reported.as_ref())
+    }
+
+    /// Waits until there is a [`new_wait`](Self::new_wait). Cancelling this loses nothing.
+    pub async fn next_wait(&mut self) -> Error {
+        loop {
+            if let Some(wait) = self.new_wait() {
+                return wait;
+            }
+            runtime::sleep(CHECK_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! Each file's list of the changes to its past that readers must hear of (S11, S16).
+
+use std::ops::Range;
+
+use protocol::level::Feature;
+use protocol::messages::amendments::{self, Amendment, AmendmentKind};
+use protocol::{FileId, Offset, Version};
+
+use super::{Catalog, File};
+
+impl File {
+    /// The version of its last amendment, or 0 if it has none.
+    pub fn amended(&self) -> Version {
+        amendments::last_version(&self.amendments)
+    }
+}
+
+impl Catalog {
+    /// Adds an amendment under the file's version, which the caller has just raised.
+    ///
+    /// An ordinary power cut can only add a reopening that proves no commit, and those are forgotten once they are trimmed.
+    /// Each of the others takes an operator or two old images, and is kept for the sake of old cursors.
+    pub(super) fn amend(&mut self, id: FileId, offsets: Range<Offset>, kind: AmendmentKind) {
+        if !self.has(Feature::Amendments) {
+            return;
+        }
+        let file = self.file_mut(id);
+        let is_routine = |kind| matches!(kind, AmendmentKind::Reopened { was_committed: false, .. });
+        file.amendments.retain(|it| !is_routine(it.kind) || file.start < it.offsets.end);
+        file.amendments.push(Amendment { version: file.version, offsets, kind });
+    }
+
+    pub(super) fn note_acknowledged_loss(&mut self, file: FileId, offset: Offset) {
+        self.note_loss(file);
+        let is_same = |it: &Amendment| it.kind == AmendmentKind::GivenUp && it.offsets.start == offset;
+        if self.file(file).is_some_and(|file| !file.amendments.iter().any(is_same)) {
+            self.raise_version(file);
+            self.amend(file, offset..Offset(offset.0.saturating_add(1)), AmendmentKind::GivenUp);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Client to coordinator: the changes to a file's past that its readers must hear of (S11, S16).
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::level::Added;
+use crate::{FileId, Offset, Rights, Version};
+
+requests! {
+    715: ListAmendments => Vec<Amendment>, |it| File(Rights::READ, it.file), reads 0;
+}
+
+/// Lists a file's amendments, oldest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListAmendments {
+    pub file: FileId,
+    pub added: Added<1>,
+}
+
+/// A change to a part of a file that readers may already have passed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    /// The version that it gave the file. Unlike a count, that never goes back when a backup is restored.
+    pub version: Version,
+    pub offsets: Range<Offset>,
+    pub kind: AmendmentKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AmendmentKind {
+    /// A disk came back with frames that a seal lacked, and they now fill these offsets.
+    Reopened {
+        /// The frames' tags prove that some of them had been committed.
+        was_committed: bool,
+        /// Their writers' later frames can only be at this offset or above it (W2).
+        successors_from: Offset,
+    },
+    /// An operator gave up on the acknowledged record at the first of these offsets.
+    GivenUp,
+    /// An operator accepted the loss of a history that may have had records here (S19).
+    LostHistory,
+}
+
+/// The version of the last of a file's amendments, or 0 if it has none.
+pub fn last_version(amendments: &[Amendment]) -> Version {
+    amendments.last().map_or(Version(0), |amendment| amendment.version)
+}

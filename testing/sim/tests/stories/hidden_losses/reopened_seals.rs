@@ -1,0 +1,405 @@
+//! What readers see when a seal is reopened behind them (S11, S16).
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use client::{AppendOptions, Appender, Client, Cursor, Error, ReadOptions, Reader, Start};
+use protocol::Offset;
+use protocol::frame::HEADER_BYTES;
+use protocol::messages::admin::Status;
+use protocol::messages::namespace::ListFiles;
+use runtime::sleep;
+use sim_runtime::Image;
+use tallyfs_sim::{Cluster, Node, Settings, Stop};
+
+use crate::hidden_losses::story::*;
+
+/// Servers that run on empty disks, and what their real disks hold.
+struct LateDisks(Vec<(Rc<Node>, Vec<Image>)>);
+
+impl LateDisks {
+    /// Cuts the power of all three, and starts the first `count` of them on empty disks.
+    fn unmount(cluster: &Cluster, replicas: &[Rc<Node>; 3], count: usize, also: impl FnOnce()) -> Self {
+        let late = Vec::from_iter(replicas[..count].iter().map(|server| (server.clone(), server.images())));
+        while_down(replicas, || {
+            late.iter().for_each(|(server, _)| server.disks[0].1.wipe());
+            also();
+        });
+        heal_and_lose_heartbeats(cluster);
+        Self(late)
+    }
+
+    async fn mount(&self) {
+        for (server, images) in &self.0 {
+            while_down(std::slice::from_ref(server), || server.restore(images));
+        }
+        sleep(60 * SECOND).await;
+    }
+}
+
+/// The primary sends each record at once, so that several chunks can be in flight.
+fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.chunkserver.replication.eager_bytes = 1;
+    tell_on(settings, story);
+}
+
+fn record(letter: u8) -> client::Bytes {
+    vec![letter; FRAME_BYTES - HEADER_BYTES].into()
+}
+
+/// After "ab", only the primary stores these letters before the power is cut. Its disk is then mounted late.
+async fn cut_with_letters_in_flight(
+    cluster: &Cluster,
+    client: &Client,
+    letters: &str,
+    are_resent: bool,
+) -> LateDisks {
+    let (lease, replicas) = append(cluster, client, "ab").await;
+    let give_up_after = if are_resent { 60 * SECOND } else { SECOND / 25 };
+    let appender =
+        client.appender_with(PATH, AppendOptions { give_up_after, ..Default::default() }).await.unwrap();
+    let machines = replicas.each_ref().map(|replica| replica.machine.clone());
+    cluster.world.network().partition(&machines[..1], &machines[1..]);
+    replicas.iter().for_each(|replica| stop_reports(cluster, replica));
+    let mut sent = Vec::new();
+    for letter in letters.bytes() {
+        sent.push(appender.append(record(letter)).await.unwrap());
+        sleep(SECOND / 200).await;
+    }
+    sleep(SECOND / 5).await;
+    let last_chunk = lease.id.handle(lease.first + (letters.len() as u32 + 1) / 4);
+    assert!(replicas[0].stored_replica(last_chunk).is_some(), "the letters weren't all stored");
+    let late = LateDisks::unmount(cluster, &replicas, 1, || {});
+    for outcome in futures::future::join_all(sent).await {
+        assert_eq!(outcome.is_ok(), are_resent, "{outcome:?}");
+    }
+    sleep(60 * SECOND).await;
+    late
+}
+
+/// After "ab", these letters are acknowledged. One disk then goes back to before them, and the others are mounted late.
+async fn lose_acknowledged(cluster: &Cluster, client: &Client, letters: &str) -> (LateDisks, Appender) {
+    let (_, replicas) = append(cluster, client, "ab").await;
+    let (old, appender) = (replicas[2].images(), client.appender(PATH).await.unwrap());
+    replicas.iter().for_each(|replica| stop_reports(cluster, replica));
+    for letter in letters.bytes() {
+        appender.append(record(letter)).await.unwrap().await.unwrap();
+    }
+    sleep(SECOND / 20).await;
+    let late = LateDisks::unmount(cluster, &replicas, 2, || replicas[2].restore(&old));
+    sleep(60 * SECOND).await;
+    (late, appender)
+}
+
+/// What a reader gives until it ends, fails or has nothing for a minute.
+async fn drain(reader: &mut Reader) -> (String, Option<Error>) {
+    let mut letters = String::new();
+    loop {
+        match runtime::timeout(60 * SECOND, reader.next()).await {
+            Ok(Ok(Some(record))) => letters.push(record.data[0].into()),
+            Ok(Err(error)) => return (letters, Some(error)),
+            Ok(Ok(None)) | Err(_) => return (letters, None),
+        }
+    }
+}
+
+fn saved(reader: &Reader) -> Cursor {
+    reader.cursor().to_string().parse().unwrap()
+}
+
+fn resuming(cursor: &Cursor) -> ReadOptions {
+    ReadOptions { from: Start::Cursor(cursor.clone()), ..Default::default() }
+}
+
+fn following() -> ReadOptions {
+    ReadOptions { follow: true, ..Default::default() }
+}
+
+/// Reads exactly these letters with no error, and gives the cursor.
+async fn expect(client: &Client, options: ReadOptions, letters: &str) -> Cursor {
+    let mut reader = client.reader(PATH, options).await.unwrap();
+    assert_eq!(drain(&mut reader).await, (letters.to_owned(), None));
+    saved(&reader)
+}
+
+/// Reads to the end with a new reader for each record.
+async fn one_at_a_time(client: &Client, mut cursor: Cursor, allow_repeats: bool) -> (String, Cursor) {
+    let mut letters = String::new();
+    loop {
+        let mut reader =
+            client.reader(PATH, ReadOptions { allow_repeats, ..resuming(&cursor) }).await.unwrap();
+        let record = reader.next().await.unwrap();
+        cursor = saved(&reader);
+        let Some(record) = record else { return (letters, cursor) };
+        letters.push(record.data[0].into());
+        assert!(letters.len() < 100, "{letters}");
+    }
+}
+
+/// Has more writers append a dash than a cursor lists.
+async fn crowd(cluster: &Cluster, client: &Client) -> String {
+    for _ in 0..40 {
+        append(cluster, client, "-").await;
+    }
+    "-".repeat(40)
+}
+
+#[test]
+fn a_reader_that_passed_a_short_seal_is_told_the_range_and_can_go_back_for_it() {
+    tell(async |cluster, client| {
+        let (late, _) = lose_acknowledged(cluster, &client, "cdefghi").await;
+        append(cluster, &client, "z").await;
+        let cursor = expect(&client, ReadOptions::default(), "abz").await;
+        assert!(!cursor.to_string().contains("-r"));
+        let mut follower = client.reader(PATH, following()).await.unwrap();
+        assert_eq!(drain(&mut follower).await, ("abz".to_owned(), None));
+        let splits = client.splits(PATH, 1).await.unwrap();
+        let from_the_end = expect(&client, ReadOptions { from: Start::End, ..Default::default() }, "").await;
+        late.mount().await;
+
+        let missed = Error::Missed { from: Offset(2000), to: Offset(2 * u64::from(CHUNK_BYTES) + 1000) };
+        let mut resumed = client.reader(PATH, resuming(&cursor)).await.unwrap();
+        for reader in [&mut follower, &mut resumed, &mut client.read_split(&splits[0]).await.unwrap()] {
+            for _ in 0..2 {
+                assert_eq!(drain(reader).await, (String::new(), Some(missed.clone())));
+            }
+        }
+        let (letters, cursor) = one_at_a_time(&client, saved(&follower), true).await;
+        assert_eq!(letters, "cdefghi");
+        append(cluster, &client, "y").await;
+        expect(&client, resuming(&cursor), "y").await;
+        expect(&client, resuming(&from_the_end), "y").await;
+        expect_a_healthy_file(&client, "abcdefghizy").await;
+    });
+}
+
+#[test]
+fn a_follower_that_had_the_records_before_they_were_cut_gets_no_error_and_no_repeat() {
+    tell(async |cluster, client| {
+        let mut follower = client.reader(PATH, following()).await.unwrap();
+        let (read, (late, _)) =
+            tokio::join!(drain(&mut follower), lose_acknowledged(cluster, &client, "cdefg"));
+        assert_eq!(read, ("abcdefg".to_owned(), None));
+        append(cluster, &client, "y").await;
+        assert_eq!(drain(&mut follower).await, ("y".to_owned(), None));
+        late.mount().await;
+        append(cluster, &client, "z").await;
+        assert_eq!(drain(&mut follower).await, ("z".to_owned(), None));
+    });
+}
+
+/// No tag shows that "c" was committed. Its writer may go on with "d", and then the reader can't have "c" in order.
+#[test]
+fn an_acknowledged_last_batch_is_delivered_late_or_reported() {
+    for goes_on in [false, true] {
+        tell(async move |cluster, client| {
+            let (late, appender) = lose_acknowledged(cluster, &client, "c").await;
+            let later = if goes_on { "d" } else { "" };
+            for letter in later.bytes() {
+                appender.append(record(letter)).await.unwrap().await.unwrap();
+            }
+            let dashes = crowd(cluster, &client).await;
+            let cursor = expect(&client, ReadOptions::default(), &format!("ab{later}{dashes}")).await;
+            late.mount().await;
+            if goes_on {
+                let error = client.reader(PATH, resuming(&cursor)).await.unwrap().next().await;
+                assert_eq!(error, Err(Error::Missed { from: Offset(2000), to: Offset(3000) }));
+            }
+            expect(&client, ReadOptions { allow_repeats: goes_on, ..resuming(&cursor) }, "c").await;
+            expect_a_healthy_file(&client, &format!("abc{later}{dashes}")).await;
+        });
+    }
+}
+
+/// A cursor is saved after every record, so some lie between the seal and the resent copies.
+#[test]
+fn after_an_ordinary_power_cut_every_cursor_gets_each_record_once() {
+    for (are_resent, is_crowded) in [(true, false), (true, true), (false, false), (false, true)] {
+        tell(async move |cluster, client| {
+            let late = cut_with_letters_in_flight(cluster, &client, "cdefg", are_resent).await;
+            let dashes = if is_crowded { crowd(cluster, &client).await } else { String::new() };
+            let mut follower = client.reader(PATH, following()).await.unwrap();
+            let (mut had, mut cursors) = (String::new(), Vec::new());
+            while let Ok(record) = runtime::timeout(60 * SECOND, follower.next()).await {
+                had.push(record.unwrap().unwrap().data[0].into());
+                cursors.push((had.clone(), saved(&follower)));
+            }
+            assert_eq!(had, format!("ab{}{dashes}", if are_resent { "cdefg" } else { "" }));
+            late.mount().await;
+
+            assert_eq!(drain(&mut follower).await, (if are_resent { "" } else { "cdefg" }.to_owned(), None));
+            assert!(saved(&follower).to_string().contains("-r"), "the seal wasn't reopened");
+            for (had, cursor) in cursors {
+                let to = Some(client::Stop::Cursor(cursor.clone()));
+                expect(&client, ReadOptions { to, ..Default::default() }, &had).await;
+                let all = had + &one_at_a_time(&client, cursor, false).await.0;
+                assert_eq!((all.replace('-', "").as_str(), all.len()), ("abcdefg", 7 + dashes.len()));
+            }
+            expect_a_healthy_file(&client, &format!("abcdefg{dashes}")).await;
+            let last = if is_crowded { "--" } else { "fg" };
+            expect(&client, ReadOptions { from: Start::Last(2), ..Default::default() }, last).await;
+            let status = client.call(&Status).await.unwrap();
+            assert!(status.healthy && status.late_replicas == 0, "{status:?}");
+        });
+    }
+}
+
+#[test]
+fn a_job_gets_each_record_once_whichever_splits_are_read_after_a_seal_is_reopened() {
+    tell(async |cluster, client| {
+        let late = cut_with_letters_in_flight(cluster, &client, "cdefg", true).await;
+        let splits =
+            [client.splits(PATH, 1).await.unwrap(), client.splits(PATH, u64::MAX).await.unwrap()].concat();
+        for is_reopened in [false, true] {
+            let mut read = Vec::new();
+            for split in &splits {
+                read.push(drain(&mut client.read_split(split).await.unwrap()).await);
+            }
+            assert_eq!(read, ["ab", "cdef", "g", "abcdefg"].map(|it| (it.to_owned(), None)), "{is_reopened}");
+            late.mount().await;
+        }
+    });
+}
+
+/// Whoever read up to that offset may never have seen the first copies.
+#[test]
+fn a_reader_from_a_bare_offset_drops_no_record_for_a_copy_that_was_put_back_before_it() {
+    tell(async |cluster, client| {
+        let late = cut_with_letters_in_flight(cluster, &client, "cd", true).await;
+        let from = Start::Offset(client.splits(PATH, 1).await.unwrap()[1].from);
+        late.mount().await;
+        expect(&client, ReadOptions { from: from.clone(), ..Default::default() }, "cd").await;
+        let mut reader =
+            client.reader(PATH, ReadOptions { from, resumes: true, ..Default::default() }).await.unwrap();
+        assert!(matches!(reader.next().await, Err(Error::MayRepeat { .. })));
+    });
+}
+
+#[test]
+fn a_follower_in_offset_order_never_goes_back_unasked() {
+    tell(async |cluster, client| {
+        let late = cut_with_letters_in_flight(cluster, &client, "c", false).await;
+        append(cluster, &client, "z").await;
+        let mut follower =
+            client.reader(PATH, ReadOptions { offset_order: true, ..following() }).await.unwrap();
+        assert_eq!(drain(&mut follower).await, ("abz".to_owned(), None));
+        late.mount().await;
+        assert!(matches!(follower.next().await, Err(Error::Missed { .. })));
+    });
+}
+
+#[test]
+fn a_trim_to_a_cursor_keeps_what_was_put_back_behind_it() {
+    tell(async |cluster, client| {
+        let late = cut_with_letters_in_flight(cluster, &client, "c", false).await;
+        append(cluster, &client, "vwxyz").await;
+        sleep(600 * SECOND).await;
+        let cursor = expect(&client, ReadOptions::default(), "abvwxyz").await;
+        late.mount().await;
+        assert_eq!(client.trim(PATH, &client::Stop::Cursor(cursor.clone())).await, Ok(Offset(0)));
+        let cursor = expect(&client, resuming(&cursor), "c").await;
+        assert!(client.trim(PATH, &client::Stop::Cursor(cursor)).await.unwrap() > Offset(0));
+    });
+}
+
+/// Moves a server's `late_` files out of quarantine, as `status` says to, and gives the letters in them.
+async fn take_late_replicas(server: &Node) -> BTreeSet<char> {
+    let (mut letters, volume) = (BTreeSet::new(), &server.disks[0].1);
+    for (path, _) in volume.files().into_iter().filter(|(path, _)| path.to_str().unwrap().contains("/late_"))
+    {
+        let bytes = volume.read(&path).unwrap();
+        letters.extend(bytes.chunks_exact(FRAME_BYTES).map(|frame| char::from(frame[HEADER_BYTES])));
+        server.machine.run(async move { runtime::disk::remove(&path).await.unwrap() }).await;
+    }
+    letters
+}
+
+/// Whether `fsck` is told that the file's seal has lost records.
+async fn has_short_seal(client: &Client) -> bool {
+    let node = client.stat(PATH).await.unwrap().id;
+    let list = ListFiles { path: PATH.parse().unwrap(), node, from: node };
+    client.call(&list).await.unwrap().short_seals.contains_key(&node)
+}
+
+#[test]
+fn a_disk_that_returns_after_its_seal_was_trimmed_keeps_its_records_and_proof_raises_the_alarm() {
+    for (lost, is_proved) in [("c", false), ("cd", true)] {
+        tell(async move |cluster, client| {
+            let (late, _) = lose_acknowledged(cluster, &client, lost).await;
+            client.trim(PATH, &client::Stop::Offset(Offset(CHUNK_BYTES.into()))).await.unwrap();
+            late.mount().await;
+            let status = client.call(&Status).await.unwrap();
+            assert_eq!((status.late_replicas, status.healthy), (2, !is_proved), "{status:?}");
+            let said = if is_proved { &status.alarms } else { &status.notices };
+            assert!(
+                said.iter()
+                    .any(|it| it.contains(PATH) && it.contains("`tallyfs inspect /disk0/quarantine/late_"))
+            );
+            assert_eq!(has_short_seal(&client).await, is_proved);
+            for (server, _) in &late.0 {
+                assert_eq!(String::from_iter(take_late_replicas(server).await), format!("ab{lost}"));
+            }
+            sleep(60 * SECOND).await;
+            let status = client.call(&Status).await.unwrap();
+            assert!(
+                status.healthy && status.late_replicas == 0 && !has_short_seal(&client).await,
+                "{status:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn until_the_upgrade_is_finalized_a_late_disk_raises_the_alarm_and_cursors_keep_their_format() {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.cluster.level = protocol::level::Level::OLDEST.into();
+    tell_on(settings, async |cluster, client| {
+        let (late, _) = lose_acknowledged(cluster, &client, "cd").await;
+        late.mount().await;
+        assert!(!expect(&client, ReadOptions::default(), "ab").await.to_string().contains('r'));
+        assert!(!client.call(&Status).await.unwrap().healthy && has_short_seal(&client).await);
+        assert_eq!(String::from_iter(take_late_replicas(&late.0[0].0).await), "abcd");
+    });
+}
+
+/// The late disk is the one holder of the longer chunk, so the lease is sealed again from the others (S13).
+#[test]
+fn a_late_disk_that_dies_before_it_is_copied_takes_only_its_own_frames_with_it() {
+    tell(async |cluster, client| {
+        let late = cut_with_letters_in_flight(cluster, &client, "cdefg", false).await;
+        let cursor = expect(&client, ReadOptions::default(), "ab").await;
+        let (server, images) = &late.0[0];
+        while_down(std::slice::from_ref(server), || server.restore(images));
+        while client.open(PATH, false).await.unwrap().amended.0.0 == 0 {}
+        server.stop(Stop::PowerCut);
+        sleep(20 * SECOND).await;
+        forget(&client, std::slice::from_ref(server)).await;
+        expect_a_healthy_file(&client, "ab").await;
+        let cursor = expect(&client, resuming(&cursor), "").await;
+
+        server.restart();
+        expect_a_healthy_file(&client, "abcdefg").await;
+        expect(&client, resuming(&cursor), "cdefg").await;
+    });
+}
+
+#[test]
+fn a_follower_says_when_it_is_waiting_for_a_seal() {
+    tell(async |cluster, client| {
+        let mut follower = client.reader(PATH, following()).await.unwrap();
+        let mut watch = follower.seal_watch();
+        assert_eq!((drain(&mut follower).await, watch.waiting()), ((String::new(), None), None));
+        let cutting = async {
+            let (_, replicas) = append(cluster, &client, "ab").await;
+            sleep(SECOND).await;
+            replicas.iter().for_each(|server| server.stop(Stop::PowerCut));
+            (watch.next_wait().await, replicas)
+        };
+        let (read, (wait, replicas)) = tokio::join!(drain(&mut follower), cutting);
+        assert_eq!((read, &wait), (("ab".to_owned(), None), &Error::Unsealed { offset: Offset(2000) }));
+        assert_eq!((watch.new_wait(), watch.waiting()), (None, Some(wait)));
+        replicas.iter().for_each(|server| server.restart());
+        assert_eq!((drain(&mut follower).await, watch.waiting()), ((String::new(), None), None));
+    });
+}
