@@ -3,6 +3,7 @@
 mod cluster;
 mod elections;
 mod late_forgets;
+mod levels;
 mod lost_state;
 mod membership;
 mod membership_seeds;
