@@ -107,9 +107,10 @@ impl Leader {
 
     async fn survey_servers(&self, timeout: Duration) -> Vec<NodeRelease> {
         let Releases { of_servers, surveying, .. } = &self.releases;
-        let servers: Vec<_> = (self.registry.read().states())
+        let mut servers: Vec<_> = (self.registry.read().states())
             .map(|(_, state)| (state.server.addr.clone(), state.server.incarnation, state.missing))
             .collect();
+        servers.sort();
         // A call that times out may close its connection, so these share none with fences or repair.
         let pool = &Pool::new(self.identity.clone());
         let ask = |(addr, incarnation, is_down): (Addr, Incarnation, bool)| async move {

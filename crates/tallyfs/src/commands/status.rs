@@ -37,8 +37,9 @@ impl Status {
                 return Err(error.into());
             }
         };
-        // A leader of the first release doesn't answer this.
-        let upgrade = client.call(&GetUpgrade).await.ok();
+        // A leader of the first release doesn't answer this, and it isn't worth waiting for an election.
+        let upgrade = runtime::timeout(2 * GetUpgrade::SURVEY_TIMEOUT, client.call(&GetUpgrade)).await;
+        let upgrade = upgrade.ok().and_then(Result::ok);
         let upgrade = upgrade.as_ref();
         let printed =
             if global.json { output::json(&to_json(&status, upgrade)) } else { print(&status, upgrade) };

@@ -6,6 +6,24 @@ use protocol::level::{self, Level};
 use crate::Cluster;
 use crate::wiretap::Exchange;
 
+/// How the names begin that the previous release has in a coordinator's or a chunkserver's directory.
+const OLD_NAMES: [&str; 14] = [
+    "chunks",
+    "damaged",
+    "identity",
+    "incoming-",
+    "layer-",
+    "lengths",
+    "lock",
+    "log",
+    "member",
+    "quarantine",
+    "replaced-",
+    "reserve",
+    "scrubbed",
+    "snapshot",
+];
+
 /// Whether no coordinator has applied a finalization yet.
 fn is_pending(cluster: &Cluster) -> bool {
     *cluster.settings.cluster.level == Level::OLDEST && cluster.catalogs.highest_level() == Level::OLDEST
@@ -41,6 +59,9 @@ pub(crate) fn check_nodes(cluster: &Cluster) {
     }
     for node in cluster.coordinators.iter().chain(&cluster.servers) {
         for (dir, volume) in &node.disks {
+            let is_old = |name: &str| OLD_NAMES.iter().any(|old| name.starts_with(old));
+            let new_names = volume.names(dir, |name| (!is_old(name)).then(|| name.to_owned()));
+            require!(new_names.is_empty(), "{} has stored {new_names:?} too early", node.name());
             let is_too_new = volume.read(dir.join("member")).is_some_and(|file| is_new_member_file(&file))
                 || volume.read(store::identity_path(dir)).is_some_and(|file| is_new_identity_file(&file));
             require!(!is_too_new, "the previous release couldn't open {} of {}", dir.display(), node.name());
