@@ -24,6 +24,7 @@ use protocol::messages::namespace::{Creation, List, ListFiles, MakeDirectory, Op
 use protocol::messages::producers::RegisterProducer;
 use protocol::messages::reach::{Echo, Identify};
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
+use protocol::messages::upgrade::GetLevel;
 use protocol::messages::width::{self, GetWidth, WidthLimits};
 use protocol::messages::{Visitor, visit_requests};
 use protocol::{
@@ -65,6 +66,7 @@ pub fn all() -> Result<Vec<Flood>> {
     let floods = floods! { it;
         FindLeader => it.call(FindLeader).await;
         GetMembers => it.call(GetMembers).await;
+        GetLevel => it.call(GetLevel).await;
         Stat => it.call(Stat { path: it.attacker.data.0.clone() }).await;
         List => it.call(List { path: path(FULL_PAGE), after: None }).await;
         ListFiles => {

@@ -41,17 +41,18 @@ enum Needs {
 
 fn needs(method: u16) -> Needs {
     match method {
-        303 | 804 | 807 => Needs::Nothing,
+        303 | 790 | 804 | 807 => Needs::Nothing,
         100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
         102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
         103 | 200 | 206 | 220..=222 | 300 | 770 => Needs::AppendTarget,
         225 => Needs::AppendSomewhere,
         104 | 105 | 726 | 727 | 729..=732 | 740 => Needs::AdminTarget,
-        700 | 701 | 704 | 720 | 723 | 800 => Needs::Observer,
+        700 | 701 | 704 | 720 | 723 | 792 | 800 => Needs::Observer,
         706 | 721 | 722 | 724 | 725 | 733 | 750 | 760..=762 | 764 | 780 | 781 | 801 | 802 | 808 => {
             Needs::AdminRoot
         }
-        702 | 703 | 705 | 803 | 809 | 900 | 901 => Needs::Operator,
+        702 | 703 | 705 | 791 | 793 | 803 | 809 | 900 | 901 => Needs::Operator,
+        794 => Needs::Coordinator,
         400..=403 | 500..=505 => Needs::Chunkserver,
         600..=609 | 620 | 630 | 806 | 902..=904 | 910..=914 => Needs::Coordinator,
         510 | 511 => Needs::Nothing,
@@ -145,7 +146,8 @@ impl Sweep<'_> {
         };
         let is_allowed = needs == Needs::Nothing || is_taken_here && self.principal.may.contains(&needs);
         // Members answer these themselves, so there is nothing to relay.
-        let has_relay = !is_for_chunkservers && !matches!(R::METHOD, 800..=803 | 806 | 808 | 809 | 900..);
+        let has_relay = !is_for_chunkservers
+            && !matches!(R::METHOD, 790 | 791 | 794 | 800..=803 | 806 | 808 | 809 | 900..);
         let relayed = |hop| Relayed { hop, request: request.clone() };
 
         if let Some(principal) = self.principal.relays_for.map(protocol::Principal::Token) {
