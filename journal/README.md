@@ -145,6 +145,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L104](bug-L104-servers-newer-than-a-backup.md) | Fixed | A restore seals a lease short if its chunks are on servers that are newer than the backup, and down |
 | [L108](bug-L108-a-copy-that-was-not-mended.md) | Fixed | A lease's copy missed frames that a returning disk had after a bad one |
 | [L109](bug-L109-a-log-freed-with-no-inode-for-a-length.md) | Fixed | A disk with no room for a record freed the log that showed a replica's length |
+| [L120](bug-L120-retention-passed-a-waiting-seal.md) | Fixed | Retention deleted records that a waiting seal kept readers from |
 | [L11](bug-L11-backup-replaces-other-files.md) | Fixed | `backup` replaced another cluster's backup, a link or a device |
 | [L12](bug-L12-restore-drops-earlier-records.md) | Fixed | A restore silently dropped records from before the backup |
 | [L13](bug-L13-mv-into-a-missing-directory.md) | Fixed | `mv FILE /missing/` made a file |
@@ -204,7 +205,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [W13](bug-W13-planted-frames.md) | Fixed | A torn write could give a replica a frame that a client planted |
 | [W14](bug-W14-false-end-after-old-images.md) | Fixed | Coordinators that all returned on old images gave a false end of file |
 | [W15](bug-W15-a-repeat-after-three-losses.md) | Fixed | A cursor repeated a record after all three disks lost the end of a lease |
-| [W16](bug-W16-a-resend-after-the-window.md) | **Partly open** | A consumer that trims to its cursor fails if a writer resends after the window |
+| [W16](bug-W16-a-resend-after-the-window.md) | Fixed | A consumer that trimmed to its cursor failed if a writer resent after two minutes |
 | [W17](bug-W17-two-gateways.md) | Fixed | Two gateways didn't keep one shipper's batches in order on a wide file |
 | [W18](bug-W18-a-repeat-of-a-lost-batch.md) | Fixed | A gateway took a batch for a repeat after its three replicas were lost |
 | [W19](bug-W19-a-change-cut-short.md) | Fixed | A trim or a purge that a revocation cut short was reported as refused |

@@ -1,4 +1,4 @@
-# W16: A consumer that trims to its cursor fails if a writer resends after the window (partly open)
+# W16: A consumer that trims to its cursor failed if a writer resent after two minutes
 
 ## How it showed
 
@@ -16,11 +16,18 @@ and one above the run is new. Until the list has dropped a writer, so is any rec
 
 A writer that isn't listed is added by a resent record only while the list is complete. Otherwise a repeat that was allowed could pass for that writer's newest record.
 
+That left the failure for a file with more writers than the list has, which default settings could reach: trims kept two minutes, and a gateway resends for twenty.
+So an appender that retries for over a minute now declares that when it opens, and the file keeps the longest time, up to an hour. A numbered batch adds twenty minutes. The window is a minute more than the result.
+
+The first plan was to declare the time in the request for a lease. But a client's appenders of one file share a sender, so a second appender with a longer timeout may never make that request.
+A request of its own costs such an appender one round trip when it opens, and costs other appenders nothing. The time never falls again, since nobody knows when a writer has finished.
+
 ## Test
 
 ```sh
-cargo test --workspace --test cluster resends_after_the_window
-cargo test --workspace --test scripted recent_writers
+cargo test --workspace --test client consumers::
+cargo test --workspace --test client recent_writers
+cargo test --workspace --test coordinator the_window_covers
 ```
 
 ## Cost
@@ -30,8 +37,7 @@ A reader searches the list for each record. Speed was not measured.
 
 ## What is left
 
-The consumer still fails with `MayRepeat` if 32 other writers have appended since the late one did. `Config::cursor_writers` raises that to at most 1,024, in Rust only. The cursor of an incremental scan lists no writers, since it is made without reading.
-`cargo test --workspace --test cluster more_writers_came` is marked as expected to fail.
+The consumer still fails with `MayRepeat` if a record is resent over an hour late, or by an appender that was opened before the cluster's upgrade was finalized, and 32 other writers have appended since. `Config::cursor_writers` raises that to at most 1,024, in Rust only. The cursor of an incremental scan lists no writers, since it is made without reading.
 
 No bounded cursor or trim covers every case. Any of the writers that have gone quiet may yet resend its last record, and whether that was stored is one independent fact for each of them. Nobody knows when a silent writer has finished,
 so whatever is bounded must forget some of those facts. The reader can then neither drop the record nor deliver it, and it fails. Keeping the file for as long as any writer may retry would let one dead writer stop every trim.
@@ -49,5 +55,5 @@ A second independent review confirms the argument, for any cursor, trim or serve
 - A primary could refuse a resend whose bound has been trimmed. That gives the writer an unknown outcome for a record that may never have been stored, and its program can then only lose the record or append a duplicate that no reader can detect.
   It would do so in every trimmed file, to spare one kind of consumer an error that loses nothing.
 
-Default settings can reach this bug. A gateway resends a numbered batch that is in doubt for up to ten minutes after its 503 ([W34](bug-W34-a-batch-held-after-its-503.md)). A shipper's retry within ten minutes of the first attempt is a resend too, at any gateway
+It also found that default settings could reach this bug. A gateway resends a numbered batch that is in doubt for up to ten minutes after its 503 ([W34](bug-W34-a-batch-held-after-its-503.md)). A shipper's retry within ten minutes of the first attempt is a resend too, at any gateway
 ([W33](bug-W33-a-retry-at-another-gateway.md)), and may be in doubt for ten more. So the last copy can come twenty minutes and one request's timeout after the first, where the default window is two minutes.

@@ -25,6 +25,9 @@ So it skips the record if the later one was committed, and fails if that was pro
 
 The reader can't put the records back in order. When it meets record 3 after a void, the resend may not have been stored yet, and if record 2 was acknowledged it never will be. Holding record 3 back would stop the file for ever in that case.
 
+Routine retention shouldn't cause that error, so a rule takes the chunks of a failed-over lease only when all of them have expired (`retention_takes_a_lease_that_was_failed_over_whole…`). Such a lease is known by its last chunk, which has the seal's version.
+The error remains possible where nothing marks the lease: if the cut was made while it was still open, if its seal fell exactly at a chunk's end, or if a reply was lost at a hand-over. A lease of over 512 chunks goes in several entries, one straight after another.
+
 ## Test
 
 ```sh

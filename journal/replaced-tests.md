@@ -1495,3 +1495,8 @@ Three stories expected a reader to pass an acknowledged record that was given up
 `a_copy_takes_a_frame_that_its_source_reads_only_later`, `an_operator_can_give_up_on_a_frame_that_only_a_writer_knew…` and `a_frame_below_a_reported_commit_mark…`.
 
 The simulator's checker has one new exemption, for the ranges that amendments name. A read that began before one was first listed may go back to it, may take a record from its resent copy, and may stop with `Missed`. A read that starts above the range may also take the resent copy. It excuses no repeat, no disorder within a writer, and no miss of an acknowledged record.
+## Retention and the resend window
+
+`an_age_limit_judges_a_skipped_lease_by_a_chunk_that_is_surely_newer` demanded that a retention rule drop a skipped lease, which is [L120](bug-L120-retention-passed-a-waiting-seal.md). It now makes the same assertions of an operator's trim by age.
+
+The writers of `consume_through_failovers` never give up, so the default resend window is now an hour for their file, and the test's trims would drop nothing. Its consumer asks for 119 s, where it had 120. Its faults and assertions are unchanged.

@@ -42,6 +42,7 @@ pub(crate) struct Shared {
     pub reads: Pool,
     /// Connections for tail reads, pings and other small requests, which must not wait behind bulk data.
     pub control: Pool,
+    pub identity: Identity,
     pub senders: FileSenders,
     pub primary_checks: WeakMap<Incarnation, PrimaryCheck>,
     pub replica_selector: ReplicaSelector,
@@ -114,7 +115,8 @@ impl Client {
             appends: Pool::new(identity.clone()),
             floods: Pool::new(identity.clone()),
             reads: Pool::new(identity.clone()),
-            control: Pool::new(identity),
+            control: Pool::new(identity.clone()),
+            identity,
             senders: FileSenders::default(),
             primary_checks: WeakMap::default(),
             replica_selector: ReplicaSelector::default(),

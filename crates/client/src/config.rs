@@ -73,8 +73,9 @@ pub struct Config {
     /// reader searches as far as it takes (S16).
     pub look_back_bytes_max: u64,
     /// How long after its first send a record may be stored again. A trim to a cursor keeps what was written that long
-    /// before the cursor's unread records, since their look-backs need it (W8). It should be well above every writer's
-    /// [`give_up_after`](crate::AppendOptions::give_up_after), and by default is twice theirs.
+    /// before the cursor's unread records, since their look-backs need it (W8). The default is two minutes. A window of at
+    /// least that much is raised to cover the longest [`give_up_after`](crate::AppendOptions::give_up_after) of the file's
+    /// writers, up to an hour. A shorter one is used as it is.
     pub resend_window: Duration,
 }
 
@@ -105,7 +106,7 @@ impl Default for Config {
             cursor_writers: 32,
             reader_memory: None,
             look_back_bytes_max: 256 << 20,
-            resend_window: Duration::from_secs(120),
+            resend_window: protocol::messages::layout::DEFAULT_RESEND_WINDOW,
         }
     }
 }

@@ -90,6 +90,10 @@ pub enum Feature {
     /// A disk that was given to its clone goes back to the process that had it.
     #[error("giving a disk back")]
     DisplacedDisks,
+
+    /// Retention waits for seals, and a trim to a cursor for the file's slowest writer (W8).
+    #[error("holding back trims")]
+    HeldTrims,
 }
 
 impl Feature {

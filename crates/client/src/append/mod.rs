@@ -64,7 +64,7 @@ impl Default for AppendOptions {
     fn default() -> Self {
         Self {
             create: true,
-            give_up_after: Duration::from_secs(60),
+            give_up_after: protocol::messages::layout::DEFAULT_RETRY_TIME,
             max_outstanding_bytes: 16 << 20,
             bucket: None,
         }
@@ -116,6 +116,7 @@ impl Client {
         let (prepared, stored_writer) =
             futures::future::join(preparing, self.stored_writer(opened.file, writer)).await;
         let stored_writer = prepared.and(stored_writer)?;
+        self.declare_retry_time(opened.file, options.give_up_after).await?;
         let room_bytes = options.max_outstanding_bytes.clamp(1, Semaphore::MAX_PERMITS);
         let room = Arc::new(Semaphore::new(room_bytes));
         Ok(Appender {

@@ -1,8 +1,10 @@
 //! Checking the offsets and cursors that callers give as the bounds of a read or a trim (W7, W8).
 
+use protocol::FileId;
 use protocol::Offset;
+use protocol::level::{Added, Feature};
 use protocol::messages::housekeeping::{Keep, Trim};
-use protocol::messages::layout::FindResendHorizon;
+use protocol::messages::layout::{DEFAULT_RETRY_TIME, DeclareRetryTime, FindResendHorizon};
 
 use super::cursor::not_a_cursor;
 use super::position::Position;
@@ -33,7 +35,9 @@ impl SourceFile {
         }
         if cursor.file != self.file {
             return Err(Error::Invalid(format!(
-                "the cursor is for another file than {path}, or one that it has replaced; start without it"
+                "the cursor is for another file than {path}, or one that it has replaced; if that file was moved or \
+                 removed, it may have unread records, so use the cursor at its new path or after `undelete`; then \
+                 start without it"
             )));
         }
         cursor.position().is_valid().then_some(()).ok_or_else(not_a_cursor)
@@ -88,5 +92,17 @@ impl Client {
         }
         let keep = Keep::From(offset);
         Ok(Trim { path: path.parse()?, file: source.file, keep })
+    }
+
+    /// Has the file's trims to cursors allow for a writer that retries for this long (W8).
+    pub(crate) async fn declare_retry_time(
+        &self,
+        file: FileId,
+        time: std::time::Duration,
+    ) -> Result<(), Error> {
+        if time > DEFAULT_RETRY_TIME && self.shared.identity.level().has(Feature::HeldTrims) {
+            self.call(&DeclareRetryTime { added: Added, file, time }).await?;
+        }
+        Ok(())
     }
 }

@@ -149,6 +149,7 @@ impl Catalog {
             is_shared: false,
             placement: None,
         };
+        self.note_numbered_batch(id.file);
         self.batches.insert(self.head.applied, batch);
         self.batches.evict(now);
         Ok(Claim::Send { first: proposed, look_back_to })

@@ -3,7 +3,7 @@
 use std::ops::Bound;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use protocol::level::Since;
 use protocol::messages::amendments::Amendment;
@@ -89,6 +89,11 @@ pub struct File {
     pub disk_seals: Vec<DiskSeal>,
     /// The changes to its past that readers must hear of, oldest first.
     pub amendments: Since<1, Vec<Amendment>>,
+    /// Retention drops nothing before this, so that readers can catch up after a late seal (W8).
+    pub retention_resumes: Since<1, Uptime>,
+    /// The longest time for which any of its writers has said that it retries a record.
+    pub retry_time: Since<1, Duration>,
+    pub has_had_numbered_batches: Since<1, bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,12 +6,14 @@ use protocol::messages::LONG_POLL;
 use protocol::messages::amendments::{Amendment, ListAmendments};
 use protocol::messages::data::{CommitMark, Tail};
 use protocol::messages::layout::{
-    FindResendHorizon, Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader, Watch,
+    DeclareRetryTime, FindResendHorizon, Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader,
+    Watch,
 };
 use protocol::{ChunkIndex, Offset, Principal, Refusal, Version};
 use rpc::CallError;
 
 use super::Leader;
+use crate::catalog::{Command, Housekeeping};
 
 impl Leader {
     /// Asks a primary for its commit mark on a reader's behalf. The primary shows that it is fresh, as for anyone (S15).
@@ -82,6 +84,13 @@ impl Leader {
     pub async fn find_resend_horizon(self: Arc<Self>, request: FindResendHorizon) -> Result<Offset, Refusal> {
         let now = self.clock.uptime();
         self.read(|catalog| catalog.resend_horizon(&request, now))
+    }
+
+    pub async fn declare_retry_time(self: Arc<Self>, request: DeclareRetryTime) -> Result<(), Refusal> {
+        if !self.read(|catalog| catalog.covers_retry_time(request.file, request.time))? {
+            self.propose(Command::Housekeeping(Housekeeping::DeclareRetryTime(request))).await?;
+        }
+        Ok(())
     }
 
     pub async fn watch(self: Arc<Self>, Watch { file, past }: Watch) -> Result<Version, Refusal> {

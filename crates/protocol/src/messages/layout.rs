@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::LONG_POLL;
 use super::data::CommitMark;
 use super::width::Bucket;
-use crate::level::Since;
+use crate::level::{Added, Since};
 use crate::{Chunk, ChunkIndex, ClusterId, ConcurrentLease, FileId, Lease, LeaseId, Offset, Rights, Version};
 
 requests! {
@@ -23,6 +23,7 @@ requests! {
     206: AwaitFence => bool, |it| File(Rights::APPEND, it.lease.file), waits LONG_POLL, reads 0;
     207: FindResendHorizon => Offset, |it| File(Rights::READ, it.file), reads 0;
     220: AwaitBucketLease => Vec<LeaseOffer>, |it| File(Rights::APPEND, it.file), waits LONG_POLL, repeatable "a lease that nobody uses ends by itself", cancellable true;
+    645: DeclareRetryTime => (), |it| File(Rights::APPEND, it.file), repeatable "a file keeps the longest time";
 }
 
 /// Asks whom to append to, and has a lease granted if there is none that the writer may use.
@@ -162,12 +163,26 @@ pub struct UnsealedLease {
     pub concurrent: Option<ConcurrentLease>,
 }
 
+/// How long a writer retries a record, unless it declares a longer time.
+pub const DEFAULT_RETRY_TIME: Duration = Duration::from_secs(60);
+/// What a trim to a cursor keeps for such writers, with a margin for requests that are delayed.
+pub const DEFAULT_RESEND_WINDOW: Duration = Duration::from_secs(120);
+
+/// Says that a writer may retry its records for this long, so that a trim to a cursor keeps their first copies (W8).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeclareRetryTime {
+    pub added: Added<1>,
+    pub file: FileId,
+    pub time: Duration,
+}
+
 /// Asks how far back a reader that goes on from `offset` may have to look for a resent record's first copy (W8).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FindResendHorizon {
     pub file: FileId,
     pub offset: Offset,
-    /// How long after its first send a record may be stored again.
+    /// How long after its first send a record may be stored again. Unless it is below [`DEFAULT_RESEND_WINDOW`], it is
+    /// raised to cover what the file's writers have declared.
     pub window: Duration,
 }
 

@@ -132,8 +132,8 @@ proptest! {
         let _ = (bytes.first_chunk().map(Hello::decode), bytes.first_chunk().map(Envelope::decode), Envelope::verify(&bytes));
         for decode in decoders! {
             namespace: Open Stat List ListFiles MakeDirectory Rename Remove;
-            layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease;
             amendments: ListAmendments;
+            layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease DeclareRetryTime;
             batches: ClaimBatch FinishBatch;
             width: GetWidth;
             changes: GetRevision;

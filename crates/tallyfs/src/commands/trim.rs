@@ -34,7 +34,8 @@ pub struct Trim {
     /// whether a resent record is a repeat.
     #[arg(long, value_name = "FILE", group = "keep", conflicts_with_all = ["before", "age", "size"])]
     cursor: Option<PathBuf>,
-    /// How long after its first send a record may be stored again: well above every writer's --timeout [default: 2m]
+    /// How long after its first send a record may be stored again [default: a minute more than the file's
+    /// writers retry for, from 2m to 61m]
     #[arg(long, value_name = "TIME", value_parser = units::duration, requires = "cursor")]
     resend_window: Option<Duration>,
     /// Drop what is older than this

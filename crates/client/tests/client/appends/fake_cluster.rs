@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use protocol::frame::{HEADER_BYTES, Header};
 use protocol::messages::LONG_POLL;
 use protocol::messages::data::{Append, Appended, Ping};
-use protocol::messages::layout::{AwaitFence, AwaitLease, CannotReach, LeaseOffer};
+use protocol::messages::layout::{AwaitFence, AwaitLease, CannotReach, DeclareRetryTime, LeaseOffer};
 use protocol::messages::namespace::Open;
 use protocol::{ChunkIndex, DiskId, Incarnation, Lease, LeaseId, Refusal, ReplicaSlot, Version};
 use rpc::{Identity, Router};
@@ -221,6 +221,7 @@ fn router(script: &Arc<Mutex<Script>>) -> Router {
             })
         })
         .call(script, |_, _: Ping| async { Ok(Incarnation(1)) })
+        .call(script, |_, _: DeclareRetryTime| async { Ok(()) })
         .call(script, |script, _: CannotReach| async move {
             script.lock().report_count += 1;
             Ok(())

@@ -10,6 +10,7 @@ use crate::cluster::FOREVER;
 use crate::cluster::nodes::{Cluster, FILE, SECOND, append, on_cluster, queue};
 
 struct Consumer {
+    trimmer: Client,
     cursor: Cursor,
     /// By writer, the sequence number that has to come next.
     next: BTreeMap<WriterId, u64>,
@@ -18,9 +19,10 @@ struct Consumer {
 }
 
 impl Consumer {
-    async fn new(cluster: &Cluster) -> Self {
+    async fn new(cluster: &Cluster, config: Config) -> Self {
+        let trimmer = Client::new(["c0:1".into()], config);
         let cursor = cluster.reader(Start::Beginning, false).await.cursor();
-        Self { cursor, next: BTreeMap::new(), duplicates_stored: 0, file_start: Offset(0) }
+        Self { trimmer, cursor, next: BTreeMap::new(), duplicates_stored: 0, file_start: Offset(0) }
     }
 
     /// Takes up to `count` records with a reader of its own, and trims.
@@ -38,7 +40,7 @@ impl Consumer {
             }
         }
         self.cursor = reader.cursor();
-        self.file_start = cluster.client.trim(FILE, &Stop::Cursor(self.cursor.clone())).await.unwrap();
+        self.file_start = self.trimmer.trim(FILE, &Stop::Cursor(self.cursor.clone())).await.unwrap();
     }
 }
 
@@ -56,7 +58,9 @@ fn consume_through_failovers(width: u32) {
             }
             join_all(writers.iter().map(async |writer| writer.flush().await.unwrap())).await;
         };
-        let mut consumer = Consumer::new(&cluster).await;
+        // The default window would grow to an hour, since these writers never give up.
+        let config = Config { resend_window: 119 * SECOND, ..Config::default() };
+        let mut consumer = Consumer::new(&cluster, config).await;
         for round in 0..ROUNDS {
             append_five_each().await;
             let secondary = cluster.replicas().await.remove(2);
@@ -105,7 +109,7 @@ fn consume_while_a_writer_is_cut_off(seconds: u32, short_lived_writers: usize) {
             others.iter().for_each(|other| world.network().cut(other, &own));
             append(&appender, 1).await;
         });
-        let mut consumer = Consumer::new(&cluster).await;
+        let mut consumer = Consumer::new(&cluster, Config::default()).await;
         for _ in 0..seconds / 10 {
             runtime::sleep(10 * SECOND).await;
             append(&busy, 20).await;
@@ -133,7 +137,6 @@ fn a_consumer_that_trims_outlasts_a_writer_that_resends_after_the_window() {
 }
 
 #[test]
-#[should_panic(expected = "MayRepeat")] // Known bug W16
 fn a_consumer_that_trims_outlasts_a_late_resend_though_more_writers_came_than_its_cursor_lists() {
     consume_while_a_writer_is_cut_off(200, 40);
 }

@@ -2,6 +2,7 @@
 
 mod decommission;
 mod drop_preview;
+mod expiry;
 mod holders;
 mod holdings;
 mod lease_copies;
@@ -13,6 +14,7 @@ mod trash;
 use std::time::SystemTime;
 
 use protocol::messages::housekeeping::{Keep, Limits, Mode, SetRetention, TrimTo};
+use protocol::messages::layout::DeclareRetryTime;
 use protocol::{Addr, DiskId, FileId, FilePath, Handle, LeaseId, LogIndex, Nonce, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +89,7 @@ pub enum Housekeeping {
         lease: LeaseId,
         copy: LeaseCopy,
     },
+    DeclareRetryTime(DeclareRetryTime),
 }
 
 impl Catalog {
@@ -107,6 +110,7 @@ impl Catalog {
                 return self.apply_once(nonce, |it| it.undelete(node, &to, seen));
             }
             Housekeeping::SetRetention(request) => self.set_retention(request)?,
+            Housekeeping::DeclareRetryTime(request) => self.raise_retry_time(request.file, request.time)?,
 
             Housekeeping::SetMode { addr, mode } => self.set_mode(&addr, mode)?,
             Housekeeping::Forget(disks) => disks.into_iter().for_each(|disk| self.forget(disk)),

@@ -4,7 +4,11 @@
 //! by looking back to where it was first sent (S16). A writer resends a record for a limited time. So no look-back needs
 //! a chunk that was finished longer than that before the oldest unread record was stored.
 
-use protocol::messages::layout::FindResendHorizon;
+use std::time::Duration;
+
+use protocol::level::Feature;
+use protocol::messages::batches::RETRY_WINDOW;
+use protocol::messages::layout::{DEFAULT_RESEND_WINDOW, DEFAULT_RETRY_TIME, FindResendHorizon};
 use protocol::{ChunkIndex, FileId, Offset, Refusal};
 
 use super::retention::ROW_TIME_RESOLUTION;
@@ -12,11 +16,48 @@ use crate::catalog::{Catalog, Row, Uptime};
 
 /// How many failovers in a row the search for a chunk that was recorded on time goes back over.
 const SEALS_MAX: usize = 64;
+/// A writer that retries for longer counts as retrying for this long, or one that never gives up would stop every trim.
+const RETRY_TIME_MAX: Duration = Duration::from_secs(60 * 60);
 
 impl Catalog {
+    /// Whether the file's trims already allow for a writer that retries for this long.
+    pub fn covers_retry_time(&self, file: FileId, time: Duration) -> Result<bool, Refusal> {
+        Ok(time.min(RETRY_TIME_MAX) <= DEFAULT_RETRY_TIME.max(*self.live_file(file)?.retry_time))
+    }
+
+    pub(super) fn raise_retry_time(&mut self, file: FileId, time: Duration) -> Result<(), Refusal> {
+        if !self.covers_retry_time(file, time)? {
+            // Whole minutes bound the number of entries that a file's writers can cause.
+            let minutes = time.min(RETRY_TIME_MAX).as_nanos().div_ceil(Duration::from_mins(1).as_nanos());
+            *self.file_mut(file).retry_time = Duration::from_mins(minutes as u64);
+        }
+        Ok(())
+    }
+
+    pub(in crate::catalog) fn note_numbered_batch(&mut self, file: FileId) {
+        if self.has(Feature::HeldTrims) && self.file(file).is_some_and(|file| !*file.has_had_numbered_batches)
+        {
+            *self.file_mut(file).has_had_numbered_batches = true;
+        }
+    }
+
+    /// The window that a trim keeps. A caller that asks for less than the default has chosen to risk an error for the sake
+    /// of space, and gets what it asks for.
+    fn resend_window(&self, file: FileId, asked: Duration) -> Result<Duration, Refusal> {
+        let file = self.live_file(file)?;
+        if asked < DEFAULT_RESEND_WINDOW {
+            return Ok(asked);
+        }
+        // A numbered batch may be retried at the end of its window, and then be in doubt for as long again (S23).
+        let batch_time = if *file.has_had_numbered_batches { 2 * RETRY_WINDOW } else { Duration::ZERO };
+        let retry_time =
+            (DEFAULT_RETRY_TIME.max(*file.retry_time).saturating_add(batch_time)).min(RETRY_TIME_MAX);
+        Ok(asked.max(retry_time + (DEFAULT_RESEND_WINDOW - DEFAULT_RETRY_TIME)))
+    }
+
     pub fn resend_horizon(&self, request: &FindResendHorizon, now: Uptime) -> Result<Offset, Refusal> {
         let &FindResendHorizon { file, offset, window } = request;
-        self.live_file(file)?;
+        let window = self.resend_window(file, window)?;
         let unread = self.chunk_size().index_of(offset);
         let Some(stored_since) = self.stored_since(file, unread, now) else { return Ok(Offset(0)) };
         let is_old = |row: &Row| row.finished() + ROW_TIME_RESOLUTION + window <= stored_since;
@@ -68,7 +109,12 @@ impl Catalog {
 
     /// A row below `end` that `is_old`, and that no such row follows directly. It is found by bisection, so where
     /// times don't rise with the index, it may not be the last one.
-    fn last_row_below(&self, file: FileId, end: ChunkIndex, is_old: impl Fn(&Row) -> bool) -> Option<&Row> {
+    pub(super) fn last_row_below(
+        &self,
+        file: FileId,
+        end: ChunkIndex,
+        is_old: impl Fn(&Row) -> bool,
+    ) -> Option<&Row> {
         let (mut low, mut high, mut found) = (0, end.0, None);
         while low < high {
             let middle = low.midpoint(high);

@@ -9,7 +9,7 @@ use protocol::messages::width::MAX_WIDTH;
 use protocol::{ChunkIndex, FileId, Handle, Lease, Offset, Refusal, Version};
 
 use crate::catalog::namespace::TrimmedGap;
-use crate::catalog::{Answer, Catalog, DiskNumber, Grant, ROOT, Row, Stage, Uptime};
+use crate::catalog::{Answer, Catalog, DiskNumber, Grant, Row, Stage, Uptime};
 
 /// A row's time is rounded down to this.
 pub(super) const ROW_TIME_RESOLUTION: Duration = Duration::from_secs(1);
@@ -30,7 +30,12 @@ impl DroppedChunks {
 }
 
 /// Whether something that is no newer than `row`, and is older than `rest_bytes` of its file, can go.
-fn exceeds_retention(Retention { age, bytes }: Retention, row: &Row, rest_bytes: u64, now: Uptime) -> bool {
+pub(super) fn exceeds_retention(
+    Retention { age, bytes }: Retention,
+    row: &Row,
+    rest_bytes: u64,
+    now: Uptime,
+) -> bool {
     let age_min = now.since(row.finished() + ROW_TIME_RESOLUTION);
     age.is_some_and(|age| age_min >= Some(age)) || bytes.is_some_and(|bytes| rest_bytes >= bytes)
 }
@@ -39,16 +44,6 @@ impl Catalog {
     /// The rule that governs a file, and the node on which it was set.
     pub fn retention_of(&self, id: FileId) -> Option<(FileId, Retention)> {
         self.ancestors(id).find_map(|above| Some((above, *self.retentions.get(&above)?)))
-    }
-
-    /// The files that have chunks past their retention. This walks the namespace, so it belongs on a clone.
-    pub fn files_past_retention(&self, now: Uptime) -> Vec<FileId> {
-        let mut past_retention = Vec::new();
-        for (top, retention) in self.retentions.iter().filter(|(top, _)| self.is_within(**top, ROOT)) {
-            let files = self.files_under_rule(*top);
-            past_retention.extend(files.filter(|id| self.can_trim(*id, Keep::Within(*retention), now)));
-        }
-        past_retention
     }
 
     /// The files that a rule on `top` applies to: those at or beneath it that have no nearer rule.
@@ -63,11 +58,6 @@ impl Catalog {
                 unvisited.extend(self.children(id, None).filter(|id| !self.retentions.contains_key(id)));
             }
         })
-    }
-
-    pub fn is_past_retention(&self, file: FileId, now: Uptime) -> bool {
-        let retention = self.retention_of(file).filter(|_| self.live_file(file).is_ok());
-        retention.is_some_and(|(_, retention)| self.can_trim(file, Keep::Within(retention), now))
     }
 
     pub fn can_trim(&self, file: FileId, keep: Keep, now: Uptime) -> bool {
@@ -108,7 +98,7 @@ impl Catalog {
 
     /// What the file holds from its first chunk, `first`, on, less what may be older than that chunk. The lowest lease
     /// of a wide file writes its newest records too, and they mustn't go to make room for older ones above them.
-    fn bytes_from(&self, file: FileId, first: ChunkIndex) -> u64 {
+    pub(super) fn bytes_from(&self, file: FileId, first: ChunkIndex) -> u64 {
         let overlapping: u64 = self.later_overlaps(file, first).map(|record| record.payload_bytes).sum();
         self.file(file).map_or(0, |file| file.totals.payload_bytes - overlapping)
     }
@@ -118,16 +108,6 @@ impl Catalog {
         let mut dropped = DroppedChunks::with_limit(chunks_max);
         self.drop_oldest(file, keep, &mut dropped);
         Ok(self.discard_requests(dropped.replicas))
-    }
-
-    pub(super) fn expire(&mut self, files: &[FileId], chunks_max: u32) -> Answer {
-        let mut dropped = DroppedChunks::with_limit(chunks_max);
-        for &file in files {
-            if let (Ok(_), Some((_, retention))) = (self.live_file(file), self.retention_of(file)) {
-                self.drop_oldest(file, Keep::Within(retention), &mut dropped);
-            }
-        }
-        self.discard_requests(dropped.replicas)
     }
 
     pub(super) fn drop_oldest(&mut self, file: FileId, keep: Keep, dropped: &mut DroppedChunks) {

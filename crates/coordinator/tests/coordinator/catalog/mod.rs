@@ -3,6 +3,7 @@
 mod batches;
 mod closed_leases;
 mod disk_seals;
+mod expiry;
 mod holders;
 mod lease_manager;
 mod leases;

@@ -1,6 +1,10 @@
 //! What a trim to a cursor keeps for the look-backs of records that have yet to be read.
 
-use protocol::messages::layout::FindResendHorizon;
+use protocol::level::Added;
+use protocol::messages::batches::{BatchId, ClaimBatch, FirstRecord};
+use protocol::messages::layout::{DeclareRetryTime, FindResendHorizon};
+use protocol::messages::width::Bucket;
+use tallyfs_coordinator::catalog::Housekeeping;
 
 use super::leases::seal;
 use super::width::{RANGE, plenty_of_terms, wide_file};
@@ -81,4 +85,50 @@ fn a_cursor_in_the_range_of_a_lease_that_took_nothing_keeps_what_the_next_lease_
     log.wait_seconds(130);
     log.release(low, 1, Vec::new());
     assert_eq!(log.first_kept(file, 2 + RANGE), 1);
+}
+
+/// The resend window in minutes that a trim gets if it asks for `asked_seconds`, measured on a file with a chunk a minute.
+fn window_minutes(asked_seconds: u64, prepare: impl Fn(&mut Log, FileId)) -> u64 {
+    let mut log = Log::new(3, 3);
+    let file = log.create("/file");
+    prepare(&mut log, file);
+    let lease = log.grant(file);
+    for chunk in 0..100 {
+        log.entries += 59;
+        log.report(progress(lease, chunk, u64::from(chunk + 1) * CHUNK));
+    }
+    let request =
+        FindResendHorizon { file, offset: Offset(100 * CHUNK), window: Duration::from_secs(asked_seconds) };
+    99 - log.resend_horizon(&request, log.uptime()).unwrap().0 / CHUNK
+}
+
+#[test]
+fn the_window_covers_the_longest_retry_time_that_was_declared_up_to_an_hour() {
+    for (declared, asked_seconds, minutes) in [
+        ([0, 60], 120, 2),
+        ([600, 200], 120, 11),
+        ([200, 601], 120, 12),
+        ([u64::MAX, 0], 120, 61),
+        ([600, 0], 5400, 90),
+        ([600, 0], 60, 1),
+    ] {
+        let declare = |log: &mut Log, file| {
+            for time in declared.map(Duration::from_secs) {
+                let request = DeclareRetryTime { added: Added, file, time };
+                log.apply_housekeeping(Housekeeping::DeclareRetryTime(request)).unwrap();
+            }
+        };
+        assert_eq!(window_minutes(asked_seconds, declare), minutes, "{declared:?}");
+    }
+}
+
+#[test]
+fn the_window_covers_the_retries_of_numbered_batches() {
+    let claim = |log: &mut Log, file| {
+        let batch = BatchId { file, digest: protocol::Fingerprint::of(b"batch") };
+        let proposed = FirstRecord { writer: protocol::WriterId(1), sequence: protocol::Sequence(0) };
+        let bucket = Bucket::all().next().unwrap();
+        log.apply(Command::ClaimBatch(ClaimBatch { batch, bucket, proposed })).unwrap();
+    };
+    assert_eq!(window_minutes(120, claim), 22);
 }

@@ -269,18 +269,18 @@ fn a_size_limit_drops_no_record_to_make_room_for_older_ones_at_higher_offsets() 
 #[test]
 fn an_age_limit_judges_a_skipped_lease_by_a_chunk_that_is_surely_newer() {
     let (mut log, file, [low, high]) = wide_file();
-    log.retain("/dir", Retention { age: Some(Duration::from_secs(50)), bytes: None });
+    let keep = Keep::Within(Retention { age: Some(Duration::from_secs(50)), bytes: None });
     log.finish_chunks(high, 1);
     log.entries += 100;
     log.end(low).unwrap();
     log.apply(Command::Skip(low)).unwrap();
     log.release(high, 0, plenty_of_terms());
     log.finish_chunks(log.current(file)[0], 1);
-    log.expire();
+    log.discards(Housekeeping::Trim { file, keep, chunks_max: 100 });
     assert!(log.lease(low).is_some());
 
     log.entries += 100;
-    log.expire();
+    log.discards(Housekeeping::Trim { file, keep, chunks_max: 100 });
     assert_eq!((log.lease(low), log.indices(file)), (None, vec![]));
 }
 

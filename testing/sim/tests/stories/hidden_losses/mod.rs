@@ -7,6 +7,7 @@ mod lease_copies;
 mod old_images;
 mod recorded_chunks;
 mod reopened_seals;
+mod retention;
 mod story;
 mod surviving_writers;
 mod voids;
