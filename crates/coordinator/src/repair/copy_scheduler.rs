@@ -15,6 +15,7 @@ use super::budget::{Budget, Transfer};
 use super::disk_status::{DiskStatusTable, Liveness};
 use super::plan::{self, Move};
 use super::priority::{ChunkHealth, Priority};
+use super::rebalance::{Reach, find_rebalance_move};
 use super::scan::Queues;
 use super::{chunkserver_calls, gc};
 use crate::catalog::{Catalog, DiskNumber, Row};
@@ -33,6 +34,7 @@ const BACKOFF_FACTOR_MAX: u32 = 8;
 #[derive(Default)]
 pub struct CopyScheduler {
     queues: Queues,
+    rebalance_reach: Reach,
     copying: FxHashSet<Handle>,
     copies_by_disk: FxHashMap<DiskNumber, u32>,
     retries: FxHashMap<Handle, Retry>,
@@ -83,7 +85,8 @@ struct CycleContext<'a> {
 }
 
 impl CopyScheduler {
-    pub fn replace_queues(&mut self, mut queues: Queues) {
+    pub fn replace_queues(&mut self, mut queues: Queues, rebalance_reach: Reach) {
+        self.rebalance_reach = rebalance_reach;
         // A scan knows only of holders, so it leaves out a chunk whose holders are all away.
         queues[Priority::LastCopy as usize].extend(self.partial_sources.keys());
         if queues.iter().all(|queue| queue.is_empty()) {
@@ -184,8 +187,12 @@ impl CopyScheduler {
         let has_capacity = |disk| copies(disk) < leader.config.repair.copies_per_disk_max;
         let to = if priority == Priority::Rebalance {
             // One copy at a time to each target, or it would be overfilled before the table showed it.
-            match plan::find_rebalance_move(catalog, &health, row, |target| copies(target) == 0) {
-                None if plan::find_rebalance_move(catalog, &health, row, |_| true).is_some() => {
+            match find_rebalance_move(catalog, &health, row, self.rebalance_reach, |target| {
+                copies(target) == 0
+            }) {
+                None if find_rebalance_move(catalog, &health, row, self.rebalance_reach, |_| true)
+                    .is_some() =>
+                {
                     return NextAction::Wait;
                 }
                 None => return NextAction::Dequeue,

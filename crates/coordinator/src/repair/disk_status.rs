@@ -9,6 +9,7 @@ use protocol::Handle;
 use protocol::messages::heartbeat::DiskHealth;
 use rustc_hash::FxBuildHasher;
 
+use super::rebalance::Vacancies;
 use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, ServerNumber};
 use crate::servers::ServerRegistry;
 
@@ -72,6 +73,7 @@ pub struct DiskStatusTable {
     pub racks: usize,
     /// The disks that should be filled from the others.
     pub underfilled: Vec<DiskNumber>,
+    pub(super) vacancies: Vacancies,
 }
 
 /// The times that decide the [`Liveness`] of a missing server's disks.
@@ -116,6 +118,7 @@ impl DiskStatusTable {
         }
         status_table.racks = racks.len().min(3);
         status_table.underfilled = status_table.find_underfilled(catalog);
+        status_table.vacancies = Vacancies::new(catalog, registry, &status_table.underfilled);
         status_table
     }
 

@@ -21,6 +21,8 @@ mod budget;
 pub(crate) mod chunkserver_calls;
 mod config;
 mod copy_scheduler;
+#[cfg(test)]
+mod copyset_tests;
 pub mod disk_status;
 mod expiry;
 mod finalize_seals;
@@ -30,6 +32,7 @@ pub(crate) mod long_calls;
 pub(crate) mod operator;
 mod plan;
 mod priority;
+mod rebalance;
 mod reconcile;
 mod reopen;
 mod scan;

@@ -2,11 +2,8 @@
 
 use super::disk_status::Liveness;
 use super::priority::{ChunkHealth, Priority};
-use crate::catalog::{Catalog, DiskNumber, Row};
+use crate::catalog::{Catalog, DiskNumber};
 use crate::servers::ServerRegistry;
-
-/// How many underfilled disks are tried as the target for one chunk.
-const TARGETS_TRIED_MAX: usize = 8;
 
 /// Where a copy goes, and the holder that it replaces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,24 +42,6 @@ pub fn choose_repair_move(
         Some(Move { target: registry.place_copy(catalog, &staying, is_acceptable)?, replaces })
     };
     choose(excluded).or_else(|| excluded.and_then(|_| choose(None)))
-}
-
-/// A move that brings the disks closer to holding equal shares.
-pub fn find_rebalance_move(
-    catalog: &Catalog,
-    health: &ChunkHealth,
-    row: &Row,
-    is_free: impl Fn(DiskNumber) -> bool,
-) -> Option<Move> {
-    let underfilled = &health.status_table.underfilled;
-    let (before, after) = underfilled.split_at(runtime::random_below(underfilled.len() as u64) as usize);
-    after.iter().chain(before).take(TARGETS_TRIED_MAX).filter(|target| is_free(**target)).find_map(
-        |&target| {
-            let source = health
-                .rebalance_source(target, row.digest().length, |it| catalog.table().usage_of(it).bytes)?;
-            Some(Move { target, replaces: Some(source) })
-        },
-    )
 }
 
 /// The holders that may have some of the bytes, likeliest first, and at random among equals.

@@ -132,27 +132,26 @@ impl ChunkHealth<'_> {
         is_better || (liveness == Liveness::Up && self.gains_rack(replaced, disk))
     }
 
-    /// The fullest holder whose replica could move to `target` without costing the chunk a rack.
-    pub fn rebalance_source(
+    /// How much fuller `source` is than `target`, if moving this replica of `bytes` would bring the two closer and cost
+    /// the chunk no rack.
+    pub fn rebalance_gain(
         &self,
+        source: DiskNumber,
         target: DiskNumber,
         bytes: u32,
         held: impl Fn(DiskNumber) -> u64,
-    ) -> Option<DiskNumber> {
+    ) -> Option<f64> {
         let fullness = |disk, change: f64| {
             (held(disk) as f64 + change) / self.status_table.status(disk).total_bytes as f64
         };
-        let can_move_from = |source: &DiskNumber| {
-            self.status_table.status(*source).total_bytes > 0
-                && !self.status_table.status(*source).in_maintenance
-                && fullness(*source, -f64::from(bytes))
-                    >= fullness(target, bytes.into()) * REBALANCE_HYSTERESIS
-                && self.racks_after(Some(*source), target)
-                    >= Some(count_racks(self.status_table, self.holders.iter()))
-        };
-        let is_movable = self.holder_liveness() == [Liveness::Up; 3] && !self.holders.contains(target);
-        let sources = self.holders.iter().filter(|source| is_movable && can_move_from(source));
-        sources.max_by(|a, b| fullness(*a, 0.0).total_cmp(&fullness(*b, 0.0)))
+        let can_move = self.status_table.status(source).total_bytes > 0
+            && !self.status_table.status(source).in_maintenance
+            && !self.holders.contains(target)
+            && fullness(source, -f64::from(bytes)) >= fullness(target, bytes.into()) * REBALANCE_HYSTERESIS
+            && self.racks_after(Some(source), target)
+                >= Some(count_racks(self.status_table, self.holders.iter()))
+            && self.holder_liveness() == [Liveness::Up; 3];
+        can_move.then(|| fullness(source, 0.0) - fullness(target, 0.0))
     }
 }
 

@@ -10,15 +10,17 @@ use protocol::messages::housekeeping::ReplicationStats;
 
 use super::disk_status::{DiskStatus, DiskStatusTable, Liveness};
 use super::priority::{ChunkHealth, Priority};
-use super::{SCAN_PAUSE_FACTOR, plan, propose};
+use super::rebalance::{Reach, movable_chunks};
+use super::{SCAN_PAUSE_FACTOR, propose};
 use crate::catalog::{Catalog, Housekeeping, Row};
 use crate::service::Leader;
 
 /// With nothing known to be wrong, the table is scanned only once in this many cycles.
 const IDLE_CYCLES_PER_SCAN: u32 = 60;
 const TICKS_PER_CYCLE: u32 = 2;
-/// About this many chunks are considered for rebalancing in a scan, however many there are.
-const REBALANCE_SAMPLE_CHUNKS: u64 = 1 << 14;
+/// About this many chunks are considered for rebalancing in a scan, however many there are. Among 4,000 servers, only about
+/// one chunk in a thousand can move to any one of them.
+const REBALANCE_SAMPLE_CHUNKS: u64 = 1 << 17;
 /// An operator gets the previous scan's counts if a new scan takes longer than this.
 const REPLICATION_SCAN_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -29,12 +31,18 @@ pub type Queues = [VecDeque<Handle>; Priority::ALL.len()];
 pub struct ReplicationScan {
     pub replication: ReplicationStats,
     pub queues: Queues,
+    pub rebalance_reach: Reach,
 }
 
 impl ReplicationScan {
     pub fn run(catalog: &Catalog, status_table: &DiskStatusTable, queued_max: usize) -> Self {
         let mut scan = Self::default();
         let mut offered = [0; Priority::ALL.len()];
+        let mut offer = |queues: &mut Queues, priority: Priority, handle| {
+            offered[priority as usize] += 1;
+            reservoir_sample(&mut queues[priority as usize], handle, offered[priority as usize], queued_max);
+        };
+        let mut sample = Vec::new();
         let stride = catalog.table().total().chunks.div_ceil(REBALANCE_SAMPLE_CHUNKS).max(1);
         let phase = runtime::random_below(stride);
         let healthy_rack = |status: &DiskStatus| {
@@ -50,23 +58,19 @@ impl ReplicationScan {
                     continue;
                 }
                 let health = ChunkHealth { status_table, handle: row.handle(file), holders: row.holders };
-                let mut priority = health.priority();
+                let priority = health.priority();
                 scan.count(&health, priority);
-                if priority.is_none() && is_sampled {
-                    priority = plan::find_rebalance_move(catalog, &health, row, |_| true)
-                        .map(|_| Priority::Rebalance);
-                }
-                if let Some(priority) = priority.filter(|_| !catalog.is_provisional(health.handle)) {
-                    offered[priority as usize] += 1;
-                    reservoir_sample(
-                        &mut scan.queues[priority as usize],
-                        health.handle,
-                        offered[priority as usize],
-                        queued_max,
-                    );
+                match priority {
+                    None if !is_sampled => {}
+                    _ if catalog.is_provisional(health.handle) => {}
+                    None => sample.push((health.handle, row)),
+                    Some(priority) => offer(&mut scan.queues, priority, health.handle),
                 }
             }
         }
+        let (reach, movable) = movable_chunks(catalog, status_table, &sample);
+        scan.rebalance_reach = reach;
+        movable.into_iter().for_each(|handle| offer(&mut scan.queues, Priority::Rebalance, handle));
         scan
     }
 
@@ -140,7 +144,7 @@ pub async fn scan_loop(leader: Arc<Leader>) {
         idle_with_racks = (is_fully_replicated && is_placed_well).then_some(status_table.racks);
         let is_balanced =
             scan.replication.under_replicated == 0 && scan.queues.iter().all(VecDeque::is_empty);
-        repair.scheduler.lock().replace_queues(scan.queues);
+        repair.scheduler.lock().replace_queues(scan.queues, scan.rebalance_reach);
         repair.scheduler_changed.notify_one();
         repair.replication.send_replace(Some((asked, scan.replication)));
         if is_balanced {

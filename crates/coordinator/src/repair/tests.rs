@@ -115,11 +115,15 @@ fn a_returning_rack_takes_its_replica_back_from_the_rack_that_has_two() {
 #[test]
 fn rebalancing_costs_no_rack_and_is_never_undone() {
     let status_table = status_table([Up; 3]);
-    let source = |held: [u64; 5]| {
-        held_by(&status_table, [1, 2, 3]).rebalance_source(disk(4), 10, |disk| held[disk.index()])
-    };
-    assert_eq!(source([0, 100, 900, 900, 0]), Some(disk(1)));
-    assert_eq!(source([0, 100, 900, 900, 85]), None);
+    let sources =
+        |held: [u64; 5]| {
+            let health = held_by(&status_table, [1, 2, 3]);
+            Vec::from_iter((1..=3).filter(|it| {
+                health.rebalance_gain(disk(*it), disk(4), 10, |disk| held[disk.index()]).is_some()
+            }))
+        };
+    assert_eq!(sources([0, 100, 900, 900, 0]), [1]);
+    assert!(sources([0, 100, 900, 900, 85]).is_empty());
 }
 
 /// Copies 1 MB chunks as fast as the budget lets it, on a clock of its own.

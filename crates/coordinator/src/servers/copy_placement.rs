@@ -1,12 +1,19 @@
 //! Choosing a disk for a further copy of a chunk.
 
+use std::collections::BTreeSet;
+
 use super::ServerRegistry;
 use super::copysets::{RINGS, position};
 use crate::catalog::{Catalog, DiskNumber, ServerNumber};
 
+/// In a cluster no larger than one server's set of partners, the copysets are already a good part of all possible trios.
+/// Keeping to them would gain little, and would leave some disks idle during a repair.
+const SMALL_CLUSTER_SERVERS: usize = 4 * RINGS;
+
 impl ServerRegistry {
     /// Picks a disk for one more copy of a chunk, beside the `holders` that are to stay: on another server, in
-    /// another rack if one will do, and near them in the rings, so that repair makes few new copysets.
+    /// another rack if one will do, and in a copyset with them, so that repair doesn't spread chunks over ever more trios of
+    /// servers. Failing that, it is next to the first holder in a ring.
     /// A stalled disk is chosen only for the sake of a second rack, or if there is no other.
     pub fn place_copy(
         &self,
@@ -16,6 +23,8 @@ impl ServerRegistry {
     ) -> Option<DiskNumber> {
         let servers: Vec<_> = holders.iter().map(|disk| catalog.disk(*disk).server).collect();
         let racks: Vec<&str> = servers.iter().filter_map(|it| Some(&*catalog.server(*it)?.rack)).collect();
+        let completions =
+            if self.copysets.len() > SMALL_CLUSTER_SERVERS { self.completions(&servers) } else { Vec::new() };
         let cost = |disk: &DiskNumber| self.copy_cost(*disk);
         let disk_on = |server: ServerNumber| {
             let disks = self.disks_with_space(server).filter(|_| !servers.contains(&server));
@@ -30,7 +39,11 @@ impl ServerRegistry {
             };
             // Costs change only with heartbeats, so always taking the best would send it everything.
             let first = runtime::random_below(RINGS as u64) as usize;
-            let eligible = [first, (first + 1) % RINGS].into_iter().filter_map(neighbour).min_by_key(cost);
+            let in_copyset =
+                completions.iter().filter(|server| is_rack_acceptable(&self.states[server].server.rack));
+            let in_copyset = in_copyset.copied().filter_map(disk_on).take(2).min_by_key(cost);
+            let eligible = in_copyset
+                .or_else(|| [first, (first + 1) % RINGS].into_iter().filter_map(neighbour).min_by_key(cost));
             let excluded =
                 self.excluded.iter().filter(|server| is_rack_acceptable(&self.states[server].server.rack));
             eligible.or_else(|| excluded.copied().find_map(disk_on))
@@ -42,6 +55,22 @@ impl ServerRegistry {
             .or_else(|| pick(&is_new_rack, true))
             .or_else(|| pick(&|_| true, false))
             .or_else(|| pick(&|_| true, true))
+    }
+
+    /// The servers that make a copyset with two others, in random order.
+    fn completions(&self, servers: &[ServerNumber]) -> Vec<ServerNumber> {
+        let &[a, b] = servers else { return Vec::new() };
+        let shared =
+            self.copysets_of(a).chain(self.copysets_of(b)).filter(|it| it.contains(&a) && it.contains(&b));
+        let thirds: BTreeSet<_> = shared.flatten().filter(|server| !servers.contains(server)).collect();
+        let mut thirds = Vec::from_iter(thirds);
+        thirds.sort_by_cached_key(|_| runtime::random());
+        thirds
+    }
+
+    /// The copysets that include a server. Some may be given twice.
+    pub fn copysets_of(&self, server: ServerNumber) -> impl Iterator<Item = [ServerNumber; 3]> {
+        self.copysets.around(server, |_| false).filter(move |copyset| copyset.contains(&server))
     }
 
     /// The load that a disk would have with a chunk a second more, weighted by its slowness and against its free space.

@@ -1,0 +1,102 @@
+//! Choosing the moves that fill underfilled disks, and keep chunks on the copysets.
+//!
+//! The chance that several failures at once lose a chunk grows with the number of trios of servers that share one. If any
+//! chunk could move to any new server, nearly every move would make another trio.
+
+use protocol::Handle;
+use rustc_hash::FxHashMap;
+
+use super::disk_status::DiskStatusTable;
+use super::plan::Move;
+use super::priority::ChunkHealth;
+use crate::catalog::{Catalog, DiskNumber, Row, ServerNumber};
+use crate::servers::ServerRegistry;
+
+/// Which chunks an underfilled disk may take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reach {
+    /// Those that the move leaves on one of its server's copysets.
+    #[default]
+    Copysets,
+    /// Those that keep a replica on a *partner*, which is a server that shares a copyset with its own.
+    Partners,
+}
+
+/// An underfilled disk, as one of its server's partners sees it.
+#[derive(Clone, Copy, Debug)]
+struct Vacancy {
+    target: DiskNumber,
+    /// The remaining server of the copyset that the two share.
+    third: ServerNumber,
+}
+
+/// The underfilled disks, by their servers' partners.
+#[derive(Clone, Debug, Default)]
+pub struct Vacancies(FxHashMap<ServerNumber, Vec<Vacancy>>);
+
+impl Vacancies {
+    pub fn new(catalog: &Catalog, registry: &ServerRegistry, underfilled: &[DiskNumber]) -> Self {
+        let mut by_partner = FxHashMap::<_, Vec<_>>::default();
+        for disks in underfilled.chunk_by(|a, b| catalog.disk(*a).server == catalog.disk(*b).server) {
+            let server = catalog.disk(disks[0]).server;
+            for mut copyset in registry.copysets_of(server) {
+                copyset.sort_by_key(|member| *member != server);
+                let [_, a, b] = copyset;
+                for (partner, third) in [(a, b), (b, a)] {
+                    by_partner
+                        .entry(partner)
+                        .or_default()
+                        .extend(disks.iter().map(|&target| Vacancy { target, third }));
+                }
+            }
+        }
+        Self(by_partner)
+    }
+}
+
+/// Those of the sampled chunks that have a move, and the reach that this took. The reach widens only when no move along the
+/// copysets is left, as happens when most of a new server's partners are new too.
+pub fn movable_chunks(
+    catalog: &Catalog,
+    status_table: &DiskStatusTable,
+    sample: &[(Handle, &Row)],
+) -> (Reach, Vec<Handle>) {
+    let within = |reach| {
+        let has_move = |&&(handle, row): &&(Handle, &Row)| {
+            let health = ChunkHealth { status_table, handle, holders: row.holders };
+            find_rebalance_move(catalog, &health, row, reach, |_| true).is_some()
+        };
+        let handles: Vec<_> = sample.iter().filter(has_move).map(|(handle, _)| *handle).collect();
+        (!handles.is_empty()).then_some((reach, handles))
+    };
+    within(Reach::Copysets).or_else(|| within(Reach::Partners)).unwrap_or_default()
+}
+
+/// A move that brings the disks closer to holding equal shares. Of several, it is the one between the most unequal disks.
+pub fn find_rebalance_move(
+    catalog: &Catalog,
+    health: &ChunkHealth,
+    row: &Row,
+    reach: Reach,
+    is_free: impl Fn(DiskNumber) -> bool,
+) -> Option<Move> {
+    let ChunkHealth { status_table, holders, .. } = *health;
+    let server = |disk| status_table.status(disk).location.server;
+    let held = |disk| catalog.table().usage_of(disk).bytes;
+    let mut moves = Vec::new();
+    for partner in holders.iter() {
+        for &Vacancy { target, third } in status_table.vacancies.0.get(&server(partner)).into_iter().flatten()
+        {
+            let keeps_third = |source| holders.iter().any(|disk| disk != source && server(disk) == third);
+            for source in
+                holders.iter().filter(|it| *it != partner && (reach == Reach::Partners || keeps_third(*it)))
+            {
+                let gain = health
+                    .rebalance_gain(source, target, row.digest().length, held)
+                    .filter(|_| is_free(target));
+                moves.extend(gain.map(|gain| (gain, Move { target, replaces: Some(source) })));
+            }
+        }
+    }
+    moves.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, best)| best)
+}
