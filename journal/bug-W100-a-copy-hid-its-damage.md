@@ -10,7 +10,7 @@ Installing a file forgets what was known of the one that it replaces. Other copi
 
 ## Fix
 
-A replica that was listed as damaged is listed again once the copy is installed, and the store scans it to find out.
+A replica that was listed as damaged is listed again in the very step that installs the copy, and the store scans it to find out.
 
 ## Test
 
@@ -29,3 +29,6 @@ Nothing that is known.
 ## Review
 
 An independent review read the fix. The replica is off the list between its installation and its listing, for about one sync. A crash just then can leave it unlisted until a read, a seal or a scrub verifies it, each of which checks every frame that it uses. That wasn't run.
+
+That window is now closed. Crashes at 300 points had failed to show it, because it opens only when the copy is longer than the replica that it replaces, and so has its length recorded with a sync.
+`a_replica_is_listed_as_damaged_at_every_step…` installs such a copy on a disk with slow syncs, and looks at the list throughout.

@@ -4,9 +4,9 @@
 //! becomes the reserve.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::{io, mem};
 
 use bytes::Bytes;
 use protocol::Handle;
@@ -25,7 +25,13 @@ pub async fn compact_log(disk: &Arc<Disk>) -> bool {
     let (began, mut has_freed) = (runtime::now(), false);
     while began.elapsed() < disk.config.check_interval {
         match compact_next(disk).await {
-            Ok(None) => return has_freed,
+            Ok(None) => {
+                let has_segment = mem::take(&mut disk.state().has_segment_in_reserve);
+                if has_segment && let Err(error) = overwrite_reserve(disk).await {
+                    tracing::warn!(dir = %disk.dir.display(), %error, "can't erase the old records in the reserve file");
+                }
+                return has_freed;
+            }
             Ok(Some(is_done)) => has_freed |= is_done,
             Err(error) => {
                 tracing::warn!(dir = %disk.dir.display(), %error, "can't compact the log of a full disk");
@@ -54,19 +60,9 @@ async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
     // The copy won't show how long the drained replicas are.
     lengths::raise_for_drained(disk).await.map_err(io::Error::other)?;
     let new = old.successor(runtime::random());
-    let (extents, mut unwritten) = lay_out(new, disk.state().identity.level, shares);
-    let length = unwritten.len() as u64;
-    while !unwritten.is_empty() {
-        let (position, wanted_bytes) = (length - unwritten.len() as u64, unwritten.len());
-        let begin = |granted_bytes: usize| {
-            let (file, piece) = (reserve.clone(), unwritten.split_to(granted_bytes.min(wanted_bytes)));
-            async move {
-                file.write_at(position, vec![piece]).await?;
-                file.sync().await
-            }
-        };
-        disk.transfer(Class::Tail, Access::Write, wanted_bytes, begin).await?;
-    }
+    let (extents, copy) = lay_out(new, disk.state().identity.level, shares);
+    let length = copy.len() as u64;
+    write_over(disk, &reserve, copy).await?;
     reserve.set_length(length).await?;
     disk.watch(Access::Write, reserve.sync()).await?;
     disk::rename(&reserve_path, &new.path(&disk.dir)).await?;
@@ -80,6 +76,29 @@ async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
     let _pinned = disk.change(|state| state.handle_compacted(new, new.path(&disk.dir), length, &extents));
     old_path.until_unpinned().await;
     make_reserve_of(disk, old).await.map(|()| Some(true))
+}
+
+async fn write_over(disk: &Arc<Disk>, reserve: &Arc<dyn disk::File>, mut unwritten: Bytes) -> io::Result<()> {
+    let length = unwritten.len() as u64;
+    while !unwritten.is_empty() {
+        let (position, wanted_bytes) = (length - unwritten.len() as u64, unwritten.len());
+        let begin = |granted_bytes: usize| {
+            let (file, piece) = (reserve.clone(), unwritten.split_to(granted_bytes.min(wanted_bytes)));
+            async move {
+                file.write_at(position, vec![piece]).await?;
+                file.sync().await
+            }
+        };
+        disk.transfer(Class::Tail, Access::Write, wanted_bytes, begin).await?;
+    }
+    Ok(())
+}
+
+/// The last segment to be compacted became the reserve, with the bytes of its removed replicas.
+async fn overwrite_reserve(disk: &Arc<Disk>) -> io::Result<()> {
+    let _saving = disk.saving_identity.lock().await;
+    let reserve = disk::open(&disk.dir.join(RESERVE), Mode::Create).await?;
+    write_over(disk, &reserve, vec![0; reserve.length().await? as usize].into()).await
 }
 
 /// A segment's live frames, unless some can't be read, or quarantine has a link to its file, which must never be overwritten.
@@ -145,6 +164,7 @@ pub async fn make_reserve_of(disk: &Disk, id: SegmentId) -> io::Result<()> {
         disk::remove(&reserve_path).await?;
         return Err(error);
     }
+    disk.state().has_segment_in_reserve = true;
     remove_leftover(&id.index_path(&disk.dir)).await;
     Ok(())
 }

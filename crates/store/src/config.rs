@@ -17,6 +17,8 @@ pub struct Config {
     pub drain_delay: Duration,
     /// Once appends have stopped for this long, the whole log is drained.
     pub idle_timeout: Duration,
+    /// A segment that has bytes of a removed replica is drained after this long, even if appends are queueing.
+    pub erase_delay: Duration,
     /// How much of what was last appended stays in memory, for readers at the tail.
     pub cache_bytes: usize,
     /// A run of short extents is drained from memory once it has this many, so that one write and one sync save that many
@@ -73,6 +75,7 @@ impl Default for Config {
             log_extents: 4 << 20,
             drain_delay: Duration::from_secs(60),
             idle_timeout: Duration::from_secs(3),
+            erase_delay: Duration::from_secs(60 * 60),
             cache_bytes: 64 << 20,
             run_extents: 32,
             transfer_bytes: 256 << 10,

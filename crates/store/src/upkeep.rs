@@ -63,6 +63,14 @@ async fn ping(disk: &Disk) -> io::Result<()> {
     disk.watch(Access::Write, file.sync()).await
 }
 
+pub async fn reread_identity(disk: Arc<Disk>) -> Result<(), StoreError> {
+    let rereading = async {
+        ping(&disk).await?;
+        disk.watch(Access::Read, disk.check_identity()).await
+    };
+    rereading.await.map(drop).map_err(|error| disk.write_failed(&error))
+}
+
 /// Checks the disk's health and free space, and clears away old segments, cached bytes, abandoned copies and quarantine.
 pub async fn monitor_health(disk: Arc<Disk>) {
     let config = &disk.config;
@@ -125,6 +133,11 @@ async fn check(disk: &Arc<Disk>, lacks_inodes: bool) -> io::Result<()> {
     }
     let resume_bytes = disk.config.resume_free_bytes.min(space.total_bytes / 50);
     if disk.state().is_full() {
+        // A full disk has no room for a drain.
+        let has_segment_to_erase = disk.state().log.has_segment_to_erase(&disk.config, runtime::now());
+        if has_segment_to_erase || disk.state().has_segment_in_reserve {
+            compact::compact_log(disk).await;
+        }
         let kept_bytes = keep_reserve_for_a_drain(disk).await;
         if lacks_inodes || space.free_bytes + kept_bytes < resume_bytes.max(2 * reserve_bytes(disk)) {
             return Ok(());

@@ -114,6 +114,8 @@ pub struct State<W> {
     /// Something was written or removed since the last health check.
     pub is_active: bool,
     pub quarantine_grew: bool,
+    /// The reserve is a former segment's file, which has yet to be overwritten.
+    pub has_segment_in_reserve: bool,
     /// As of the last sweep of the quarantine.
     pub late_replicas: Vec<protocol::messages::heartbeat::LateReplica>,
     /// A replica has closed, a segment has, or a file is to be created, and whoever waits for that has yet to be woken.
@@ -158,6 +160,7 @@ impl<W> State<W> {
             wants_scrub: false,
             is_active: false,
             quarantine_grew: false,
+            has_segment_in_reserve: false,
             late_replicas: Vec::new(),
             has_news: false,
         }
@@ -389,6 +392,7 @@ impl<W> State<W> {
     }
 
     pub fn tidy_log(&mut self, config: &Config, now: Instant) {
+        self.log.find_removed_bytes(now);
         self.log.close_old_segments(config, self.is_full(), now);
         if self.log.has_incomplete_segment() && !self.replicas.all().any(|replica| replica.may_be_short()) {
             self.log.close_incomplete_segments();
@@ -460,6 +464,10 @@ impl<W> State<W> {
         }
         self.log.revision += 1;
         let segment = self.log.get_mut(id.number);
+        if extents.iter().all(|(handle, _)| self.replicas.get(*handle).is_some()) {
+            segment.has_removed_since = None;
+            segment.runs.retain(|(handle, _)| self.replicas.get(*handle).is_some());
+        }
         segment.id = id;
         segment.path = SegmentPath::pin(path);
         segment.stage = Stage::Closed;

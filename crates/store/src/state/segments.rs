@@ -49,6 +49,8 @@ pub struct Segment {
     pub has_released: bool,
     /// How many of its bytes belong to replicas that have been removed.
     pub removed_bytes: u64,
+    /// Since when its file has had bytes of a removed replica, whether or not those had been drained.
+    pub has_removed_since: Option<Instant>,
     /// Where in its chunk each replica's extents in this segment begin, whether or not they are still live.
     pub runs: Vec<(Handle, u32)>,
     pub closed: Instant,
@@ -74,6 +76,7 @@ impl Segment {
             live_extents: 0,
             has_released: false,
             removed_bytes: 0,
+            has_removed_since: None,
             runs: Vec::new(),
             closed: now,
             has_read_error: false,
@@ -92,6 +95,10 @@ impl Segment {
     fn compacted_bytes(&self) -> u64 {
         let table_bytes = Table::encoded_bytes(self.live_extents);
         (Table::group_bytes(table_bytes, self.live_bytes as usize) + LEAD_BYTES) as u64
+    }
+
+    fn is_due_for_erasing(&self, config: &Config, now: Instant) -> bool {
+        self.has_removed_since.is_some_and(|since| now - since >= config.erase_delay)
     }
 
     fn is_settled(&self) -> bool {
@@ -159,6 +166,8 @@ pub struct Log {
     last_number: u32,
     /// Replicas that have been removed, each with the last segment that may still have its extents.
     removed: BTreeMap<Handle, u32>,
+    /// Some have been removed since the segments were last searched for them.
+    has_new_removals: bool,
     last_group: Instant,
     head_opened: Instant,
 }
@@ -173,6 +182,7 @@ impl Log {
             revision: 0,
             last_number: 0,
             removed: BTreeMap::new(),
+            has_new_removals: false,
             last_group: now,
             head_opened: now,
         }
@@ -252,6 +262,18 @@ impl Log {
 
     pub fn note_removed(&mut self, handle: Handle) {
         self.removed.insert(handle, self.last_number);
+        self.has_new_removals = true;
+    }
+
+    /// Starts the clock of each segment that has come to hold bytes of a removed replica.
+    pub fn find_removed_bytes(&mut self, now: Instant) {
+        if mem::take(&mut self.has_new_removals) {
+            for segment in self.segments.values_mut().filter(|it| it.has_removed_since.is_none()) {
+                let is_removed =
+                    |(handle, _): &(Handle, u32)| self.removed.get(handle) >= Some(&segment.id.number);
+                segment.has_removed_since = segment.runs.iter().any(is_removed).then_some(now);
+            }
+        }
     }
 
     pub fn may_have_removed(&self, handle: Handle) -> bool {
@@ -399,7 +421,12 @@ impl Log {
                 && sum(|it| it.live_bytes) < sum(|it| it.bytes) / 8 * 7
     }
 
-    /// The segment that compacting would shorten most, of those that are sure to fit in `room_bytes`.
+    pub fn has_segment_to_erase(&self, config: &Config, now: Instant) -> bool {
+        self.all().any(|segment| segment.is_settled() && segment.is_due_for_erasing(config, now))
+    }
+
+    /// The segment that compacting would shorten most, of those that are sure to fit in `room_bytes`. One that has bytes of a
+    /// removed replica is worth it even if it gets no shorter.
     pub fn next_to_compact(&self, room_bytes: u64, now: Instant) -> Option<&Segment> {
         let is_ready = |it: &&Segment| {
             it.stage == Stage::Indexed
@@ -407,7 +434,10 @@ impl Log {
                 && it.backoff.retry_at <= now
                 && it.id.has_successor()
         };
-        let fits = |it: &&Segment| it.compacted_bytes() <= room_bytes && it.compacted_bytes() < it.bytes;
+        let fits = |it: &&Segment| {
+            it.compacted_bytes() <= room_bytes
+                && (it.compacted_bytes() < it.bytes || it.has_removed_since.is_some())
+        };
         self.all().filter(is_ready).filter(fits).max_by_key(|it| it.bytes - it.compacted_bytes())
     }
 
@@ -438,6 +468,8 @@ impl Log {
             (ready().max_by_key(|segment| segment.live_extents)?, true)
         } else if bytes > config.log_bytes || bytes.saturating_sub(live_bytes) > free_bytes {
             (ready().min_by_key(live_share)?, true)
+        } else if let Some(due) = ready().find(|segment| segment.is_due_for_erasing(config, now)) {
+            (due, false)
         } else {
             let age_min = age_min?;
             (ready().filter(|segment| now - segment.closed >= age_min).min_by_key(live_share)?, false)

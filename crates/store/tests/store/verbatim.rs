@@ -48,3 +48,23 @@ fn a_copy_that_began_before_a_frame_was_given_up_on_does_not_undo_that() {
         assert!(matches!(rest, Err(StoreError::Lost { frame, .. }) if frame.is_given_up), "{rest:?}");
     });
 }
+
+/// A heartbeat, or the task that saves the list of damage, may look while the copy waits for any of its syncs.
+#[test]
+fn a_replica_is_listed_as_damaged_at_every_step_of_installing_a_rotten_copy() {
+    in_a_process(async |disk| {
+        let sample = Sample::new(0, [1000; 6]);
+        let (store, mut rotten) = store_with_rot(&disk, &sample).await;
+        let_upkeep_finish().await;
+        // A longer copy has its length recorded after it is installed, which takes a sync.
+        rotten.extend(&sample.frames[5]);
+        let copy = store.receive_verbatim(sample.handle).await.unwrap().write(rotten.into()).await.unwrap();
+        let sync = std::time::Duration::from_millis(50);
+        disk.set_latency(sim_runtime::DiskLatency { sync: sync..=sync, ..Default::default() });
+        let mut finishing = std::pin::pin!(copy.finish());
+        while runtime::timeout(sync / 50, &mut finishing).await.is_err() {
+            assert_eq!(store.damaged(), [sample.handle]);
+        }
+        assert_eq!(store.replicas()[0].length, sample.whole().length);
+    });
+}

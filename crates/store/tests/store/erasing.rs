@@ -1,0 +1,102 @@
+//! A removed replica's bytes leave every file of the disk within a known time, whatever else the disk is doing.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use protocol::messages::heartbeat::DiskHealth;
+use sim_runtime::Volume;
+use tallyfs_store::Config;
+
+use crate::sample::{LEASED, SEALED, Sample, TestStore};
+use crate::simulated::*;
+
+const SECRET: &[u8] = b"a purged record. ";
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Nothing else drains this log, as on a disk whose appends are always queueing.
+fn busy() -> Config {
+    Config { erase_delay: 20 * SECOND, segment_bytes: 30_000, cache_bytes: 0, ..never_draining() }
+}
+
+fn files_with_the_secret(disk: &Volume) -> Vec<String> {
+    let mut paths = Vec::new();
+    disk.any_durable(|path, bytes| {
+        paths.extend(bytes.windows(SECRET.len()).any(|it| it == SECRET).then(|| path.to_owned()));
+        false
+    });
+    paths
+}
+
+fn neighbour() -> Sample {
+    Sample::new(0, [1000; 20])
+}
+
+/// Deletes a replica that shares its segments with one that stays.
+async fn write_and_delete(disk: &Volume, store: &TestStore, before_deleting: impl AsyncFnOnce()) {
+    let (secret, neighbour) =
+        (Sample::of(Sample::in_file(9, 0, []).handle, vec![SECRET.repeat(3); 5]), neighbour());
+    for frame in 0..20 {
+        let samples = [&secret, &neighbour].into_iter().filter(|it| frame < it.frames.len());
+        assert!(
+            join_all(samples.map(|it| it.queue(store, frame..frame + 1))).await.iter().all(Result::is_ok)
+        );
+        let_upkeep_finish().await;
+    }
+    before_deleting().await;
+    assert!(!files_with_the_secret(disk).is_empty());
+    store.delete(secret.handle).await.unwrap();
+}
+
+async fn expect_erased_after(seconds: u32, disk: &Volume, store: &TestStore) {
+    runtime::sleep(seconds * SECOND).await;
+    assert_eq!(files_with_the_secret(disk), [""; 0]);
+    assert!(neighbour().read(store, LEASED).await.unwrap() == neighbour().bytes(20));
+}
+
+#[test]
+fn an_idle_disk_erases_a_removed_replica_within_seconds() {
+    in_a_process(async |disk| {
+        let store = open().await;
+        write_and_delete(&disk, &store, async || ()).await;
+        expect_erased_after(10, &disk, &store).await;
+    });
+}
+
+#[test]
+fn a_disk_with_no_time_to_drain_erases_a_removed_replica_after_the_delay() {
+    in_a_process(async |disk| {
+        let store = open_with(busy()).await;
+        write_and_delete(&disk, &store, async || ()).await;
+        expect_erased_after(25, &disk, &store).await;
+    });
+}
+
+#[test]
+fn a_restart_does_not_forget_what_is_to_be_erased() {
+    across_a_power_cut(
+        async |disk| write_and_delete(&disk, &open_with(busy()).await, async || ()).await,
+        async |disk| expect_erased_after(25, &disk, &open_with(busy()).await).await,
+    );
+}
+
+#[test]
+fn a_disk_that_stays_full_erases_a_removed_replica_after_the_delay() {
+    in_a_process(async |disk| {
+        let store = open_with(busy()).await;
+        let fill = async || {
+            runtime::disk::replace("/disk/ballast".as_ref(), vec![1; 4 << 20].into()).await.unwrap();
+            disk.set_capacity(Some(disk.used_bytes()));
+            Sample::small(9).copy(&store, SEALED, 5).await.unwrap_err();
+        };
+        write_and_delete(&disk, &store, fill).await;
+        // Another program takes whatever room is freed.
+        let mut capacity_bytes = u64::MAX;
+        for _ in 0..25_000 {
+            capacity_bytes = capacity_bytes.min(disk.used_bytes());
+            disk.set_capacity(Some(capacity_bytes));
+            runtime::sleep(SECOND / 1000).await;
+        }
+        assert_eq!(store.report().health, DiskHealth::Full);
+        expect_erased_after(0, &disk, &store).await;
+    });
+}
