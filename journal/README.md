@@ -77,6 +77,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 
 - [Repair's budgets](repair-budgets.md): take the slack, and give it back when appends slow down.
 - [Discards and copies](discards-and-copies.md): two races between deleting a replica and making it again.
+- [Keeping the copysets](keeping-the-copysets.md): rebalancing, drains and repair move a chunk only onto another copyset.
+- [Erasing purged records](erasing-purged-records.md): a segment that has a removed replica is rewritten after an hour.
 - [Ages](ages.md): counted in the cluster's uptime, so that no wall clock can expire data early.
 
 ## The edges
@@ -155,7 +157,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L17](bug-L17-short-replicas-as-sources.md) | Fixed | A chunk became unreadable although every frame was on some disk |
 | [L18](bug-L18-known-damage-forgotten.md) | Fixed | Known damage was forgotten at a restart or a seal |
 | [L19](bug-L19-last-replica-of-an-unsealed-lease.md) | Fixed | The only surviving replica of an unsealed lease was never copied |
-| [L20](bug-L20-a-pause-gave-a-disk-to-its-clone.md) | **Partly open** | A short pause gave a server's disk to its stale clone |
+| [L20](bug-L20-a-pause-gave-a-disk-to-its-clone.md) | Fixed | A short pause gave a server's disk to its stale clone |
 | [L21](bug-L21-last-copy-waits-for-the-scrubber.md) | Fixed | Under a repair limit, a last copy waited minutes for the scrubber |
 | [L22](bug-L22-two-replicas-on-one-server.md) | Fixed | Two replicas on one server were never repaired in a cluster of one rack |
 | [L23](bug-L23-read-only-disks.md) | Fixed | Read-only disks were never copied from |
@@ -327,6 +329,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H170](bug-H170-failovers-starve-raft.md) | **Partly open** | A leader that is behind with failovers blamed sound servers, and can still lose its quorum |
 | [H86](bug-H86-a-slow-disk-lengthened-maintenance.md) | Fixed | A slow disk lengthened other servers' maintenance windows |
 | [H90](bug-H90-a-signal-on-another-thread.md) | Fixed | Opening a scan can cost an asyncio program a signal that another thread takes |
+| [H150](bug-H150-two-servers-with-one-address.md) | Fixed | Two servers with one address kept replacing each other |
 | [H91](bug-H91-a-stop-stuck-on-its-last-words.md) | Fixed | A stopped `tail --cursor` never ended if its stderr was stuck too |
 | [H93](bug-H93-a-deleted-quarantine.md) | Fixed | Disks whose `quarantine/` directory was deleted kept failing, and appends stopped |
 | [H94](bug-H94-a-seal-waited-for-an-unnamed-disk.md) | Fixed | A seal waited for a missing disk, and its alarm named only servers that were up |

@@ -1,4 +1,4 @@
-# L20: A short pause gave a server's disk to its stale clone (partly open)
+# L20: A short pause gave a server's disk to its stale clone
 
 ## How it showed
 
@@ -13,19 +13,25 @@ The leader took one ping that was unanswered for 300 ms as proof that the disk h
 A disk moves only once its server has missed its heartbeats, or has reported the disk failed or gone, or another process answers at that address. A process that was once shown to have a copy stays refused however long the original is away.
 The alarm names both servers, and doesn't claim to know which has the original.
 
+A clone that first starts while its original has been silent for over 3 s has the same bytes, and sends the same messages, as a disk that has moved. It has to be let in, and five reviews took that for the end of the matter.
+But they assumed that everything is cloned, and the process isn't. The catalog now remembers which incarnation a disk was taken from. If that process comes back, it gets the disk again, and the clone is refused.
+
+- The process first reads its identity file from the drive again, since a volume may really have been detached while it was paused.
+- The leader calls it, so that a late copy of a dead process's request takes nothing.
+- A heartbeat that lists another server's disk forces a registration. Without that, a clone that had other disks too ran on unnoticed.
+- The catalog keeps the last 4,096 moves and 1,024 refused clones.
+
 ## Test
 
-    cargo test -p tallyfs-sim --test cloned_disks
+    cargo test --workspace --test stories cloned_disks
 
 ## Cost
 
-A disk that moves to another address within 3 s of its server's last heartbeat waits out the rest of that time. No format changed.
+A disk that moves to another address within 3 s of its server's last heartbeat waits out the rest of that time.
 
 ## What is left
 
-A clone that first starts while its original has been silent for over 3 s is taken for a disk that has moved. An old image that is restored on another machine, after the original has died, is the same bytes and the same messages.
-Promise 17 of [the frozen list](../testing/promises/PROMISES.md) demands that such an image joins by itself, so the clone can't be refused. The original can't join under a new id when it returns, either, since promise 73 demands that a copy of a running disk is refused.
-`a_clone_that_first_starts_in_a_long_outage…` shows it, and is marked as expected to fail.
+An original that *restarts* while its clone has the disk wasn't a running disk, and nothing tells it from a copy. It is refused. So is any original before the cluster's upgrade is finalized.
 
 The clone counts as one old image, and nothing more is lost. The original is refused before it takes any order, so its data stays intact, and the alarm names both servers for as long as it runs.
 If the other two replicas are lost as well, readers get an error at the records that only the original has, and get those records once the clone is stopped and the original restarted. `an_original_that_is_refused_for_its_clone…` shows that.

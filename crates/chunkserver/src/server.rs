@@ -72,7 +72,7 @@ impl Server {
     ) -> Self {
         Self {
             addr,
-            rack: options.rack,
+            rack: options.rack.unwrap_or_else(|| "default".to_owned()),
             incarnation,
             coordinators: CoordinatorClient::new(options.coordinators, identity.clone()),
             checked_disks: CheckedDisks::default(),

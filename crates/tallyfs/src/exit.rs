@@ -64,6 +64,8 @@ pub fn code_of(error: &anyhow::Error) -> Exit {
         error.kind().into()
     } else if let Some(local::Error::BadShape(_)) = error.downcast_ref() {
         Exit::Usage
+    } else if let Some(chunkserver::StartError::NoRack) = error.downcast_ref() {
+        Exit::Usage
     } else {
         Exit::Failed
     }

@@ -14,6 +14,17 @@ pub fn stop_requested() -> Result<impl Future<Output = ()> + Send + Unpin + 'sta
     }))
 }
 
+/// Like [`stop_requested`], and SIGHUP is ignored too. Tools send that to have a daemon reload, and not to kill it.
+pub fn node_stop_requested() -> Result<impl Future<Output = ()> + Send + Unpin + 'static> {
+    let mut hangup = signal(SignalKind::hangup())?;
+    runtime::spawn(async move {
+        while hangup.recv().await.is_some() {
+            tracing::info!("SIGHUP is ignored; restart the node to change its settings or credentials");
+        }
+    });
+    stop_requested()
+}
+
 /// Drops `work` on Ctrl-C or SIGTERM, so that it gets to clean up.
 pub async fn unless_stopped(work: impl Future<Output = Result<()>>) -> Result<()> {
     let stop = stop_requested()?;

@@ -48,7 +48,7 @@ pub fn server_options(listen: Addr, dir: PathBuf, coordinator: Addr) -> chunkser
     chunkserver::StartOptions {
         listen,
         advertise: None,
-        rack,
+        rack: Some(rack),
         disks,
         coordinators,
         credentials: None,

@@ -42,6 +42,13 @@ impl LossBudget {
         self.has_damaged_log || self.rotten.contains_key(&handle)
     }
 
+    /// Counts two servers as lost, if nothing else has been.
+    pub fn try_lose_only(&mut self, addrs: [&Addr; REPLICA_LOSSES_MAX]) -> bool {
+        self.servers.is_empty()
+            && self.rotten.is_empty()
+            && addrs.iter().all(|addr| self.try_lose_server(addr))
+    }
+
     /// Counts all of a server's replicas as lost, unless that would be more than is tolerated.
     pub fn try_lose_server(&mut self, addr: &Addr) -> bool {
         let mut servers = self.servers.clone();

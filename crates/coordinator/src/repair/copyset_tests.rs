@@ -58,6 +58,7 @@ impl Fleet {
                 incarnation,
                 disks: vec![DiskId(server)],
                 failed: Vec::new(),
+                details: Default::default(),
                 log_position: None,
             }));
             let report = DiskReport {
@@ -71,7 +72,7 @@ impl Fleet {
                 damaged: Vec::new(),
                 stalled: false,
                 late_replicas: Vec::new(),
-                saved: Default::default(),
+                stamp: Default::default(),
             };
             let heartbeat = Heartbeat {
                 incarnation,

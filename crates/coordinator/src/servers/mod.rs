@@ -74,6 +74,8 @@ struct Machine(u64);
 /// One chunkserver, as this leader has found it.
 pub struct ServerState {
     pub server: Arc<Server>,
+    /// The process that this one took the address from, if this leader saw that.
+    pub predecessor: Option<protocol::Incarnation>,
     machine: Machine,
     /// `None` if it hasn't been heard from since the election, which isn't the same as missing.
     pub last_heard: Option<Instant>,
@@ -231,7 +233,9 @@ impl ServerRegistry {
             // A restart ends an exclusion but keeps the history, so a server that keeps failing is excluded for longer.
             earlier => {
                 reports.clear();
-                ServerState::new(server, earlier.map(|state| state.history).unwrap_or_default(), now)
+                let predecessor = earlier.as_ref().map(|state| state.server.incarnation);
+                let history = earlier.map(|state| state.history).unwrap_or_default();
+                ServerState { predecessor, ..ServerState::new(server, history, now) }
             }
         };
         for disk in state.server.disks.iter().filter(|disk| catalog.disk(**disk).state == DiskState::Present)
@@ -386,6 +390,7 @@ impl ServerState {
         Self {
             machine: Machine(FxBuildHasher.hash_one(server.addr.host())),
             server,
+            predecessor: None,
             last_heard: None,
             disks_last_up: BTreeMap::new(),
             known_since: now,

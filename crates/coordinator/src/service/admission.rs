@@ -9,7 +9,7 @@ use protocol::messages::admin::{FailOver, Status};
 use protocol::messages::batches::{ClaimBatch, FinishBatch};
 use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers};
-use protocol::messages::layout::{AwaitBucketLease, AwaitLease, CannotReach};
+use protocol::messages::layout::{AwaitBucketLease, AwaitLease, CannotReach, DeclareRetryTime};
 use protocol::messages::namespace::{Open, Stat};
 use protocol::messages::quotas::GetQuotas;
 use protocol::messages::recovery::{AcceptLoss, BeginBackup, GetLoss, ReadBackup};
@@ -58,7 +58,7 @@ impl Rule {
             }
             // A batch whose end was lost is sent again by the writer of its claim, so readers drop the copy (S23).
             FinishBatch::METHOD => Self::Read,
-            GetQuotas::METHOD => Self::Read,
+            GetQuotas::METHOD | DeclareRetryTime::METHOD => Self::Read,
             _ if R::IS_READ_ONLY || any.downcast_ref().is_some_and(|it: &Open| it.create.is_none()) => {
                 Self::Read
             }

@@ -124,7 +124,7 @@ impl Leader {
         let is_history_whole = catalog.has(Feature::Witnesses) && self.require_checked_history().is_ok();
         alarms.add_coordinators(members, is_history_whole);
         alarms.add_stalled_coordinators(&self.leadership.stalled_members());
-        alarms.warnings.extend(self.cloned_disk_alarm());
+        alarms.warnings.extend(self.clone_alarms());
         alarms.add_space_and_failovers(catalog, registry, catalog.excess_failovers(self.clock.uptime()));
         alarms
     }

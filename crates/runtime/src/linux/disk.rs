@@ -67,7 +67,15 @@ fn at_path<T: Send + 'static>(
     call: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
 ) -> Io<T> {
     let path = path.to_owned();
-    blocking(move || through(&path, call))
+    blocking(move || {
+        // Callers name only the data directory, and it is often one file in it that has the wrong owner.
+        through(&path, call).map_err(|error| match error.kind() {
+            kind @ io::ErrorKind::PermissionDenied => {
+                io::Error::new(kind, format!("{}: {error}", path.display()))
+            }
+            _ => error,
+        })
+    })
 }
 
 impl Disk for Linux {

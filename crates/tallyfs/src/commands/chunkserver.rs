@@ -25,9 +25,9 @@ pub struct Chunkserver {
     /// A directory to keep chunks in. Give one for each disk
     #[arg(long)]
     dir: Vec<PathBuf>,
-    /// What this server is likely to fail together with
-    #[arg(long, default_value = "default")]
-    rack: String,
+    /// What this server is likely to fail together with. A new server needs one, unless it listens on loopback
+    #[arg(long)]
+    rack: Option<String>,
     #[arg(long, value_name = "HOST:PORT", value_parser = units::addr, default_value = "127.0.0.1:7410")]
     listen: Addr,
     /// How much each disk's log may hold before appends wait for it to be drained [default: 1TiB]
@@ -91,7 +91,7 @@ impl Chunkserver {
 
 async fn serve(options: chunkserver::StartOptions) -> Result<()> {
     let server = chunkserver::Chunkserver::start_monitored(options, monitor::watch_chunkserver).await?;
-    let stop = signals::stop_requested()?;
+    let stop = signals::node_stop_requested()?;
     tracing::info!(addr = %server.addr(), "the chunkserver is listening");
     tokio::select! {
         error = server.failed() => return Err(error.into()),

@@ -83,7 +83,7 @@ async fn serve(options: coordinator::StartOptions, hosts: Option<AllowedHosts>) 
         monitor::watch_coordinator(router, addr, identity, stats, hosts)
     });
     let member = coordinator::Coordinator::start_monitored(options, hook).await?;
-    let stop = signals::stop_requested()?;
+    let stop = signals::node_stop_requested()?;
     tracing::info!(addr = %member.addr(), "the coordinator is listening");
     tokio::select! {
         error = member.failed() => return Err(error.into()),

@@ -59,7 +59,7 @@ impl Gateway {
 }
 
 async fn serve(options: gateway::StartOptions) -> Result<()> {
-    let (stop, listen) = (signals::stop_requested()?, options.listen.clone());
+    let (stop, listen) = (signals::node_stop_requested()?, options.listen.clone());
     let gateway =
         gateway::Gateway::start(options).await.with_context(|| format!("can't listen on {listen}"))?;
     tracing::info!(addr = %gateway.addr(), "the gateway is listening");

@@ -16,8 +16,8 @@ use protocol::messages::housekeeping::{
     self, EmptyTrash, GetRetention, ListTrash, PreviewDrop, Retention, TrimTo, Undelete,
 };
 use protocol::messages::layout::{
-    AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, FindResendHorizon, ListLeases, Locate,
-    TailViaLeader, Watch,
+    AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, DeclareRetryTime, FindResendHorizon, ListLeases,
+    Locate, TailViaLeader, Watch,
 };
 use protocol::messages::members::{FindLeader, GetMembers};
 use protocol::messages::namespace::{Creation, List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
@@ -94,6 +94,9 @@ pub fn all() -> Result<Vec<Flood>> {
         ListLeases => it.call(ListLeases { file: data_file(it) }).await;
         FindResendHorizon => {
             it.call(FindResendHorizon { file: data_file(it), offset: Offset(u64::MAX), window: Duration::from_secs(120) }).await
+        };
+        DeclareRetryTime => {
+            it.call(DeclareRetryTime { added: Default::default(), file: data_file(it), time: Duration::MAX }).await
         };
         Watch => it.call(Watch { file: data_file(it), past: Version(0) }).await;
         CannotReach => {

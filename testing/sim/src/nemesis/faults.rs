@@ -269,7 +269,7 @@ impl Nemesis {
             Role::Coordinator => {
                 loss_budget.try_lose_coordinator(&node.addr, fault != Fault::Wipe, &self.cluster.settings)
             }
-            Role::Chunkserver => loss_budget.try_lose_server(&node.addr),
+            Role::Chunkserver => !self.is_cloned(node) && loss_budget.try_lose_server(&node.addr),
             Role::Client => false,
         }
     }

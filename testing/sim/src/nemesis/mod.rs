@@ -3,6 +3,7 @@
 //!
 //! Nothing bounds them but [`LossBudget`](crate::loss_budget::LossBudget): every node may be down or cut off together.
 
+mod clones;
 mod faults;
 mod late_copies;
 mod late_disks;
@@ -37,6 +38,8 @@ struct Nemesis {
     faults: Vec<Fault>,
     /// Images of each node's disks, oldest first.
     disk_images: RefCell<BTreeMap<Addr, Vec<Vec<Image>>>>,
+    /// The servers that have been cloned or have run a clone.
+    cloned: RefCell<Vec<Addr>>,
     ends: Duration,
 }
 
@@ -55,6 +58,7 @@ pub(crate) async fn run_safety_phase(cluster: &Rc<Cluster>) {
         nemesis_tasks,
         nemesis.finalize_upgrade(),
         nemesis.change_widths(),
+        nemesis.clone_a_server(),
         nemesis.deliver_late_copies(),
         nemesis.save_images_and_check_replicas()
     );
@@ -64,7 +68,13 @@ pub(crate) async fn run_safety_phase(cluster: &Rc<Cluster>) {
 impl Nemesis {
     fn new(cluster: &Rc<Cluster>, faults: Vec<Fault>) -> Self {
         let ends = cluster.world.now() + cluster.settings.safety_phase_duration;
-        Self { cluster: cluster.clone(), faults, disk_images: RefCell::default(), ends }
+        Self {
+            cluster: cluster.clone(),
+            faults,
+            disk_images: RefCell::default(),
+            cloned: RefCell::default(),
+            ends,
+        }
     }
 
     async fn run_schedules(&self) {
@@ -95,7 +105,7 @@ impl Nemesis {
             self.cluster.sleep_between_ms(500, 2000).await;
             self.cluster
                 .nodes()
-                .filter(|_| self.random().one_in(3))
+                .filter(|node| self.random().one_in(3) && !self.is_cloned(node))
                 .for_each(|node| self.save_disk_images(node));
             let handles: Vec<_> = self.cluster.wire_state.borrow().chunks.keys().copied().collect();
             saved_on_three::copies_are_kept(&self.cluster, handles.into_iter());

@@ -6,6 +6,9 @@ use protocol::messages::admin::Status;
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Settings, Stop};
 
+use crate::hidden_losses::story::{ALPHABET, append, read, tell};
+use crate::shared_addresses::disks_at;
+
 const SECOND: Duration = Duration::from_secs(1);
 
 /// A server counts as missing after 3 s. With `is_known`, the clone has been refused before the pause begins.
@@ -92,5 +95,49 @@ fn a_clone_that_has_been_refused_stays_refused_by_a_new_leader_while_the_origina
             assert!(alarms.iter().any(|alarm| alarm.contains(&refusal)), "{alarms:?}");
         };
         operator.run(telling).await;
+    });
+}
+
+#[test]
+fn nothing_that_was_appended_before_or_while_a_clone_had_the_disk_is_lost() {
+    tell(async |cluster, client| {
+        let (_, replicas) = append(cluster, &client, &ALPHABET[..5]).await;
+        let original = &replicas[0];
+        let clone =
+            cluster.servers.iter().find(|it| replicas.iter().all(|other| other.addr != it.addr)).unwrap();
+        let disks = disks_at(&client, &original.addr).await;
+        clone.stop(Stop::PowerCut);
+        clone.restore(&original.images());
+        append(cluster, &client, &ALPHABET[5..10]).await;
+        original.machine.pause();
+        clone.restart();
+        append(cluster, &client, &ALPHABET[10..20]).await;
+        sleep(10 * SECOND).await;
+        original.machine.resume();
+        sleep(10 * SECOND).await;
+        append(cluster, &client, &ALPHABET[20..]).await;
+        assert_eq!(disks_at(&client, &original.addr).await, disks);
+        assert_eq!(disks_at(&client, &clone.addr).await, None);
+        assert_eq!(read(&client).await, (ALPHABET.to_owned(), None));
+    });
+}
+
+#[test]
+fn a_volume_that_was_moved_while_its_server_was_cut_off_stays_with_its_new_server() {
+    tell(async |cluster, client| {
+        sleep(3 * SECOND).await;
+        let (old, new) = (&cluster.servers[0], &cluster.servers[1]);
+        let moved = disks_at(&client, &old.addr).await.unwrap()[0];
+        let coordinators = Vec::from_iter(cluster.coordinators.iter().map(|it| it.machine.clone()));
+        cluster.world.network().partition(std::slice::from_ref(&old.machine), &coordinators);
+        new.stop(Stop::PowerCut);
+        new.restore(&old.images());
+        new.restart();
+        sleep(20 * SECOND).await;
+        // The old server's health checks have yet to notice that the volume is gone.
+        old.volumes().for_each(|disk| disk.hang(sim_runtime::Hang::AllCalls));
+        cluster.world.network().heal();
+        sleep(30 * SECOND).await;
+        assert!(disks_at(&client, &new.addr).await.is_some_and(|disks| disks.contains(&moved)));
     });
 }

@@ -27,6 +27,7 @@ mod restored_leases;
 mod retry_storms;
 mod rolled_back_coordinators;
 mod rotten_logs;
+mod shared_addresses;
 mod slow_sources;
 mod stale_leader_hints;
 mod starved_coordinators;

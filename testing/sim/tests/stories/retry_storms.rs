@@ -102,7 +102,7 @@ impl Crowd {
                 credentials: None,
                 listen: addr(machine),
                 advertise: None,
-                rack: machine.name().to_owned(),
+                rack: Some(machine.name().to_owned()),
                 disks: vec!["/data".into()],
                 coordinators: self.members(),
                 config: chunkserver::Config::default(),

@@ -100,7 +100,7 @@ impl Cluster {
             credentials: None,
             listen: addr(machine),
             advertise: None,
-            rack: self.racks.map_or(machine.name().to_owned(), |racks| format!("r{}", nth() % racks)),
+            rack: Some(self.racks.map_or(machine.name().to_owned(), |racks| format!("r{}", nth() % racks))),
             disks: vec!["/data".into()],
             coordinators: self.coordinators.iter().map(addr).collect(),
             config: chunkserver::Config::default(),

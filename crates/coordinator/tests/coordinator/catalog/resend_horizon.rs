@@ -128,7 +128,8 @@ fn the_window_covers_the_retries_of_numbered_batches() {
         let batch = BatchId { file, digest: protocol::Fingerprint::of(b"batch") };
         let proposed = FirstRecord { writer: protocol::WriterId(1), sequence: protocol::Sequence(0) };
         let bucket = Bucket::all().next().unwrap();
-        log.apply(Command::ClaimBatch(ClaimBatch { batch, bucket, proposed })).unwrap();
+        log.apply(Command::ClaimBatch(ClaimBatch { batch, bucket, proposed, producer: Default::default() }))
+            .unwrap();
     };
     assert_eq!(window_minutes(120, claim), 22);
 }

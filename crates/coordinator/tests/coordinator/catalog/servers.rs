@@ -112,3 +112,27 @@ fn a_catalog_restored_from_a_backup_does_not_own_the_log_positions_that_it_lost(
         servers: 0.into()
     }));
 }
+
+#[test]
+fn a_disk_that_has_gone_back_to_its_first_process_is_owed_to_none_of_its_clones() {
+    let mut log = Log::new(3, 3);
+    let claims = |log: &Log| [0, 7, 8].map(|process| log.was_taken_from(DiskId(0), Incarnation(process)));
+    log.apply(Command::Register(registration(7, 7, &[0]))).unwrap();
+    log.apply(Command::Register(registration(8, 8, &[0]))).unwrap();
+    assert_eq!(claims(&log), [true, true, false]);
+    log.apply(Command::Register(registration(0, 0, &[0]))).unwrap();
+    assert_eq!(claims(&log), [false; 3]);
+}
+
+#[test]
+fn only_so_many_moves_and_clones_are_remembered() {
+    let mut log = Log::new(0, 1);
+    let registrations = Vec::from_iter((0..5000).map(|server| registration(server, server, &[0])));
+    for register in &registrations {
+        log.apply(Command::Register(register.clone())).unwrap();
+        log.apply(Command::RefuseClone(register.addr.clone(), register.incarnation, DiskId(0))).unwrap();
+    }
+    assert_eq!(registrations.iter().filter(|it| log.cloned_disk(it).is_some()).count(), 1024);
+    let owed = (0..5000).filter(|process| log.was_taken_from(DiskId(0), Incarnation(*process)));
+    assert!(owed.eq(4999 - 4096..4999));
+}

@@ -220,7 +220,7 @@ fn start_server(machine: &Machine, coordinators: &[Addr]) {
         credentials: None,
         listen: addr(machine),
         advertise: None,
-        rack: format!("rack{}", number % 3),
+        rack: Some(format!("rack{}", number % 3)),
         disks: vec!["/data".into()],
         coordinators: coordinators.to_vec(),
         config: chunkserver::Config::default(),

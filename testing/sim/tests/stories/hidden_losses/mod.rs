@@ -8,7 +8,7 @@ mod old_images;
 mod recorded_chunks;
 mod reopened_seals;
 mod retention;
-mod story;
+pub mod story;
 mod surviving_writers;
 mod voids;
 mod zeroed_logs;
