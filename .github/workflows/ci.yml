@@ -28,6 +28,10 @@ jobs:
       options: --privileged --init --shm-size 8g --volume /dev:/dev
     steps:
       - uses: actions/checkout@v4
+        with:
+          # The test of a rolling upgrade builds the previous release from the history.
+          fetch-depth: 0
+      - run: git config --global --add safe.directory "$GITHUB_WORKSPACE"
       - run: rustup component add clippy rustfmt
       - run: .ci/run
 

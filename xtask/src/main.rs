@@ -6,6 +6,7 @@ mod bench;
 mod fuzz;
 mod install;
 mod mutants;
+mod previous_release;
 mod test;
 mod workspace;
 
@@ -31,6 +32,8 @@ enum Task {
     Mutants(mutants::Options),
     /// Run the coverage-guided fuzzers, and minimise their corpus
     Fuzz(fuzz::Options),
+    /// Build the previous release's binary from the repository's history, and print its path
+    PreviousRelease,
     /// Measure a fresh cluster on this machine
     #[command(subcommand)]
     Bench(bench::Benchmark),
@@ -48,6 +51,7 @@ fn main() -> Result<()> {
         }
         Task::Mutants(options) => mutants::run(&workspace, &options),
         Task::Fuzz(options) => fuzz::run(&workspace, &options),
+        Task::PreviousRelease => previous_release::build(&workspace),
         Task::Bench(benchmark) => benchmark.run(&workspace),
     }
 }

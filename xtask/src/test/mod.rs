@@ -17,7 +17,7 @@ use xshell::cmd;
 use self::job::Job;
 use self::tally::Tally;
 use crate::workspace::Workspace;
-use crate::{install, mutants};
+use crate::{install, mutants, previous_release};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -135,6 +135,9 @@ impl Suite<'_> {
             if self.includes(Mutants) {
                 start(vec![job("build-mutants", cmd!(sh, "{xtask} mutants --no-run")).builds()]);
             }
+            if self.includes(E2e) {
+                start(vec![job("build-previous", cmd!(sh, "{xtask} previous-release")).builds()]);
+            }
             if self.includes(Lints) {
                 let cargo =
                     || cmd!(sh, "cargo --quiet").env("CARGO_TARGET_DIR", workspace.target.join("lints"));
@@ -164,7 +167,7 @@ impl Suite<'_> {
             }
             if self.includes(E2e) || self.includes(Interop) {
                 // Partitions are made with nftables, and the lab cuts the power to ext4 on loop devices.
-                install::debian_packages(workspace, &["nftables", "iproute2", "e2fsprogs", "mount"]);
+                install::debian_packages(workspace, &["nftables", "iproute2", "e2fsprogs", "mount", "curl"]);
             }
             Ok(())
         })
@@ -205,8 +208,10 @@ impl Suite<'_> {
         let (workspace, arguments) = (self.workspace, &self.options.arguments);
         let (sh, programs) = (&workspace.sh, workspace.target.join("debug"));
         let name = &format!("{stage:?}").to_lowercase();
+        let previous = previous_release::binary(workspace)?;
         // Given the binary, the lab doesn't build it again.
         let job = |command: xshell::Cmd| {
+            let command = command.env(previous_release::VARIABLE, &previous);
             Job::new(workspace, name, command.env("TALLYFS_BINARY", programs.join("tallyfs")))
         };
         let nextest = |tests_at_once: usize| {

@@ -34,7 +34,12 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
 
 /// The binary, with arguments that are split at spaces.
 pub fn tallyfs(arguments: &str) -> Invocation {
-    let mut command = Command::new(BINARY);
+    program(BINARY, arguments)
+}
+
+/// Like [`tallyfs`], for any other program.
+pub fn program(path: impl AsRef<Path>, arguments: &str) -> Invocation {
+    let mut command = Command::new(path.as_ref());
     command.args(arguments.split_whitespace()).env_remove("TALLYFS_CLUSTER");
     command.env_remove("TALLYFS_TOKEN").env_remove("TALLYFS_TOKEN_FILE").env_remove("TALLYFS_CREDENTIALS");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -217,13 +222,21 @@ impl Cluster {
     }
 
     pub fn new(shape: Shape) -> Self {
-        let mut cluster = Self { running: None, dir: TempDir::with_prefix("tallyfs-test-").unwrap() };
+        let mut cluster = Self::unstarted();
         cluster.start(shape);
         cluster
     }
 
+    pub fn unstarted() -> Self {
+        Self { running: None, dir: TempDir::with_prefix("tallyfs-test-").unwrap() }
+    }
+
     pub fn start(&mut self, shape: Shape) {
-        let plan = Plan::new(Path::new(BINARY), self.dir.path(), shape).unwrap();
+        self.start_binary(Path::new(BINARY), shape);
+    }
+
+    pub fn start_binary(&mut self, binary: &Path, shape: Shape) {
+        let plan = Plan::new(binary, self.dir.path(), shape).unwrap();
         self.running = Some(LocalCluster::start(plan).unwrap());
     }
 

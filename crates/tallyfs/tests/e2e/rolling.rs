@@ -1,4 +1,6 @@
-//! An upgrade, as docs/guide/operations.md describes it.
+//! Restarting every node in turn, with the same binary or with another release's.
+
+mod upgrade;
 
 use local::process::Signal;
 use serde_json::Value;
