@@ -124,8 +124,30 @@ def test_all_that_a_release_stored_is_read_back_and_appended_to(released, expect
     check_everything(released, expected)
 
 
-@pytest.mark.parametrize("source", ["backup", "directory"])
-def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expected, source):
+def finalize(cluster):
+    assert not cluster.json("upgrade", "status")["finalized"]
+    cluster.run("upgrade", "finalize", "--yes")
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True], ids=["killed at once", "killed after a snapshot"])
+def test_all_that_a_release_stored_is_read_back_after_finalizing_and_a_restart(released, expected, has_snapshot):
+    released.start(*NODES)
+    finalize(released)
+    if has_snapshot:
+        released.force_snapshot()
+    released.kill(*NODES)
+    released.start(*NODES)
+    check_everything(released, expected)
+    assert released.json("upgrade", "status")["finalized"]
+
+
+@pytest.mark.parametrize(("source", "is_finalized"), [("backup", False), ("backup", True), ("directory", False)])
+def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expected, source, is_finalized):
+    if is_finalized:
+        released.start(*NODES)
+        released.await_health()
+        finalize(released)
+        released.kill(*NODES)
     assert has_fields(released.json("restore", released.dir / "backup"), expected["backup"])
     first, *others = [released.dirs_of(addr)[0] for addr in COORDINATORS]
     first.rename(released.dir / "directory")
@@ -134,6 +156,7 @@ def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expe
     released.run("restore", released.dir / source, "--dir", first, "--advertise", COORDINATORS[0])
     released.start(*NODES)
     released.run("accept-loss", "--yes")
+    assert released.json("upgrade", "status")["finalized"] == is_finalized
 
     undelete_trash(released, expected)
     if source == "backup":
