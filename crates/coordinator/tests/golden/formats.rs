@@ -18,21 +18,33 @@ use crate::trace::{Walk, hex, short_name};
 /// A *root* is something that is sent or stored by itself, such as "request 300" or "part 4". The description has a line for
 /// each wanted root that exists at `level`, for each struct and variant within those, and for each enum's count of variants.
 pub fn describe(level: Level, is_wanted: &dyn Fn(&str) -> bool) -> BTreeSet<String> {
-    let mut formats =
-        Formats { is_wanted, roots: BTreeSet::new(), types: BTreeMap::new(), enums: BTreeSet::new() };
-    level::at(level, || {
-        protocol::messages::visit_requests(&mut formats);
-        consensus::visit_requests(&mut formats);
+    describe_roots(level, is_wanted, |formats| {
+        protocol::messages::visit_requests(formats);
+        consensus::visit_requests(formats);
         formats.add::<Refusal>("refusal");
         formats.add::<Relayed<()>>("relay header");
         formats.add::<Authorization>("authorization");
         formats.add::<Proposal>("command");
         formats.add::<PartId>("part id");
-        let formats = RefCell::new(&mut formats);
+        let formats = RefCell::new(formats);
         for kind in 0..=u8::MAX {
             _ = Catalog::default().restore_from(PartId(kind, 1, 0), Part { kind, formats: &formats });
         }
-    });
+    })
+}
+
+pub fn describe_type<T: Serialize + DeserializeOwned>(level: Level) -> BTreeSet<String> {
+    describe_roots(level, &|_| true, |formats| formats.add::<T>("it"))
+}
+
+fn describe_roots(
+    level: Level,
+    is_wanted: &dyn Fn(&str) -> bool,
+    add_roots: impl FnOnce(&mut Formats),
+) -> BTreeSet<String> {
+    let mut formats =
+        Formats { is_wanted, roots: BTreeSet::new(), types: BTreeMap::new(), enums: BTreeSet::new() };
+    level::at(level, || add_roots(&mut formats));
     let counts = formats.enums.iter().map(|name| {
         let count = formats.types.keys().filter(|(of, _)| of == name).count();
         format!("type {} has {count} variants", short_name(name))

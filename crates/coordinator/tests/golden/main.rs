@@ -5,6 +5,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod formats;
+mod mistakes;
 mod trace;
 
 use std::collections::BTreeSet;

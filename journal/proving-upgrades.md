@@ -1,0 +1,41 @@
+# Proving that an upgrade keeps the data and the wire
+
+**Chosen:** three tests, each against something that release 0.1.0 (`444491b`) itself made: a killed cluster, a description of its types, and its binary.
+
+## The problem
+
+Postcard has no tags. If a field is added or two variants change places, the other release reads the same bytes as another value, often with no error.
+Every other test runs one build against itself, so none of them can see that.
+
+## Stored data
+
+The archive is 139 KB. It has three coordinators with two snapshot layers and later log entries each, and 57 replicas, of which 23 are drained and 34 are still in a disk's log.
+The script that makes it asserts that each thing it is meant to hold is there. The expected records are those that were sent, and not those that the old reader gave.
+
+The nodes store their addresses, so the test can't choose free ports.
+
+| Option | Verdict |
+|---|---|
+| Rewrite the addresses | The files would no longer be the release's own |
+| A network namespace for each test | It needs root, so the most important test would be the one that a contributor skips |
+| **A loopback address of its own, with one port as a lock** | Chosen. The cases take turns, at 8 to 18 s each |
+
+We expected to need a fake clock for the trash and for retention. They go by the cluster's uptime, which stands still in an archive. Under `faketime -f +10y`, 0.1.0 passed the same test.
+
+## Golden bytes
+
+| Option | Verdict |
+|---|---|
+| A sample written for each type | Some 700 structs, variants and messages, and a new one is pinned only if somebody remembers it |
+| Values drawn by the fuzzer's `draw.rs` from a fixed seed | One new variant shifts every later draw, so a failure doesn't say what changed |
+| Decode the old bytes, and encode them again | Two fields of one type, or two variants without fields, can change places and still round-trip |
+| **Walk each type's `Deserialize`, and write a line for each struct and variant** | Chosen. The line has the fields' names and types, and a sample's bytes. It takes 0.03 s |
+
+The first three were reasoned about, and not built. The cost of the fourth is that a rename must be made in the golden file too. `mistakes.rs` shows seven kinds of mistake being noticed.
+
+The walk doesn't reach the chunk table's pages, Raft's own files or the disks' formats. The archive covers reading those. The rolling test covers writing them, since it
+forces a snapshot before each roll and starts the old binary on what the new one wrote.
+
+## The previous binary
+
+A committed binary would be tens of megabytes for each release, and would suit one platform. CI builds it from the history instead, beside its other builds.
