@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import BINARY
+from harness import BINARY, eventually
 from released import COORDINATORS, GATEWAY, NODES, ReleasedCluster
 
 ARCHIVES = sorted((Path(__file__).parent / "releases").glob("*.tar.xz"))
@@ -124,6 +124,10 @@ def test_all_that_a_release_stored_is_read_back_and_appended_to(released, expect
     check_everything(released, expected)
 
 
+def disk_formats(cluster):
+    return {identity.read_bytes()[8:12] for identity in cluster.dir.glob("nodes/*/*/identity")}
+
+
 def finalize(cluster):
     assert not cluster.json("upgrade", "status")["finalized"]
     cluster.run("upgrade", "finalize", "--yes")
@@ -144,9 +148,11 @@ def test_all_that_a_release_stored_is_read_back_after_finalizing_and_a_restart(r
 @pytest.mark.parametrize(("source", "is_finalized"), [("backup", False), ("backup", True), ("directory", False)])
 def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expected, source, is_finalized):
     if is_finalized:
+        formats = disk_formats(released)
         released.start(*NODES)
         released.await_health()
         finalize(released)
+        eventually("every disk's format has risen", lambda: disk_formats(released).isdisjoint(formats))
         released.kill(*NODES)
     assert has_fields(released.json("restore", released.dir / "backup"), expected["backup"])
     first, *others = [released.dirs_of(addr)[0] for addr in COORDINATORS]
