@@ -12,7 +12,7 @@ use std::ops::{Deref, DerefMut};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
-use crate::Refusal;
+use crate::{Access, Refusal, Rights};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Level(pub u8);
@@ -60,6 +60,15 @@ pub fn too_old() -> Refusal {
         "the cluster has been upgraded to a newer release of Tallyfs than this program's; upgrade this program"
             .to_owned(),
     )
+}
+
+/// [`too_old`], as the kind of refusal that an old program does least harm with. An old gateway passes `Invalid` on as a 400,
+/// on which shippers drop their batches. But an old reader that follows a file would wait out `Unavailable` in silence.
+pub fn too_old_for(access: Access<'_>) -> Refusal {
+    match access {
+        Access::File(Rights::READ, _) => too_old(),
+        _ => Refusal::Unavailable(too_old().to_string()),
+    }
 }
 
 impl fmt::Display for Level {

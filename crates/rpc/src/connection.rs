@@ -229,7 +229,8 @@ impl Connection {
             let level = self.level();
             match self.send(request, payload).await {
                 // The level rose while the request was on its way, so it may have been refused as an older program's.
-                Err(CallError::Refused(Refusal::Invalid(_))) if self.level() > level => {}
+                Err(CallError::Refused(Refusal::Invalid(_) | Refusal::Unavailable(_)))
+                    if self.level() > level => {}
                 outcome => return outcome,
             }
             self.send(request, payload).await

@@ -146,7 +146,7 @@ impl IncomingConnection {
                 old_clients.note(self.peer.ip, principal.token());
             }
             if access != Access::Anyone && envelope.level < identity.level() {
-                return self.refuse(envelope, level::too_old()).await.map(|()| None);
+                return self.refuse(envelope, level::too_old_for(access)).await.map(|()| None);
             }
         }
         let account = match access {

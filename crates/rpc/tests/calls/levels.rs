@@ -130,7 +130,7 @@ fn an_old_client_is_listed_and_after_the_finalizing_is_told_to_upgrade() {
         assert_eq!(current.call(&ListOldClients, TIMEOUT).await.unwrap().len(), 1);
 
         node.identity.raise_level(Level(1));
-        assert_eq!(call_as_old_program(&mut old).await, Err(level::too_old()));
+        assert_eq!(call_as_old_program(&mut old).await, Err(level::too_old_for(Access::Admin)));
         assert_eq!(node.count.load(SeqCst), 2);
     });
 }

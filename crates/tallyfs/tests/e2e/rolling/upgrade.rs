@@ -13,8 +13,9 @@ use local::process::Signal;
 use local::{Role, Shape};
 use serde_json::Value;
 
-use crate::harness::{BINARY, Cluster, Invocation, Running, TIMEOUT, eventually, program};
+use crate::harness::{BINARY, Cluster, Invocation, Running, TIMEOUT, eventually, is_healthy, program};
 
+const UPGRADE: &str = "upgrade this program";
 const SLOWEST_APPEND_MS: f64 = 1000.0;
 
 /// Stand-ins for the guide's two commands that need a real machine. Each says what it was asked, and waits until that is done.
@@ -95,6 +96,16 @@ impl Site {
             .env("no_proxy", "localhost")
     }
 
+    /// Appends through the gateway, and gives the answer's body followed by its status.
+    fn post(&self) -> String {
+        let (ca, gateway) =
+            (self.cluster.plan().credentials_dir().join("ca.pem"), self.cluster.plan().gateway().unwrap());
+        let login = format!("--cacert {} --oauth2-bearer {}", ca.display(), self.login.token);
+        let curl =
+            format!("--noproxy * {login} --data posted --write-out %{{http_code}} {gateway}/v1/files/posts");
+        String::from_utf8(program("curl", &curl).run().stdout).unwrap()
+    }
+
     /// Moves every node to `binary`, coordinators first.
     fn roll_to(&mut self, binary: &Path, mut after_each: impl FnMut()) {
         let [for_node, for_gateway, _] = &guide();
@@ -115,6 +126,8 @@ impl Site {
             self.cluster.restart(index).unwrap();
             shell.write("\n");
             assert_eq!(shell.finish().ok(), "ok\n");
+            let answer = self.post();
+            assert!(answer.ends_with("200"), "{answer}");
             after_each();
         }
     }
@@ -174,7 +187,7 @@ impl OldLoad {
 struct Pipe {
     writer: Running,
     follower: Running,
-    sent: String,
+    acknowledged: String,
 }
 
 impl Pipe {
@@ -183,15 +196,20 @@ impl Pipe {
         let mut follower = login.run(follower, &format!("tail --follow {path}")).start();
         assert_eq!(follower.read_line(), "first");
         let writer = login.run(writer, &format!("append --acks {path}")).start();
-        Self { writer, follower, sent: "first\n".to_owned() }
+        Self { writer, follower, acknowledged: "first\n".to_owned() }
+    }
+
+    fn send_a_record(&mut self) -> String {
+        let line = format!("record {}\n", self.acknowledged.len());
+        self.writer.write(&line);
+        line
     }
 
     fn pass_a_record(&mut self) {
-        let line = format!("record {}\n", self.sent.len());
-        self.writer.write(&line);
+        let line = self.send_a_record();
         assert!(self.writer.read_line().contains("offset"));
         assert_eq!(self.follower.read_line(), line.trim_end());
-        self.sent += &line;
+        self.acknowledged += &line;
     }
 }
 
@@ -233,6 +251,7 @@ fn a_secured_cluster_under_load_rolls_from_the_previous_release_and_back_and_for
     assert_old_clients_are_told_to_upgrade(&login, old, from_old, from_new.follower);
     site.force_snapshots();
     assert_old_nodes_refuse_their_directories(&mut site, old);
+    assert_an_old_gateway_has_shippers_retry(&mut site, old);
     let mut pipe = Pipe::open(&login, "/finalized", new, new);
     site.roll_to(new, || pipe.pass_a_record());
 
@@ -254,11 +273,41 @@ fn a_secured_cluster_under_load_rolls_from_the_previous_release_and_back_and_for
     assert!(slowest_old.max(slowest_new) <= SLOWEST_APPEND_MS);
 }
 
-fn assert_old_clients_are_told_to_upgrade(login: &Login, old: &Path, from_old: Pipe, old_follower: Running) {
-    login.run(old, "cat /from-old").run().fails(1, "upgrade");
-    login.run(old, "append /from-old").feed("refused\n").fails(1, "upgrade");
-    old_follower.finish().fails(1, "upgrade");
-    assert_eq!(login.run(BINARY, "cat /from-old").run().ok(), from_old.sent);
+fn assert_old_clients_are_told_to_upgrade(
+    login: &Login,
+    old: &Path,
+    mut from_old: Pipe,
+    old_follower: Running,
+) {
+    login.run(old, "cat /from-old --timeout 2s").run().fails(3, UPGRADE);
+    login.run(old, "append /from-old --timeout 2s").feed("refused\n").fails(3, UPGRADE);
+
+    // A running writer goes on until its lease is handed over. What it was told by then must be true.
+    let last = loop {
+        let line = from_old.send_a_record();
+        if !from_old.writer.read_line().contains("offset") {
+            break line;
+        }
+        from_old.acknowledged += &line;
+    };
+    let ended = from_old.writer.finish();
+    assert!(ended.code != Some(0) && ended.stderr.contains(UPGRADE), "{}", ended.stderr);
+    let stored = login.run(BINARY, "cat /from-old").run().ok();
+    let is_last_in_doubt = ended.code == Some(5);
+    assert!(stored == from_old.acknowledged || (is_last_in_doubt && stored == from_old.acknowledged + &last));
+    old_follower.finish().fails(1, UPGRADE);
+}
+
+/// A shipper keeps its batch after a 503, and would drop it after a 400.
+fn assert_an_old_gateway_has_shippers_retry(site: &mut Site, old: &Path) {
+    let gateway = site.cluster.plan().nodes.len() - 1;
+    site.install(old);
+    site.cluster.restart(gateway).unwrap();
+    let answer = eventually("the gateway answers", || Some(site.post()).filter(|it| !it.ends_with("000")));
+    assert!(answer.contains(UPGRADE) && answer.ends_with("503"), "{answer}");
+    site.install(Path::new(BINARY));
+    site.cluster.restart(gateway).unwrap();
+    site.cluster.await_ready(TIMEOUT).unwrap();
 }
 
 fn assert_old_nodes_refuse_their_directories(site: &mut Site, old: &Path) {
@@ -268,6 +317,6 @@ fn assert_old_nodes_refuse_their_directories(site: &mut Site, old: &Path) {
         site.stop(index);
         program(old, &site.cluster.plan().argv(&node)[1..].join(" ")).run().fails(1, "format");
         site.cluster.restart(index).unwrap();
-        eventually("the node is healthy", || crate::harness::is_healthy(&node.addr).then_some(()));
+        eventually("the node is healthy", || is_healthy(&node.addr).then_some(()));
     }
 }
