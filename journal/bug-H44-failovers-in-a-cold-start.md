@@ -48,6 +48,19 @@ is reported 300 ms later than before. No other timeout changed.
 With 15 steps, a crowd that starts at once still causes failovers in 6 seeds of 14, and one that starts over 10 s in none. A peer's keepalive takes no turn, but it shares the server's time with the clients' tasks that have
 one, and a new connection waits to be accepted behind theirs. The simulator picks among ready tasks at random, so its longest waits are longer than a real runtime's. The 56 virtual machines haven't been run again.
 
+Three more remedies were tried later, with 15 steps and seeds 0 to 47. None was kept.
+
+| Change | Seeds with a failover |
+|---|---|
+| None | 15 |
+| The 700 ms begin again when the server answers the handshake | 15, the same ones |
+| The accepting task reads each connection's first bytes, and starts nodes' at once and clients' 16 at a time | 14 |
+| That, with fewer accepted between yields, and 2.1 s in place of 700 ms | 12 |
+| The same accepting task, with clients' started two at a time | 3 |
+
+So the wait to be accepted isn't the main cause. It is the number of new tasks that are ready at once, which delays keepalives on open connections and even the disk's task. The last change helps, but doesn't
+end the failovers. It would also put all clients' connections in one queue, with no fairness between addresses, and its cost to a real crowd or flood wasn't measured.
+
 ## Review
 
 An independent review saw the test fail before the fix, with six failovers, and ran more seeds. Before its own change, 1 seed of 80 had failovers at 35 steps, and 3 of 54 at 25. There were three kinds.

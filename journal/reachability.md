@@ -20,7 +20,8 @@ These were compared by arithmetic for 4,000 servers. Only the last was built, an
 | The leader asks peers, as SWIM's indirect probe does, within a fixed budget | 20 handshakes and 400 kB a second at the leader, and twice that after an election | Chosen |
 
 The witnesses' failures are trusted only if none succeeds, and only from witnesses that have just moved data with the leader. The leader's own success doesn't pass a server that two peers have failed to reach,
-since data goes between servers.
+since data goes between servers. Witnesses were at first drawn only from the servers that are up. With a firewall between all servers, that would leave the coordinators to pass each one again, so while fewer than
+three are up, any running server is asked.
 
 The peers can't see a fault that lies only between a writer and its primary, and their verdict takes about ten seconds. So a stalled writer sends its own echo, and asks for a hand-over as it does for a
 primary that it can't ping. Reporting every connection that is silent for a second would have been simpler, but backpressure looks the same.
@@ -29,5 +30,5 @@ An unreachable server still counts as running for `server forget` and for the ch
 
 ## Tests
 
-`cargo test --workspace --test stories network_faults` and `testing/interop/test_network_faults.py` failed before the fix, but for the story of faulty observers, which guards against the fix itself.
+`cargo test --workspace --test stories network_faults` and `testing/interop/test_network_faults.py` failed before the fix, but for the stories of faulty observers and of a firewall between all servers, which guard against the fix itself.
 The nemesis has the fault `WrongMtu`.

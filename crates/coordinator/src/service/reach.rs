@@ -24,8 +24,13 @@ pub async fn run(leader: Arc<Leader>) {
         runtime::sleep(REACH_TICK_INTERVAL).await;
         let (began, mut registry) = (runtime::now(), leader.registry.write());
         let due = registry.begin_reach_checks(began);
-        let up: Vec<_> =
-            registry.states().filter(|(_, it)| it.is_up()).map(|(_, it)| &it.server.addr).collect();
+        // If the servers can't reach each other, all count as down, and the coordinators' word alone would bring them back.
+        let are_few_up = registry.states().filter(|(_, it)| it.is_up()).nth(2).is_none();
+        let up: Vec<_> = registry
+            .states()
+            .filter(|(_, it)| it.is_up() || (are_few_up && it.is_running()))
+            .map(|(_, it)| &it.server.addr)
+            .collect();
         for number in due {
             let server = registry.state_of(number).expect("it was just listed").server.addr.clone();
             let (checker, peers) = (leader.clone(), draw_peers(&up, &server));

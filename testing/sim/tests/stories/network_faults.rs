@@ -223,3 +223,20 @@ fn observers_that_can_call_no_server_condemn_none() {
         assert_eq!(status(cluster).await.servers_up, 6);
     });
 }
+
+#[test]
+fn servers_that_only_the_coordinators_can_reach_stay_down_until_their_peers_can_too() {
+    tell(plain(), async |cluster| {
+        for caller in &cluster.servers {
+            cluster
+                .servers
+                .iter()
+                .for_each(|it| cluster.world.network().raise_firewall(&caller.machine, &it.machine));
+        }
+        sleep(30 * SECOND).await;
+        for _ in 0..30 {
+            sleep(SECOND).await;
+            assert_eq!(status(cluster).await.servers_up, 0);
+        }
+    });
+}
