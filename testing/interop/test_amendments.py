@@ -1,0 +1,108 @@
+"""What the command line, Python and the gateway tell readers of a reopened seal, an accepted loss and a wait for a seal."""
+
+import contextlib
+import json
+import re
+import shutil
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import tallyfs
+from harness import BINARY, TIMEOUT, eventually, running, tool
+from operating import Operator
+
+PATH = "/queue"
+
+
+class Consumers:
+    """One consumer through each interface, all of which have read the whole file."""
+
+    def __init__(self, operator, records):
+        self.operator, self.fs = operator, tallyfs.connect(operator.cluster.addrs, timeout=TIMEOUT)
+        self.cat = ["cat", PATH, "--timeout", "1m", "--cursor", operator.dir / "cursor"]
+        assert operator.run(*self.cat).split() == records
+        reader = self.fs.read(PATH)
+        assert [record.data for record in reader] == records
+        self.cursor = reader.cursor
+
+    def get(self, query=""):
+        return self.operator.cluster.gateway.request("GET", f"/v1/files{PATH}?cursor={self.cursor}{query}")
+
+    def expect_a_stop(self, error, words, then):
+        """Each fails with these words, and then gets these records by allowing repeats."""
+        ended = self.operator.attempt(*self.cat)
+        assert (ended.returncode, ended.stdout) == (1, b"") and re.search(words, ended.stderr.decode())
+        with pytest.raises(error, match=words):
+            next(self.fs.read(PATH, cursor=self.cursor))
+        reply = self.get()
+        assert reply.status == 410 and re.search(words, reply.text)
+
+        assert self.operator.run(*self.cat, "--allow-repeats").split() == then
+        assert self.operator.run(*self.cat) == b""
+        reader = self.fs.read(PATH, cursor=self.cursor, allow_repeats=True)
+        assert [record.data for record in reader] == then
+        assert list(self.fs.read(PATH, cursor=reader.cursor)) == []
+        assert self.get("&allow_repeats=true").text.encode().split() == then
+        self.cursor = json.loads(self.get("&allow_repeats=true&format=json&cursors=true").text.split()[-1])["cursor"]
+        reply = self.get()
+        assert (reply.status, reply.text) == (200, "")
+
+
+def test_consumers_are_told_of_records_that_were_put_back_and_can_get_them():
+    with Operator.of_new_cluster(servers=3) as operator:
+        out = tallyfs.connect(operator.cluster.addrs).appender(PATH)
+        out.append(b"a").result()
+        old, *late = [operator.node(addr)["dir"] for addr in operator.servers]
+        with operator.cluster.paused(*operator.coordinators):
+            tool("cp", "-a", old, f"{old}.image")
+            offsets = [out.append(record).result() for record in [b"b", b"c"]]
+            operator.cluster.signal(signal.SIGSTOP, *operator.servers)
+            operator.stop(*operator.coordinators, *operator.servers)
+            shutil.rmtree(old)
+            shutil.move(f"{old}.image", old)
+            for directory in late:
+                shutil.move(directory, f"{directory}.unmounted")
+            operator.start(*operator.coordinators, *operator.servers)
+        operator.run("append", PATH, input=b"z\n")
+        consumers = Consumers(operator, [b"a", b"z"])
+
+        operator.destroy(operator.servers[1])
+        shutil.move(f"{late[0]}.unmounted", late[0])
+        operator.start(operator.servers[1])
+        eventually("the records are back", lambda: operator.cluster.lines(PATH) == [b"a", b"b", b"c", b"z"])
+        consumers.expect_a_stop(tallyfs.Missed, f"between offsets {offsets[0]} and {offsets[1] + 49} ", [b"b", b"c"])
+
+
+def test_consumers_are_told_once_of_an_accepted_loss_even_if_no_record_follows():
+    with Operator.of_new_cluster(servers=3) as operator:
+        operator.run("append", PATH, input=b"a\n")
+        consumers, backup = Consumers(operator, [b"a"]), operator.back_up()
+        operator.lose_coordinators_and_restore(backup)
+        eventually("a new reader gets no error", lambda: operator.attempt("cat", PATH).returncode == 0)
+        consumers.expect_a_stop(tallyfs.Lost, r"between offsets \d+ and \d+, .* repeats allowed", [])
+
+
+def test_followers_say_that_they_are_waiting_for_a_seal_and_then_go_on(caplog):
+    with ThreadPoolExecutor() as pool, Operator.of_new_cluster(servers=3) as operator:
+        operator.run("append", PATH, input=b"a\n")
+        follower = tallyfs.connect(operator.cluster.addrs).read(PATH, follow=True)
+        operator.stop(*operator.servers)
+        argv = [BINARY, "--cluster", operator.cluster.addrs, "tail", "-f", "--from", "0", PATH]
+        with (
+            running(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as tail,
+            contextlib.closing(operator.cluster.gateway.connect()) as connection,
+        ):
+            record = pool.submit(next, follower)
+            try:
+                connection.request("GET", f"/v1/files{PATH}?follow=true&format=json&cursors=true")
+                lines = map(json.loads, connection.getresponse())
+                assert "past offset 0" in eventually("the gateway says so", lambda: next(lines).get("waiting"))
+                assert b"waiting for a seal" in pool.submit(tail.stderr.readline).result(TIMEOUT)
+                eventually("Python says so", lambda: "waiting for a seal" in caplog.text)
+            finally:
+                operator.start(*operator.servers)
+                assert record.result(TIMEOUT).data == b"a"
+            assert tail.stdout.readline() == b"a\n"
+            assert eventually("the gateway goes on", lambda: next(lines).get("data")) == "YQ=="
