@@ -43,3 +43,4 @@ A reader's stages run under one list of amendments. Every layout passes through 
 ## Tests
 
     cargo test --workspace --test stories -- late_disks reopened_seals an_accepted_loss
+    python -m pytest testing/interop/test_amendments.py

@@ -1494,6 +1494,8 @@ The quarantine, its alarm, `fsck`'s report and their end are now checked by `a_d
 Three stories expected a reader to pass an acknowledged record that was given up on with no error. They now demand `Lost` at that record, and the same records as before from a reader that allows repeats:
 `a_copy_takes_a_frame_that_its_source_reads_only_later`, `an_operator_can_give_up_on_a_frame_that_only_a_writer_knew…` and `a_frame_below_a_reported_commit_mark…`.
 
+`test_lost_coordinators_are_restored_from_what_a_release_saved` expected old cursors to carry on after `accept-loss`. On a finalized cluster it now demands `Lost` first, and then exactly the same records.
+
 The simulator's checker has one new exemption, for the ranges that amendments name. A read that began before one was first listed may go back to it, may take a record from its resent copy, and may stop with `Missed`. A read that starts above the range may also take the resent copy. It excuses no repeat, no disorder within a writer, and no miss of an acknowledged record.
 ## Retention and the resend window
 

@@ -83,7 +83,7 @@ def check_retried_batches(cluster, expected):
         assert answer == (batch["offsets"], True)
 
 
-def check_records_and_cursors(cluster, expected):
+def check_records_and_cursors(cluster, expected, reports_a_loss=False):
     for path, records in expected["records"].items():
         assert_same_records(path, read(cluster, path), records)
     for path in expected["duplicated"]:
@@ -91,7 +91,12 @@ def check_records_and_cursors(cluster, expected):
     for name, cursor in expected["cursors"].items():
         copy = shutil.copy(cluster.dir / "cursors" / name, cluster.dir / "cursor")
         unread = expected["records"][cursor["path"]][cursor["records_read"] :]
-        assert_same_records(cursor["path"], read(cluster, cursor["path"], "--cursor", copy), unread)
+        options = ["--cursor", copy]
+        if reports_a_loss:
+            ended = cluster.attempt("cat", cursor["path"], *options)
+            assert (ended.returncode, ended.stdout) == (1, "") and "accepted a loss" in ended.stderr
+            options.append("--allow-repeats")
+        assert_same_records(cursor["path"], read(cluster, cursor["path"], *options), unread)
         assert read(cluster, cursor["path"], "--cursor", copy) == []
 
 
@@ -170,7 +175,7 @@ def test_lost_coordinators_are_restored_from_what_a_release_saved(released, expe
         expected["records"] = {path: expected["records"][path] for path in expected["files_at_backup"]}
     check_tokens(released, expected)
     append_to_every_file(released, expected)
-    check_records_and_cursors(released, expected)
+    check_records_and_cursors(released, expected, reports_a_loss=is_finalized)
     check_replicas(released)
 
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::BoxFuture;
 use protocol::frame::Header;
+use protocol::messages::amendments::ListAmendments;
 use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord};
 use protocol::messages::changes::{GetRevision, Once};
 use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail};
@@ -92,6 +93,7 @@ pub fn all() -> Result<Vec<Flood>> {
         AwaitLease "new" => create_with_lease(it).await;
         Locate => it.call(Locate { file: data_file(it), from: ChunkIndex(0), limit: u32::MAX }).await;
         ListLeases => it.call(ListLeases { file: data_file(it) }).await;
+        ListAmendments => it.call(ListAmendments { file: data_file(it), added: Default::default() }).await;
         FindResendHorizon => {
             it.call(FindResendHorizon { file: data_file(it), offset: Offset(u64::MAX), window: Duration::from_secs(120) }).await
         };

@@ -101,7 +101,13 @@ impl Catalog {
         let now = self.uptime();
         let oldest_withheld = self.table.rows(skipped.id.file, skipped.limit).next();
         let waited = oldest_withheld.and_then(|row| now.since(row.finished())).unwrap_or_default();
-        let resumes = &mut *self.file_mut(skipped.id.file).retention_resumes;
+        self.hold_retention(skipped.id.file, waited);
+    }
+
+    /// Gives readers time to catch up with records that they have been kept from for `waited`.
+    pub(in crate::catalog) fn hold_retention(&mut self, file: FileId, waited: Duration) {
+        let now = self.uptime();
+        let resumes = &mut *self.file_mut(file).retention_resumes;
         *resumes = (now + waited.clamp(CATCH_UP_TIME_MIN, CATCH_UP_TIME_MAX)).max(*resumes);
     }
 }

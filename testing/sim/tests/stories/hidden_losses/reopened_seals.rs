@@ -1,13 +1,17 @@
 //! What readers see when a seal is reopened behind them (S11, S16).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use client::{AppendOptions, Appender, Client, Cursor, Error, ReadOptions, Reader, Start};
 use protocol::Offset;
 use protocol::frame::HEADER_BYTES;
 use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::{Retention, SetRetention};
+use protocol::messages::layout::ListLeases;
 use protocol::messages::namespace::ListFiles;
+use protocol::messages::width::{Bucket, WidthLimits};
 use runtime::sleep;
 use sim_runtime::Image;
 use tallyfs_sim::{Cluster, Node, Settings, Stop};
@@ -245,6 +249,78 @@ fn after_an_ordinary_power_cut_every_cursor_gets_each_record_once() {
     }
 }
 
+/// Appends until a record fails or `until` has passed.
+async fn keep_writing(client: &Client, bucket: Bucket, give_up_after: Duration, until: runtime::Instant) {
+    let options = AppendOptions { give_up_after, bucket: Some(bucket), ..Default::default() };
+    let appender = client.appender_with(PATH, options).await.unwrap();
+    while runtime::now() < until && appender.append(vec![b'w'; 200]).await.is_ok() {
+        sleep(SECOND / 20).await;
+    }
+    let _ = appender.flush().await;
+}
+
+type Sequences = BTreeMap<protocol::WriterId, Vec<protocol::Sequence>>;
+
+async fn read_sequences(client: &Client, options: ReadOptions, mut read: Sequences) -> Sequences {
+    let mut reader = client.reader(PATH, options).await.unwrap();
+    while let Some(record) = reader.next().await.unwrap() {
+        read.entry(record.writer).or_default().push(record.sequence);
+    }
+    read
+}
+
+/// Half of the writers give up during the power cut, and the others resend.
+#[test]
+fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets() {
+    for seed in 0..4 {
+        let mut settings = Settings::plain(CHUNK_BYTES);
+        settings.client.cursor_writers = 3;
+        tell_from(seed, settings, async |cluster, client| {
+            client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
+            let until = runtime::now() + 2 * SECOND;
+            let patience = [SECOND / 2, 60 * SECOND].into_iter().cycle();
+            let writers =
+                Bucket::all().zip(patience).map(|(bucket, time)| keep_writing(&client, bucket, time, until));
+            let cutting = async {
+                sleep(SECOND).await;
+                let leases = client.call(&ListLeases { file: cluster.files()[0].id }).await.unwrap().leases;
+                let [primary, others @ ..] = cluster.replicas(&cluster.random().pick(&leases).lease);
+                let others = others.map(|it| it.machine.clone());
+                cluster.world.network().partition(std::slice::from_ref(&primary.machine), &others);
+                sleep(SECOND / 10).await;
+                cluster.servers.iter().for_each(|server| server.stop(Stop::PowerCut));
+                let late = LateDisks(vec![(primary.clone(), primary.images())]);
+                primary.disks[0].1.wipe();
+                sleep(SECOND).await;
+                cluster.world.network().heal();
+                cluster.servers.iter().for_each(|server| server.restart());
+                late
+            };
+            let mut follower = client.reader(PATH, following()).await.unwrap();
+            let (mut had, mut cursors) = (Sequences::new(), Vec::new());
+            let mut follow = async || {
+                while let Ok(record) = runtime::timeout(60 * SECOND, follower.next()).await {
+                    let record = record.unwrap().unwrap();
+                    had.entry(record.writer).or_default().push(record.sequence);
+                    if cluster.random().one_in(25) || follower.is_catching_up() {
+                        cursors.push((had.clone(), saved(&follower)));
+                    }
+                }
+            };
+            let (_, late, ()) = tokio::join!(futures::future::join_all(writers), cutting, follow());
+            late.mount().await;
+            follow().await;
+
+            assert!(saved(&follower).to_string().contains("-r"), "no seal was reopened");
+            let all = read_sequences(&client, ReadOptions::default(), Sequences::new()).await;
+            assert_eq!(had, all);
+            for (had, cursor) in cursors {
+                assert_eq!(read_sequences(&client, resuming(&cursor), had).await, all, "from {cursor}");
+            }
+        });
+    }
+}
+
 #[test]
 fn a_job_gets_each_record_once_whichever_splits_are_read_after_a_seal_is_reopened() {
     tell(async |cluster, client| {
@@ -300,6 +376,23 @@ fn a_trim_to_a_cursor_keeps_what_was_put_back_behind_it() {
         assert_eq!(client.trim(PATH, &client::Stop::Cursor(cursor.clone())).await, Ok(Offset(0)));
         let cursor = expect(&client, resuming(&cursor), "c").await;
         assert!(client.trim(PATH, &client::Stop::Cursor(cursor)).await.unwrap() > Offset(0));
+    });
+}
+
+#[test]
+fn retention_gives_readers_time_for_what_was_put_back() {
+    tell(async |cluster, client| {
+        let late = cut_with_letters_in_flight(cluster, &client, "c", false).await;
+        let cursor = expect(&client, ReadOptions::default(), "ab").await;
+        let retention = Some(Retention { age: Some(600 * SECOND), bytes: None });
+        let node = cluster.files()[0].id;
+        client.change(&SetRetention { path: PATH.parse().unwrap(), node, retention }).await.unwrap();
+        sleep(500 * SECOND).await;
+        late.mount().await;
+        sleep(200 * SECOND).await;
+        expect(&client, resuming(&cursor), "c").await;
+        sleep(600 * SECOND).await;
+        expect(&client, ReadOptions::default(), "").await;
     });
 }
 
