@@ -39,3 +39,14 @@ forces a snapshot before each roll and starts the old binary on what the new one
 ## The previous binary
 
 A committed binary would be tens of megabytes for each release, and would suit one platform. CI builds it from the history instead, beside its other builds.
+That takes about 21 minutes of CPU time, once for each `target/`.
+
+## What the tests found
+
+In three passing runs on a machine with a load average of about 100, the slowest append during the rolls took 163, 304 and 301 ms.
+
+A throwaway script also killed, paused, wiped and cloned nodes of both releases at random under load, took every node back to 0.1.0, and then finalized with a server down.
+Seven runs of 100 to 150 s lost no record and repeated none. Two of them also restored a backup with the new release before going back.
+
+It found one fault. After finalizing, a forgotten old gateway answered each batch with 400, on which shippers drop the batch, because "upgrade this program" was an `Invalid` refusal.
+Making it `Unavailable` gave 503, but an old `tail --follow` then waited for ever and printed nothing. So reads of a file get the first kind, and all else the second.

@@ -1,6 +1,7 @@
 //! Golden layouts and bytes for everything that nodes and clients send, and for the catalog's commands and snapshots.
 //!
 //! `level-N.txt` has those of level N. A released level's file changes only where something is renamed.
+//! `UPDATE_GOLDEN=1 cargo test --workspace --test golden` rewrites the newest level's file.
 
 #![allow(clippy::disallowed_methods)]
 
@@ -59,4 +60,15 @@ fn a_new_request_cannot_be_encoded_at_the_previous_level() {
     };
     let advice = "A new request holds an `Added`, unless it is one of `PROBES`.";
     assert_same(&BTreeSet::new(), &describe(Level::OLDEST, &is_new_request), advice);
+}
+
+#[test]
+fn the_newest_level_is_encoded_as_its_golden_file_says() {
+    let found = describe(Level::NEWEST, &|_| true);
+    if std::env::var_os("UPDATE_GOLDEN").is_some() {
+        std::fs::write(path_of(Level::NEWEST), String::from_iter(found.iter().flat_map(|line| [line, "\n"])))
+            .unwrap();
+    }
+    let advice = "If this level is unreleased, run `UPDATE_GOLDEN=1 cargo test --workspace --test golden`.";
+    assert_same(&golden(Level::NEWEST), &found, advice);
 }
