@@ -30,4 +30,5 @@ The simulator's random runs also start twins, and copies of disks at other addre
 
 ## Cost
 
+In simulated time, a server rejoins 30 ms after a crash, where it took 26, and 20 ms after a power cut, as before.
 A server that the leader can't reach rejoins only once its last process has been missed, which takes 3 s. If all its disks are new, it doesn't join until it can be reached.

@@ -32,3 +32,4 @@ An independent review read the fix. The replica is off the list between its inst
 
 That window is now closed. Crashes at 300 points had failed to show it, because it opens only when the copy is longer than the replica that it replaces, and so has its length recorded with a sync.
 `a_replica_is_listed_as_damaged_at_every_step…` installs such a copy on a disk with slow syncs, and looks at the list throughout.
+It fails without the fix.
