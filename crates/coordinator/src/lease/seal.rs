@@ -11,6 +11,8 @@ use crate::recovery::denials::{self, Source};
 pub enum ReplicaReport {
     /// No reply to the fence yet. However long that lasts, silence isn't loss.
     Silent,
+    /// Silent, and down for so long that the seal may be made without it. It may still return with more.
+    Away,
     /// Its server has shown a new disk, or an operator has declared it destroyed.
     Destroyed,
     Replied(FenceReply),
@@ -27,7 +29,7 @@ impl ReplicaReport {
     fn chunks(&self) -> &[ChunkDigest] {
         match self {
             Self::Replied(FenceReply::Live { chunks, .. } | FenceReply::Restarted { chunks }) => chunks,
-            Self::Silent | Self::Destroyed => &[],
+            Self::Silent | Self::Away | Self::Destroyed => &[],
         }
     }
 
@@ -84,7 +86,7 @@ pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
     let shortest_live = live()
         .map(|(_, chunks)| contiguous_prefix(chunks.iter().copied()))
         .min_by_key(|chunks| input.end_of(chunks));
-    let can_use_disks = || input.all_restarted_or_destroyed() && denials::are_credible(input.sources_heard());
+    let can_use_disks = || input.rests_on_disks() && denials::are_credible(input.sources_heard());
     let chunks = shortest_live.or_else(|| can_use_disks().then(|| longest(input)))?;
 
     let commit = live().map(|(commit, _)| commit).fold(input.commit, Offset::max);
@@ -117,10 +119,14 @@ fn contiguous_prefix(chunks: impl Iterator<Item = ChunkDigest>) -> Vec<ChunkDige
 }
 
 impl SealInput {
-    /// Whether no replica is live or silent, and at least one has restarted or the chunks have been found elsewhere (S19).
-    /// The seal then rests on disks alone.
-    pub fn all_restarted_or_destroyed(&self) -> bool {
-        let is_final = |report: &ReplicaReport| *report != ReplicaReport::Silent && report.live().is_none();
+    /// Whether the seal is to be made from disks alone: no replica is live or still awaited, and at least one has restarted
+    /// or the chunks have been found elsewhere (S19).
+    pub fn rests_on_disks(&self) -> bool {
+        let is_final = |report: &ReplicaReport| match report {
+            ReplicaReport::Silent => false,
+            ReplicaReport::Away => denials::can_do_without_third(self.sources_heard()),
+            ReplicaReport::Destroyed | ReplicaReport::Replied(_) => report.live().is_none(),
+        };
         let is_found = self.merged.first().is_some_and(|chunk| chunk.length > 0);
         self.reports.iter().all(is_final) && (is_found || !self.are_all_destroyed())
     }
@@ -161,7 +167,8 @@ impl SealInput {
                 all_held && digest.padded && self.chunk_size.end_of(self.index(nth), &digest) <= commit;
             // A silent replica synced every finished chunk too, and has said nothing to the contrary.
             let holds = |replica: &ReplicaReport| {
-                replica.covers(nth, &digest) || (finished && *replica == ReplicaReport::Silent)
+                replica.covers(nth, &digest)
+                    || (finished && matches!(replica, ReplicaReport::Silent | ReplicaReport::Away))
             };
             SealedChunk { digest, finished, held: self.reports.each_ref().map(holds) }
         };

@@ -19,3 +19,12 @@ pub fn are_credible(denials: impl Iterator<Item = Source> + Clone) -> bool {
     let has = |wanted| denials.clone().any(|source| source == wanted);
     has(Source::Own) || !has(Source::OldImage)
 }
+
+/// Whether the disks that have been `heard` may seal a lease while another of its disks is away.
+///
+/// Every acknowledged frame was on both of the others. So the seal is short only if both are images too new to be known for
+/// old, and then the third has the rest, which is put back when it returns (S11).
+pub fn can_do_without_third(heard: impl Iterator<Item = Source> + Clone) -> bool {
+    assert!(heard.clone().count() <= 2, "one of the lease's three disks is away");
+    heard.filter(|source| *source == Source::Own).count() == 2
+}
