@@ -28,6 +28,8 @@ pub struct Config {
     pub early_close_delay_max: Duration,
     /// How long a seal waits for the other replicas' reports, once the first has come (S10).
     pub seal_delay_max: Duration,
+    /// How long two restarted replicas wait for a third disk that is down, before they seal without it (S10).
+    pub third_disk_timeout: Duration,
 
     /// The first back-off for a server that fails a lease. Each next one doubles.
     pub backoff_min: Duration,
@@ -62,6 +64,7 @@ impl Default for Config {
             hand_over_timeout: Duration::from_secs(5),
             early_close_delay_max: Duration::from_millis(50),
             seal_delay_max: Duration::from_millis(100),
+            third_disk_timeout: Duration::from_secs(15),
             backoff_min: Duration::from_secs(1),
             backoff_max: Duration::from_secs(60),
             reserve_bytes: 2 << 30,

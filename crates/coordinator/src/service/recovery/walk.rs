@@ -151,6 +151,10 @@ pub async fn follow_good_frames(
                         runtime::cover("a copy of a lease gives a frame that its own disks have lost");
                         longer
                     }
+                    // A disk that is away may have the frame, so nobody is asked to give up on it.
+                    (None, _) if is_any_away(leader, handle.lease, disks) => {
+                        return wait_for(Vec::new(), Cause::ReadError);
+                    }
                     (None, Obstacle::Hole(found)) => {
                         hole = Some(found);
                         break;
@@ -165,6 +169,14 @@ pub async fn follow_good_frames(
     }
     leader.repair.unreadable_frames.lock().handle_walk_end(handle, prefix);
     Some(Walk { prefix, hole, route })
+}
+
+/// Whether an unsealed lease has a disk that isn't destroyed, and isn't among those `asked`.
+fn is_any_away(leader: &Leader, lease: LeaseId, asked: &[DiskNumber]) -> bool {
+    leader.read(|catalog| {
+        let mut own = catalog.lease(lease).into_iter().flat_map(|grant| grant.disks);
+        own.any(|disk| !asked.contains(&disk) && catalog.holder(disk).is_some())
+    })
 }
 
 /// What a lease's copies say of the next frame.

@@ -96,12 +96,12 @@ fn appends_go_on_past_a_lease_with_no_live_replica_but_only_once_it_has_run_out(
         assert!(cluster.lease().await.0.first >= lease.limit);
         assert!(cluster.status().await.alarms.iter().any(|alarm| alarm.contains("can't be sealed")));
 
-        // Two restarted replicas can't speak for the third, however long it is silent.
+        // One restarted replica and a new disk can't speak for the third, however long it is silent.
+        replicas[1].disk().wipe();
         replicas[..2].iter().for_each(|replica| cluster.restart(replica));
         runtime::sleep(30 * SECOND).await;
         assert_eq!(cluster.leases().await[0].stage, Stage::Skipped);
 
-        replicas[2].disk().wipe();
         cluster.restart(&replicas[2]);
         cluster.until_catalog(|catalog| catalog.lease(lease.id).is_none()).await;
         cluster.assert_nothing_is_lost().await;

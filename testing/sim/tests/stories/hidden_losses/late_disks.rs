@@ -218,7 +218,11 @@ fn a_seal_that_waits_for_a_missing_disk_of_a_running_server_names_the_disk_and_t
         let donor =
             cluster.servers.iter().find(|it| !replicas.iter().any(|own| Rc::ptr_eq(own, it))).unwrap();
         donor.stop(Stop::PowerCut);
-        while_down(&replicas, || replicas[0].restore(&donor.images()));
+        while_down(&replicas, || {
+            replicas[0].restore(&donor.images());
+            // Two sound disks would seal without the missing one.
+            replicas[1].disks[0].1.wipe();
+        });
         sleep(60 * SECOND).await;
         let ReplicaSlot { addr, disk, .. } = lease.replicas[0].clone();
         let command = format!("`tallyfs server forget {addr} --disk {disk}`");

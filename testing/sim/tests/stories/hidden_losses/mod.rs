@@ -1,6 +1,7 @@
 //! Acknowledged records are either read, or their loss is reported. And while some disk has each frame, they are read.
 
 mod cut_files;
+mod dead_servers;
 mod giving_up;
 mod late_disks;
 mod lease_copies;
