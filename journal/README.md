@@ -10,6 +10,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The lease manager](lease-manager.md): a lease's life as a state machine, which leases a writer is offered, and why lying gains it nothing.
 - [Sealing again needs a fence](sealing-again-needs-a-fence.md): a flaw in S13, which the model found.
 - [Sealing from slow disks and bad sectors](sealing-from-disks.md): one scan a replica, and a read error is silence until an operator says otherwise.
+- [Knowing an old image](knowing-an-old-image.md): each disk keeps raising a stamp, and the catalog is its witness.
+- [Sealing without the third disk](sealing-without-the-third-disk.md): what a site's power cut needs, and what the model said about that disk's return.
 - [Reopening a seal](reopening-a-seal.md): a late disk's frames go back in place, whether or not they prove a commit, and readers catch up.
 - [Hung disks](hung-disks.md): judged by calls that finish, and not by how long any one takes.
 - [The failure detector](failure-detector.md): one adaptive timeout for all silence, a second witness for a brief one, and what became of the rules before it.
@@ -181,7 +183,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L51](bug-L51-a-lease-copy-was-listed-though-it-failed.md) | Fixed | The copy of an unsealed lease was listed though it had failed |
 | [L52](bug-L52-two-histories-leapt-to-one-term.md) | Fixed | Two histories leapt to the same term if each coordinator had two names |
 | [L54](bug-L54-a-segment-shorter-than-its-index.md) | Fixed | A segment that was shorter than its index lost its last frames in silence |
-| [L55](bug-L55-two-old-images-and-an-erased-log.md) | **Partly open** | Two old images and an erased log are sealed short |
+| [L55](bug-L55-two-old-images-and-an-erased-log.md) | Fixed, up to a stated limit | Two old images and an erased log are sealed short |
 | [L60](bug-L60-a-vote-from-the-other-history.md) | Fixed | A coordinator's newer directory passed for a follower of a stale history |
 | [L63](bug-L63-a-frame-that-a-copy-had.md) | Fixed | An operator was told to give up a frame that a copy of the lease had |
 | [L64](bug-L64-giving-up-beside-a-silent-copy.md) | Fixed | A frame could be given up while a copy that had it was down |

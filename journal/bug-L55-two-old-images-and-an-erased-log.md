@@ -1,4 +1,4 @@
-# L55: Two old images and an erased log are sealed short (partly open)
+# L55: Two old images and an erased log are sealed short
 
 ## How it showed
 
@@ -11,10 +11,14 @@ Take two histories. In the first, the two records are never sent, the power fail
 Every disk can hold the same bytes in both, and the coordinators hear of a commit only later. The first history has one damaged disk, so promises 2 and 67 of [the frozen list](../testing/promises/PROMISES.md) demand a seal with no operator, and promise 76 no alarm after it.
 In the second, promises 26 and 70 demand an alarm. No rule for the seal keeps both.
 
+That argument assumes that an old image looks like a disk after a power cut, which is true only of an image from the last moment. An image from an hour before the lease sealed it short too.
+
 ## Fix
 
+The catalog now [knows an old image by its stamp](knowing-an-old-image.md). Two known images don't vouch for an erased log, and three don't end a lease, so both cases wait with an alarm. The rest of this section is what came before that.
+
 A seal that always waits was built with L33's fix, and was H76. That was the worse bug. It took one damaged disk, and stopped the readers of every lease that was open on it. This one takes three losses, and the wait saved no record, since no disk has it any more.
-Three old images lose the same records as silently, under any rule.
+Three images from the last moment lose the same records as silently, under any rule.
 
 The seal still waits unless both witnesses are the lease's own disks, the third has no bad sector in that segment, and nothing at all is left after the last group that has a sound table.
 
@@ -23,15 +27,18 @@ A writer that was appending when the servers stopped does tell the two histories
 ## Test
 
     cargo test --workspace --test hidden_losses surviving_writers
-    cargo test --workspace --test hidden_losses two_old_images_do_not_end_a_chunk_beside_a_zeroed_log    # expected to fail
+    cargo test --workspace --test stories three_losses_raise_an_alarm
+
+The second shows both sides of the limit: images that are 3 s old raise the alarm, and images from the last moment don't.
 
 ## Cost
 
-Nothing beyond [the cost of the writer's commit mark](bug-L29-a-seal-from-one-old-image.md#cost).
+[The stamps](knowing-an-old-image.md#cost), and [the cost of the writer's commit mark](bug-L29-a-seal-from-one-old-image.md#cost).
 
 ## What is left
 
-All of it, if no writer reports a mark before the seal: each had finished, died too or had no record outstanding, or its report came too late. As after any seal with no live replica, no offset is given out twice, and a real disk that returns with more is kept and reported ([L29](bug-L29-a-seal-from-one-old-image.md)).
+The core that the argument above proves impossible, which the promise now states as its limit. After three losses there is an alarm, unless the images are about as new as the lease. Then records that no commit report covered can vanish unnoticed.
+As after any seal with no live replica, no offset is given out twice.
 
 ## Review
 

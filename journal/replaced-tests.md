@@ -1502,3 +1502,12 @@ The simulator's checker has one new exemption, for the ranges that amendments na
 `an_age_limit_judges_a_skipped_lease_by_a_chunk_that_is_surely_newer` demanded that a retention rule drop a skipped lease, which is [L120](bug-L120-retention-passed-a-waiting-seal.md). It now makes the same assertions of an operator's trim by age.
 
 The writers of `consume_through_failovers` never give up, so the default resend window is now an hour for their file, and the test's trims would drop nothing. Its consumer asks for 119 s, where it had 120. Its faults and assertions are unchanged.
+## Two old images beside a zeroed log
+
+`two_old_images_do_not_end_a_chunk_beside_a_zeroed_log` was marked as a known bug. It took its images at the last moment, which is [the case that no rule can detect](bug-L55-two-old-images-and-an-erased-log.md#cause).
+`three_losses_raise_an_alarm_unless_the_images_are_from_the_last_three_seconds` replaces it. That demands the alarm for images that are 3 s old, with one, two and three of them, and shows the limit for images from the last moment.
+
+## Two restarted disks beside a silent one
+
+Two tests expected two sound, restarted disks to wait for the third, and such disks [now seal without it](sealing-without-the-third-disk.md). In each, one of the two is now wiped, so that the seal must still wait, and the assertions are unchanged.
+They are `appends_go_on_past_a_lease_with_no_live_replica…`, which used to wipe the third disk instead, and `a_seal_that_waits_for_a_missing_disk_of_a_running_server…`. `hidden_losses/dead_servers.rs` covers the new rule.
