@@ -17,6 +17,8 @@ const REPLICA_LOSSES_MAX: usize = 2;
 pub(crate) struct LossBudget {
     /// The servers that were wiped, put back to an old image, or destroyed. Any replica on them may have been lost.
     servers: BTreeSet<Addr>,
+    /// The first server that the safety phase put back to an old image.
+    first_image: Option<Addr>,
     rotten: BTreeMap<Handle, BTreeSet<Addr>>,
     /// Some server was counted as lost for damage to its log, which may be to any of its replicas.
     has_damaged_log: bool,
@@ -59,6 +61,13 @@ impl LossBudget {
             self.servers = servers;
         }
         tolerated
+    }
+
+    /// Whether a server may go back to an image of any age. Two fresh images are beyond the promise while the third disk is
+    /// away, so a run whose seals soon do without that disk gets only one.
+    pub fn allows_image(&mut self, addr: &Addr, settings: &Settings) -> bool {
+        settings.coordinator.third_disk_timeout == coordinator::Config::default().third_disk_timeout
+            || self.first_image.get_or_insert_with(|| addr.clone()) == addr
     }
 
     /// Counts what damage to one place of a server's disk may cost, unless that would be more than is tolerated.

@@ -275,7 +275,10 @@ impl Nemesis {
     }
 
     fn lose_disks(&self, fault: Fault, node: &Node) {
-        if !self.try_lose(fault, node) {
+        let is_allowed = fault != Fault::OldImage
+            || node.role != Role::Chunkserver
+            || self.cluster.loss_budget.borrow_mut().allows_image(&node.addr, &self.cluster.settings);
+        if !is_allowed || !self.try_lose(fault, node) {
             return;
         }
         let (random, disk_images) = (self.random(), self.disk_images.borrow());
