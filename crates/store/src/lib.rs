@@ -51,7 +51,7 @@ pub use inspect::{
     inspect_layout, inspect_replica,
 };
 pub use layout::{
-    CHUNKS, INCOMING, LOG, QUARANTINE, ReplicaName, SegmentId, identity_path, replica_at, replica_path,
+    CHUNKS, INCOMING, LOG, QUARANTINE, ReplicaName, STAMP, SegmentId, identity_path, replica_at, replica_path,
 };
 pub use log::{Extent, Table, extents_in_index, extents_in_segment};
 pub use receive::Incoming;

@@ -3,7 +3,7 @@
 //! A run starts the real coordinators, chunkservers and clients on the machines of `sim_runtime`. In the *safety
 //! phase*, a [`workload`] appends and reads while a [`nemesis`] injects faults. In the [`liveness`] phase that follows,
 //! every operation must finish and every chunk be repaired. Some runs then go through a second liveness phase, under a
-//! permanent fault or after a [`hostile`] client's attacks. The [`promises`] are judged throughout, from what clients
+//! permanent fault, or after a site's power cut or a [`hostile`] client's attacks. The [`promises`] are judged throughout, from what clients
 //! were told, from what a [`wiretap`] decodes from the network, and from the disks.
 
 mod catalogs;
@@ -80,6 +80,8 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
             cluster.run_with_permanent_faults(nemesis::permanent::draw(&cluster)).await;
         } else if has_witnesses && random.one_in(5) {
             cluster.run_without_some_coordinators().await;
+        } else if random.one_in(4) {
+            cluster.run_through_a_site_power_cut().await;
         }
         cluster.expect_no_alarm();
         if has_witnesses && cluster.permanent_faults.borrow().is_empty() && random.one_in(3) {

@@ -38,6 +38,10 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
     for mark in [
         "a restarted replica reports from its disk",
         "a lease that can't be sealed is skipped",
+        "a server never returns from a site's power cut",
+        "a server returns late from a site's power cut",
+        "a server returns from a site's power cut on an old image",
+        "a lease is sealed without its third disk",
         "a seal cut a replica short",
         "read errors last for hours",
         "a late copy of a change arrives",

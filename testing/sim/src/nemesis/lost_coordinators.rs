@@ -94,7 +94,7 @@ impl Cluster {
     }
 
     /// A learner is no part of a majority.
-    async fn until_all_coordinators_vote(self: &Rc<Self>) {
+    pub(super) async fn until_all_coordinators_vote(self: &Rc<Self>) {
         let cluster = self.clone();
         let waiting = async move {
             let client = cluster.operator_client();

@@ -14,6 +14,7 @@ mod operator;
 pub(crate) mod permanent;
 mod read_errors;
 mod schedules;
+mod site_power_cut;
 mod upgrade;
 mod widths;
 

@@ -2,7 +2,7 @@
 //! liveness phase in spite of them.
 //!
 //! They don't overlap the safety phase, because the design doesn't survive that without an operator: a server that is
-//! silent for good blocks the seal of a lease whose other two servers have restarted (S10).
+//! silent for good blocks the seal of a lease whose other two servers have restarted, if either has lost data (S10).
 
 use std::rc::Rc;
 
@@ -49,7 +49,7 @@ impl Cluster {
     }
 
     /// Picks the node for `victim`. `None` for a server, if the others would be too few to hold three replicas.
-    fn find(&self, victim: Victim) -> Option<Rc<Node>> {
+    pub(super) fn find(&self, victim: Victim) -> Option<Rc<Node>> {
         let destroyed = &self.loss_budget.borrow().destroyed;
         let mut nodes = match (victim, self.recent_lease(self.files()[0].id)) {
             (Victim::Leader, _) => vec![self.leader().clone()],

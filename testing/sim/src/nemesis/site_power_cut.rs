@@ -1,0 +1,99 @@
+//! A power cut of the whole site, after which one server is late or never returns, and others may be on old images (S10).
+//!
+//! Like a permanent fault, it strikes a cluster that has been fully repaired.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use protocol::level::Feature;
+use sim_runtime::Image;
+
+use super::{Fault, Nemesis, Victim};
+use crate::{Cluster, Node, Stop, workload};
+
+/// By this age an image is known for one, even if its disk was idle.
+const KNOWN_AGE: Duration = Duration::from_secs(40);
+
+impl Cluster {
+    /// Runs the workload, cuts the power, and runs the liveness phase, which gets no help with a server that stays down.
+    pub async fn run_through_a_site_power_cut(self: &Rc<Self>) {
+        self.until_all_coordinators_vote().await;
+        let random = self.random();
+        let has_witnesses = self.level().has(Feature::Witnesses);
+        let mut images = Vec::new();
+        if random.one_in(3) {
+            images.extend(self.image_a_server());
+            runtime::sleep(KNOWN_AGE).await;
+        }
+        // Beside a known old image, or before the upgrade is finalized, a seal does wait for the third disk.
+        let mut stays_down = images.is_empty() && self.level().has(Feature::DiskAges) && random.one_in(2);
+        workload::resume(self);
+        self.sleep_between_ms(500, 3000).await;
+        // Two images this new are beyond the promise while the third disk is away, so there is only one.
+        images.extend(random.one_in(2).then(|| self.image_a_server()).flatten());
+        let nemesis = Nemesis::new(self, Vec::new());
+        for _ in 0..random.between(1..=4) {
+            nemesis.start_appends().await;
+        }
+
+        let absent = self.find(*random.pick(&[Victim::Primary, Victim::Primary, Victim::Secondary]));
+        let site = || self.coordinators.iter().chain(&self.servers);
+        tracing::info!(absent = absent.as_ref().map(|it| it.name()), stays_down, "the site loses power");
+        site().chain(&absent).for_each(|node| node.stop(Stop::PowerCut));
+        // Rot that a coordinator finds only as it starts would be a second loss beside the dead one.
+        if has_witnesses && !self.loss_budget.borrow().has_rolled_back_coordinator() && random.one_in(3) {
+            let dead = random.pick(&self.coordinators).clone();
+            dead.stop(Stop::PowerCut);
+            self.permanent_faults.borrow_mut().push((Fault::PowerCut, dead));
+        }
+        for (server, images) in &images {
+            runtime::cover("a server returns from a site's power cut on an old image");
+            tracing::info!("{} goes back to an old image", server.name());
+            let newest = stamps_of(server);
+            server.restore(images);
+            // Even an image from the last moment may be known, if a stamp has been saved since.
+            stays_down &= stamps_of(server) == newest;
+        }
+        let clients = Vec::from_iter(self.clients.iter().filter(|_| random.one_in(2)));
+        clients.iter().for_each(|node| node.stop(Stop::PowerCut));
+        let boots = site().chain(clients).map(|node| async {
+            self.sleep_between_ms(100, 3000).await;
+            node.restart();
+        });
+        futures::future::join_all(boots).await;
+
+        match absent {
+            Some(server) if stays_down => {
+                runtime::cover("a server never returns from a site's power cut");
+                self.permanent_faults.borrow_mut().push((Fault::PowerCut, server));
+            }
+            Some(server) => {
+                runtime::cover("a server returns late from a site's power cut");
+                runtime::sleep(self.settings.coordinator.third_disk_timeout).await;
+                self.sleep_between_ms(1000, 20_000).await;
+                server.restart();
+                self.sleep_between_ms(100, 5000).await;
+            }
+            None => {}
+        }
+        self.run_liveness_phase().await;
+    }
+
+    /// Takes images of a server that may still lose its data. It is one of a lease's, if there is such a server.
+    fn image_a_server(&self) -> Option<(Rc<Node>, Vec<Image>)> {
+        let mut servers = self.servers.clone();
+        self.random().shuffle(&mut servers);
+        if let Some(lease) = self.recent_lease(self.files()[0].id) {
+            servers.sort_by_key(|server| lease.replicas.iter().all(|replica| replica.addr != server.addr));
+        }
+        let mut budget = self.loss_budget.borrow_mut();
+        servers.retain(|server| !budget.destroyed.contains(&server.addr));
+        let server = servers.into_iter().find(|server| budget.try_lose_server(&server.addr))?;
+        let images = server.images();
+        Some((server, images))
+    }
+}
+
+fn stamps_of(server: &Node) -> Vec<Option<Vec<u8>>> {
+    server.disks.iter().map(|(dir, disk)| disk.read(dir.join(store::STAMP))).collect()
+}
