@@ -3,13 +3,16 @@
 use std::rc::Rc;
 
 use client::Client;
+use protocol::level::Level;
 use protocol::messages::admin::Status;
 use protocol::messages::members::FindLeader;
 use runtime::sleep;
 use sim_runtime::Hang;
 use tallyfs_sim::{Cluster, Node, Settings};
 
-use crate::rolled_back_coordinators::{SECOND, append_one, has_lost_history, tell, tell_on};
+use crate::rolled_back_coordinators::{
+    SECOND, accept_loss, append_one, has_lost_history, roll_back, tell, tell_on,
+};
 use crate::witnesses::{cut_power, restart};
 
 #[test]
@@ -32,6 +35,56 @@ fn a_majority_serves_soon_after_a_power_cut_with_no_operator() {
             assert!(booted.elapsed() < 20 * SECOND, "the cluster served after {:?}", booted.elapsed());
         });
     }
+}
+
+/// Restarts all the coordinators but one, and says whether they have a leader half a minute later.
+async fn elect_without_one(cluster: &Cluster, client: &Client) -> bool {
+    sleep(3 * SECOND).await;
+    cut_power(&cluster.coordinators);
+    restart(&cluster.coordinators[1..]);
+    sleep(30 * SECOND).await;
+    let has_leader = client.call(&FindLeader).await.is_ok();
+    cluster.coordinators[0].restart();
+    sleep(10 * SECOND).await;
+    has_leader
+}
+
+#[test]
+fn a_majority_goes_on_only_once_the_upgrade_that_brings_witnesses_is_finalized() {
+    let mut settings = Settings::plain(1 << 20);
+    settings.cluster.level = Level::OLDEST.into();
+    tell_on(settings, async |cluster, client| {
+        assert!(!elect_without_one(cluster, &client).await);
+        cluster.finalize().await.unwrap();
+        assert!(elect_without_one(cluster, &client).await);
+    });
+}
+
+/// The positions that the servers report are then far ahead of Raft's indices.
+#[test]
+fn a_majority_goes_on_after_a_loss_has_been_accepted() {
+    tell(async |cluster, client| {
+        sleep(3 * SECOND).await;
+        roll_back(cluster, false, async { client.make_directory("/lost").await.unwrap() }).await;
+        accept_loss(&client).await;
+        assert!(elect_without_one(cluster, &client).await);
+    });
+}
+
+/// The other two have heard of its log, and so vote for none that is older, until they give up on it.
+#[test]
+fn a_majority_goes_on_if_the_member_with_the_newest_log_dies_just_after_the_boot() {
+    tell(async |cluster, client| {
+        let (leader, others) = stop_with_an_entry_on_the_leader_alone(cluster, &client).await;
+        restart(&leader);
+        sleep(SECOND).await;
+        leader[0].disks[0].1.hang(Hang::AllCalls);
+        restart(&others);
+        sleep(2 * SECOND).await;
+        cut_power(&leader);
+        sleep(20 * SECOND).await;
+        client.make_directory("/new").await.unwrap();
+    });
 }
 
 /// A bare majority commits a change, and the site loses power. One of that majority stays down, and the rest of it returns
@@ -122,13 +175,7 @@ fn a_member_that_never_restarted_checks_the_history_if_an_old_image_elects_it() 
 #[test]
 fn a_copy_of_entries_that_were_never_confirmed_is_only_a_notice() {
     tell_on(Settings { coordinators: 5, ..Settings::plain(1 << 20) }, async |cluster, client| {
-        sleep(3 * SECOND).await;
-        let (leader, others): (Vec<_>, Vec<_>) =
-            cluster.coordinators.iter().cloned().partition(|member| member.addr == cluster.leader().addr);
-        others.iter().for_each(|member| member.disks[0].1.hang(Hang::AllCalls));
-        runtime::timeout(SECOND / 2, client.make_directory("/never")).await.unwrap_err();
-        cut_power(&cluster.coordinators);
-        others.iter().for_each(|member| member.disks[0].1.end_hang());
+        let (leader, others) = stop_with_an_entry_on_the_leader_alone(cluster, &client).await;
         restart(&others);
         sleep(20 * SECOND).await;
         restart(&leader);
@@ -137,4 +184,19 @@ fn a_copy_of_entries_that_were_never_confirmed_is_only_a_notice() {
         assert!(status.healthy, "{:?}", status.alarms);
         assert!(status.notices.iter().any(|it| it.contains("/replaced-")), "{:?}", status.notices);
     });
+}
+
+/// Returns the leader, and the other members.
+async fn stop_with_an_entry_on_the_leader_alone(
+    cluster: &Cluster,
+    client: &Client,
+) -> (Vec<Rc<Node>>, Vec<Rc<Node>>) {
+    sleep(3 * SECOND).await;
+    let (leader, others): (Vec<_>, Vec<_>) =
+        cluster.coordinators.iter().cloned().partition(|member| member.addr == cluster.leader().addr);
+    others.iter().for_each(|member| member.disks[0].1.hang(Hang::AllCalls));
+    runtime::timeout(SECOND / 2, client.make_directory("/never")).await.unwrap_err();
+    cut_power(&cluster.coordinators);
+    others.iter().for_each(|member| member.disks[0].1.end_hang());
+    (leader, others)
 }
