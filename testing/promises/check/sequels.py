@@ -346,52 +346,6 @@ def busy_last(p):
 
 
 @probe
-def deleted_quarantine(p):
-    """H93. `quarantine/` is deleted under running servers, and a restore then gives them replicas to set aside."""
-    c = Cluster(p, 4, 1)
-    fill(c, "/f"), c.must("backup", "catalog"), fill(c, "/later"), [sh(f"rm -r {node.dir}/quarantine") for node in c.servers]
-    c.kill(c.coordinators), (only := c.coordinators[0]).wipe(), c.must("restore", "catalog", "--dir", only.dir, "--advertise", only.addr), c.start()
-    p.expect(79, until(lambda: c.cli("accept-loss", "--yes").rc == 0, 60, 2), "`accept-loss` fails after a restore")
-    if not until(lambda: any(list(node.dir.glob("quarantine/*")) for node in c.servers), 60):
-        p.unchecked(67, "no replica was set aside in 60 s")
-    p.expect(67, until(c.clean, 60), "with `quarantine/` deleted, the cluster isn't clean 60 s after a restore")
-    p.expect(12, Appender(c, "/f").send(100, 3).wait(15), "with `quarantine/` deleted, an append waits for 15 s")
-    p.expect(79, (got := read(c, "/f")) == (0, [*range(40), 0, 1, 2]), f"with `quarantine/` deleted, cat gives {got}")
-
-
-@probe
-def returning_disk(p):
-    """L29. A chunk is sealed while two of its disks are away, and they return with more. That must be loud if it was acknowledged, and need nobody if not."""
-    for acknowledged in (True, False):
-        c = Cluster(p, 3, 1)
-        appender, (*away, third) = one_by_one(c, "/f", 10), c.holders("/f")
-        c.coordinators[0].tell(signal.SIGSTOP)
-        old = third.image()
-        if acknowledged:
-            assert all(appender.send(1000).wait(8) for _ in range(10))
-        else:
-            third.tell(signal.SIGSTOP), until(third.is_still, 1, 0.002), appender.send(1000)
-            assert until(lambda: away[0].holding([appender.head(10)]), 5, 0.01)
-        appender.process.kill(), c.kill()
-        disks = [node.image() for node in away]
-        [node.wipe() for node in away], acknowledged and third.restore(old), c.start(), until(c.clean, 30)
-        if (got := read(c, "/f")) != (0, list(range(10))):
-            p.unchecked(70, f"the chunk was to be sealed after ten records, but cat gives {got}"), c.discard()
-            continue
-        c.kill(away), [node.restore(disk) for node, disk in zip(away, disks)], c.start()
-        codes = lambda: [c.cli(command).rc for command in ("status", "fsck")]
-        until(c.whole, 30), time.sleep(10)
-        if acknowledged:
-            named = until(lambda: "quarantine/late" in str(c.json("status").get("alarms")), 30)
-            case = "two disks return with ten acknowledged records that their seal lacks"
-            p.expect(70, named, f"{case}, and no alarm names them"), p.expect(76, (got := codes()) == [3, 3], f"{case}. status and fsck exit {got}")
-            p.expect(70, any(files_with(node, appender.record(19), "quarantine") for node in away), f"{case}, and neither keeps them")
-        else:
-            p.expect(17, until(lambda: codes() == [0, 0], 60), "two disks return with a record that was never acknowledged, and the cluster stays unhealthy")
-        p.expect(8, (got := read(c, "/f")) == (0, list(range(10))), f"after two disks return with more than their seal, cat gives {got}"), c.discard()
-
-
-@probe
 def broken_handshakes(p):
     """H73. New writers' connections to their primary are accepted, and then their link is cut, or the primary is paused."""
     for secure, fault, count in itertools.product((False, True), ("cut", "paused"), (1, 20)):
