@@ -1511,3 +1511,25 @@ The writers of `consume_through_failovers` never give up, so the default resend 
 
 Two tests expected two sound, restarted disks to wait for the third, and such disks [now seal without it](sealing-without-the-third-disk.md). In each, one of the two is now wiped, so that the seal must still wait, and the assertions are unchanged.
 They are `appends_go_on_past_a_lease_with_no_live_replica…`, which used to wipe the third disk instead, and `a_seal_that_waits_for_a_missing_disk_of_a_running_server…`. `hidden_losses/dead_servers.rs` covers the new rule.
+
+## The check of the promises, at level 1
+
+Four probes demanded what 0.1.0 did. Their replacements keep the faults and the limits on time, and were written by someone who wrote none of the product. Nobody else has read them yet.
+Each of the four fails on 444491b ([the runs](../testing/promises/verdicts/444491b-probes.txt)).
+
+| Probe | It demanded | It now demands |
+|---|---|---|
+| `returning_disk` | An alarm, the late records in quarantine, and a file without them | Every record at its old offset and on three disks, with no operator. A cursor that had passed them fails until it goes back for them, and a follower gets them or fails. The case of a record that was never acknowledged is now `returning_unacknowledged`. That record may now appear, if old and new readers agree on it |
+| `giving_up` | `cat` exits 0 without the record that was given up on | `cat` exits 1 there, and gives the other 19 with `--allow-repeats`. A fourth case has the commit reported first |
+| `backup` | A saved cursor carries on with no error | It fails each time, with 410 at the gateway, until one read allows repeats. The old demand is still made, and its miss is reported as a limit of promise 79. The new probe `suspensions` has the old tokens, retention and trash |
+| `deleted_quarantine` | A clean cluster after a restore | The same, and that error for a saved cursor |
+
+**One case is excused that used to fail.** In `third_loss`, two disks are wiped and the third goes back to an image from the moment before the last append. The cluster then has the bytes of a history without that append, so no system could notice.
+The case runs unchanged, and its miss is printed as `LIMITED`, where it was `BROKEN`. Only the last record is excused. `three_old_losses` demands the error and the alarm of the same faults once the image is 8 s old, and fails on 444491b.
+
+Four ports keep the check's aim:
+
+- Each writer has its own `--producer`. Otherwise all of one host's writers would share one lease of a wide file.
+- The random fault `rot` harms a disk's two newest files, and the new file `stamp` would always have been one of them. It is now drawn apart, so a seed makes other choices than it did.
+- `flood` also sends garbage inside sound envelopes, at levels 0, 1, 2 and 255.
+- `cursors` also forges a cursor's new field.
