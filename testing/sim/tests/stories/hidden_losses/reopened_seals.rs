@@ -325,14 +325,20 @@ fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets
 fn a_job_gets_each_record_once_whichever_splits_are_read_after_a_seal_is_reopened() {
     tell(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cdefg", true).await;
-        let splits =
-            [client.splits(PATH, 1).await.unwrap(), client.splits(PATH, u64::MAX).await.unwrap()].concat();
+        let mut splits = Vec::new();
+        for target_bytes in [1, 6000, u64::MAX] {
+            splits.extend(client.splits(PATH, target_bytes).await.unwrap());
+        }
         for is_reopened in [false, true] {
             let mut read = Vec::new();
             for split in &splits {
                 read.push(drain(&mut client.read_split(split).await.unwrap()).await);
             }
-            assert_eq!(read, ["ab", "cdef", "g", "abcdefg"].map(|it| (it.to_owned(), None)), "{is_reopened}");
+            assert_eq!(
+                read,
+                ["ab", "cdef", "g", "abcdef", "g", "abcdefg"].map(|it| (it.to_owned(), None)),
+                "{is_reopened}"
+            );
             late.mount().await;
         }
     });
