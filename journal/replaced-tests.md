@@ -1481,6 +1481,7 @@ Nobody else has checked this yet.
 | `no_token_is_taken_on_old_images…` | An operator's unchecked `server forget` succeeds | It is made, and reported as in doubt. A token can't list the members, and an operator can't change them |
 | `names_can_be_listed_once_every_lost_chunkserver_is_forgotten` | Every `server forget` succeeds | All but the last are in doubt |
 | `test_accept_loss_asks_for_newer_servers…` | `accept-loss` refuses a backup that has a skipped lease | It is accepted, and the file is whole. `the_seal_waits_for_servers_that_joined_after_the_backup` covers what the refusal guarded against |
+| `test_a_forged_cursor_stops_no_gateway` | Its set-up restores a secured cluster, and waits for health | The same, after `accept-loss --resume tokens` |
 ## Late disks, and losses that were accepted
 
 Five stories in `late_disks.rs` expected a late disk's frames to go to quarantine, with an alarm or a notice. They are now [put back](reopening-a-seal.md). The faults, timing and seeds are unchanged. Each story now demands every record, three holders, a healthy cluster, an empty quarantine, and an amendment whose proof of a commit is what used to decide between the alarm and the notice.
