@@ -216,6 +216,30 @@ fn an_acknowledged_last_batch_is_delivered_late_or_reported() {
     }
 }
 
+#[test]
+fn what_two_old_images_sealed_away_comes_back_with_a_third_server_that_was_down_for_long() {
+    for (lost, is_proved) in [("c", false), ("cdefg", true)] {
+        tell(async move |cluster, client| {
+            let (_, replicas) = append(cluster, &client, "ab").await;
+            let old = replicas.each_ref().map(|replica| replica.images());
+            replicas.iter().for_each(|replica| stop_reports(cluster, replica));
+            append(cluster, &client, lost).await;
+            replicas[2].stop(Stop::PowerCut);
+            while_down(&replicas[..2], || (0..2).for_each(|slot| replicas[slot].restore(&old[slot])));
+            heal_and_lose_heartbeats(cluster);
+            sleep(600 * SECOND).await;
+            append(cluster, &client, "z").await;
+            let cursor = expect(&client, ReadOptions::default(), "abz").await;
+
+            replicas[2].restart();
+            expect_a_healthy_file(&client, &format!("ab{lost}z")).await;
+            let first = client.reader(PATH, resuming(&cursor)).await.unwrap().next().await;
+            assert_eq!(matches!(first, Err(Error::Missed { .. })), is_proved, "{first:?}");
+            expect(&client, ReadOptions { allow_repeats: is_proved, ..resuming(&cursor) }, lost).await;
+        });
+    }
+}
+
 /// A cursor is saved after every record, so some lie between the seal and the resent copies.
 #[test]
 fn after_an_ordinary_power_cut_every_cursor_gets_each_record_once() {
