@@ -1534,3 +1534,5 @@ Four ports keep the check's aim:
 - The random fault `rot` harms a disk's two newest files, and the new file `stamp` would always have been one of them. It is now drawn apart, so a seed makes other choices than it did.
 - `flood` also sends garbage inside sound envelopes, at levels 0, 1, 2 and 255.
 - `cursors` also forges a cursor's new field.
+Three tests expected two sound, restarted disks to wait for the third, and such disks [now seal without it](sealing-without-the-third-disk.md). In each, one of the two is now wiped, so that the seal must still wait, and the assertions are unchanged.
+They are `appends_go_on_past_a_lease_with_no_live_replica…`, which used to wipe the third disk instead, `a_drain_a_warning_and_an_alarm…`, and `a_seal_that_waits_for_a_missing_disk_of_a_running_server…`. `hidden_losses/dead_servers.rs` covers the new rule.
