@@ -1536,3 +1536,7 @@ Four ports keep the check's aim:
 - `cursors` also forges a cursor's new field.
 Three tests expected two sound, restarted disks to wait for the third, and such disks [now seal without it](sealing-without-the-third-disk.md). In each, one of the two is now wiped, so that the seal must still wait, and the assertions are unchanged.
 They are `appends_go_on_past_a_lease_with_no_live_replica…`, which used to wipe the third disk instead, `a_drain_a_warning_and_an_alarm…`, and `a_seal_that_waits_for_a_missing_disk_of_a_running_server…`. `hidden_losses/dead_servers.rs` covers the new rule.
+
+## A backup from an old image
+
+`test_a_backup_of_coordinators_on_an_old_image_does_not_replace_a_newer_one` forgot two of its four stopped chunkservers, so that a coordinator on an old image would make directories and its log would outgrow the backup's. Any one server may now be the only witness of a change, so that coordinator confirms nothing until all four are forgotten. The test now forgets all four, and demands that the first three commands exit 5. Its faults, its 60 directories and its assertions about the backup are unchanged.
