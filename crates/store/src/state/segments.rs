@@ -438,7 +438,10 @@ impl Log {
             it.compacted_bytes() <= room_bytes
                 && (it.compacted_bytes() < it.bytes || it.has_removed_since.is_some())
         };
-        self.all().filter(is_ready).filter(fits).max_by_key(|it| it.bytes - it.compacted_bytes())
+        self.all()
+            .filter(is_ready)
+            .filter(fits)
+            .max_by_key(|it| it.bytes.saturating_sub(it.compacted_bytes()))
     }
 
     /// Whether the log is idle and has segments to drain, none of which would fit.

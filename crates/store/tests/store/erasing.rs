@@ -79,24 +79,64 @@ fn a_restart_does_not_forget_what_is_to_be_erased() {
     );
 }
 
+async fn fill(disk: &Volume, store: &TestStore) {
+    disk.set_capacity(Some(disk.used_bytes()));
+    Sample::small(9).copy(store, SEALED, 5).await.unwrap_err();
+}
+
+/// Another program takes whatever room is freed, for longer than the delay.
+async fn stay_full(disk: &Volume, store: &TestStore) {
+    let mut capacity_bytes = u64::MAX;
+    for _ in 0..25_000 {
+        capacity_bytes = capacity_bytes.min(disk.used_bytes());
+        disk.set_capacity(Some(capacity_bytes));
+        runtime::sleep(SECOND / 1000).await;
+    }
+    assert_eq!(store.report().health, DiskHealth::Full);
+}
+
+async fn expect_erased_while_full(disk: &Volume, store: &TestStore) {
+    stay_full(disk, store).await;
+    expect_erased_after(0, disk, store).await;
+}
+
 #[test]
 fn a_disk_that_stays_full_erases_a_removed_replica_after_the_delay() {
     in_a_process(async |disk| {
         let store = open_with(busy()).await;
         let fill = async || {
             runtime::disk::replace("/disk/ballast".as_ref(), vec![1; 4 << 20].into()).await.unwrap();
-            disk.set_capacity(Some(disk.used_bytes()));
-            Sample::small(9).copy(&store, SEALED, 5).await.unwrap_err();
+            fill(&disk, &store).await;
         };
         write_and_delete(&disk, &store, fill).await;
-        // Another program takes whatever room is freed.
-        let mut capacity_bytes = u64::MAX;
-        for _ in 0..25_000 {
-            capacity_bytes = capacity_bytes.min(disk.used_bytes());
-            disk.set_capacity(Some(capacity_bytes));
-            runtime::sleep(SECOND / 1000).await;
+        expect_erased_while_full(&disk, &store).await;
+    });
+}
+
+/// Compacting merges a replica's extents in the file, but the store goes on counting each, and so overestimates another copy.
+#[test]
+fn a_full_disk_erases_a_segment_that_compacting_would_not_shorten() {
+    in_a_process(async |disk| {
+        let store = open_with(Config { segment_bytes: 4 << 20, ..busy() }).await;
+        // The first segment's live bytes make the reserve large enough.
+        let large = Sample::new(3, [200_000; 21]);
+        for frame in 0..21 {
+            large.append(&store, frame).await.unwrap();
         }
-        assert_eq!(store.report().health, DiskHealth::Full);
-        expect_erased_after(0, &disk, &store).await;
+        let kept = Sample::new(1, [10; 300]);
+        for frame in 0..300 {
+            kept.append(&store, frame).await.unwrap();
+        }
+        let first = Sample::new(2, [10]);
+        first.append(&store, 0).await.unwrap();
+        let compact_once = async || {
+            runtime::disk::replace("/disk/ballast".as_ref(), vec![1; 40 << 20].into()).await.unwrap();
+            fill(&disk, &store).await;
+            store.delete(first.handle).await.unwrap();
+            stay_full(&disk, &store).await;
+        };
+        write_and_delete(&disk, &store, compact_once).await;
+        expect_erased_while_full(&disk, &store).await;
+        assert!(kept.read(&store, LEASED).await.unwrap() == kept.bytes(300));
     });
 }
