@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use protocol::messages::data::Ping;
-use protocol::messages::heartbeat::Register;
+use protocol::messages::heartbeat::{DiskHealth, Register};
 use protocol::{Addr, DiskId, Incarnation, Refusal};
 use rpc::Connection;
 use runtime::Instant;
 
 use super::{Leader, alarms};
-use crate::catalog::{Catalog, Command, DiskState};
+use crate::catalog::{Catalog, Command, DiskNumber, DiskState};
 
 /// A clone asks again several times a second, so one that hasn't for this long is taken to have stopped.
 const CLONE_TIMEOUT: Duration = Duration::from_secs(10 * 60);
@@ -54,6 +54,8 @@ struct AddressClaim {
     is_incumbent_missing: bool,
     /// The newcomer has one of the incumbent's disks, or a copy of it.
     shares_disk: bool,
+    /// The incumbent hasn't reported that disk as failed, as it would if the volume had been moved from under it.
+    may_have_copy: bool,
     /// The newcomer has been seen to run beside an earlier process of this address.
     is_known_clone: bool,
     /// The newcomer had the address just before the incumbent.
@@ -77,7 +79,7 @@ impl AddressClaim {
     /// One IP address on two machines leads now to one and now to the other, so a known clone gains nothing by answering.
     /// With a copied disk it is stale, and stays out even if the incumbent stops.
     fn is_hopeless(self) -> bool {
-        self.is_known_clone && (self.shares_disk || !self.is_incumbent_missing)
+        self.is_known_clone && (self.may_have_copy || !self.is_incumbent_missing)
     }
 
     fn verdict(self, answerer: Answerer) -> Verdict {
@@ -106,7 +108,7 @@ impl Leader {
 
     async fn check_address(self: &Arc<Self>, register: &Register) -> Result<(), Refusal> {
         let &Register { ref addr, incarnation, .. } = register;
-        let Some((incumbent, shared_disk, claim)) = self.read(|it| self.address_claim(it, register)) else {
+        let Some((incumbent, copied_disk, claim)) = self.read(|it| self.address_claim(it, register)) else {
             return Ok(());
         };
         let answering = if claim.is_hopeless() { None } else { self.process_at(addr).await };
@@ -131,11 +133,11 @@ impl Leader {
                 runtime::cover("a second server at one address is refused");
                 if claim.is_known_clone || !claim.is_returning {
                     self.clones.lock().note(incarnation, runtime::now()).has_taken_address = true;
-                    if let Some(disk) = shared_disk {
+                    if let Some(disk) = copied_disk {
                         self.record_copy(register, disk).await?;
                     }
                 }
-                let copy = shared_disk
+                let copy = copied_disk
                     .map(|disk| format!(", and an empty directory in place of its copy of disk {disk}"));
                 let alarm = format!(
                     "a second server with the address {addr} can't join, since two servers can't share one; find the one \
@@ -147,7 +149,7 @@ impl Leader {
         }
     }
 
-    /// The incumbent at the newcomer's address if there is one, a disk that both have, and the rest of the evidence.
+    /// The incumbent at the address if there is one, a disk of which the newcomer may have a copy, and the rest of the evidence.
     fn address_claim(
         &self,
         catalog: &Catalog,
@@ -155,21 +157,26 @@ impl Leader {
     ) -> Option<(Incarnation, Option<DiskId>, AddressClaim)> {
         let number = catalog.server_at(&register.addr)?;
         let incumbent = catalog.server(number).filter(|it| it.incarnation != register.incarnation)?;
-        let shared_disk =
-            incumbent.disks.iter().map(|it| catalog.disk(*it).id).find(|id| register.disks.contains(id));
         let has_taken_address =
             self.clones.lock().0.get(&register.incarnation).is_some_and(|it| it.has_taken_address);
         let registry = self.registry.read();
         let state = registry.state_of(number);
+        let shared = || incumbent.disks.iter().filter(|it| register.disks.contains(&catalog.disk(**it).id));
+        let may_be_copied = |disk: &&DiskNumber| {
+            catalog.cloned_disk(register) == Some(catalog.disk(**disk).id)
+                || registry.disk_report(**disk).is_none_or(|report| report.health != DiskHealth::Failed)
+        };
+        let copied_disk = shared().find(may_be_copied).map(|disk| catalog.disk(*disk).id);
         let claim = AddressClaim {
             was_incumbent_heard: state.is_some_and(|it| it.last_heard.is_some()),
             is_incumbent_missing: state.is_some_and(|it| it.missing),
-            shares_disk: shared_disk.is_some(),
+            shares_disk: shared().next().is_some(),
+            may_have_copy: copied_disk.is_some(),
             is_known_clone: has_taken_address
-                || (shared_disk.is_some() && catalog.cloned_disk(register) == shared_disk),
+                || (copied_disk.is_some() && catalog.cloned_disk(register) == copied_disk),
             is_returning: state.is_some_and(|it| it.predecessor == Some(register.incarnation)),
         };
-        Some((incumbent.incarnation, shared_disk, claim))
+        Some((incumbent.incarnation, copied_disk, claim))
     }
 
     /// A disk may move to another server. But if the last one is still running it, this is a copy. A copy is stale, so

@@ -80,6 +80,26 @@ fn a_refused_twin_stays_out_while_the_original_and_the_coordinators_restart() {
     }
 }
 
+/// The old process outlives its volumes, and still answers when the new machine starts.
+#[test]
+fn volumes_that_have_moved_with_their_address_join_once_the_old_process_has_stopped() {
+    tell(async |cluster, client| {
+        let (_, [old, ..]) = append(cluster, &client, "a").await;
+        let disks = disks_at(&client, &old.addr).await;
+        old.volumes().for_each(|disk| disk.hang(sim_runtime::Hang::AllCalls));
+        sleep(120 * SECOND).await;
+        let new = cluster.start_twin("new", &old, true);
+        sleep(3 * SECOND).await;
+        let alarms = client.call(&Status).await.unwrap().alarms;
+
+        old.stop(Stop::PowerCut);
+        cluster.world.network().set_stale_name(&old.machine, Some(&new.machine));
+        sleep(20 * SECOND).await;
+        assert_eq!(disks_at(&client, &old.addr).await, disks);
+        assert!(!alarms.iter().any(|alarm| alarm.contains("in place of its copy")), "{alarms:?}");
+    });
+}
+
 #[test]
 fn a_restart_does_not_wait_for_the_old_process_to_be_missed() {
     for how in [Stop::Crash, Stop::PowerCut] {
