@@ -13,25 +13,31 @@ ENDINGS = {
     "sys.exit": "out = write(); sys.exit(0)",
     "an exit function that predates the import": "at_exit.append(write)",
     **{f"a {method} worker": f"run_worker('{method}')" for method in ["fork", "forkserver", "spawn"]},
+    "a worker's thread that outlives its target": "run_worker('fork', write_in_thread)",
+    "such a thread, with an earlier appender": "run_worker('fork', lambda: write_in_thread(open_appender()))",
 }
 
 
 def run(cluster, path, tmp_path, ending, timeout=TIMEOUT, victims=()):
     (tmp_path / "program.py").write_text(f"""
-import atexit, multiprocessing, os, signal, sys
+import atexit, multiprocessing, os, signal, sys, threading
 at_exit = []
 atexit.register(lambda: [work() for work in at_exit])
 import tallyfs
-def write():
-    out = tallyfs.connect(timeout={timeout}).appender("{path}")
+def open_appender():
+    return tallyfs.connect(timeout={timeout}).appender("{path}")
+def write(out=None):
+    out = out or open_appender()
     for pid in {list(victims)}:
         os.kill(pid, signal.SIGKILL)
     for number in range(1000):
         out.append(str(number))
     print("queued")
     return out
-def run_worker(method):
-    worker = multiprocessing.get_context(method).Process(target=write)
+def write_in_thread(out=None):
+    threading.Thread(target=lambda: threading.main_thread().join() or write(out)).start()
+def run_worker(method, target=write):
+    worker = multiprocessing.get_context(method).Process(target=target)
     worker.start()
     worker.join()
     sys.exit(worker.exitcode)

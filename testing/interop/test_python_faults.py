@@ -38,6 +38,7 @@ class Lane:
         self.open = lambda: fs.appender(PATH, producer=name)
         self.out = self.open()
         self.records = {self.out: []}
+        self.replacing = threading.Lock()
 
     def append(self, record):
         while True:
@@ -46,7 +47,7 @@ class Lane:
                 ack = out.append(record)
                 self.records[out].append(record)
                 return ack
-            with contextlib.suppress(tallyfs.Unhealthy, tallyfs.Unreachable):
+            with self.replacing, contextlib.suppress(tallyfs.Unhealthy, tallyfs.Unreachable):
                 if out is self.out:
                     self.records[new := self.open()] = []
                     self.out = new

@@ -68,6 +68,74 @@ assert stored() == returned, f"{{len(set(stored()) & set(interrupted))}} interru
     run(cluster, path, script)
 
 
+@pytest.mark.parametrize("call", ["out.append(record)", "append(data=record)", "partial(record)", "out.append(*[record])"])
+def test_an_interrupted_append_whose_ack_is_not_kept_has_queued_nothing(cluster, path, call):
+    script = f"""
+records, returned, interrupted = map(str, itertools.count()), [], []
+with fs.appender(path) as out:
+    append, partial = out.append, functools.partial(out.append)
+    start_interrupting()
+    while len(interrupted) < 200:
+        record = next(records)
+        try:
+            is_armed = True
+            {call}
+            is_armed = False
+            returned.append(record)
+        except Interrupt:
+            interrupted.append(record)
+    stop_interrupting()
+assert stored() == returned
+"""
+    run(cluster, path, script)
+
+
+def test_an_append_that_is_interrupted_as_a_profiler_sees_it_return_has_queued_nothing(cluster, path):
+    script = """
+def profiler(_frame, event, function):
+    if event == "c_return" and function.__name__ == "append":
+        signal.raise_signal(signal.SIGINT)
+signal.signal(signal.SIGINT, signal.default_int_handler)
+with fs.appender(path) as out:
+    try:
+        sys.setprofile(profiler)
+        out.append("record")
+        sys.exit("it wasn't interrupted")
+    except KeyboardInterrupt:
+        pass
+assert stored() == []
+"""
+    run(cluster, path, script)
+
+
+def test_ctrl_c_at_any_step_of_opening_a_scan_costs_a_program_neither_its_wake_up_descriptor_nor_a_signal(cluster, path):
+    script = """
+import os
+signal.signal(signal.SIGINT, signal.default_int_handler)
+told, own = os.pipe2(os.O_NONBLOCK)
+signal.set_wakeup_fd(own)
+batches = fs.scan(path)
+batches.__arrow_c_stream__()  # The first time has more steps.
+def press(_frame, event, _function):
+    if event in ("call", "c_return") and next(steps) == step:
+        signal.raise_signal(signal.SIGINT)
+for step in itertools.count():
+    steps = itertools.count()
+    try:
+        sys.setprofile(press)
+        batches.__arrow_c_stream__()
+        taken, steps = steps, itertools.repeat(None)
+        break
+    except KeyboardInterrupt:
+        assert signal.set_wakeup_fd(own) == own, f"the descriptor was lost at step {step}"
+        assert os.read(told, 9) == bytes([signal.SIGINT])
+sys.setprofile(None)
+assert next(taken) == step > 5, "a Ctrl-C was swallowed"
+"""
+    cluster.run("append", path, input=b"record")
+    run(cluster, path, script)
+
+
 @pytest.mark.parametrize("hook", HOOKS)
 def test_an_interrupted_next_takes_no_record_and_leaves_the_cursor_before_it(cluster, path, hook):
     script = f"""
@@ -119,7 +187,8 @@ assert stored() == ["record"] * 2
 @pytest.mark.parametrize(
     "statement", ["list(map(out.append, source()))", "[out.append('1'), fail()]", "[f('1') for f in [out.append, fail]]"]
 )
-def test_a_later_exception_withdraws_no_record(cluster, path, statement, error):
+@pytest.mark.parametrize("hook", ["pass", "sys.setprofile(debugger)", "import cProfile; cProfile.Profile().enable()"])
+def test_a_later_exception_withdraws_no_record(cluster, path, statement, error, hook):
     script = f"""
 def fail(*_):
     raise {error}
@@ -127,6 +196,7 @@ def source():
     yield "1"
     fail()
 with fs.appender(path) as out:
+    {hook}
     try:
         {statement}
     except {error}:

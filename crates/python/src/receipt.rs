@@ -58,11 +58,9 @@ pub struct Receipt(u64);
 impl CallSite {
     /// Begins a call, which shows that its caller has any earlier result. `None` if no handler can interrupt its return.
     pub fn enter(py: Python<'_>) -> PyResult<Option<Self>> {
-        static GET_PROFILE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let Some(frame) = is_main_thread(py)?.then(|| running_frame(py)).flatten() else { return Ok(None) };
         confirm_arrivals(py);
-        let is_profiled = !GET_PROFILE.import(py, "sys", "getprofile")?.call0()?.is_none();
-        Ok(Some(Self { instruction: Instruction::of(&frame)?, is_profiled }))
+        Ok(Some(Self { instruction: Instruction::of(&frame)?, is_profiled: is_profiled(py)? }))
     }
 
     /// Ends the call. `confirm` runs once its result is known to have arrived, or is dropped for any reason but an interrupt.
@@ -91,12 +89,14 @@ impl CallSite {
     /// Whether `error` has taken the place of the call's result.
     ///
     /// The instruction is then in the traceback already. It isn't yet when native code drops a result that it was given, as
-    /// `list(map(append, source))` does if the source raises. Nor is it when a handler raises inside a profile function.
+    /// `list(map(append, source))` does if the source raises. Nor is it when a handler raises inside a profile function,
+    /// but Python then removes that function.
     fn is_interrupted_by(&self, py: Python<'_>, error: &PyErr) -> PyResult<bool> {
         let Some(frame) = running_frame(py) else { return Ok(false) };
         let raised_in = error.traceback(py).map(|it| it.getattr(intern!(py, "tb_frame"))).transpose()?;
         let is_unwinding = raised_in.is_some_and(|it| it.is(&frame));
-        let is_from_profiler = self.is_profiled && !error.is_instance_of::<PyException>(py);
+        let is_from_profiler =
+            self.is_profiled && !is_profiled(py)? && !error.is_instance_of::<PyException>(py);
         Ok((is_unwinding || is_from_profiler) && Instruction::of(&frame)? == self.instruction)
     }
 }
@@ -141,6 +141,11 @@ extern "C" fn check_arrivals(_: *mut c_void) -> c_int {
     IS_CHECK_SCHEDULED.set(false);
     Python::try_attach(confirm_arrivals);
     0
+}
+
+fn is_profiled(py: Python<'_>) -> PyResult<bool> {
+    static GET_PROFILE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    Ok(!GET_PROFILE.import(py, "sys", "getprofile")?.call0()?.is_none())
 }
 
 fn running_frame(py: Python<'_>) -> Option<Bound<'_, PyAny>> {

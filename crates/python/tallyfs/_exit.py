@@ -4,8 +4,11 @@ import atexit
 import contextlib
 import os
 import sys
+import threading
 
 from . import _native
+
+_FLUSHER_NAME = "tallyfs-exit"
 
 
 @atexit.register
@@ -26,12 +29,34 @@ def watch_worker() -> None:
         register(None)
         # A worker that is still importing the main module has yet to clear its finalizers.
         util.register_after_fork(_flush_worker, register)
+        # A thread may open the first appender after the finalizers have run.
+        if util.is_exiting():
+            _flush_worker()
 
 
 def _flush_worker() -> None:
     is_worker = sys.modules["multiprocessing"].parent_process() is not None
     if not is_worker or isinstance(sys.exc_info()[1], KeyboardInterrupt):
         return
+    # A worker runs its finalizers before it waits for its threads, and those may go on appending.
+    if set(_awaited_threads()) - {threading.main_thread()}:
+        threading.Thread(target=_flush_after_threads, name=_FLUSHER_NAME, daemon=False).start()
+    else:
+        _flush_or_fail()
+
+
+def _awaited_threads() -> list[threading.Thread]:
+    """The program's threads that must end before the process does."""
+    return [it for it in threading.enumerate() if it.is_alive() and not it.daemon and it.name != _FLUSHER_NAME]
+
+
+def _flush_after_threads() -> None:
+    while threads := _awaited_threads():
+        threads[0].join()
+    _flush_or_fail()
+
+
+def _flush_or_fail() -> None:
     with contextlib.suppress(KeyboardInterrupt):
         if _native.flush_all():
             return
