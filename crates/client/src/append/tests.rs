@@ -267,9 +267,15 @@ impl Primaries {
 }
 
 proptest! {
-    /// Requests and replies are delayed, reordered and lost, leases change, and records are given up on.
+    // A writer gives up at most once, so it takes this many cases to try a thousand moments for that.
+    #![proptest_config(ProptestConfig::with_cases(2048))]
+
+    /// Requests and replies are delayed, reordered and lost, leases change, and records are given up on, early or late.
     #[test]
-    fn outcomes_are_honest_and_order_holds(steps in prop::collection::vec((0..12u8, 0..64usize), 0..300)) {
+    fn outcomes_are_honest_and_order_holds(
+        steps in prop::collection::vec((0..12u8, 0..64usize), 0..300),
+        give_up_below in prop::sample::select(&[1, 4, 20][..]),
+    ) {
         let mut harness = Harness::new(Config { eager_requests: 3, batch_bytes: 100, ..Config::default() });
         let mut primaries = Primaries::default();
         // A request whose connection was lost can still arrive, and its reply goes nowhere.
@@ -298,7 +304,7 @@ proptest! {
                     primaries = Primaries { file: primaries.file, ..Primaries::default() };
                     harness.writer.resend_outstanding();
                 }
-                10 if pick < 4 => harness.give_up_through(harness.writer.outstanding().start),
+                10 if pick < give_up_below => harness.give_up_through(harness.writer.outstanding().start),
                 _ => {}
             }
         }

@@ -1,6 +1,5 @@
 //! An operator's requests to go on after history has been lost (S19).
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use protocol::level::{Added, Feature};
@@ -11,7 +10,7 @@ use protocol::{Addr, Refusal, TokenId};
 use super::Leader;
 use super::alarms::describe_first_few;
 use super::history_check::UNREPORTED_SERVERS_MAX;
-use crate::catalog::{Catalog, Command, Grant, Stage};
+use crate::catalog::{Catalog, Command};
 
 fn describe_silent(silent: &[Addr]) -> Option<String> {
     (silent.len() > UNREPORTED_SERVERS_MAX).then(|| {
@@ -24,15 +23,8 @@ fn describe_silent(silent: &[Addr]) -> Option<String> {
     })
 }
 
-/// A backup may lack the last commit mark of a lease that was skipped in it. If the lost history moved that lease's chunks to
-/// servers that joined later, nothing would wait for those, and below the level at which log positions count the servers,
-/// only the operator knows of them (S19).
 fn describe_unreported(catalog: &Catalog) -> Option<String> {
-    (catalog.is_restored() && !catalog.has(Feature::Witnesses)).then_some(())?;
-    let is_unreported =
-        |grant: &&Grant| grant.stage == Stage::Skipped && !catalog.is_abandoned(grant.lease.id);
-    let files =
-        BTreeSet::from_iter(catalog.unsealed_leases().filter(is_unreported).map(|it| it.lease.id.file));
+    let files = catalog.files_with_unreported_records();
     let paths = describe_first_few(files.into_iter(), |file| catalog.path_of(file).to_string(), "files");
     (!paths.is_empty()).then(|| {
         format!(

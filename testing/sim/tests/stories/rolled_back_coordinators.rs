@@ -387,10 +387,13 @@ fn a_copy_of_a_change_that_was_replaced_is_an_alarm_until_it_is_removed() {
             follower.restart();
             sleep(10 * SECOND).await;
             let alarms = client.call(&Status).await.unwrap().alarms;
-            Vec::from_iter(alarms.into_iter().filter(|alarm| alarm.contains("/replaced-")))
+            Vec::from_iter(alarms.into_iter().filter(|alarm| !alarm.contains("have lost history")))
         };
         let alarms = alarms_after_restart().await;
-        assert!(matches!(&alarms[..], [it] if it.contains(&*follower.addr)), "{alarms:?}");
+        assert!(
+            matches!(&alarms[..], [it] if it.contains(&*follower.addr) && it.contains("/replaced-")),
+            "{alarms:?}"
+        );
         assert_eq!(alarms_after_restart().await, alarms);
         assert!(has_lost_history(&client).await);
 

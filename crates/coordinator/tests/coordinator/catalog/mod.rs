@@ -18,6 +18,7 @@ mod retention;
 mod revisions;
 mod servers;
 mod snapshots;
+mod unfinalized;
 mod wide_histories;
 mod wide_offsets;
 mod width;
@@ -59,8 +60,12 @@ impl Deref for Log {
 
 impl Log {
     fn new(servers: u64, racks: u64) -> Self {
+        Self::with(Settings::default(), servers, racks)
+    }
+
+    fn with(settings: Settings, servers: u64, racks: u64) -> Self {
         let mut log = Self { catalog: Catalog::default(), entries: 0 };
-        let settings = Settings { chunk_size: (CHUNK as u32).try_into().unwrap(), ..Settings::default() };
+        let settings = Settings { chunk_size: (CHUNK as u32).try_into().unwrap(), ..settings };
         log.apply(Command::Init(settings)).unwrap();
         log.apply(Command::BeginEpoch(LeaderEpoch(1))).unwrap();
         for server in 0..servers {
