@@ -150,6 +150,8 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L104](bug-L104-servers-newer-than-a-backup.md) | Fixed | A restore seals a lease short if its chunks are on servers that are newer than the backup, and down |
 | [L108](bug-L108-a-copy-that-was-not-mended.md) | Fixed | A lease's copy missed frames that a returning disk had after a bad one |
 | [L109](bug-L109-a-log-freed-with-no-inode-for-a-length.md) | Fixed | A disk with no room for a record freed the log that showed a replica's length |
+| [L190](bug-L190-a-workers-thread-outlived-the-flush.md) | Fixed | A Python worker exited 0 without the records that one of its threads had queued |
+| [L191](bug-L191-a-profiler-withdrew-a-record.md) | Fixed | Under a profiler, an exception withdrew a record whose `append` had returned |
 | [L120](bug-L120-retention-passed-a-waiting-seal.md) | Fixed | Retention deleted records that a waiting seal kept readers from |
 | [L11](bug-L11-backup-replaces-other-files.md) | Fixed | `backup` replaced another cluster's backup, a link or a device |
 | [L12](bug-L12-restore-drops-earlier-records.md) | Fixed | A restore silently dropped records from before the backup |
@@ -333,6 +335,8 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H86](bug-H86-a-slow-disk-lengthened-maintenance.md) | Fixed | A slow disk lengthened other servers' maintenance windows |
 | [H90](bug-H90-a-signal-on-another-thread.md) | Fixed | Opening a scan can cost an asyncio program a signal that another thread takes |
 | [H150](bug-H150-two-servers-with-one-address.md) | Fixed | Two servers with one address kept replacing each other |
+| [H190](bug-H190-erasing-panicked-a-full-disk.md) | Fixed | Erasing a segment could panic the server of a full disk |
+| [H191](bug-H191-a-moved-volume-taken-for-a-copy.md) | Fixed | A volume that moved with its address was taken for a copy |
 | [H91](bug-H91-a-stop-stuck-on-its-last-words.md) | Fixed | A stopped `tail --cursor` never ended if its stderr was stuck too |
 | [H93](bug-H93-a-deleted-quarantine.md) | Fixed | Disks whose `quarantine/` directory was deleted kept failing, and appends stopped |
 | [H94](bug-H94-a-seal-waited-for-an-unnamed-disk.md) | Fixed | A seal waited for a missing disk, and its alarm named only servers that were up |

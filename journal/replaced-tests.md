@@ -1424,7 +1424,7 @@ An independent review finds it as strict, since the old case has the same steps 
 
 ## Tests that appended after a failed record
 
-[A failed record now fails its appender](failing-an-appender.md), so these tests demanded what is now refused. They await an independent check. Their faults and timeouts are unchanged.
+[A failed record now fails its appender](failing-an-appender.md), so these tests demanded what is now refused. Their faults and timeouts are unchanged.
 
 | Test | Now |
 |---|---|
@@ -1434,15 +1434,27 @@ An independent review finds it as strict, since the old case has the same steps 
 | `test_outcomes_are_true_and_every_way_of_reading_gives_each_record_once` | Its threads replace a failed appender. Each appender's records must be a prefix, and a thread's acknowledged records in order across appenders. An unknown record is no longer ordered with a later appender's |
 | The simulator's writers | Each ends its bursts once its appender has closed, and opens the next |
 
+**An independent check** found one of these looser. `outcomes_are_honest_and_order_holds` had given up several times in each of its 256 cases, and now did so at most once, and in under two thirds of them.
+It now runs 2,048 cases, and each draws the old rate, the new one or a lower one. The others are as strict or stricter, with the same faults and deadlines.
+In `test_outcomes_are_true…` the order that is no longer demanded is between two writers, which was never promised. Its two threads could each replace the same appender, so they now take a lock. The simulator's writers skip only appends that would be refused.
+
 ## A shipper that restarts its numbering
 
-The marked test of L41 sent the same bytes as a retry and demanded two records, while another test demands one. `test_a_shipper_that_restarts_its_numbering_loses_no_batch_unless_it_has_no_epoch` demands two with epochs, and exactly one without. It awaits an independent check.
+The marked test of L41 sent the same bytes as a retry and demanded two records, while another test demands one. `test_a_shipper_that_restarts_its_numbering_loses_no_batch_unless_it_has_no_epoch` demands two with epochs, and exactly one without.
+
+**An independent check** agrees that the old test demanded the impossible, and finds that the new one pins both sides of the limit exactly.
 
 ## The tests of Ctrl-C in Python
 
-These await an independent check too. Three tests stepped through the code that borrowed the wake-up descriptor (H48, H65 and H90), which is deleted. `test_a_scan_never_touches_the_wake_up_descriptor…` replaces them. It sends two signals at every step of opening a scan, and demands that asyncio gets them all.
+Three tests stepped through the code that borrowed the wake-up descriptor (H48, H65 and H90), which is deleted. `test_a_scan_never_touches_the_wake_up_descriptor…` replaces them. It sends two signals at every step of opening a scan, and demands that asyncio gets them all.
 
 The two marked tests of W61 are replaced by `test_the_file_has_exactly_the_records_whose_append_returned`, which has their calls and hooks, twice as many interrupts, and also demands every record whose `append` returned. The old test under a debugger waited for a Python frame named `append`, which no longer exists.
+
+**An independent check** found both replacements looser, and has put back what they left out. The package passes all three tests.
+
+- The new test of W61 always keeps the `Ack`, and counts a call as returned if it has one, even though the statement raised. `test_an_interrupted_append_whose_ack_is_not_kept…` makes the old demand of the old statements.
+- Nothing sent the signal at the very moment of the return any more. `test_an_append_that_is_interrupted_as_a_profiler_sees_it_return…` does.
+- Under asyncio's handlers a signal raises nothing, so no step of opening a scan met a `KeyboardInterrupt`. `test_ctrl_c_at_any_step_of_opening_a_scan…` is back, on the public interface.
 
 ## The shared set-up of leases' copies
 
@@ -1468,10 +1480,12 @@ A second person read the replacement, and agrees that it excuses no chunk that h
 
 `a_damaged_replica_is_mended_by_one_copy` rotted the replica on the lease's first secondary, ten seconds after the append. Its own comment says that repair may have moved the chunk to a third rack by then. When the seeds took
 other paths, the move took that very replica, and the test stopped in its set-up with "there is such a replica". It now rots the first secondary that still has one. Its assertions, times and seeds are unchanged.
-Nobody else has checked this yet.
+
+**An independent check** finds it as strict. It rots the same replica as before wherever that one exists, and it fails if neither secondary has one.
+
 ## Tests that demanded the rules from before witnesses
 
-[Witnesses](witnesses.md) change what these tests demanded. An independent check of these replacements is still to be made.
+[Witnesses](witnesses.md) change what these tests demanded.
 
 | Test | What it demanded | What it demands now |
 |---|---|---|
@@ -1481,6 +1495,15 @@ Nobody else has checked this yet.
 | `no_token_is_taken_on_old_images…` | An operator's unchecked `server forget` succeeds | It is made, and reported as in doubt. A token can't list the members, and an operator can't change them |
 | `names_can_be_listed_once_every_lost_chunkserver_is_forgotten` | Every `server forget` succeeds | All but the last are in doubt |
 | `test_accept_loss_asks_for_newer_servers…` | `accept-loss` refuses a backup that has a skipped lease | It is accepted, and the file is whole. `the_seal_waits_for_servers_that_joined_after_the_backup` covers what the refusal guarded against |
+
+**An independent check** tightened three of these.
+
+- `four_of_five_go_on…` had gained a second, and has its minute again. It also waits 2 s before the power cut. That is a real limit: members that lose power within a second of `init` or of finalizing may not know that they have witnesses, and then wait as before.
+- `a_copy_of_a_change_that_was_replaced…` ignored every other alarm. It now allows only the one for lost history.
+- A cluster that isn't finalized still refuses the backup with a skipped lease, and nothing tested that any more. `a_backup_that_lacks_a_commit_mark_needs_an_operators_word` tests the rule, though not through the command.
+
+The tests of H134 now demand less of consensus, since the copy is still made, but its harm was the alarm, and that is tested. The two tests of `server forget` are stricter.
+
 | `test_a_forged_cursor_stops_no_gateway` | Its set-up restores a secured cluster, and waits for health | The same, after `accept-loss --resume tokens` |
 ## Late disks, and losses that were accepted
 
@@ -1498,11 +1521,33 @@ Three stories expected a reader to pass an acknowledged record that was given up
 `test_lost_coordinators_are_restored_from_what_a_release_saved` expected old cursors to carry on after `accept-loss`. On a finalized cluster it now demands `Lost` first, and then exactly the same records.
 
 The simulator's checker has one new exemption, for the ranges that amendments name. A read that began before one was first listed may go back to it, may take a record from its resent copy, and may stop with `Missed`. A read that starts above the range may also take the resent copy. It excuses no repeat, no disorder within a writer, and no miss of an acknowledged record.
+
+## Other changes to tests since 0.1.0
+
+An independent check read the diff of the other existing tests, checkers and nemeses, and compared the names of all tests. It found no seed, scenario or limit changed, no mutant dropped, and no test newly ignored. These changes had no entry.
+
+| Change | Verdict |
+|---|---|
+| The lab's verdict "no leader" discards its findings of loss, order and two primaries | As strict, since the run still fails. Such a run says nothing about those promises, and has to be repeated once it has a leader |
+| The simulator has two more faults and several more schedules, and a third of its seeds begin at level 0 | No checker is looser, but for the exemption for amendments. Each old schedule is drawn a twenty-first less often. Every seed takes another path, so the seeds that once failed needn't reach their cases |
+| A simulated run whose seals soon do without a third disk puts only one server on an old image | Narrower, by the new limit on two fresh images. Runs with the shipped wait still draw two. A run that clones a disk spends its two losses on that |
+| `appends_go_on_past_a_lease_with_no_live_replica…` wipes another disk | As strict. The seal must still wait, and nothing may be lost |
+| The gateway's fuzz target accepts the refusal of a body that isn't JSON | It follows the intended change, and still compares every stored value |
+| The test of which replica a rebalance moves | As strict: exactly one disk may be the source, and then none |
+| `a_cursor_of_the_first_format_is_refused…`, and the tests of the model of one order and of the lab's `spells` | They were deleted with the code that they tested. No release wrote that cursor |
+| The probes `giving_up`, `returning_disk` and `deleted_quarantine` in `testing/promises` | Stricter, with the same faults. They demand the records back or an error, where they accepted a silent gap or an alarm |
+| The probe `backup` | A saved cursor no longer simply carries on. The miss is still printed, as `LIMITED`, and the probe demands the error and then the same records |
+| The probe `third_loss`, with an image from the last moment | Looser, within the proven limit: its miss is `LIMITED` and no longer fails the run. Only the one last record is excused, and `three_old_losses` demands the alarm on the near side |
+| The random fault `rot` draws the file `stamp` apart from the others | As strict. Otherwise that file would have taken the place of one with records |
+
 ## Retention and the resend window
 
 `an_age_limit_judges_a_skipped_lease_by_a_chunk_that_is_surely_newer` demanded that a retention rule drop a skipped lease, which is [L120](bug-L120-retention-passed-a-waiting-seal.md). It now makes the same assertions of an operator's trim by age.
 
 The writers of `consume_through_failovers` never give up, so the default resend window is now an hour for their file, and the test's trims would drop nothing. Its consumer asks for 119 s, where it had 120. Its faults and assertions are unchanged.
+
+**An independent check** finds the second as strict, since a shorter window only trims more. The first left the old rule untested, which members must still apply until an upgrade is finalized. `unfinalized::retention_drops_a_skipped_lease` now tests it.
+
 ## Two old images beside a zeroed log
 
 `two_old_images_do_not_end_a_chunk_beside_a_zeroed_log` was marked as a known bug. It took its images at the last moment, which is [the case that no rule can detect](bug-L55-two-old-images-and-an-erased-log.md#cause).
