@@ -1532,6 +1532,7 @@ An independent check read the diff of the other existing tests, checkers and nem
 | The simulator has two more faults and several more schedules, and a third of its seeds begin at level 0 | No checker is looser, but for the exemption for amendments. Each old schedule is drawn a twenty-first less often. Every seed takes another path, so the seeds that once failed needn't reach their cases |
 | A simulated run whose seals soon do without a third disk puts only one server on an old image | Narrower, by the new limit on two fresh images. Runs with the shipped wait still draw two. A run that clones a disk spends its two losses on that |
 | `appends_go_on_past_a_lease_with_no_live_replica…` wipes another disk | As strict. The seal must still wait, and nothing may be lost |
+| The set-ups of `a_drain_a_warning_and_an_alarm…`, `test_a_forged_cursor_stops_no_gateway` and `test_a_backup_of_coordinators_on_an_old_image…` | As strict. Each reaches its old premise under the new rules, and keeps its assertions |
 | The gateway's fuzz target accepts the refusal of a body that isn't JSON | It follows the intended change, and still compares every stored value |
 | The test of which replica a rebalance moves | As strict: exactly one disk may be the source, and then none |
 | `a_cursor_of_the_first_format_is_refused…`, and the tests of the model of one order and of the lab's `spells` | They were deleted with the code that they tested. No release wrote that cursor |
