@@ -31,11 +31,10 @@ impl CheckedDisks {
 
 /// Stamps the disks that worked when `heartbeat` was sent. A failed one may have been forgotten, and so left unchecked.
 pub(crate) fn raise(server: &Server, heartbeat: &Heartbeat, reply: &HeartbeatReply) {
-    if !server.identity.level().has(Feature::DiskAges) {
-        return;
-    }
     let working = heartbeat.disks.iter().filter(|report| report.health != DiskHealth::Failed);
-    for driver in working.filter_map(|report| server.disks.driver(report.disk).ok()) {
+    let drivers = working.filter_map(|report| server.disks.driver(report.disk).ok());
+    // A disk's format rises a moment after its server's level, and the old format has no stamp.
+    for driver in drivers.filter(|driver| driver.store.level().has(Feature::DiskAges)) {
         // That is every routine heartbeat, and few of those that only fetch a lease.
         let interval =
             if driver.with(|shard| shard.has_leases()) { reply.interval / 2 } else { IDLE_INTERVAL };
