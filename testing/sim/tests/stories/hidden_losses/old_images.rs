@@ -139,7 +139,7 @@ fn an_image_of_an_idle_disk_is_known_after_35_seconds() {
 #[test]
 fn an_image_that_cannot_register_does_not_answer_the_fence() {
     tell(async |cluster, client| {
-        let Imaged { servers, images, .. } = append_after_images(cluster, &client, KNOWN_AGE).await;
+        let Imaged { lease, servers, images } = append_after_images(cluster, &client, KNOWN_AGE).await;
         while_down(&servers, || servers.iter().zip(&images).for_each(|(it, images)| it.restore(images)));
         heal_and_lose_heartbeats(cluster);
         for (server, other) in
@@ -148,7 +148,7 @@ fn an_image_that_cannot_register_does_not_answer_the_fence() {
             cluster.world.network().raise_firewall(&server.machine, &other.machine);
         }
         sleep(60 * SECOND).await;
-        expect_no_hidden_loss(&client).await;
+        assert!(cluster.leaders_catalog().lease(lease.id).is_some(), "the images have sealed the lease");
     });
 }
 
