@@ -145,6 +145,15 @@ async fn wait_while_connecting(
     let (client, version) = (&sender.client, lease.id.version);
     let deadline = runtime::now() + HANDSHAKE_TIMEOUT;
     let (mut is_lively, mut has_reported) = (has_ping_failed, false);
+    // The handshake may have only just ended, with the first reply on its way.
+    if !has_ping_failed
+        && !has_moved(sender, version)
+        && let Some(count) = ReplyCount::of(sender, version)
+        && (count.answered == 0 && count.connection.is_established() && !count.connection.is_closed())
+    {
+        runtime::sleep(client.config().stall_timeout).await;
+        is_lively = !count.is_unchanged();
+    }
     while !has_moved(sender, version)
         && runtime::now() < deadline
         && let Some(count) = ReplyCount::of(sender, version)
