@@ -94,6 +94,11 @@ impl Catalog {
         self.batches.by_claim.len()
     }
 
+    /// Whether this very claim has been applied, so that a copy of it would add no batch.
+    pub fn has_claim(&self, owner: Owner, claim: &ClaimBatch) -> bool {
+        self.batches.find(owner, claim.batch).is_some_and(|(_, batch)| batch.first == claim.proposed)
+    }
+
     /// Where a batch is, if it was acknowledged and the file still has it. That is unknown while its lease is skipped.
     pub fn stored_batch(&self, owner: Owner, id: BatchId, now: Uptime) -> Result<Option<Claim>, Refusal> {
         let Some((_, batch)) = self.batches.find(owner, id).filter(|(_, it)| now < it.expiry) else {

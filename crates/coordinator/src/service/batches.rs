@@ -45,9 +45,11 @@ impl ClaimPacer {
 
 impl Leader {
     /// Keeps the catalog to about twice `unpaced_batches`, though it forgets no batch within its ten minutes.
-    async fn pace_claim(self: &Arc<Self>) -> Result<(), Refusal> {
+    ///
+    /// A claim whose turn came after its attempt had timed out is sent again. That copy adds no batch, so it takes no turn.
+    async fn pace_claim(self: &Arc<Self>, claim: &ClaimBatch, token: Option<TokenId>) -> Result<(), Refusal> {
         let limit = self.config.unpaced_batches;
-        if self.read(Catalog::batch_count) < limit as usize {
+        if self.read(Catalog::batch_count) < limit as usize || self.read(|it| it.has_claim(token, claim)) {
             return Ok(());
         }
         let (leader, caller) = (self.clone(), Self::caller());
@@ -72,7 +74,7 @@ impl Leader {
         {
             return Ok(claim);
         }
-        self.pace_claim().await?;
+        self.pace_claim(&request, token).await?;
         match self.propose(Command::ClaimBatch(request).by(token)).await? {
             Answer::Claim(claim) => Ok(claim),
             other => unreachable!("a claim was answered with {other:?}"),
