@@ -1460,7 +1460,6 @@ The two marked tests of W61 are replaced by `test_the_file_has_exactly_the_recor
 
 Three tests in `lease_copies.rs` now call `append_and_stop`, and two call `give_up_an_acknowledged_frame`. The lines moved as they were, so their steps, waits and assertions are the same.
 
-
 ## A replica that moved while the lab counted
 
 At the end of a scenario the lab reads the table, and then looks for each listed replica on the disks. `endless-faults` once reported a chunk as repaired too late that had had three replicas for 16 s.
@@ -1540,6 +1539,11 @@ An independent check read the diff of the other existing tests, checkers and nem
 | The probe `backup` | A saved cursor no longer simply carries on. The miss is still printed, as `LIMITED`, and the probe demands the error and then the same records |
 | The probe `third_loss`, with an image from the last moment | Looser, within the proven limit: its miss is `LIMITED` and no longer fails the run. Only the one last record is excused, and `three_old_losses` demands the alarm on the near side |
 | The random fault `rot` draws the file `stamp` apart from the others | As strict. Otherwise that file would have taken the place of one with records |
+## The end of a scrubber's pass
+
+`a_restart_after_the_end_of_a_scrubbers_pass_does_not_end_it_again` counts the requests that it takes to finish a pass, and assumed that the leader sent none meanwhile.
+But the leader's first request for a disk comes at a random time. In one run the story counted 29 where it expected 30. A debugger showed that the server had scrubbed 30 replicas, and that the first request came straight after a tick of the leader's, and not from the story.
+The leader's repair tick is now 60 s in this story, so it sends nothing before the story ends. The seeds, the workload, the crash and the assertion are unchanged.
 
 ## Retention and the resend window
 

@@ -153,10 +153,12 @@ fn every_replica_is_scrubbed_within_the_interval_though_its_server_restarts() {
     find_rot_within_the_interval(true);
 }
 
-/// The leader pauses after each pass. Here it asks so seldom that the story can ask in its place.
+/// The leader pauses after each pass. Here its first tick comes after the story, which asks in its place.
 #[test]
 fn a_restart_after_the_end_of_a_scrubbers_pass_does_not_end_it_again() {
-    tell_on(scrubbing_every(1_000_000 * SECOND), 3, async |cluster, client| {
+    let mut settings = scrubbing_every(1_000_000 * SECOND);
+    settings.coordinator.repair.tick_interval = 60 * SECOND;
+    tell_on(settings, 3, async |cluster, client| {
         let (lease, [server, ..]) = append(cluster, &client, &"abc".repeat(30)).await;
         let finish_pass = async || {
             let (request, mut count) = (Scrub { disk: lease.replicas[0].disk, bytes: 1 }, 1);
