@@ -50,3 +50,8 @@ gave it up and began again. Unanswered probes now cause a report and close nothi
 
 It then ran real processes in a network namespace, whose firewall passed a writer's first SYN and nothing more. The append took 0.9 to 1.0 s, with and without SYN cookies, and there was no failover. One lost probe moved no lease.
 A long round trip wasn't run. By reading, a probe gets the same 500 ms as a ping. A client has at most two probes open to a server, and a reset leaves no port in use. The caller speaks first in every protocol on a chunkserver's port.
+
+## A handshake that ends just before the first check
+
+In a crowd of 100, one client made a second handshake. Its first had ended just before its check of the primary began, so the connection was open and had yet to bring a reply, and the client sent a ping.
+Such a connection now gets one `stall_timeout` (100 ms) for its first reply. So a primary that falls silent between a handshake and its first reply is reported that much later.

@@ -38,3 +38,8 @@ The pace was run only in simulated time, at the lower limit.
 
 An independent review found that only expiry now bounds the table, and that the new test didn't check it. The test now requires that claims are unpaced again ten minutes after the flood.
 It only read the rest, and found no way to forget a claim early. A gateway's shippers share one turn in an open cluster, so a flood through a gateway does delay that gateway's other numbered batches. No change of leader was run during a flood.
+
+## Copies of a claim
+
+Later the flood's test had only 1,950 claims answered, though the pacer had given all of its 984 turns. A client's first attempts time out after 1 s, while the leader keeps them in line for 10 s.
+Those claims were applied with nobody waiting, and each one's retry then took a second turn. A copy of a claim that has been applied adds no batch, so it now skips the pacer. A copy that joins the line before its original has been applied still takes a turn.

@@ -44,3 +44,8 @@ Heartbeats can't carry a version at level 0, which is when it is wanted. So the 
 
 The catalog charges a remembered answer to a quota by its encoded size, inside `apply`. A field added to a refusal would have made members of two releases diverge, and a member that loaded a snapshot differ from one that didn't.
 An answer is now measured at the lowest level that can encode it.
+
+## What may reach a disk before its format rises
+
+Two writes could come first. A witness of the finalization saved its log position in the old format, which the story of power cuts during the migration noticed, since its cuts fell on that write instead.
+And the stamp went by the server's level, which rises a moment before the disk's. A witness now raises the format first, and the stamp goes by the disk's own level.
