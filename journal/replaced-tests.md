@@ -1544,6 +1544,8 @@ An independent check read the diff of the other existing tests, checkers and nem
 `a_restart_after_the_end_of_a_scrubbers_pass_does_not_end_it_again` counts the requests that it takes to finish a pass, and assumed that the leader sent none meanwhile.
 But the leader's first request for a disk comes at a random time. In one run the story counted 29 where it expected 30. A debugger showed that the server had scrubbed 30 replicas, and that the first request came straight after a tick of the leader's, and not from the story.
 The leader's repair tick is now 60 s in this story, so it sends nothing before the story ends. The seeds, the workload, the crash and the assertion are unchanged.
+An independent check read these changes, and finds the eight stories as strict as before. The traps were only moved. But the exemption was wider than the product's rule in two ways, and both are now closed.
+Any reader could stop with `Missed` at any reopening, so a needless error after an ordinary power cut would have passed. That now takes proof of a commit, or a reader in offset order. And a reader in offset order could go back, which it now can't.
 
 ## Retention and the resend window
 
@@ -1552,11 +1554,13 @@ The leader's repair tick is now 60 s in this story, so it sends nothing before t
 The writers of `consume_through_failovers` never give up, so the default resend window is now an hour for their file, and the test's trims would drop nothing. Its consumer asks for 119 s, where it had 120. Its faults and assertions are unchanged.
 
 **An independent check** finds the second as strict, since a shorter window only trims more. The first left the old rule untested, which members must still apply until an upgrade is finalized. `unfinalized::retention_drops_a_skipped_lease` now tests it.
+An independent check read both changes, and finds them as strict.
 
 ## Two old images beside a zeroed log
 
 `two_old_images_do_not_end_a_chunk_beside_a_zeroed_log` was marked as a known bug. It took its images at the last moment, which is [the case that no rule can detect](bug-L55-two-old-images-and-an-erased-log.md#cause).
 `three_losses_raise_an_alarm_unless_the_images_are_from_the_last_three_seconds` replaces it. That demands the alarm for images that are 3 s old, with one, two and three of them, and shows the limit for images from the last moment.
+An independent check finds that stricter, since the old test was only expected to fail, and its case is kept.
 
 ## Two restarted disks beside a silent one
 
@@ -1590,3 +1594,4 @@ They are `appends_go_on_past_a_lease_with_no_live_replica…`, which used to wip
 ## A backup from an old image
 
 `test_a_backup_of_coordinators_on_an_old_image_does_not_replace_a_newer_one` forgot two of its four stopped chunkservers, so that a coordinator on an old image would make directories and its log would outgrow the backup's. Any one server may now be the only witness of a change, so that coordinator confirms nothing until all four are forgotten. The test now forgets all four, and demands that the first three commands exit 5. Its faults, its 60 directories and its assertions about the backup are unchanged.
+An independent check agrees that both are as strict. Their waits and assertions are the same, and the old expectation is still tested on a cluster that isn't finalized.

@@ -151,6 +151,7 @@ impl<'a> ReadCheck<'a> {
     fn is_catching_up(&self, offset: Offset) -> bool {
         self.checker.exemptions.reopened_at(offset).is_some_and(|at| self.first_began <= at)
             && offset < self.reached
+            && !self.read.in_offset_order
     }
 
     fn start_at(&mut self, offset: Offset) {

@@ -1,11 +1,13 @@
 //! The workload's readers: scans, splits and reads at an offset, and those of [`cursors`](super::cursors).
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use checker::{Read, ReadStart};
 use client::{Client, Error, ReadOptions, Reader, Record, Start, Stop};
 use protocol::Offset;
+use protocol::messages::amendments::AmendmentKind;
 
 use crate::history::{RecordId, RecordedRead};
 use crate::promises::read_once;
@@ -62,11 +64,19 @@ pub(crate) struct FileReader<'a> {
     pub file: QueueFile,
     /// The default outlasts most faults, so a reader that has it seldom has to decide between an error and an end.
     give_up_after: Duration,
+    /// Whether the reader that was opened last asked for offset order.
+    is_in_offset_order: Cell<bool>,
 }
 
 impl<'a> FileReader<'a> {
     pub fn new(cluster: &'a Cluster, client: &'a Client, file: QueueFile) -> Self {
-        Self { cluster, client, file, give_up_after: ReadOptions::default().give_up_after }
+        Self {
+            cluster,
+            client,
+            file,
+            give_up_after: ReadOptions::default().give_up_after,
+            is_in_offset_order: Cell::new(false),
+        }
     }
 
     /// Reads to the end of the file, or to `to`.
@@ -141,13 +151,14 @@ impl<'a> FileReader<'a> {
                 released_below > Offset(0) || !file.given_up.is_empty() || !file.provisional.is_empty()
             }
             // A follower in offset order is stopped even by a record that was never acknowledged.
-            Error::Missed { from, to } => self
-                .cluster
-                .wire_state
-                .borrow_mut()
-                .file(self.file.id)
-                .reopened()
-                .any(|(it, _)| it == (*from..*to)),
+            Error::Missed { from, to } => {
+                let mut wire_state = self.cluster.wire_state.borrow_mut();
+                wire_state.file(self.file.id).amendments.values().any(|(it, _)| {
+                    it.offsets == (*from..*to)
+                        && matches!(it.kind, AmendmentKind::Reopened { was_committed, .. }
+                            if was_committed || self.is_in_offset_order.get())
+                })
+            }
             Error::AmbiguousLast => {
                 !self.cluster.wire_state.borrow_mut().file(self.file.id).concurrent.is_empty()
             }
@@ -158,6 +169,7 @@ impl<'a> FileReader<'a> {
     }
 
     pub(super) async fn open(&self, options: ReadOptions) -> Result<Reader, Error> {
+        self.is_in_offset_order.set(options.offset_order);
         self.client
             .reader(&self.file.path, ReadOptions { give_up_after: self.give_up_after, ..options })
             .await
