@@ -140,7 +140,9 @@ impl Pipeline {
         }
         let began = cursor.origin.map_or(cursor.offset(), |origin| origin.scanned_from.min(cursor.offset()));
         for Amendment { offsets, kind, .. } in &self.amendments {
-            if matches!(*kind, AmendmentKind::Reopened { successors_from, .. } if successors_from <= began) {
+            if let AmendmentKind::Reopened { successors_from, .. } = *kind
+                && (offsets.end < began || successors_from <= began)
+            {
                 hidden.insert(offsets.clone());
             }
         }

@@ -97,7 +97,7 @@ async fn lose_acknowledged(cluster: &Cluster, client: &Client, letters: &str) ->
 }
 
 /// What a reader gives until it ends, fails or has nothing for a minute.
-async fn drain(reader: &mut Reader) -> (String, Option<Error>) {
+pub async fn drain(reader: &mut Reader) -> (String, Option<Error>) {
     let mut letters = String::new();
     loop {
         match runtime::timeout(60 * SECOND, reader.next()).await {
@@ -116,7 +116,7 @@ fn resuming(cursor: &Cursor) -> ReadOptions {
     ReadOptions { from: Start::Cursor(cursor.clone()), ..Default::default() }
 }
 
-fn following() -> ReadOptions {
+pub fn following() -> ReadOptions {
     ReadOptions { follow: true, ..Default::default() }
 }
 
@@ -392,6 +392,19 @@ fn a_follower_in_offset_order_never_goes_back_unasked() {
         assert_eq!(drain(&mut follower).await, ("abz".to_owned(), None));
         late.mount().await;
         assert!(matches!(follower.next().await, Err(Error::Missed { .. })));
+    });
+}
+
+/// The two ranges meet in the gap that follows the seal, and the first is read before the seal is reopened.
+#[test]
+fn adjacent_ranges_of_offsets_lose_no_record_to_a_reopening() {
+    tell(async |cluster, client| {
+        let late = cut_with_letters_in_flight(cluster, &client, "c", true).await;
+        let middle = Offset(CHUNK_BYTES.into());
+        expect(&client, ReadOptions { to: Some(client::Stop::Offset(middle)), ..Default::default() }, "ab")
+            .await;
+        late.mount().await;
+        expect(&client, ReadOptions { from: Start::Offset(middle), ..Default::default() }, "c").await;
     });
 }
 
