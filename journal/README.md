@@ -153,6 +153,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [L190](bug-L190-a-workers-thread-outlived-the-flush.md) | Fixed | A Python worker exited 0 without the records that one of its threads had queued |
 | [L191](bug-L191-a-profiler-withdrew-a-record.md) | Fixed | Under a profiler, an exception withdrew a record whose `append` had returned |
 | [L120](bug-L120-retention-passed-a-waiting-seal.md) | Fixed | Retention deleted records that a waiting seal kept readers from |
+| [L180](bug-L180-an-offset-in-a-seals-gap.md) | Fixed | A read from an offset in the gap after a reopened seal dropped a resent record |
 | [L11](bug-L11-backup-replaces-other-files.md) | Fixed | `backup` replaced another cluster's backup, a link or a device |
 | [L12](bug-L12-restore-drops-earlier-records.md) | Fixed | A restore silently dropped records from before the backup |
 | [L13](bug-L13-mv-into-a-missing-directory.md) | Fixed | `mv FILE /missing/` made a file |
@@ -337,6 +338,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H150](bug-H150-two-servers-with-one-address.md) | Fixed | Two servers with one address kept replacing each other |
 | [H190](bug-H190-erasing-panicked-a-full-disk.md) | Fixed | Erasing a segment could panic the server of a full disk |
 | [H191](bug-H191-a-moved-volume-taken-for-a-copy.md) | Fixed | A volume that moved with its address was taken for a copy |
+| [H180](bug-H180-a-server-that-boots-and-dies.md) | Fixed | A server that booted after a power cut and died again left its files waiting for an operator |
 | [H91](bug-H91-a-stop-stuck-on-its-last-words.md) | Fixed | A stopped `tail --cursor` never ended if its stderr was stuck too |
 | [H93](bug-H93-a-deleted-quarantine.md) | Fixed | Disks whose `quarantine/` directory was deleted kept failing, and appends stopped |
 | [H94](bug-H94-a-seal-waited-for-an-unnamed-disk.md) | Fixed | A seal waited for a missing disk, and its alarm named only servers that were up |

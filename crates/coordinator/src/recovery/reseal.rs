@@ -31,26 +31,32 @@ pub enum Step {
     Propose(Reseal),
 }
 
-/// A chunk is sealed again only once it has no holder. `answered` are the disks that have failed to adopt it.
+/// A chunk is sealed again only once it has no holder but the one that is `away`. `answered` are the disks that have
+/// failed to adopt it.
 pub fn check_holders(
     catalog: &Catalog,
     registry: &ServerRegistry,
     row: &Row,
     answered: &BTreeSet<DiskNumber>,
+    away: Option<DiskNumber>,
 ) -> Result<(), Wait> {
     if catalog.surviving_holders(row).any(|disk| registry.is_up(disk) && !answered.contains(&disk)) {
         return Err(Wait::SlowHolder);
     }
-    catalog.surviving_holders(row).next().map_or(Ok(()), |_| Err(Wait::SilentHolders))
+    catalog
+        .surviving_holders(row)
+        .find(|disk| Some(*disk) != away)
+        .map_or(Ok(()), |_| Err(Wait::SilentHolders))
 }
 
-/// Those of the lease's disks that have said what they verify, once all the others are destroyed.
+/// Those of the lease's disks that have said what they verify, once all the others are destroyed or `away`.
 pub fn disks_left(
     catalog: &Catalog,
     disks: [DiskNumber; 3],
     verified: [Option<ChunkDigest>; 3],
+    away: Option<DiskNumber>,
 ) -> Result<Vec<DiskNumber>, Wait> {
-    let left = disks.into_iter().zip(verified);
+    let left = disks.into_iter().zip(verified).filter(|(disk, _)| Some(*disk) != away);
     let left = left.filter(|(disk, it)| it.is_some() || catalog.disk(*disk).state != DiskState::Destroyed);
     left.map(|(disk, it)| it.map(|_| disk).ok_or(Wait::SilentDisk)).collect()
 }

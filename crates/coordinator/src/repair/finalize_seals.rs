@@ -140,6 +140,8 @@ struct ChunkRecovery {
     route: Vec<Leg>,
     failed_target: Option<DiskNumber>,
     failed_copies: u32,
+    /// The only one of `lease_disks` that is down, and since when that has been so.
+    down: Option<(DiskNumber, runtime::Instant)>,
 }
 
 impl ChunkRecovery {
@@ -158,6 +160,7 @@ impl ChunkRecovery {
             route: Vec::new(),
             failed_target: None,
             failed_copies: 0,
+            down: None,
         }
     }
 
@@ -445,10 +448,22 @@ impl ChunkRecovery {
         Ok(())
     }
 
-    /// Seals the chunk again from its stale replicas, if all its holders are destroyed. Either way finalizing has to
+    /// A disk of the lease that has stayed down for as long as the other two wait for a third (S10).
+    fn away_disk(&mut self, leader: &Leader) -> Option<DiskNumber> {
+        let down =
+            Vec::from_iter(self.lease_disks.into_iter().filter(|it| !leader.registry.read().is_up(*it)));
+        let earlier = self.down.take();
+        let [disk] = down[..] else { return None };
+        let (_, since) =
+            *self.down.insert(earlier.filter(|it| it.0 == disk).unwrap_or((disk, runtime::now())));
+        (since.elapsed() >= leader.config.third_disk_timeout).then_some(disk)
+    }
+
+    /// Seals the chunk again from its stale replicas, if all its holders are destroyed or away. Either way finalizing has to
     /// start over, and the reason is returned.
     async fn reseal(&mut self, leader: &Arc<Leader>, row: &Row) -> String {
-        match reseal(leader, self.handle, row, self.lease_disks, &self.answered).await {
+        let away = self.away_disk(leader);
+        match reseal(leader, self.handle, row, self.lease_disks, &self.answered, away).await {
             Ok(Resealing::Done) => "a chunk has just been sealed again".to_owned(),
             Ok(Resealing::Needless(route)) => {
                 self.route = route;

@@ -5,14 +5,15 @@ use protocol::{ChunkDigest, Handle, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::stale_command;
-use crate::catalog::{Catalog, Change, DiskState, Row};
+use crate::catalog::{Catalog, Change, DiskNumber, DiskState, Row};
+use crate::recovery::denials;
 
 /// Seals a chunk again, after all its holders were lost.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reseal {
     pub handle: Handle,
     pub version: Version,
-    /// What each of the lease's three disks has verified. `None` only for one that is destroyed.
+    /// What each of the lease's three disks has verified. `None` only for one that is destroyed, or that the seal can do without.
     pub verified: [Option<ChunkDigest>; 3],
     /// What the three disks hold between them, merged frame by frame. It stops at a frame that one of them once
     /// had only if an operator has given up on that (S10).
@@ -41,16 +42,32 @@ impl Catalog {
         self.lease(lease).map(|grant| grant.commit).or_else(|| Some(self.provisional(lease)?.commit))
     }
 
+    /// Whether the other two disks may seal a lease again while this one is away, as they may the first time (S10). That
+    /// takes a seal that can be reopened, so that whatever is cut comes back with the disk.
+    pub fn can_reseal_without(&self, lease: LeaseId, away: DiskNumber) -> bool {
+        let (own, copies) = (self.own_disks(lease), self.lease_copies(lease));
+        let others = own.iter().filter(|it| **it != away && !self.is_destroyed(**it) && !copies.contains(it));
+        own.contains(&away)
+            && self.reopenable_end(lease).is_some()
+            && self.disk_seal(lease).is_some_and(|seal| seal.witnesses >= 2)
+            && !self.is_abandoned(lease)
+            && denials::can_do_without_third(others.map(|disk| self.source(lease, *disk)))
+    }
+
     /// What the chunk would be cut to, by the rule for a seal with no live replica (S10).
     pub fn choose_new_end(&self, reseal: &Reseal) -> Result<ChunkDigest, Refusal> {
         let Reseal { handle, version, verified, merged } = reseal;
         let row = self.row_at_version(*handle, *version)?;
         let seal = self.provisional(handle.lease).filter(|_| self.is_provisional(*handle));
         let seal = seal.ok_or_else(|| stale_command("the seal is no longer provisional"))?;
-        if self.surviving_holders(&row).next().is_some() {
+        let is_spared = |disk: DiskNumber| {
+            self.can_reseal_without(handle.lease, disk)
+                && seal.disks.iter().zip(verified).all(|(asked, it)| it.is_none() == (*asked == disk))
+        };
+        if !self.surviving_holders(&row).all(is_spared) {
             return Err(stale_command("a holder may still have the whole chunk"));
         }
-        let mut reports = seal.disks.iter().zip(verified);
+        let mut reports = seal.disks.iter().zip(verified).filter(|(disk, _)| !is_spared(**disk));
         if reports.any(|(disk, it)| it.is_none() && self.disk(*disk).state != DiskState::Destroyed) {
             return Err(stale_command(
                 "a disk that had the chunk is silent; bring it back, or `server forget` it",

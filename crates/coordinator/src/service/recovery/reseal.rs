@@ -21,19 +21,27 @@ pub enum Resealing {
     Needless(Vec<Leg>),
 }
 
-/// Seals a chunk again, if it has lost all its holders. The error is for `repair status` to show.
+/// Seals a chunk again, if it has lost all its holders. `away` is a disk that has been down for long, beside two that
+/// are up. The error is for `repair status` to show.
 pub async fn reseal(
     leader: &Arc<Leader>,
     handle: Handle,
     row: &Row,
     lease_disks: [DiskNumber; 3],
     answered: &BTreeSet<DiskNumber>,
+    away: Option<DiskNumber>,
 ) -> Result<Resealing, String> {
-    leader.read(|it| reseal::check_holders(it, &leader.registry.read(), row, answered)).map_err(describe)?;
+    let away = away.filter(|disk| leader.read(|it| it.can_reseal_without(handle.lease, *disk)));
+    leader
+        .read(|it| reseal::check_holders(it, &leader.registry.read(), row, answered, away))
+        .map_err(describe)?;
     let length = row.digest().length;
-    let [a, b, c] = lease_disks.map(|disk| examine_replica(leader, disk, handle, length));
+    let [a, b, c] = lease_disks.map(|disk| async move {
+        if Some(disk) == away { None } else { examine_replica(leader, disk, handle, length).await }
+    });
     let verified: [_; 3] = tokio::join!(a, b, c).into();
-    let mut disks = leader.read(|it| reseal::disks_left(it, lease_disks, verified)).map_err(describe)?;
+    let mut disks =
+        leader.read(|it| reseal::disks_left(it, lease_disks, verified, away)).map_err(describe)?;
     let strays = examine_strays(leader, handle, &disks, length).await;
     disks.extend(strays.ok_or(describe(Wait::Search))?.0);
     let merged = combined_prefix(leader, handle, &disks, reseal::longest(verified), length).await;

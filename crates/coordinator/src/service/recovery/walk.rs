@@ -152,7 +152,7 @@ pub async fn follow_good_frames(
                         longer
                     }
                     // A disk that is away may have the frame, so nobody is asked to give up on it.
-                    (None, _) if is_any_away(leader, handle.lease, disks) => {
+                    (None, _) if is_any_away(leader, handle, disks) => {
                         return wait_for(Vec::new(), Cause::ReadError);
                     }
                     (None, Obstacle::Hole(found)) => {
@@ -171,11 +171,12 @@ pub async fn follow_good_frames(
     Some(Walk { prefix, hole, route })
 }
 
-/// Whether an unsealed lease has a disk that isn't destroyed, and isn't among those `asked`.
-fn is_any_away(leader: &Leader, lease: LeaseId, asked: &[DiskNumber]) -> bool {
+/// Whether a chunk whose end isn't final has a disk that isn't destroyed, and isn't among those `asked`.
+fn is_any_away(leader: &Leader, handle: Handle, asked: &[DiskNumber]) -> bool {
     leader.read(|catalog| {
-        let mut own = catalog.lease(lease).into_iter().flat_map(|grant| grant.disks);
-        own.any(|disk| !asked.contains(&disk) && catalog.holder(disk).is_some())
+        let mut own = catalog.own_disks(handle.lease).into_iter();
+        (catalog.lease(handle.lease).is_some() || catalog.is_provisional(handle))
+            && own.any(|disk| !asked.contains(&disk) && catalog.holder(disk).is_some())
     })
 }
 

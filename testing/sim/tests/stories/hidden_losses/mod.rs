@@ -11,5 +11,6 @@ mod reopened_seals;
 mod retention;
 pub mod story;
 mod surviving_writers;
+mod unsteady_servers;
 mod voids;
 mod zeroed_logs;

@@ -1,0 +1,122 @@
+//! A server that boots after a power cut, and soon dies again (S10, S13).
+
+use std::rc::Rc;
+
+use client::{AppendOptions, Client};
+use protocol::Lease;
+use protocol::frame::HEADER_BYTES;
+use runtime::sleep;
+use tallyfs_sim::{Cluster, Node, Stop};
+
+use super::old_images::{Imaged, KNOWN_AGE, append_after_images};
+use super::reopened_seals::{drain, following};
+use super::story::*;
+
+/// After "ab", only the primary stores "c", whose writer gives up. All three servers are left without power.
+async fn cut_with_a_frame_in_flight(cluster: &Cluster, client: &Client) -> (Lease, [Rc<Node>; 3]) {
+    let (lease, servers) = append(cluster, client, "ab").await;
+    let options = AppendOptions { give_up_after: SECOND / 25, ..Default::default() };
+    let appender = client.appender_with(PATH, options).await.unwrap();
+    let machines = servers.each_ref().map(|server| server.machine.clone());
+    cluster.world.network().partition(&machines[..1], &machines[1..]);
+    servers.iter().for_each(|server| stop_reports(cluster, server));
+    appender.append(vec![b'c'; FRAME_BYTES - HEADER_BYTES]).await.unwrap().await.unwrap_err();
+    sleep(SECOND / 5).await;
+    servers.iter().for_each(|server| server.stop(Stop::PowerCut));
+    heal_and_lose_heartbeats(cluster);
+    (lease, servers)
+}
+
+async fn until_sealed(cluster: &Cluster, lease: &Lease) {
+    while cluster.leaders_catalog().lease(lease.id).is_some() {
+        sleep(SECOND / 1000).await;
+    }
+}
+
+#[test]
+fn a_disk_that_answers_its_fence_and_dies_is_not_waited_for() {
+    for slot in 0..3 {
+        tell(async move |cluster, client| {
+            let (_, mut servers) = append(cluster, &client, "ab").await;
+            servers.swap(0, slot);
+            servers.iter().for_each(|server| server.stop(Stop::PowerCut));
+            return_to_be_copied(cluster, &servers[0]).await;
+            servers[1..].iter().for_each(|server| server.restart());
+            sleep(45 * SECOND).await;
+            assert_eq!(read(&client).await, ("ab".to_owned(), None));
+        });
+    }
+}
+
+#[test]
+fn a_late_disk_that_dies_as_it_reopens_a_seal_takes_no_acknowledged_record_away() {
+    tell(async |cluster, client| {
+        let (_, [late, others @ ..]) = cut_with_a_frame_in_flight(cluster, &client).await;
+        others.iter().for_each(|server| server.restart());
+        sleep(60 * SECOND).await;
+        let mut follower = client.reader(PATH, following()).await.unwrap();
+        let mut letters = drain(&mut follower).await.0;
+        assert_eq!(letters, "ab");
+        for next in ["y", "z"] {
+            let amended = async || client.open(PATH, false).await.unwrap().amended;
+            let before = amended().await;
+            late.restart();
+            while amended().await == before {}
+            late.stop(Stop::PowerCut);
+            sleep(45 * SECOND).await;
+            assert_eq!(read(&client).await, (letters.clone(), None));
+            append(cluster, &client, next).await;
+            assert_eq!(drain(&mut follower).await, (next.to_owned(), None));
+            letters += next;
+        }
+        late.restart();
+        expect_a_healthy_file(&client, "abcyz").await;
+        assert_eq!(drain(&mut follower).await, ("c".to_owned(), None));
+    });
+}
+
+#[test]
+fn a_second_power_cut_that_kills_the_one_holder_of_a_new_seal_needs_no_operator() {
+    tell(async |cluster, client| {
+        let (lease, servers) = cut_with_a_frame_in_flight(cluster, &client).await;
+        servers.iter().for_each(|server| server.restart());
+        until_sealed(cluster, &lease).await;
+        while_down(&[&cluster.coordinators[..], &servers[1..]].concat(), || servers[0].stop(Stop::PowerCut));
+        sleep(45 * SECOND).await;
+        assert_eq!(read(&client).await, ("ab".to_owned(), None));
+        servers[0].restart();
+        expect_a_healthy_file(&client, "abc").await;
+    });
+}
+
+#[test]
+fn a_late_disk_that_has_rotted_below_the_seal_still_gives_its_last_frame() {
+    tell(async |cluster, client| {
+        let (lease, [late, others @ ..]) = cut_with_a_frame_in_flight(cluster, &client).await;
+        others.iter().for_each(|server| server.restart());
+        sleep(60 * SECOND).await;
+        rot(&late, lease.id.handle(lease.first), 0);
+        late.restart();
+        expect_a_healthy_file(&client, "abc").await;
+    });
+}
+
+#[test]
+fn a_known_old_image_does_not_help_to_seal_again_without_the_holder() {
+    tell(async |cluster, client| {
+        let Imaged { lease, servers, images } = append_after_images(cluster, &client, KNOWN_AGE).await;
+        while_down(&servers, || (1..3).for_each(|slot| servers[slot].restore(&images[slot])));
+        heal_and_lose_heartbeats(cluster);
+        until_sealed(cluster, &lease).await;
+        servers[0].stop(Stop::PowerCut);
+        assert!(
+            !cluster
+                .leaders_catalog()
+                .can_reseal_without(lease.id, cluster.leaders_catalog().own_disks(lease.id)[0])
+        );
+        sleep(120 * SECOND).await;
+        assert!(read(&client).await.1.is_some());
+        servers[0].restart();
+        expect_a_healthy_file(&client, "abcd").await;
+    });
+}
