@@ -1,6 +1,6 @@
 # H23: Five coordinators stop together, four return, and there is no leader
 
-**Fixed from level 1, by [witnesses](witnesses.md).** The argument below assumes that no server knows of a `mkdir`, and that witnesses would block commits. Only the reply waits for them. A restarted majority now goes on after 5 s, unless a chunkserver knows of entries that it lacks. The tests are in `absent_coordinators.rs`. The rest of this entry describes 0.1.0.
+**Fixed from level 1, by [witnesses](witnesses.md).** The argument below assumes that no server knows of a `mkdir`, and that witnesses would block commits. Only the reply waits for them. A restarted majority now goes on after 25 s, unless a chunkserver knows of entries that it lacks. The tests are in `absent_coordinators.rs`. The rest of this entry describes 0.1.0.
 
 ## How it showed
 

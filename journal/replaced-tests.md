@@ -1595,3 +1595,17 @@ They are `appends_go_on_past_a_lease_with_no_live_replica…`, which used to wip
 
 `test_a_backup_of_coordinators_on_an_old_image_does_not_replace_a_newer_one` forgot two of its four stopped chunkservers, so that a coordinator on an old image would make directories and its log would outgrow the backup's. Any one server may now be the only witness of a change, so that coordinator confirms nothing until all four are forgotten. The test now forgets all four, and demands that the first three commands exit 5. Its faults, its 60 directories and its assertions about the backup are unchanged.
 An independent check agrees that both are as strict. Their waits and assertions are the same, and the old expectation is still tested on a cluster that isn't finalized.
+
+## The longer wait for absent coordinators
+
+**`run_without_some_coordinators` went over the fault budget.** It killed a minority for good while another member had rot that shows only at a start, so a majority was lost (seeds 6000070 and 7800183).
+It kills as many as before, but now picks them so that they are a minority together with the members that may have rot.
+
+A restarted majority now waits 25 s for the rest, where it waited 5 s ([why](witnesses.md#wrong-guesses)). The tests of that rule moved by the same 20 s:
+
+| Test | Before | Now |
+|---|---|---|
+| `a_majority_serves_soon_after_a_power_cut…` | An append within 20 s of the boot | Within 40 s. The requirement is 60 s |
+| The other stories in `absent_coordinators.rs` | Slept 20 or 30 s for the majority to go on | 40 or 50 s |
+| `restart_four_of_five`, in the consensus tests | Returned at once | Sleeps 20 s, and demands that nobody leads yet |
+| `run_on_old_images` | Questioned the cluster for 40 s | 60 s, so that it goes as far past the election |

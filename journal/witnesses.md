@@ -17,7 +17,8 @@ The same blindness caused [H23](bug-H23-four-of-five-after-a-power-cut.md). Four
 | | Four servers at once, and the rest by heartbeat | Chosen. Six are asked, from different racks, so two slow ones cost nothing |
 | Which four | A different six for each round, as in the prototype | Dropped by reasoning: among 4,000 servers nearly every round would open six connections. The same six are now asked for a minute |
 | When a majority goes on | After 30 s, counting every answer, as in the prototype | Four of five served in 35 s, and two of three or three of five never did. If old images had hidden a change, they elected a leader that raised the alarm, and an operator had to restore |
-| | After 5 s, unless a chunkserver knows of entries that they lack | Chosen. Chunkservers already call every member while they look for a leader, and each call carries the newest position that they have heard. So the members can wait instead of forking, and recover by themselves when the absent one returns |
+| | After 5 s, unless a chunkserver knows of entries that they lack | Built first. About one random seed in 200 ended with no leader: see "Wrong guesses" |
+| | The same after 25 s | Chosen. Chunkservers already call every member while they look for a leader, and each call carries the newest position that they have heard. So the members can wait instead of forking, and recover by themselves when the absent one returns |
 | When a running member checks again | After 15 s with no leader, as in the prototype | Dropped: a member that restarted long ago can elect one that lost its leader only now |
 | | Whenever the term has leapt | Chosen. A member that goes on without others always leaps, so no timing is involved |
 | Where the history is checked | A `Confirmed` type that each handler takes | Not built. The router is the only way to a handler, so the type would prove nothing more, and a handler that took the plain leader would escape the check |
@@ -36,7 +37,7 @@ These are simulated times, on six servers and three coordinators with the shippe
 
 A witness makes two syncs. They overlap the leader's own sync of its commit index, and the announcement of a lease. A grant waits for them for at most 20 ms, and pays that in full only if fewer than four of the six that were asked are prompt, as in a cluster of four servers with one hung disk.
 
-After a power cut of the whole site, a name can be looked up 0.5 s after the boot if every machine returns, with witnesses or without. With one coordinator and one server dead it takes 13.4 s. Of that, 5 s is the wait for the coordinator and 3 s the wait for the server. The rest wasn't broken down.
+After a power cut of the whole site, a name can be looked up 0.5 s after the boot if every machine returns, with witnesses or without. With one coordinator and one server dead it took 13.4 s while the wait for the coordinator was 5 s. That wait is now 25 s, and the wait for the server is 3 s. The rest wasn't broken down.
 
 ## Wrong guesses
 
@@ -44,10 +45,15 @@ After a power cut of the whole site, a name can be looked up 0.5 s after the boo
   We guessed that only a restart of most members would pay that. But a single restarted member that won the next election had forgotten the check, and a test that holds an election every 3 s never repaired anything. A restarted member now takes the verdict from the members that it polls.
 - A blank server can't be told by its having no log position, since its first heartbeat's reply gives it one. It is kept from registering until the check is done.
 - A change of members isn't a command, so no log position named it. The leader now commits a command after it, and has that witnessed.
+- We guessed that 5 s of waiting was enough, since witnesses cover every confirmed change. But most committed entries are confirmed to nobody, and have no witness. With one old image and a partition of a few seconds, the others went on without such entries.
+  Their holder then stopped at every start, and one more fault left no leader (seeds 6000169 and 7800173). 0.1.0 had survived that by waiting. There were three remedies:
+  - **Wait longer.** Chosen, at 25 s. A site must serve within 60 s of its boot, and took 27 s on real processes with the wait of 5 s. That should now be about 47 s, which leaves some slack.
+  - **Let the holder rejoin.** Chosen, since no wait is long enough. It has applied the entries, so it can't just truncate them: it keeps a copy and starts blank. It first waits 10 s, since a partition that hid it may have hidden the witnesses too.
+  - **Go on only once all but three servers have called,** so that a witness of every change is among them. Dropped by reasoning: at 1% of machines that don't boot, a large site would never qualify, and a change may have fewer than four witnesses anyway.
 
 ## The limit
 
 Of six servers, three are up when a lease is granted. Later every coordinator is rolled back, and only the other three are up. Every running node has the bytes of a history without that grant, in which the cluster must serve. So no rule can do better than this one: lost history is always detected if one server that witnessed it is running.
 
-Going on without a member has a price too. Suppose that a minority is on old images, the only other holders of the last entries are away for over 5 s, and no chunkserver within reach has heard of those entries. In 0.1.0 the members waited. Now they go on.
-If the entries were confirmed changes, a witness raises the alarm when it returns. A holder that knows them to have been committed stops when it returns, and keeps its directory.
+Going on without a member has a price too. Suppose that a minority is on old images, the only other holders of the last entries are away for over 25 s, and no chunkserver within reach has heard of those entries. In 0.1.0 the members waited. Now they go on.
+If the entries were confirmed changes, a witness raises the alarm when it returns. A holder that knows them to have been committed keeps its directory as it was if that alarm stands 10 s after its return. Otherwise it keeps a copy, and rejoins.

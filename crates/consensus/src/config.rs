@@ -40,8 +40,11 @@ pub struct Config {
     /// members that all restart wait for the fifth, or for an operator to forget it. With 1, four will do.
     pub old_images_tolerated: usize,
     /// How long restarted members wait for the others, from the first call by a witness, before a majority goes on without
-    /// them (S18). Every witness that is running must be able to call within this time.
+    /// them (S18). Only waiting is sure to lose nothing, so this is as long as a site that has just booted can afford.
     pub absence_timeout: Duration,
+    /// How long a member refuses a leader that lacks its committed entries, before it acts on that leader's check of the
+    /// history (S17). The witnesses that returned with this member must be able to reach the leader within this time.
+    pub divergence_timeout: Duration,
     /// How long a member may take to answer a status request.
     pub status_timeout: Duration,
     /// A voter that has been silent for this long becomes a learner until it returns, unless that would make a
@@ -72,7 +75,8 @@ impl Default for Config {
             log_stall_timeout: Duration::from_secs(8),
             reply_lifetime: Duration::from_secs(4),
             old_images_tolerated: OLD_IMAGES_TOLERATED,
-            absence_timeout: Duration::from_secs(5),
+            absence_timeout: Duration::from_secs(25),
+            divergence_timeout: Duration::from_secs(10),
             status_timeout: Duration::from_millis(500),
             demotion_timeout: Duration::from_secs(30),
             snapshot_after_bytes: 16 << 20,

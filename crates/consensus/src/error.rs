@@ -47,6 +47,11 @@ pub enum StartError {
          every coordinator, put all the newer directories back, and then start them; if not, move it away"
     )]
     Diverged { dir: PathBuf },
+    #[error(
+        "the other coordinators went on without this one's last changes, which no chunkserver that is up knows to have \
+         been confirmed; its data is kept in {kept_in}; start it again, and it will copy the others'"
+    )]
+    GaveWay { kept_in: PathBuf },
     #[error("the coordinator's timing is impossible: {0}")]
     Config(String),
     #[error("the coordinator in {dir} has stopped: {reason}; check the disk, and start it again")]

@@ -1,18 +1,21 @@
 //! Following a leader that may belong to another history (S17). That can happen only after a quorum has restarted,
 //! since all of them may then be on old images.
 //!
-//! A member that knows a committed entry to be at stake stops. One that can't know keeps a copy of its directory, and
+//! A member that knows a committed entry to be at stake stops. If the witnesses have shown its leader no loss, it first
+//! sets its data aside, so that it rejoins at its next start. One that can't know keeps a copy of its directory, and
 //! follows. It may itself be the one old image, whose last entries were never committed, so it doesn't wait for
 //! an operator. The cluster's status has an alarm for as long as the copy is there.
 
 use std::convert::Infallible;
+use std::io;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use protocol::Refusal;
 
 use crate::member::Member;
 use crate::messages::{AppendEntries, AppendEntriesReply, InstallSnapshotEnd};
-use crate::raft_types::{EntryId, Vote};
+use crate::raft_types::{Ballot, EntryId, Vote};
 use crate::restart_recovery::has_leapt;
 use crate::{StartError, StateMachine};
 
@@ -22,7 +25,7 @@ impl<M: StateMachine> Member<M> {
     /// Returns `None` once Raft may be given these entries, or else the reply to them.
     pub async fn check_entries(&self, append: &AppendEntries) -> Result<Option<AppendEntriesReply>, Refusal> {
         let theirs = || append.entries.iter().map(|entry| entry.id).chain(append.previous);
-        self.stop_if_lacked_by(append.vote, theirs().chain(append.committed))?;
+        self.refuse_if_lacked_by(append.vote, theirs().chain(append.committed))?;
         let Some(last) = self.change_at_stake(append.vote, theirs()) else { return Ok(None) };
         if let Some(missing) = append.previous.filter(|id| self.replaces(*id, last)) {
             // Raft would truncate at once. This has the leader go back to where the logs part, which says more.
@@ -38,7 +41,7 @@ impl<M: StateMachine> Member<M> {
     pub async fn check_snapshot(&self, end: &InstallSnapshotEnd) -> Result<(), Refusal> {
         let (log, history) = (&self.peers.log, &end.commit_history);
         let theirs = || history.iter().copied().chain(end.meta.last);
-        self.stop_if_lacked_by(end.vote, theirs())?;
+        self.refuse_if_lacked_by(end.vote, theirs())?;
         if let Some(last) = self.change_at_stake(end.vote, theirs())
             && (may_lack(history, last) || theirs().any(|id| self.replaces(id, last)))
         {
@@ -64,11 +67,60 @@ impl<M: StateMachine> Member<M> {
         }
     }
 
-    fn stop_if_lacked_by(&self, leader: Vote, theirs: impl Iterator<Item = EntryId>) -> Result<(), Refusal> {
+    fn refuse_if_lacked_by(
+        &self,
+        leader: Vote,
+        theirs: impl Iterator<Item = EntryId>,
+    ) -> Result<(), Refusal> {
         if self.peers.log.is_lacked_by(leader, theirs) {
-            drop(self.failure.set(StartError::Diverged { dir: self.options.dir.clone() }));
+            let mut diverged_from = self.diverged_from.lock();
+            diverged_from.take_if(|(ballot, _)| *ballot != leader.ballot);
+            diverged_from.get_or_insert((leader.ballot, runtime::now()));
+            if self.state.live.read().machine.witness_offset().is_none() {
+                self.stop_as_diverged();
+            }
         }
-        self.failure.get().map_or(Ok(()), |failure| Err(Refusal::Unavailable(failure.to_string())))
+        if let Some(failure) = self.failure.get() {
+            return Err(Refusal::Unavailable(failure.to_string()));
+        }
+        if self.must_give_way.initialized() || self.diverged_for(leader.ballot).is_some() {
+            return Err(Refusal::Unavailable(
+                "this coordinator holds committed changes that the leader lacks".to_owned(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// How long this leader has been known to lack committed entries.
+    fn diverged_for(&self, leader: Ballot) -> Option<Duration> {
+        self.diverged_from.lock().filter(|(ballot, _)| *ballot == leader).map(|(_, since)| since.elapsed())
+    }
+
+    /// Acts on the verdict of a leader that lacks committed entries, once the witnesses have had time to reach it. A change is
+    /// confirmed only after it has been witnessed, so if they show no loss, the entries can be given up (S19).
+    pub fn settle_divergence(&self, leader: Ballot, is_history_checked: bool) {
+        let is_due = self.diverged_for(leader).is_some_and(|time| time >= self.config().divergence_timeout);
+        if is_due && is_history_checked {
+            let _ = self.must_give_way.set(());
+        } else if is_due && !self.must_give_way.initialized() {
+            self.stop_as_diverged();
+        }
+    }
+
+    fn stop_as_diverged(&self) {
+        drop(self.failure.set(StartError::Diverged { dir: self.options.dir.clone() }));
+    }
+
+    /// Leaves the directory blank but for a copy, whose path it returns. Raft has stopped, since it can't take back entries
+    /// that it has applied.
+    pub async fn give_way(&self) -> io::Result<PathBuf> {
+        runtime::cover("a coordinator gives up committed entries that were never confirmed");
+        let disk = self.disk().map_err(io::Error::other)?;
+        let blanking = runtime::on_disk_thread(async move {
+            let kept_in = disk.snapshots.copy_directory_aside().await?;
+            disk.directory.make_blank().await.map(|()| kept_in)
+        });
+        blanking.await
     }
 
     /// This member's last change, if a leader whose log holds `theirs` may be of a history that never had it. That takes a

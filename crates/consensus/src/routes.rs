@@ -50,6 +50,9 @@ fn add_raft<
         let waiting = || Refusal::Unavailable("this coordinator isn't taking part yet".to_owned());
         let raft = member.raft.get().ok_or_else(waiting)?.clone();
         let leader = (&request.message as &dyn Any).downcast_ref().map(|it: &AppendEntries| it.vote.ballot);
+        if let Some(ballot) = leader {
+            member.settle_divergence(ballot, request.is_history_checked);
+        }
         let reply = handler(member.clone(), raft, request.message).await?;
         if let Some(ballot) = leader {
             member.peers.set_history_checked(ballot, request.is_history_checked);

@@ -90,6 +90,14 @@ impl LossBudget {
         self.coordinators.values().any(|is_undetectable| *is_undetectable)
     }
 
+    /// Whether these coordinators may die for good. They must be a minority together with those that may have rot, which a
+    /// member can carry unnoticed until its next start.
+    pub fn allows_deaths(&self, dead: &[Rc<Node>], settings: &Settings) -> bool {
+        let maybe_rotten = self.coordinators.iter().filter(|(_, is_undetectable)| **is_undetectable);
+        let lost = maybe_rotten.map(|(addr, _)| addr).chain(dead.iter().map(|node| &node.addr));
+        BTreeSet::from_iter(lost).len() <= settings.coordinators / 2
+    }
+
     /// A minority of the voters may lose their disks, and some of those without being able to tell (S18).
     pub fn try_lose_coordinator(&mut self, addr: &Addr, is_undetectable: bool, settings: &Settings) -> bool {
         let others = || self.coordinators.iter().filter(|(lost, _)| *lost != addr);

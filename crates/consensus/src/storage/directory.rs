@@ -199,6 +199,18 @@ impl Directory {
         Ok(aside)
     }
 
+    /// Removes data that has been copied aside. The identity file goes first, so that a crash can't leave half a member.
+    pub async fn make_blank(&self) -> io::Result<()> {
+        self.held.check_in_place().await?;
+        self.written.lock().await.take();
+        disk::remove(&self.path.join(IDENTITY)).await?;
+        disk::sync_dir(&self.path).await?;
+        for name in self.data_files().await? {
+            disk::remove(&self.path.join(name)).await?;
+        }
+        disk::sync_dir(&self.path).await
+    }
+
     /// Makes a subdirectory with links to these layers, and with these blocks as its first segment. The identity file goes
     /// last, so that half a copy can't pass for a member.
     pub(super) async fn copy_aside(&self, layers: &[u64], log: Vec<Bytes>) -> io::Result<PathBuf> {

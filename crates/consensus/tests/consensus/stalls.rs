@@ -305,6 +305,9 @@ async fn restart_four_of_five(world: &World, has_witnesses: bool) -> Cluster {
         let member = node.consensus().unwrap();
         node.machine.run(async move { member.note_witness_report(protocol::LogIndex(0)) }).await;
     }
+    // They wait 25 s for the fifth.
+    runtime::sleep(seconds(20)).await;
+    assert!(cluster.nodes[1..].iter().all(|node| node.leadership().is_none()));
     cluster
 }
 

@@ -16,7 +16,7 @@ use crate::{Cluster, Node, Stop, workload};
 /// How many servers save a change, if that many are up.
 const WITNESSES: usize = 4;
 /// How long a cluster that may have lost history is questioned. It is well past the time in which one elects and serves.
-const QUESTIONING: Duration = Duration::from_secs(40);
+const QUESTIONING: Duration = Duration::from_secs(60);
 const DIR: &str = "/confirmed";
 
 impl Cluster {
@@ -28,7 +28,7 @@ impl Cluster {
         self.sleep_between_ms(500, 2000).await;
         Nemesis::new(self, Vec::new()).start_appends().await;
         runtime::cover("a coordinator never returns from a power cut");
-        let dead = self.some_of(&self.coordinators, self.random().between(1..=self.coordinators.len() / 2));
+        let dead = self.coordinators_to_kill(self.random().between(1..=self.coordinators.len() / 2));
         cut_power(&dead);
         self.permanent_faults.borrow_mut().extend(dead.into_iter().map(|node| (Fault::PowerCut, node)));
         let site = [&self.coordinators[..], &self.servers].concat();
@@ -107,6 +107,18 @@ impl Cluster {
             .await;
         };
         self.operator.run(waiting).await;
+    }
+
+    /// Any minority can be made up, since a member that already counts as lost may always die.
+    fn coordinators_to_kill(&self, count: usize) -> Vec<Rc<Node>> {
+        let mut dead = Vec::new();
+        for node in self.some_of(&self.coordinators, self.coordinators.len()) {
+            dead.push(node);
+            if dead.len() > count || !self.loss_budget.borrow().allows_deaths(&dead, &self.settings) {
+                dead.pop();
+            }
+        }
+        dead
     }
 
     fn some_of(&self, nodes: &[Rc<Node>], count: usize) -> Vec<Rc<Node>> {

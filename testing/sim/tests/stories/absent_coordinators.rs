@@ -32,17 +32,17 @@ fn a_majority_serves_soon_after_a_power_cut_with_no_operator() {
                 assert!(booted.elapsed() < 60 * SECOND, "{dead} of {coordinators} have stopped the cluster");
             }
             append_one(&client).await;
-            assert!(booted.elapsed() < 20 * SECOND, "the cluster served after {:?}", booted.elapsed());
+            assert!(booted.elapsed() < 40 * SECOND, "the cluster served after {:?}", booted.elapsed());
         });
     }
 }
 
-/// Restarts all the coordinators but one, and says whether they have a leader half a minute later.
+/// Restarts all the coordinators but one, and says whether they have a leader 50 s later.
 async fn elect_without_one(cluster: &Cluster, client: &Client) -> bool {
     sleep(3 * SECOND).await;
     cut_power(&cluster.coordinators);
     restart(&cluster.coordinators[1..]);
-    sleep(30 * SECOND).await;
+    sleep(50 * SECOND).await;
     let has_leader = client.call(&FindLeader).await.is_ok();
     cluster.coordinators[0].restart();
     sleep(10 * SECOND).await;
@@ -82,7 +82,7 @@ fn a_majority_goes_on_if_the_member_with_the_newest_log_dies_just_after_the_boot
         restart(&others);
         sleep(2 * SECOND).await;
         cut_power(&leader);
-        sleep(20 * SECOND).await;
+        sleep(40 * SECOND).await;
         client.make_directory("/new").await.unwrap();
     });
 }
@@ -132,7 +132,7 @@ fn a_witness_that_returns_after_such_a_majority_has_gone_on_raises_the_alarm() {
         hide_a_change(cluster, &client).await;
         restart(&cluster.servers[..1]);
         restart(&cluster.servers[..1]);
-        sleep(20 * SECOND).await;
+        sleep(40 * SECOND).await;
         restart(&cluster.servers[1..]);
         sleep(2 * SECOND).await;
         assert!(has_lost_history(&client).await);
@@ -177,12 +177,87 @@ fn a_copy_of_entries_that_were_never_confirmed_is_only_a_notice() {
     tell_on(Settings { coordinators: 5, ..Settings::plain(1 << 20) }, async |cluster, client| {
         let (leader, others) = stop_with_an_entry_on_the_leader_alone(cluster, &client).await;
         restart(&others);
-        sleep(20 * SECOND).await;
+        sleep(40 * SECOND).await;
         restart(&leader);
         sleep(10 * SECOND).await;
         let status = client.call(&Status).await.unwrap();
         assert!(status.healthy, "{:?}", status.alarms);
         assert!(status.notices.iter().any(|it| it.contains("/replaced-")), "{:?}", status.notices);
+    });
+}
+
+/// Two of three commit `/unconfirmed` while no witness is up. One goes back to an old image, and the other, which this
+/// returns, stays down. Every other node is started.
+async fn hide_an_unconfirmed_change(cluster: &Cluster, client: &Client) -> Rc<Node> {
+    sleep(3 * SECOND).await;
+    client.make_directory("/kept").await.unwrap();
+    sleep(2 * SECOND).await;
+    let mut members = cluster.coordinators.clone();
+    members.sort_by_key(|member| member.addr != cluster.leader().addr);
+    cut_power(&cluster.servers);
+    cut_power(&members[2..]);
+    let old = members[1].images();
+    let made = runtime::timeout(2 * SECOND, client.make_directory("/unconfirmed")).await;
+    assert!(!matches!(made, Ok(Ok(_))));
+    cut_power(&members[..2]);
+    cluster.restore_coordinators(&[]);
+    members[1].restore(&old);
+    restart(&members[1..]);
+    restart(&cluster.servers);
+    members[0].clone()
+}
+
+#[test]
+fn one_old_image_loses_no_entry_if_the_other_holder_is_away_for_twenty_seconds() {
+    tell(async |cluster, client| {
+        let holder = hide_an_unconfirmed_change(cluster, &client).await;
+        sleep(20 * SECOND).await;
+        holder.restart();
+        sleep(10 * SECOND).await;
+        client.stat("/unconfirmed").await.unwrap();
+        assert!(client.call(&Status).await.unwrap().healthy);
+    });
+}
+
+#[test]
+fn a_late_holder_of_committed_entries_that_were_never_confirmed_keeps_a_copy_and_rejoins() {
+    tell(async |cluster, client| {
+        let holder = hide_an_unconfirmed_change(cluster, &client).await;
+        sleep(50 * SECOND).await;
+        client.make_directory("/new").await.unwrap();
+        holder.restart();
+        sleep(30 * SECOND).await;
+        let status = client.call(&Status).await.unwrap();
+        assert!(status.healthy, "{status:?}");
+        assert!(status.notices.iter().any(|it| it.contains("/replaced-")), "{:?}", status.notices);
+
+        // The next leader needs the holder's vote.
+        cut_power(std::slice::from_ref(cluster.leader()));
+        sleep(5 * SECOND).await;
+        client.stat("/kept").await.unwrap();
+        client.stat("/new").await.unwrap();
+    });
+}
+
+/// The holder meets a leader whose history has passed the check, since the witnesses return a little after it.
+#[test]
+fn a_late_holder_of_a_confirmed_change_leaves_its_directory_as_it_was() {
+    tell(async |cluster, client| {
+        sleep(3 * SECOND).await;
+        cut_power(&cluster.servers[..1]);
+        let holder = hide_a_change(cluster, &client).await;
+        let (dir, disk) = &holder.disks[0];
+        let identity = disk.read(dir.join("member")).unwrap();
+        restart(&cluster.servers[..1]);
+        restart(&cluster.servers[..1]);
+        sleep(50 * SECOND).await;
+        client.call(&FindLeader).await.unwrap();
+        holder.restart();
+        sleep(5 * SECOND).await;
+        restart(&cluster.servers[1..]);
+        sleep(30 * SECOND).await;
+        assert!(has_lost_history(&client).await);
+        assert_eq!(disk.read(dir.join("member")), Some(identity));
     });
 }
 
