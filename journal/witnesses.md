@@ -39,6 +39,45 @@ A witness makes two syncs. They overlap the leader's own sync of its commit inde
 
 After a power cut of the whole site, a name can be looked up 0.5 s after the boot if every machine returns, with witnesses or without. With one coordinator and one server dead it took 13.4 s while the wait for the coordinator was 5 s. That wait is now 25 s, and the wait for the server is 3 s. The rest wasn't broken down.
 
+### On real processes
+
+A change takes about 2 ms longer than in 0.1.0, and creating a file with its first append takes about 3 ms longer.
+**When a primary was killed, the longest append missed its target of 100 ms in two runs of three.** It took 108, 76 and 126 ms, where 0.1.0 took 98, 82 and 81.
+
+Release builds of `444491b1a9b9` (0.1.0) and `2e04aebd37a5` (at level 1) ran in turn, three times each, with no run discarded. So the comparison covers every change between them, and not only the witnesses.
+The machine was an otherwise idle VM with 32 AMD EPYC cores, 128 GiB of memory and Linux 6.18. Six chunkservers and five coordinators shared its one virtual disk, with ext4.
+Each figure is the median of the three runs, with the worst run in brackets.
+
+| | 0.1.0 | With witnesses |
+|---|---|---|
+| `tallyfs stat`, p50 in ms | 8.9 (9.3) | 8.8 (9.0) |
+| The same, p99 | 10.4 (11.1) | 10.7 (10.9) |
+| A change (`tallyfs mkdir`), p50 in ms | 11.3 (11.4) | 13.2 (14.1) |
+| The same, p99 | 13.2 (13.2) | 15.6 (16.1) |
+| A file's creation, grant and first append (`tallyfs append`), p50 in ms | 20.7 (21.1) | 24.0 (27.4) |
+| The same, p99 | 24.5 (25.7) | 29.0 (31.9) |
+| A second `tallyfs append` to each file, p50 in ms | 12.3 (13.1) | 12.9 (13.3) |
+| The same, p99 | 14.8 (15.9) | 15.3 (15.7) |
+| `kill`, longest append in ms | 82 (98) | **108 (126)** |
+| `kill`, longest time with no acknowledgement in ms | 46 (49) | 64 (88) |
+| `kill`, p99 in ms | 41 (51) | 63 (68) |
+| `lone`, p50 in ms | 0.82 (0.91) | 0.78 (0.93) |
+| `lone`, p99 in ms | 2.35 (2.58) | 2.15 (2.57) |
+| `orchard`, MB/s | 739 (674) | 733 (722) |
+
+Each run first timed the commands on a `tallyfs dev` cluster that had been up for 5 s. Each command ran 200 times, one after another and on 200 different paths, and each append was of one byte.
+The times include starting the process and connecting, for which `stat` is the baseline. The run went on with these workloads, which had no errors and read every record back, and then rested for 8 s:
+
+    scripts/bench kill
+    scripts/bench lone
+    scripts/bench orchard --warmup 2 --seconds 4
+
+**The figure for `orchard` is a burst of four seconds, and not a sustained rate.** Neither it nor `lone` shows a cost.
+
+We don't know why `kill` was slower. The two commits' longest appends overlap, but the longest time with no acknowledgement was higher in every newer run: 54 to 88 ms, against 42 to 49.
+A grant's wait of up to 20 ms for its witnesses would fit the medians, but it wasn't measured by itself. Both figures cover the whole 18 s, so they needn't come from the moment of the kill.
+In the run that gave 126 ms, the VM's cores waited for the host's for 16 s in all, against at most 1.4 s in the other runs. The run that gave 108 ms had no such wait.
+
 ## Wrong guesses
 
 - The check used to end when all but two servers had reported. That is too early if only one or two witnesses are running, so it now waits for every server that isn't missing. That takes 3 s whenever a server is dead.
