@@ -30,7 +30,11 @@ A reader's stages run under one list of amendments. Every layout passes through 
 - We first meant `allow_repeats` to rewind the cursor. That would repeat everything since the power cut, perhaps days of records, so it reads the range and then returns to its place.
 - A writer stops for good when it gives up on a record. So a later record with no copy of the late one shows that the late one was acknowledged, and `Missed` is then right even without proof.
 
-`accept-loss` and `repair give-up --acknowledged` are amendments too. The first stops only older readers, as etcd's `--mark-compacted` does, since it touches every file and most of them lose nothing. The second is a known loss at a known place, so it stops every reader.
+`accept-loss` and `repair give-up` are amendments too. The first stops only older readers, as etcd's `--mark-compacted` does, since it touches every file and most of them lose nothing. The second is a known loss at a known place, so it stops every reader.
+
+At first only a give-up that needed `--acknowledged` was an amendment. An independent check showed that to be wrong: of 20 acknowledged records, `cat` gave 19 and exited 0, because no heartbeat had reported the lost one's commit.
+Reading the later frames' tags would have proved that commit, but not the commit of a lease's last batch, which no frame follows. A disk that lacks the frame proves nothing either, since it may be an old image. So every give-up is now an amendment.
+The cost is a needless `Lost` where the frame was never acknowledged. Readers stop only at a void, so a give-up stops nobody if another disk has the frame, or if it only ends a lease where its old images end.
 
 ## The costs and limits
 
@@ -38,7 +42,7 @@ A reader's stages run under one list of amendments. Every layout passes through 
 - If a late record's writer is dead, and the cursor doesn't list it or all its writers, the reader reads again all that it has passed since the seal. It does so once. A bound would have to end in a needless error or a silent miss.
 - The late disk is the one holder of the longer chunk until it is copied. If it dies in that moment, the chunk can't be read until the other two disks [have sealed it again](bug-H180-a-server-that-boots-and-dies.md), after 15 s.
 - A consumer that resumes from a bare offset hears of nothing behind it. [The client guide](../docs/guide/client.md#records-that-come-back) has the other limits for readers.
-- A numbered batch that a short seal cut is marked as lost (S23), so its retry gets a new writer. If the seal is then reopened, that batch is in the file twice.
+- A numbered batch that a short seal cut is marked as lost (S23), so its retry gets a new writer. If the seal is then reopened, that batch is in the file twice ([W200](bug-W200-a-batch-that-is-put-back.md)).
 
 ## Tests
 

@@ -1609,3 +1609,12 @@ A restarted majority now waits 25 s for the rest, where it waited 5 s ([why](wit
 | The other stories in `absent_coordinators.rs` | Slept 20 or 30 s for the majority to go on | 40 or 50 s |
 | `restart_four_of_five`, in the consensus tests | Returned at once | Sleeps 20 s, and demands that nobody leads yet |
 | `run_on_old_images` | Questioned the cluster for 40 s | 60 s, so that it goes as far past the election |
+
+## Readers stop at every frame that was given up on
+
+These tests expected a plain reader to pass a void in silence, which [broke promise 26](reopening-a-seal.md). Their faults, timing and seeds are unchanged.
+
+- The stories of `hidden_losses` and `unreadable_frames.rs` that give up on a frame now demand `Lost` at the first missing record, and the same letters as before from a reader that goes past it. Two in `lease_copies.rs`, and `a_chunk_with_several_voids…`, only read with repeats allowed.
+- `a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged…` reads with repeats allowed, as does the test of `repair give-up` in `testing/lab/tests/e2e.rs`.
+- `a_resend_that_was_never_acknowledged_is_late_after_a_void` demands `Lost`, and then its old `OutOfOrder` from a reader that starts after the void.
+- The simulator's checkers accept `Lost` only at an offset that its operator gave up on. The reader that allows repeats must still get every stored record.

@@ -116,11 +116,11 @@ pub enum Error {
         /// Where they end.
         to: Offset,
     },
-    /// An operator has accepted the loss of acknowledged records, by `repair give-up --acknowledged` or `accept-loss`. See
+    /// An operator has accepted the loss of records that may have been acknowledged, by `repair give-up` or `accept-loss`. See
     /// [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
     #[error(
         "acknowledged records may be missing between offsets {from} and {to}, where an operator has accepted a loss \
-         (`repair give-up --acknowledged` or `accept-loss`); to go on without them, make the same read once with repeats \
+         (`repair give-up` or `accept-loss`); to go on without them, make the same read once with repeats \
          allowed (`--allow-repeats`, or `allow_repeats` over HTTP and in a library)"
     )]
     Lost {

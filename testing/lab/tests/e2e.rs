@@ -387,7 +387,7 @@ fn an_operator_gives_up_on_a_frame_that_no_disk_can_read() {
 
     let (went_ahead, said) = tallyfs(&format!("{command} --yes"));
     assert!(went_ahead, "{said}");
-    eventually("$T status && $T cat /log", "first\nsecond\n");
+    eventually("$T status && $T cat /log --allow-repeats", "first\nsecond\n");
     let kept: Vec<_> = entries(store::QUARANTINE)
         .filter(|it| it.file_name().to_string_lossy().starts_with("unreadable_"))
         .collect();

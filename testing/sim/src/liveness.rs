@@ -283,11 +283,11 @@ impl LivenessPhase<'_> {
     async fn read_every_way(&self, file: &QueueFile, contents: &Contents) -> Result<(), Error> {
         let reader = FileReader::new(self.cluster, &self.client, file.clone());
         let has_late_record = Cell::new(false);
-        // A reader stops at a resent record whose first copy was given up on or trimmed, and goes on only if told to.
+        // A reader stops at a void, or at a resent record whose first copy was given up on or trimmed, and goes on only if told to.
         let at_rest = read_once::file_at_rest(self.cluster, file.id, contents);
         let unless_past_hole = |from, outcome: Result<(), Error>| {
             match outcome.as_ref().err().and_then(|error| at_rest.cause_of(error, from)) {
-                Some(Hole::Void) => runtime::cover("a reader stops at a record that was resent past a void"),
+                Some(Hole::Void) => runtime::cover("a void stops a reader"),
                 Some(Hole::Trim) => has_late_record.set(true),
                 None => return outcome,
             }

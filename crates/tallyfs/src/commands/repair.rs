@@ -123,8 +123,8 @@ async fn give_up(
         requests.push(GiveUp { even_if_acknowledged, ..frame.give_up() });
     }
     warning += "Unless another disk can still read such a frame, its record is given up for good. It may have been \
-                acknowledged. The records after it are kept, so if its writer has sent it again, readers meet that copy \
-                out of order.";
+                acknowledged. The records after it are kept. Readers stop at the gap unless they allow repeats, and if its \
+                writer has sent it again, they meet that copy out of order.";
     consent.ask(&warning)?;
     for (index, request) in requests.iter().enumerate() {
         let given_up = client.change(request).await;

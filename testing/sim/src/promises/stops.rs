@@ -1,4 +1,4 @@
-//! When a reader of a file at rest may stop at a resent record, with `OutOfOrder` or `MayRepeat` (S16).
+//! When a reader of a file at rest may stop at a void with `Lost`, or at a resent record with `OutOfOrder` or `MayRepeat` (S16).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,7 +8,7 @@ use protocol::Offset;
 
 use super::Contents;
 
-/// What has become of a resent record's first copy.
+/// What has become of a record's first copy.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Hole {
     Void,
@@ -27,6 +27,10 @@ pub(crate) struct FileAtRest<'a> {
 impl FileAtRest<'_> {
     /// The hole that justifies this error of a reader that began at `from`, if one does.
     pub fn cause_of(&self, error: &Error, from: Offset) -> Option<Hole> {
+        if let Error::Lost { from: lost, to } = *error {
+            let is_void = self.voids.iter().any(|void| void.start == lost && to <= void.end);
+            return (is_void && from <= lost).then_some(Hole::Void);
+        }
         let (Error::MayRepeat { offset } | Error::OutOfOrder { offset }) = *error else { return None };
         let (record, &bound) = (self.contents.get(&offset)?, self.bounds.get(&offset)?);
         let earlier = || self.contents.range(..offset).filter(|(_, other)| other.writer == record.writer);

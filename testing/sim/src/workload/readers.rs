@@ -159,6 +159,9 @@ impl<'a> FileReader<'a> {
                             if was_committed || self.is_in_offset_order.get())
                 })
             }
+            Error::Lost { from, .. } => {
+                self.cluster.wire_state.borrow_mut().file(self.file.id).given_up.contains(from)
+            }
             Error::AmbiguousLast => {
                 !self.cluster.wire_state.borrow_mut().file(self.file.id).concurrent.is_empty()
             }

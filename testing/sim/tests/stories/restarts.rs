@@ -52,7 +52,11 @@ async fn append(cluster: &Cluster, client: &Client, letters: &str) -> (Lease, [R
 }
 
 async fn read(client: &Client) -> String {
-    let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+    read_with(client, ReadOptions::default()).await
+}
+
+async fn read_with(client: &Client, options: ReadOptions) -> String {
+    let mut reader = client.reader(PATH, options).await.unwrap();
     let mut letters = String::new();
     while let Some(record) = reader.next().await.unwrap() {
         letters.push(record.data[0].into());
@@ -351,7 +355,10 @@ fn a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged_waits_for_an_o
             give_up(&client).await;
             sleep(10 * SECOND).await;
             assert!(client.call(&Status).await.unwrap().healthy);
-            assert_eq!(read(&client).await, "abc");
+            assert_eq!(
+                read_with(&client, ReadOptions { allow_repeats: true, ..Default::default() }).await,
+                "abc"
+            );
         });
     }
 }

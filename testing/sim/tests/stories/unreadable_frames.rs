@@ -86,13 +86,22 @@ async fn append(cluster: &Cluster, client: &Client, letters: &str) {
     }
 }
 
+/// The letters that a reader gets, with a dash for each loss that it is told of.
 async fn read(client: &Client) -> String {
     let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
     let mut letters = String::new();
-    while let Some(record) = reader.next().await.unwrap() {
-        letters.push(record.data[0].into());
+    loop {
+        match reader.next().await {
+            Ok(Some(record)) => letters.push(record.data[0].into()),
+            Ok(None) => return letters,
+            Err(client::Error::Lost { to, .. }) => {
+                letters.push('-');
+                let options = ReadOptions { from: client::Start::Offset(to), ..ReadOptions::default() };
+                reader = client.reader(PATH, options).await.unwrap();
+            }
+            Err(error) => panic!("{error:?}"),
+        }
     }
-    letters
 }
 
 /// The frames that the seal is waiting for, once the leader has had time to ask the disks.
@@ -268,7 +277,7 @@ fn the_last_holder_of_a_finished_chunk_may_be_unreadable_for_a_while() {
 
 #[test]
 fn a_replica_that_is_given_up_on_is_kept_whole_and_its_readable_frames_still_count() {
-    tell("abcdf", async |cluster, lease, replicas| {
+    tell("abcd-f", async |cluster, lease, replicas| {
         while_down(replicas, || {
             replica(&replicas[0], lease).make_bad_sector(4 * FRAME_BYTES + 600);
             replicas[1..].iter().for_each(|replica| disk(replica).wipe());
@@ -301,7 +310,7 @@ fn a_replica_that_is_given_up_on_is_kept_whole_and_its_readable_frames_still_cou
 #[test]
 fn a_crash_while_a_replica_is_given_up_on_loses_none_of_its_readable_frames() {
     for stop in [Stop::Crash, Stop::PowerCut] {
-        tell("abcdf", async move |cluster, lease, replicas| {
+        tell("abcd-f", async move |cluster, lease, replicas| {
             let (server, client) = (&replicas[0], cluster.client());
             while_down(replicas, || {
                 replica(server, lease).make_bad_sector(4 * FRAME_BYTES + 600);

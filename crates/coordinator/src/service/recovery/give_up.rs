@@ -19,7 +19,8 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     let Expendable { frame, disk: number, prefix } = judged.map_err(|it| refusal(&request, it))?;
     let log_position = leader.read(|catalog| catalog.log_position());
     tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
-    let note = match frame.is_committed && leader.read(|catalog| catalog.has(Feature::Amendments)) {
+    // A commit mark can show that the frame was acknowledged, but nothing can show that it wasn't.
+    let note = match leader.read(|catalog| catalog.has(Feature::Amendments)) {
         true => Command::NoteAcknowledgedLoss(Added, handle.lease.file, frame.offset),
         false => Command::NoteLoss(handle.lease.file),
     };

@@ -1,8 +1,11 @@
 //! Claims of numbered batches (S23).
 
+use protocol::level::Added;
 use protocol::messages::batches::{BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, RETRY_WINDOW};
+use protocol::messages::chunkserver_control::LateFrames;
 use protocol::messages::width::Bucket;
 use protocol::{Fingerprint, Sequence, TokenId, WriterId};
+use tallyfs_coordinator::catalog::Reopen;
 
 use super::leases::seal;
 use super::snapshots::Snapshot;
@@ -193,4 +196,24 @@ fn a_lost_batch_stays_lost_however_many_marks_and_losses_follow() {
         it.log.trim_all(it.lease.file);
         assert!(matches!(it.claim(2), Claim::Send { .. }), "{reports} reports, {losses} losses");
     }
+}
+
+/// Readers know a copy by its writer and sequence, so a retry that has other ones is delivered as well.
+#[test]
+#[should_panic(expected = "the batch is in the file twice")] // Known bug W200
+fn a_batch_that_is_cut_retried_and_put_back_is_read_once() {
+    let mut it = Attempts::new();
+    let (lease, disk) = (it.lease, it.log.lease(it.lease).unwrap().disks[2]);
+    it.claim(1);
+    it.finish(1, true);
+    it.restart_and_seal(0);
+    let Claim::Send { first: retry, .. } = it.claim(2) else {
+        panic!("a batch that was cut counts as stored")
+    };
+
+    let late = LateFrames { chunks: chunks(0, 100), was_committed: true };
+    let end = it.log.reopenable_end(lease).unwrap();
+    it.log.apply(Command::Reopen(Added, Reopen { lease, end, disk, late })).unwrap();
+    assert_eq!(it.log.are_stored(lease.file, 0, [Offset(50)]), Ok(true));
+    assert_eq!(retry, first(1), "the batch is in the file twice");
 }

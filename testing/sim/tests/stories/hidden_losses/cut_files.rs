@@ -56,7 +56,7 @@ fn a_last_replica_that_is_cut_between_frames_or_missing_does_not_take_later_chun
                 forget(&client, &replicas[destroyed]).await;
                 sleep(60 * SECOND).await;
                 give_up_as_the_alarm_says(&client).await;
-                expect_a_healthy_file(&client, &ALPHABET.replace(lost, "")).await;
+                expect_what_is_left(&client, &ALPHABET.replace(lost, "")).await;
             });
         }
     }
@@ -73,7 +73,7 @@ fn giving_up_on_a_replica_that_is_cut_between_frames_or_missing_outlasts_a_power
             sleep(60 * SECOND).await;
             give_up_as_the_alarm_says(&client).await;
             while_down(&replicas, || {});
-            expect_a_healthy_file(&client, &ALPHABET.replace(lost, "")).await;
+            expect_what_is_left(&client, &ALPHABET.replace(lost, "")).await;
         });
     }
 }
@@ -92,7 +92,7 @@ fn a_leases_last_chunk_that_is_cut_between_frames_does_not_end_early_in_silence(
                 forget(&client, &replicas[destroyed]).await;
                 sleep(60 * SECOND).await;
                 give_up_as_the_alarm_says(&client).await;
-                expect_a_healthy_file(&client, &ALPHABET.replace(lost, "")).await;
+                expect_what_is_left(&client, &ALPHABET.replace(lost, "")).await;
             });
         }
     }
@@ -117,7 +117,7 @@ fn a_last_chunk_that_is_cut_after_it_took_a_seals_version_does_not_end_early_in_
             others.for_each(|server| server.restart());
             sleep(120 * SECOND).await;
             give_up_as_the_alarm_says(&client).await;
-            expect_a_healthy_file(&client, &ALPHABET.replace(lost, "")).await;
+            expect_what_is_left(&client, &ALPHABET.replace(lost, "")).await;
         });
     }
 }

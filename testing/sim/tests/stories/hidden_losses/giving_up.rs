@@ -77,7 +77,21 @@ fn giving_up_on_a_rotten_frame_costs_only_its_record_and_outlasts_a_restart() {
             });
             heal_and_give_up(cluster, &client).await;
             while_down(&replicas, || {});
-            expect_a_healthy_file(&client, &ALPHABET.replace(lost, "")).await;
+            expect_what_is_left(&client, &ALPHABET.replace(lost, "")).await;
+        });
+    }
+}
+
+/// Later frames' tags show that "c" was committed. Only its writer knows that "z" was, since no frame follows it.
+#[test]
+fn readers_stop_at_a_given_up_record_whose_commit_was_never_reported() {
+    for (nth_chunk, frame, lost) in [(0, 2, 'c'), (6, 1, 'z')] {
+        tell(async move |cluster, client| {
+            let (first, replicas) = append_unreported(cluster, &client).await;
+            let chunk = first.lease.handle(first.index + nth_chunk);
+            while_down(&replicas, || replicas.iter().for_each(|it| rot(it, chunk, frame)));
+            heal_and_give_up(cluster, &client).await;
+            expect_what_is_left(&client, &ALPHABET.replace(lost, "")).await;
         });
     }
 }
@@ -121,7 +135,7 @@ fn giving_up_on_one_rotten_frame_gives_up_on_no_other() {
         sleep(10 * SECOND).await;
         client.change(&first.give_up()).await.unwrap_err();
         give_up_as_the_alarm_says(&client).await;
-        expect_a_healthy_file(&client, &ALPHABET.replace("cd", "")).await;
+        expect_what_is_left(&client, &ALPHABET.replace("cd", "")).await;
     });
 }
 
@@ -143,7 +157,7 @@ fn a_seal_names_every_chunk_of_its_lease_that_it_will_wait_for() {
             client.change(&frame.give_up()).await.unwrap();
             sleep(5 * SECOND).await;
         }
-        expect_a_healthy_file(&client, &ALPHABET.replace(['c', 'e', 'p', 'v'], "")).await;
+        expect_what_is_left(&client, &ALPHABET.replace(['c', 'e', 'p', 'v'], "")).await;
     });
 }
 
@@ -157,7 +171,7 @@ fn give_up_beside_an_old_image(kept: usize) {
             replicas[1..][kept..].iter().for_each(|replica| replica.disks[0].1.wipe());
         });
         heal_and_give_up(cluster, &client).await;
-        expect_a_healthy_file(&client, &ALPHABET.replace('c', "")).await;
+        expect_what_is_left(&client, &ALPHABET.replace('c', "")).await;
     });
 }
 
@@ -183,7 +197,7 @@ fn two_old_images_do_not_make_giving_up_on_a_frame_take_the_records_after_it() {
             rot(&replicas[2], lease.id.handle(lease.first), 2);
         });
         heal_and_give_up(cluster, &client).await;
-        expect_a_healthy_file(&client, &ALPHABET.replace('c', "")).await;
+        expect_what_is_left(&client, &ALPHABET.replace('c', "")).await;
     });
 }
 
@@ -213,7 +227,7 @@ fn giving_up_on_a_hidden_end_of_a_chunk_keeps_the_later_chunks() {
                     client.change(&frame.give_up()).await.unwrap();
                 }
             }
-            assert_eq!(read(&client).await, (ALPHABET.replace(lost, ""), None));
+            expect_reads_of_what_is_left(&client, &ALPHABET.replace(lost, "")).await;
         });
     }
 }
@@ -256,7 +270,7 @@ fn random_rot_in_mid_lease_is_reported_and_costs_only_the_records_that_no_disk_h
                 }
                 sleep(5 * SECOND).await;
             }
-            expect_a_healthy_file(&client, &expected).await;
+            expect_what_is_left(&client, &expected).await;
         });
     }
 }
@@ -277,6 +291,6 @@ fn a_second_seal_does_not_take_later_chunks_in_silence() {
         cluster.servers.iter().for_each(|it| network.lower_firewall(&it.machine, &replicas[2].machine));
         sleep(60 * SECOND).await;
         give_up_as_the_alarm_says(&client).await;
-        expect_a_healthy_file(&client, &ALPHABET.replace('c', "")).await;
+        expect_what_is_left(&client, &ALPHABET.replace('c', "")).await;
     });
 }

@@ -57,7 +57,7 @@ fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_rotten_frame() {
         assert_eq!(letters, "abcdefghi");
         assert!(error.is_some() && !client.call(&Status).await.unwrap().healthy);
         give_up_as_the_alarm_says(&client).await;
-        expect_a_healthy_file(&client, &ALPHABET.replace('j', "")).await;
+        expect_what_is_left(&client, &ALPHABET.replace('j', "")).await;
     });
 }
 
@@ -94,7 +94,7 @@ fn the_last_replica_of_an_unsealed_lease_is_copied_past_a_bad_sector() {
         sleep(60 * SECOND).await;
         give_up_as_the_alarm_says(&client).await;
         sleep(60 * SECOND).await;
-        let (letters, error) = read(&client).await;
+        let (letters, error) = read_past_losses(&client).await;
         assert!(
             letters.starts_with("abcdefghi") && letters.ends_with(&ALPHABET[11..]),
             "{letters}, {error:?}"
@@ -160,7 +160,7 @@ fn a_copy_keeps_a_short_frame_between_two_bad_sectors() {
                 give_up_as_the_alarm_says(&client).await;
             }
         }
-        expect_a_healthy_file(&client, &format!("{ALPHABET}135678")).await;
+        expect_a_healthy_file_past_losses(&client, &format!("{ALPHABET}135678")).await;
     });
 }
 
@@ -184,7 +184,7 @@ fn a_passing_read_error_leaves_no_zeros_in_the_copy_of_an_unsealed_lease() {
         forget(&client, &replicas).await;
         sleep(60 * SECOND).await;
         give_up_as_the_alarm_says(&client).await;
-        expect_a_healthy_file(&client, &ALPHABET.replace('j', "")).await;
+        expect_what_is_left(&client, &ALPHABET.replace('j', "")).await;
     });
 }
 
@@ -249,7 +249,7 @@ fn copy_from_a_survivor_out_of_reach(time: Duration, rots_once_copied: bool) {
         sleep(60 * SECOND).await;
         assert_eq!(read(&client).await.0, "a");
         give_up_as_the_alarm_says(&client).await;
-        expect_a_healthy_file(&client, "ac").await;
+        expect_what_is_left(&client, "ac").await;
     });
 }
 
@@ -364,7 +364,7 @@ fn a_copy_takes_a_frame_after_a_lost_header_from_a_source_that_verifies_no_furth
         forget(&client, &replicas).await;
         sleep(60 * SECOND).await;
         give_up_as_the_alarm_says(&client).await;
-        expect_a_healthy_file(&client, "acd").await;
+        expect_what_is_left(&client, "acd").await;
     });
 }
 
@@ -391,7 +391,7 @@ fn a_copy_takes_a_frame_that_its_source_reads_only_later() {
         forget(&client, &replicas).await;
         sleep(60 * SECOND).await;
         give_up_an_acknowledged_frame(&client).await;
-        expect_a_reported_loss(&client, "a", "cd").await;
+        expect_what_is_left(&client, "acd").await;
     });
 }
 
@@ -408,6 +408,6 @@ fn a_copy_with_no_bad_frame_takes_the_frames_after_a_second_sources_rot() {
         sleep(60 * SECOND).await;
         assert!(read(&client).await.1.is_some(), "three records have gone in silence");
         give_up_an_acknowledged_frame(&client).await;
-        expect_a_healthy_file(&client, "acd").await;
+        expect_what_is_left(&client, "acd").await;
     });
 }

@@ -145,16 +145,36 @@ pub async fn expect_a_healthy_file(client: &Client, letters: &str) {
     assert_eq!((read(client).await, alarms), ((letters.to_owned(), None), Vec::new()));
 }
 
-/// Expects a reader to stop after `before`, at an acknowledged record that was given up on, unless it allows repeats.
-pub async fn expect_a_reported_loss(client: &Client, before: &str, after: &str) {
+/// Likewise, for a reader that allows repeats.
+pub async fn expect_a_healthy_file_past_losses(client: &Client, letters: &str) {
+    sleep(60 * SECOND).await;
+    let alarms = client.call(&Status).await.unwrap().alarms;
+    assert_eq!((read_past_losses(client).await, alarms), ((letters.to_owned(), None), Vec::new()));
+}
+
+/// Expects a healthy cluster whose file has only these letters, since the others were given up on.
+pub async fn expect_what_is_left(client: &Client, left: &str) {
     sleep(60 * SECOND).await;
     assert_eq!(client.call(&Status).await.unwrap().alarms, Vec::<String>::new());
+    expect_reads_of_what_is_left(client, left).await;
+}
+
+/// Expects a reader to stop at the first letter of the alphabet that isn't left, unless it allows repeats.
+pub async fn expect_reads_of_what_is_left(client: &Client, left: &str) {
+    let count = left.bytes().zip(ALPHABET.bytes()).take_while(|(left, appended)| left == appended).count();
+    let lost = Offset((count / 4 * CHUNK_BYTES as usize + count % 4 * FRAME_BYTES) as u64);
     let (letters, error) = read_with(client, ReadOptions::default()).await;
-    let lost = Offset((before.len() * FRAME_BYTES) as u64);
-    let names_it = matches!(error, Some(client::Error::Lost { from, to }) if from == lost && from < to);
-    assert!(letters == before && names_it, "{letters} and {error:?}");
-    let allowing = ReadOptions { allow_repeats: true, ..ReadOptions::default() };
-    assert_eq!(read_with(client, allowing).await, (format!("{before}{after}"), None));
+    let is_told = match error {
+        Some(client::Error::Lost { from, to }) => left != ALPHABET && from == lost && from < to,
+        Some(_) => false,
+        None => left == ALPHABET,
+    };
+    assert!(letters == left[..count] && is_told, "{left} is left, and a reader gets {letters} and {error:?}");
+    assert_eq!(read_past_losses(client).await, (left.to_owned(), None));
+}
+
+pub async fn read_past_losses(client: &Client) -> (String, Option<client::Error>) {
+    read_with(client, ReadOptions { allow_repeats: true, ..ReadOptions::default() }).await
 }
 
 /// Like [`append_unreported`], and also gives images of the first replica's disks from when they had only "ab".

@@ -123,7 +123,7 @@ fn an_operator_can_give_up_on_a_frame_that_only_a_writer_knew_to_be_acknowledged
         let [frame] = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.try_into().unwrap();
         assert!(frame.is_committed);
         client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
-        expect_a_reported_loss(&client, "ab", "!").await;
+        expect_what_is_left(&client, "ab!").await;
     });
 }
 

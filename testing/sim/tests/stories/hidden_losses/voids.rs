@@ -42,7 +42,7 @@ fn a_second_seal_with_other_voids_is_served_alike_by_every_holder() {
         give_up_as_the_alarm_says(&client).await;
         sleep(60 * SECOND).await;
         while_down(&replicas[..1], || replicas[0].restore(&images[0]));
-        expect_a_healthy_file(&client, "abde").await;
+        expect_what_is_left(&client, "abde").await;
         let sealed = row_of(&client, chunk).await;
         assert_eq!(ChunkDigest { checksum: sealed.digest.checksum, ..first_seal.digest }, sealed.digest);
         assert!(sealed.digest != first_seal.digest && sealed.version > first_seal.version);
@@ -70,7 +70,7 @@ fn the_frames_after_a_lost_header_are_found_after_every_process_has_restarted() 
             cluster.restore_coordinators(&images);
         });
         heal_and_give_up(cluster, &client).await;
-        expect_a_healthy_file(&client, &ALPHABET.replace('c', "")).await;
+        expect_what_is_left(&client, &ALPHABET.replace('c', "")).await;
     });
 }
 
@@ -85,7 +85,7 @@ fn a_record_that_is_lost_with_its_chunks_pad_leaves_a_void() {
             }
         });
         heal_and_give_up(cluster, &client).await;
-        expect_a_healthy_file(&client, &ALPHABET.replace('d', "")).await;
+        expect_what_is_left(&client, &ALPHABET.replace('d', "")).await;
         let sealed = client.locate(PATH).await.unwrap().remove(0);
         let holder = cluster.node(&sealed.holders[0].addr).unwrap();
         let header = holder.with_replica(chunk, sealed.version, |bytes| Header::decode(&bytes[3000..]));
@@ -113,8 +113,7 @@ fn a_frame_below_a_reported_commit_mark_is_given_up_on_only_in_so_many_words() {
             assert!(alarms.iter().any(|alarm| alarm.contains(&command)), "{alarms:?}");
             client.change(&frame.give_up()).await.unwrap_err();
             client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
-            let (before, after) = left.split_at(position / FRAME_BYTES);
-            expect_a_reported_loss(&client, before, after).await;
+            expect_what_is_left(&client, left).await;
         });
     }
 }
@@ -141,12 +140,12 @@ fn a_disk_that_returns_with_a_frame_that_was_given_up_on_leaves_the_replicas_ali
                 also_rotten.into_iter().for_each(|frame| rot(&replicas[0], chunk, frame));
             });
             sleep(120 * SECOND).await;
-            let (letters, _) = read(&client).await;
+            let (letters, _) = read_past_losses(&client).await;
             assert!(
                 letters == ALPHABET || letters == ALPHABET.replace('c', ""),
                 "{delay_ms} ms, {also_rotten:?}: {letters}"
             );
-            expect_a_healthy_file(&client, &letters).await;
+            expect_what_is_left(&client, &letters).await;
             expect_alike_holders(cluster, &row_of(&client, chunk).await);
         });
     }
@@ -194,11 +193,11 @@ fn a_chunk_with_several_voids_is_copied_though_a_disk_returns_with_their_frames(
                 sleep(5 * SECOND).await;
             }
 
-            let (letters, error) = read(&client).await;
+            let (letters, error) = read_past_losses(&client).await;
             let is_given_up = |nth| rotten.contains(&(nth, &[1, 2]));
             let mut owed = LETTERS.chars().enumerate().filter(|(nth, _)| !is_given_up(*nth));
             assert!(owed.all(|(_, letter)| letters.contains(letter)), "seed {seed}: {letters}, {error:?}");
-            expect_a_healthy_file(&client, &letters).await;
+            expect_a_healthy_file_past_losses(&client, &letters).await;
         });
     }
 }
@@ -231,7 +230,7 @@ fn a_frame_that_is_hidden_in_a_record_is_not_read_once_that_record_is_given_up_o
                 }
             });
             heal_and_give_up(cluster, &client).await;
-            expect_a_healthy_file(&client, &format!("ab{later}")).await;
+            expect_what_is_left(&client, &format!("ab{later}")).await;
         });
     }
 }
