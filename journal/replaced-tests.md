@@ -1521,6 +1521,9 @@ Three stories expected a reader to pass an acknowledged record that was given up
 
 The simulator's checker has one new exemption, for the ranges that amendments name. A read that began before one was first listed may go back to it, may take a record from its resent copy, and may stop with `Missed`. A read that starts above the range may also take the resent copy. It excuses no repeat, no disorder within a writer, and no miss of an acknowledged record.
 
+An independent check read these changes, and finds the eight stories as strict as before. The traps were only moved. But the exemption was wider than the product's rule in two ways, and both are now closed.
+Any reader could stop with `Missed` at any reopening, so a needless error after an ordinary power cut would have passed. That now takes proof of a commit, or a reader in offset order. And a reader in offset order could go back, which it now can't.
+
 ## Other changes to tests since 0.1.0
 
 An independent check read the diff of the other existing tests, checkers and nemeses, and compared the names of all tests. It found no seed, scenario or limit changed, no mutant dropped, and no test newly ignored. These changes had no entry.
@@ -1539,13 +1542,14 @@ An independent check read the diff of the other existing tests, checkers and nem
 | The probe `backup` | A saved cursor no longer simply carries on. The miss is still printed, as `LIMITED`, and the probe demands the error and then the same records |
 | The probe `third_loss`, with an image from the last moment | Looser, within the proven limit: its miss is `LIMITED` and no longer fails the run. Only the one last record is excused, and `three_old_losses` demands the alarm on the near side |
 | The random fault `rot` draws the file `stamp` apart from the others | As strict. Otherwise that file would have taken the place of one with records |
+
 ## The end of a scrubber's pass
 
 `a_restart_after_the_end_of_a_scrubbers_pass_does_not_end_it_again` counts the requests that it takes to finish a pass, and assumed that the leader sent none meanwhile.
 But the leader's first request for a disk comes at a random time. In one run the story counted 29 where it expected 30. A debugger showed that the server had scrubbed 30 replicas, and that the first request came straight after a tick of the leader's, and not from the story.
 The leader's repair tick is now 60 s in this story, so it sends nothing before the story ends. The seeds, the workload, the crash and the assertion are unchanged.
-An independent check read these changes, and finds the eight stories as strict as before. The traps were only moved. But the exemption was wider than the product's rule in two ways, and both are now closed.
-Any reader could stop with `Missed` at any reopening, so a needless error after an ordinary power cut would have passed. That now takes proof of a commit, or a reader in offset order. And a reader in offset order could go back, which it now can't.
+
+**An independent check** finds it as strict. The setting is a change of timing, but it only silences a second caller, whose requests spoiled the count. The story tests the chunkserver, and a pass that ended twice would still count 1.
 
 ## Retention and the resend window
 
@@ -1565,11 +1569,17 @@ An independent check finds that stricter, since the old test was only expected t
 ## Two restarted disks beside a silent one
 
 Two tests expected two sound, restarted disks to wait for the third, and such disks [now seal without it](sealing-without-the-third-disk.md). In each, one of the two is now wiped, so that the seal must still wait, and the assertions are unchanged.
+
+An independent check agrees that both are as strict. Their waits and assertions are the same, and the old expectation is still tested on a cluster that isn't finalized.
+
+`a_drain_a_warning_and_an_alarm…` was later changed in the same way.
+**A second independent check** read all three, and finds them as strict about a seal that waits. But their fault is now another one. A finalized cluster is no longer asked to wait with two sound disks, and `two_new_images` shows what that costs.
+`appends_go_on_past…` no longer has a wiped third disk end the wait, since that disk now returns whole.
 They are `appends_go_on_past_a_lease_with_no_live_replica…`, which used to wipe the third disk instead, and `a_seal_that_waits_for_a_missing_disk_of_a_running_server…`. `hidden_losses/dead_servers.rs` covers the new rule.
 
 ## The check of the promises, at level 1
 
-Four probes demanded what 0.1.0 did. Their replacements keep the faults and the limits on time, and were written by someone who wrote none of the product. Nobody else has read them yet.
+Four probes demanded what 0.1.0 did. Their replacements keep the faults and the limits on time, and were written by someone who wrote none of the product.
 Each of the four fails on 444491b ([the runs](../testing/promises/verdicts/444491b-probes.txt)).
 
 | Probe | It demanded | It now demands |
@@ -1588,13 +1598,22 @@ Four ports keep the check's aim:
 - The random fault `rot` harms a disk's two newest files, and the new file `stamp` would always have been one of them. It is now drawn apart, so a seed makes other choices than it did.
 - `flood` also sends garbage inside sound envelopes, at levels 0, 1, 2 and 255.
 - `cursors` also forges a cursor's new field.
-Three tests expected two sound, restarted disks to wait for the third, and such disks [now seal without it](sealing-without-the-third-disk.md). In each, one of the two is now wiped, so that the seal must still wait, and the assertions are unchanged.
-They are `appends_go_on_past_a_lease_with_no_live_replica…`, which used to wipe the third disk instead, `a_drain_a_warning_and_an_alarm…`, and `a_seal_that_waits_for_a_missing_disk_of_a_running_server…`. `hidden_losses/dead_servers.rs` covers the new rule.
+
+**An independent check** read these against the old probes. The faults are the same. `giving_up`, `deleted_quarantine` and `returning_disk` are stricter, and the four ports take nothing away.
+One new demand is weak: `returning_disk` accepts a follower that exits 1 for any reason. `LIMITED` can't hide another check's `BROKEN` or `UNCHECKED`. But three probes are **looser**:
+
+- `third_loss` no longer fails the run on a silent loss of the last record, though the frozen list still promises an error. The excuse is narrow: it covers one case, and only if exactly the first 19 records are read.
+  No node could notice that loss. The probe's writer is still running and knows of the record, but it sends nothing more.
+- `backup` no longer fails the run when a saved cursor doesn't carry on. 0.1.0 kept that part of promise 79, and 0.2.0 breaks it by choice. The new behaviour is pinned exactly.
+- `returning_unacknowledged` allows 10 or 11 records, where it allowed only 10. Either is right for a record that was never acknowledged, and it now also demands that a saved cursor agrees.
+
+The new probe `two_new_images` is also `LIMITED`, and the check's README says that no system could answer rightly there. But 0.1.0 kept promise 26 in that probe, by waiting. That limit is the price of a choice too.
 
 ## A backup from an old image
 
 `test_a_backup_of_coordinators_on_an_old_image_does_not_replace_a_newer_one` forgot two of its four stopped chunkservers, so that a coordinator on an old image would make directories and its log would outgrow the backup's. Any one server may now be the only witness of a change, so that coordinator confirms nothing until all four are forgotten. The test now forgets all four, and demands that the first three commands exit 5. Its faults, its 60 directories and its assertions about the backup are unchanged.
-An independent check agrees that both are as strict. Their waits and assertions are the same, and the old expectation is still tested on a cluster that isn't finalized.
+
+**An independent check** finds it as strict. The old image's log still outgrows the backup's, by two more entries, and the backup must still be refused and left as it was.
 
 ## The longer wait for absent coordinators
 
@@ -1610,6 +1629,15 @@ A restarted majority now waits 25 s for the rest, where it waited 5 s ([why](wit
 | `restart_four_of_five`, in the consensus tests | Returned at once | Sleeps 20 s, and demands that nobody leads yet |
 | `run_on_old_images` | Questioned the cluster for 40 s | 60 s, so that it goes as far past the election |
 
+**An independent check** read these, and finds that they are **not all as strict**.
+
+- `a_majority_serves_soon…` and the stories that sleep are looser on time, by exactly the 20 s that the product now waits. Their slack is the same, and their old limits came from the wait of 5 s and were never released.
+  The limit of 40 s is within the requirement, and the new `one_old_image_loses_no_entry…` demands the longer wait.
+- `four_of_five_go_on…` became looser than the requirement. Its set-up sleeps 20 s more, and its timeout stayed at 59 s, so 8a7b0b4 allows 80 s from the restart. The timeout must be 39 s.
+- `run_without_some_coordinators` is narrower than it need be. It rightly no longer destroys a majority, and kills as many members. But the budget never forgets rot or an old image, even once that member has caught up.
+  So no run now has such a member survive the death of a full minority.
+- `run_on_old_images` is as strict, and `four_of_five_wait_for_the_fifth…` still watches for 15 s past the end of the wait.
+
 ## Readers stop at every frame that was given up on
 
 These tests expected a plain reader to pass a void in silence, which [broke promise 26](reopening-a-seal.md). Their faults, timing and seeds are unchanged.
@@ -1618,3 +1646,11 @@ These tests expected a plain reader to pass a void in silence, which [broke prom
 - `a_sector_that_stays_bad_in_a_frame_that_was_never_acknowledged…` reads with repeats allowed, as does the test of `repair give-up` in `testing/lab/tests/e2e.rs`.
 - `a_resend_that_was_never_acknowledged_is_late_after_a_void` demands `Lost`, and then its old `OutOfOrder` from a reader that starts after the void.
 - The simulator's checkers accept `Lost` only at an offset that its operator gave up on. The reader that allows repeats must still get every stored record.
+
+**An independent check** read the tests that changed when readers began to stop at every frame that was given up on. Their faults, timing and seeds are the same.
+The stories that use `expect_what_is_left` are stricter about the gap, since they demand `Lost` at its exact offset. Those of `unreadable_frames.rs` and `a_resend_that_was_never_acknowledged…` are stricter too. These are **looser**:
+
+- Past the gap, the stories of `hidden_losses` now read only with repeats allowed. They compare the same letters, but a needless `MayRepeat` or `OutOfOrder` there would pass.
+- The five tests that only read with repeats allowed demand nothing of a plain reader. One of them had shown that giving up on a frame that was never acknowledged stops no reader, which is no longer so.
+- In the simulator's liveness phase, the plain scan and the scans by splits and by cursors now end at a file's first void. Only the reader that allows repeats, and reads from random offsets, go further.
+  The checkers accept `Lost` at a void but don't demand it, so only the stories and the probe `giving_up` would catch the old bug.
