@@ -329,3 +329,26 @@ fn four_of_five_wait_for_the_fifth_unless_their_logs_say_that_changes_have_witne
         |world| async move { restart_four_of_five(&world, false).await.stays_leaderless().await },
     );
 }
+
+#[test]
+fn a_follower_that_takes_no_snapshot_stops_at_its_logs_limit_and_catches_up_later() {
+    sim_runtime::run(1, |world| async move {
+        let mut cluster = Cluster::new(&world, 3).await;
+        let [leader, _, stuck] = cluster.roles().await;
+        let shipped = cluster.config.clone();
+        stuck.machine.crash();
+        // The limit is far below the size at which it would take a snapshot.
+        cluster.config.log_bytes_max = 16_000;
+        cluster.start(&stuck);
+        cluster.converge().await;
+        cluster.commit(1000).await;
+        runtime::sleep(seconds(1)).await;
+        assert!(world.coverage().contains_key("a follower's log is full"));
+        assert!(stuck.state() != leader.state());
+
+        stuck.machine.crash();
+        cluster.config = shipped;
+        cluster.start(&stuck);
+        cluster.converge().await;
+    });
+}
