@@ -124,7 +124,7 @@ struct ChunkRecovery {
     version: Version,
     /// The disks of the lease's three replicas.
     lease_disks: [DiskNumber; 3],
-    /// The disks that a lost history had moved the chunk to (S19), and the lease's copies once its own disks have failed it.
+    /// The disks that a lost history had moved the chunk to (S19), and any copies once the lease's own disks have failed it.
     stray_disks: Vec<DiskNumber>,
     /// Holders that have the chunk at this version.
     confirmed: Vec<DiskNumber>,
@@ -139,6 +139,8 @@ struct ChunkRecovery {
     /// How the partial replicas last added up to the seal. Empty until a copy has failed without it.
     route: Vec<Leg>,
     failed_target: Option<DiskNumber>,
+    /// The targets of copies that failed. One whose reply was only lost has the whole chunk, and may be the last that does.
+    doubtful_targets: BTreeSet<DiskNumber>,
     failed_copies: u32,
     /// The only one of `lease_disks` that is down, and since when that has been so.
     down: Option<(DiskNumber, runtime::Instant)>,
@@ -159,6 +161,7 @@ impl ChunkRecovery {
             should_try_merge: false,
             route: Vec::new(),
             failed_target: None,
+            doubtful_targets: BTreeSet::new(),
             failed_copies: 0,
             down: None,
         }
@@ -207,7 +210,8 @@ impl ChunkRecovery {
             leader.read(|catalog| leader.repair.strays.lock().disks_with(catalog, self.handle));
         if self.confirmed.is_empty() && !self.answered.is_empty() {
             let copies = leader.read(|catalog| catalog.lease_copies(self.handle.lease));
-            self.stray_disks.extend(copies.into_iter().filter(|disk| leader.registry.read().is_up(*disk)));
+            let copies = copies.into_iter().chain(self.doubtful_targets.iter().copied());
+            self.stray_disks.extend(copies.filter(|disk| leader.registry.read().is_up(*disk)));
         }
         for request in leader.read(|catalog| self.adopt_requests(catalog, &row)) {
             self.adoptions.send(leader, request);
@@ -428,6 +432,9 @@ impl ChunkRecovery {
         let copied =
             chunkserver_calls::unless_target_stalls(leader, target, staying, self.failed_copies, copy).await;
         self.failed_copies += u32::from(copied.is_err());
+        if !matches!(copied, Ok(()) | Err(CopyError::NoSource | CopyError::SourcesLate { .. })) {
+            self.doubtful_targets.insert(target);
+        }
         // A holder that confirmed the chunk may have lost it since, and it can't be sealed again while that one counts.
         // One that is only late still counts.
         let has_lost_chunk = |disk: DiskNumber| match &copied {

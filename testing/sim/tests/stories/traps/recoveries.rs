@@ -46,6 +46,33 @@ fn a_chunk_is_sealed_again_though_its_only_holder_had_confirmed_it_before_it_rot
 }
 
 #[test]
+fn a_copy_whose_reply_was_lost_saves_a_sealed_chunk_that_has_lost_its_holder() {
+    set_trap(async |cluster| {
+        append(cluster).await;
+        let old = lease_after(cluster, Version(0)).await;
+        let (replicas, handle) = (cluster.replicas(&old), old.id.handle(old.first));
+        [&replicas[0], &replicas[2]].iter().for_each(|replica| replica.stop(Stop::PowerCut));
+
+        // The second replica seals the lease alone. The leader never hears that its first copy was made.
+        let spares = cluster.servers.iter().filter(|it| replicas.iter().all(|own| own.addr != it.addr));
+        let target = loop {
+            match spares.clone().find(|spare| spare.stored_replica(handle).is_some()) {
+                Some(target) => break target,
+                None => sleep(SECOND / 20_000).await,
+            }
+        };
+        let network = cluster.world.network();
+        cluster.coordinators.iter().for_each(|member| network.cut(&target.machine, &member.machine));
+        replicas[1].stop(Stop::PowerCut);
+        sleep(10 * SECOND).await;
+        for replica in &replicas {
+            replica.disks[0].1.wipe();
+            replica.restart();
+        }
+    });
+}
+
+#[test]
 fn disks_that_each_have_more_than_a_page_of_excess_replicas_do_not_wait_for_each_other() {
     let mut settings = Settings { disks_by_server: vec![1; 4], racks: 4, files: 4, ..Settings::plain(1000) };
     settings.chunkserver.listing_items = 1;
