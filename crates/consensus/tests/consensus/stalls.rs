@@ -315,8 +315,8 @@ async fn restart_four_of_five(world: &World, has_witnesses: bool) -> Cluster {
 fn four_of_five_go_on_with_no_operator_after_all_have_stopped_together() {
     sim_runtime::run(1, |world| async move {
         let cluster = restart_four_of_five(&world, true).await;
-        // They restarted a second ago.
-        runtime::timeout(seconds(59), expect_a_commit(&cluster))
+        // They restarted 21 s ago.
+        runtime::timeout(seconds(39), expect_a_commit(&cluster))
             .await
             .expect("nothing was committed in a minute");
     });
