@@ -208,10 +208,14 @@ impl ChunkRecovery {
         }
         self.stray_disks =
             leader.read(|catalog| leader.repair.strays.lock().disks_with(catalog, self.handle));
+        let is_up = |disk: &DiskNumber| leader.registry.read().is_up(*disk);
         if self.confirmed.is_empty() && !self.answered.is_empty() {
             let copies = leader.read(|catalog| catalog.lease_copies(self.handle.lease));
-            let copies = copies.into_iter().chain(self.doubtful_targets.iter().copied());
-            self.stray_disks.extend(copies.filter(|disk| leader.registry.read().is_up(*disk)));
+            self.stray_disks.extend(copies.into_iter().filter(is_up));
+        }
+        let has_holder = leader.read(|catalog| catalog.surviving_holders(&row).next().is_some());
+        if self.confirmed.is_empty() && (!self.answered.is_empty() || !has_holder) {
+            self.stray_disks.extend(self.doubtful_targets.iter().copied().filter(is_up));
         }
         for request in leader.read(|catalog| self.adopt_requests(catalog, &row)) {
             self.adoptions.send(leader, request);
