@@ -1654,3 +1654,9 @@ The stories that use `expect_what_is_left` are stricter about the gap, since the
 - The five tests that only read with repeats allowed demand nothing of a plain reader. One of them had shown that giving up on a frame that was never acknowledged stops no reader, which is no longer so.
 - In the simulator's liveness phase, the plain scan and the scans by splits and by cursors now end at a file's first void. Only the reader that allows repeats, and reads from random offsets, go further.
   The checkers accept `Lost` at a void but don't demand it, so only the stories and the probe `giving_up` would catch the old bug.
+
+## A cursor from a lost history, and the stall after a power cut
+
+`a_cursor_from_the_lost_history_carries_on…` demanded that a cursor pass an accepted loss in silence. It now demands the error, then the same record with `--allow-repeats`, and then no second error. Its faults are unchanged.
+
+`power-cut-one-server-gone.toml` reported its longest stall and set no limit on it. It now has a limit of 62 s, and is otherwise unchanged.

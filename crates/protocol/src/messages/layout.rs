@@ -23,7 +23,7 @@ requests! {
     206: AwaitFence => bool, |it| File(Rights::APPEND, it.lease.file), waits LONG_POLL, reads 0;
     207: FindResendHorizon => Offset, |it| File(Rights::READ, it.file), reads 0;
     220: AwaitBucketLease => Vec<LeaseOffer>, |it| File(Rights::APPEND, it.file), waits LONG_POLL, repeatable "a lease that nobody uses ends by itself", cancellable true;
-    645: DeclareRetryTime => (), |it| File(Rights::APPEND, it.file), repeatable "a file keeps the longest time";
+    208: DeclareRetryTime => (), |it| File(Rights::APPEND, it.file), repeatable "a file keeps the longest time";
 }
 
 /// Asks whom to append to, and has a lease granted if there is none that the writer may use.

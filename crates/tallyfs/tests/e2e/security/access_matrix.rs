@@ -44,7 +44,7 @@ fn needs(method: u16) -> Needs {
         303 | 790 | 804 | 807 => Needs::Nothing,
         100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
         102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
-        103 | 200 | 206 | 220..=222 | 300 | 645 | 770 => Needs::AppendTarget,
+        103 | 200 | 206 | 208 | 220..=222 | 300 | 770 => Needs::AppendTarget,
         715 => Needs::ReadTarget,
         632 => Needs::Coordinator,
         225 => Needs::AppendSomewhere,
