@@ -48,7 +48,7 @@ is reported 300 ms later than before. No other timeout changed.
 With 15 steps, a crowd that starts at once still causes failovers in 6 seeds of 14, and one that starts over 10 s in none. A peer's keepalive takes no turn, but it shares the server's time with the clients' tasks that have
 one, and a new connection waits to be accepted behind theirs. The simulator picks among ready tasks at random, so its longest waits are longer than a real runtime's. The 56 virtual machines haven't been run again.
 
-Three more remedies were tried later, with 15 steps and seeds 0 to 47. None was kept.
+Three more remedies were tried later, with 15 steps and seeds 0 to 47. None was kept. Commit `4956e848` has the last.
 
 | Change | Seeds with a failover |
 |---|---|
