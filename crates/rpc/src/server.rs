@@ -7,10 +7,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use protocol::wire::BadWire;
-use runtime::net::{Listener, Stream};
+use runtime::net::Listener;
 
-use crate::handshake::{HANDSHAKE_TIMEOUT, Protocol};
+use crate::handshake::{HANDSHAKE_TIMEOUT, Opened, Protocol};
 use crate::incoming::IncomingConnection;
 use crate::limiter::{ConnectionLimiter, ConnectionPermit};
 use crate::memory_budget::MemoryBudget;
@@ -54,31 +56,52 @@ pub async fn serve(mut listener: Box<dyn Listener>, identity: Identity, mut rout
         router,
     });
     let serving = tokio::sync::watch::Sender::new(());
+    let (waiting, to_start) = tokio::sync::mpsc::unbounded_channel();
+    let _starting = runtime::Task::spawn(start_in_turn(to_start));
     for count in 1u64.. {
-        if count % ACCEPTS_PER_YIELD == 0 {
+        if count % v("ACC", ACCEPTS_PER_YIELD) == 0 {
             runtime::yield_now().await;
         }
         match listener.accept().await {
             Ok((stream, ip)) => {
                 let (server, mut stopped) = (server.clone(), serving.subscribe());
                 let permit = limiter.admit(ip).await;
-                runtime::spawn(async move {
+                let opener = server.clone();
+                let opening = async move { opener.identity.open_as_server(stream, &opener.seen_proofs).await };
+                let mut opening = opening.boxed();
+                let mut is_from_client = false;
+                if let Some(opened) = (&mut opening).now_or_never() {
+                    is_from_client = !opened.as_ref().is_ok_and(|it| it.is_from_node);
+                    opening = std::future::ready(opened).boxed();
+                }
+                let connection = Box::pin(async move {
                     let evicted = permit.evicted();
                     tokio::select! {
                         biased;
-                        Err(error) = serve_connection(stream, ip, permit, &server) => {
+                        Err(error) = serve_connection(opening, ip, permit, &server) => {
                             tracing::debug!(%error, "a connection ended");
                         }
                         () = evicted => {}
                         _ = stopped.changed() => {}
                     }
                 });
+                if is_from_client { drop(waiting.send(connection)) } else { runtime::spawn(connection) }
             }
             Err(error) => {
                 tracing::warn!(%error, "can't accept a connection");
                 runtime::sleep(ACCEPT_RETRY_DELAY).await;
             }
         }
+    }
+}
+
+fn v(n: &str, d: u64) -> u64 { std::env::var(n).map_or(d, |it| it.parse().unwrap()) }
+
+async fn start_in_turn(mut waiting: tokio::sync::mpsc::UnboundedReceiver<BoxFuture<'static, ()>>) {
+    let mut batch = Vec::new();
+    while waiting.recv_many(&mut batch, v("STARTS", 16) as usize).await > 0 {
+        batch.drain(..).for_each(runtime::spawn);
+        runtime::yield_now().await;
     }
 }
 
@@ -107,17 +130,17 @@ pub async fn reject_connections_during<T>(
 }
 
 async fn serve_connection(
-    stream: Stream,
+    opening: BoxFuture<'static, io::Result<Opened>>,
     ip: IpAddr,
     mut permit: ConnectionPermit,
     server: &Server,
 ) -> io::Result<Infallible> {
-    let Server { identity, router, scheduler, seen_proofs, .. } = server;
+    let Server { identity, router, scheduler, .. } = server;
     let share = permit.watch_share();
     // Boxed, so that a connection doesn't carry the handshake's state for life.
     let handshake = Box::pin(async {
         // This takes no turn, since the first bytes may be a node's.
-        let opened = identity.open_as_server(stream, seen_proofs).await?;
+        let opened = opening.await?;
         if opened.is_from_node {
             permit.stop_counting();
         }

@@ -171,7 +171,7 @@ impl Link {
             match keepalive.next().await {
                 Ok(()) => return true,
                 Err(Cause::Gone) => return false,
-                Err(_) if keepalive.is_opening_within(FIRST_ANSWER_TIMEOUT) => {}
+                Err(_) if keepalive.is_opening_within(FIRST_ANSWER_TIMEOUT * std::env::var("FIRST").map_or(1, |it| it.parse::<u32>().unwrap())) => {}
                 // Only a busy lease is in a hurry, since its backlog grows meanwhile.
                 Err(Cause::Late) if !self.schedule.is_busy() => {}
                 Err(cause) => self.notify_failure(cause),

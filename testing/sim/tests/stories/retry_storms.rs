@@ -331,3 +331,13 @@ fn a_leader_that_is_behind_with_one_servers_failovers_keeps_its_quorum() {
     let (leases, failovers) = failovers_after_a_death(1, 1500);
     assert!(failovers.expect("no leader outlasts the failovers") <= leases);
 }
+
+#[test]
+fn measure_cold() {
+    let v = |n: &str| std::env::var(n).unwrap().parse::<u64>().unwrap();
+    let steps = v("STEPS");
+    for seed in v("FROM")..v("TO") {
+        let n = sim_runtime::run(seed, move |world| failovers_in_a_cold_start(world, steps, Duration::ZERO));
+        println!("RESULT {seed} {n}");
+    }
+}
