@@ -41,3 +41,8 @@ The model has one chunk and one writer, and its readers aren't the client's. The
 
 If two of a chunk's disks both go back to images from its last seconds while the third is away, its last records are missing until the third returns.
 A dead server beside a wiped disk or a known old image still needs `server forget`, since only one denial is left.
+
+## A whole site, on real processes
+
+`large/site-power-cut` cuts the power under 3,000 writers and 300 followers. The leader and one of twelve servers never return. In one run of an unoptimised build, on 12 cores of a busy machine,
+no record was missing, and the longest append took 44 s, of which the site was dark for 3. The coordinators wait 25 s for their absent member, and then the seals wait 15 s for theirs.
