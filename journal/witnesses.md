@@ -75,8 +75,32 @@ The times include starting the process and connecting, for which `stat` is the b
 **The figure for `orchard` is a burst of four seconds, and not a sustained rate.** Neither it nor `lone` shows a cost.
 
 We don't know why `kill` was slower. The two commits' longest appends overlap, but the longest time with no acknowledgement was higher in every newer run: 54 to 88 ms, against 42 to 49.
-A grant's wait of up to 20 ms for its witnesses would fit the medians, but it wasn't measured by itself. Both figures cover the whole 18 s, so they needn't come from the moment of the kill.
+A grant's wait of up to 20 ms for its witnesses would fit the medians, so the next section measures it by itself. Both figures cover the whole 18 s, so they needn't come from the moment of the kill.
 In the run that gave 126 ms, the VM's cores waited for the host's for 16 s in all, against at most 1.4 s in the other runs. The run that gave 108 ms had no such wait.
+
+### Without a grant's wait
+
+**Removing the wait doesn't bring the longest append within its target of 100 ms.** It missed the target in all seven runs with the wait, and in five of seven without it.
+
+The experiment is commit `1e591e5e2b82`, which differs from `3075d4757f73` only in setting `GRANT_DELAY_MAX` to zero. It was not adopted.
+Release builds of the two ran `scripts/bench kill` in turn, seven times each, on an otherwise idle VM with 32 AMD EPYC cores. There was no warm-up run, and no run was discarded.
+No run had an error, and each read every record back. The VM's cores waited for the host's for at most 0.3 s in a run. All figures below are in ms.
+
+| Run | Longest append, with the wait | Without | p99, with the wait | Without | Longest time with no acknowledgement, with the wait | Without |
+|---|---|---|---|---|---|---|
+| 1 | 103 | 104 | 56 | 71 | 53 | 68 |
+| 2 | 152 | 110 | 69 | 73 | 63 | 72 |
+| 3 | 108 | 91 | 73 | 45 | 71 | 42 |
+| 4 | 121 | 90 | 69 | 64 | 80 | 66 |
+| 5 | 109 | 108 | 72 | 67 | 93 | 56 |
+| 6 | 148 | 123 | 76 | 84 | 72 | 93 |
+| 7 | 131 | 129 | 89 | 72 | 82 | 60 |
+| **Median** | **121** | **108** | **72** | **71** | **72** | **66** |
+
+The wait may account for a part of the rise: without it the longest append's median was 13 ms lower. But each median without the wait lies inside the range of the runs with it, so these runs don't establish a gain, and the cause of the rise is still unknown.
+
+The experiment removes only the wait. A grant still starts a round of witnesses, whose syncs share the one disk with the appends, so they aren't ruled out.
+0.1.0 wasn't run again, so its 82 ms comes from three runs on another VM, and can't be compared exactly with these figures.
 
 ## Wrong guesses
 
