@@ -1633,7 +1633,7 @@ A restarted majority now waits 25 s for the rest, where it waited 5 s ([why](wit
 
 - `a_majority_serves_soon…` and the stories that sleep are looser on time, by exactly the 20 s that the product now waits. Their slack is the same, and their old limits came from the wait of 5 s and were never released.
   The limit of 40 s is within the requirement, and the new `one_old_image_loses_no_entry…` demands the longer wait.
-- `four_of_five_go_on…` became looser than the requirement. Its set-up sleeps 20 s more, and its timeout stayed at 59 s, so 8a7b0b4 allows 80 s from the restart. The timeout must be 39 s.
+- `four_of_five_go_on…` became looser than the requirement. Its set-up sleeps 20 s more, and its timeout stayed at 59 s, so 8a7b0b4 allows 80 s from the restart. ac00bab has since made the timeout 39 s, which restores the minute.
 - `run_without_some_coordinators` is narrower than it need be. It rightly no longer destroys a majority, and kills as many members. But the budget never forgets rot or an old image, even once that member has caught up.
   So no run now has such a member survive the death of a full minority.
 - `run_on_old_images` is as strict, and `four_of_five_wait_for_the_fifth…` still watches for 15 s past the end of the wait.
@@ -1661,7 +1661,11 @@ The stories that use `expect_what_is_left` are stricter about the gap, since the
 
 `power-cut-one-server-gone.toml` reported its longest stall and set no limit on it. It now has a limit of 62 s, and is otherwise unchanged.
 
+**An independent check** finds both stricter. The first follows the choice to break part of promise 79, as the probe `backup` does.
+
 ## Two mutants that their stories no longer catch
 
 `take-shortest-restarted` and `take-silence-for-loss` seal a lease short. Their stories pass with them now, presumably because the seal is reopened before the checkers look; that wasn't traced.
-The stories are unchanged and still run. Each mutant now names an existing test of the rule itself, which fails with it. That no longer shows that the simulator's checkers would notice these two shortcuts, and it has had no independent check.
+The stories are unchanged and still run. Each mutant now names an existing test of the rule itself, which fails with it. That no longer shows that the simulator's checkers would notice these two shortcuts.
+
+**An independent check** read this change, and ran neither mutant. It is **looser**, for the reason just given: no story now fails if a lease is sealed short in these ways.
