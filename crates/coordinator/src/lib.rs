@@ -5,7 +5,6 @@
 //! `Leader`, or says which member leads. A `Leader` lasts for one leader epoch, and also runs [`repair`].
 
 pub mod balance;
-pub mod catalog;
 mod config;
 mod failure_streak;
 pub mod lease;
@@ -19,6 +18,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub use catalog;
 use consensus::Consensus;
 pub use consensus::{BackupHeader, InitError};
 use futures::future::BoxFuture;

@@ -1,8 +1,8 @@
 //! Where a failed lease's data ends, and who holds it (S10). No IO.
 
+pub use catalog::{SealDecision, SealedChunk};
 use protocol::messages::chunkserver_control::FenceReply;
 use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Offset};
-use serde::{Deserialize, Serialize};
 
 use crate::recovery::denials::{self, Source};
 
@@ -52,27 +52,6 @@ pub struct SealInput {
     pub sources: [Source; 3],
     /// Each chunk as far as the replicas hold it between them, frame by frame. Empty until they have been merged.
     pub merged: Vec<ChunkDigest>,
-}
-
-/// Where the lease's data ends, and the chunks that it leaves.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SealDecision {
-    pub end: Offset,
-    /// The highest commit mark that anyone reported. No later seal may end below it (S13).
-    pub commit: Offset,
-    /// Consecutive from [`SealInput::from`] on. None is empty, and all but the last are padded.
-    pub chunks: Vec<SealedChunk>,
-    /// No live replica vouches for the end, so the rest of the lease's range is never given out again (S12).
-    pub keeps_range: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SealedChunk {
-    pub digest: ChunkDigest,
-    /// Wholly below a commit mark, so it keeps the lease's version. The others get the seal's (S11).
-    pub finished: bool,
-    /// Which of the lease's replicas hold it, by slot.
-    pub held: [bool; 3],
 }
 
 /// Where the lease's data ends, or `None` while that can't be known.

@@ -9,8 +9,9 @@
 //! | [`reseal`] | Whether a sealed chunk that has lost its holders is sealed again |
 //! | [`strays`] | When every disk that a lost history may have moved a chunk to has been searched |
 
-pub mod denials;
 pub mod reseal;
 pub mod strays;
 pub mod unreadable_frames;
 pub mod walk;
+
+pub use catalog::denials;

@@ -4,7 +4,7 @@ use protocol::{LeaseId, Offset, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::stale_command;
-use crate::catalog::{Catalog, DiskNumber, DiskState, Grant, Stage};
+use crate::{Catalog, DiskNumber, DiskState, Grant, Stage};
 
 /// The most copies that a lease keeps. Those on destroyed disks don't count.
 pub const LEASE_COPIES_MAX: usize = 6;
@@ -70,7 +70,7 @@ impl Catalog {
         Ok(())
     }
 
-    pub(in crate::catalog) fn is_destroyed(&self, disk: DiskNumber) -> bool {
+    pub(crate) fn is_destroyed(&self, disk: DiskNumber) -> bool {
         self.disk(disk).state == DiskState::Destroyed
     }
 }

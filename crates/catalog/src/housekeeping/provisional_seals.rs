@@ -5,8 +5,8 @@ use protocol::{ChunkDigest, Handle, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::stale_command;
-use crate::catalog::{Catalog, Change, DiskNumber, DiskState, Row};
-use crate::recovery::denials;
+use crate::denials;
+use crate::{Catalog, Change, DiskNumber, DiskState, Row};
 
 /// Seals a chunk again, after all its holders were lost.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,8 +7,8 @@ use protocol::messages::housekeeping::{Keep, TrashEntry, TrashKey};
 use protocol::{ChunkIndex, FileId, FilePath, LogIndex, Offset, Refusal};
 
 use super::retention::DroppedChunks;
-use crate::catalog::revisions::Setting;
-use crate::catalog::{Answer, Catalog, Change, NodeLocation, Uptime};
+use crate::revisions::Setting;
+use crate::{Answer, Catalog, Change, NodeLocation, Uptime};
 
 /// The expiry that marks an entry as being purged. It can no longer be restored, and is freed a little at a time.
 pub const PURGING: Uptime = Uptime::ZERO;
@@ -29,7 +29,7 @@ impl Catalog {
     }
 
     /// The entry of the trash that a node is, or is under.
-    pub(in crate::catalog) fn trash_entry_above(&self, id: FileId) -> Option<FileId> {
+    pub(crate) fn trash_entry_above(&self, id: FileId) -> Option<FileId> {
         self.ancestors(id).last().filter(|top| self.expiry(*top).is_some())
     }
 

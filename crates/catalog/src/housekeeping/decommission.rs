@@ -6,7 +6,7 @@ use protocol::messages::admin::Reason;
 use protocol::messages::housekeeping::Mode;
 use protocol::{Addr, DiskId, Refusal};
 
-use crate::catalog::{Catalog, DiskState, ServerNumber};
+use crate::{Catalog, DiskState, ServerNumber};
 
 impl Catalog {
     pub fn find_server(&self, addr: &Addr) -> Result<ServerNumber, Refusal> {

@@ -6,7 +6,7 @@ use protocol::messages::housekeeping::{DropPreview, Keep, PreviewDrop, Retention
 use protocol::{FileId, FilePath, LeaseId, Offset, Refusal};
 
 use super::retention::DroppedChunks;
-use crate::catalog::{Catalog, Uptime};
+use crate::{Catalog, Uptime};
 
 /// Bounds the work and the memory of one dry run. At 64 MiB a chunk, it counts up to 4 TiB.
 const PREVIEW_CHUNKS_MAX: u32 = 1 << 16;

@@ -12,7 +12,7 @@ use protocol::messages::layout::{DEFAULT_RESEND_WINDOW, DEFAULT_RETRY_TIME, Find
 use protocol::{ChunkIndex, FileId, Offset, Refusal};
 
 use super::retention::ROW_TIME_RESOLUTION;
-use crate::catalog::{Catalog, Row, Uptime};
+use crate::{Catalog, Row, Uptime};
 
 /// How many failovers in a row the search for a chunk that was recorded on time goes back over.
 const SEALS_MAX: usize = 64;
@@ -34,7 +34,7 @@ impl Catalog {
         Ok(())
     }
 
-    pub(in crate::catalog) fn note_numbered_batch(&mut self, file: FileId) {
+    pub(crate) fn note_numbered_batch(&mut self, file: FileId) {
         if self.has(Feature::HeldTrims) && self.file(file).is_some_and(|file| !*file.has_had_numbered_batches)
         {
             *self.file_mut(file).has_had_numbered_batches = true;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use protocol::LeaseId;
 
-use crate::catalog::{Catalog, DiskNumber, Grant, Server, Usage};
+use crate::{Catalog, DiskNumber, Grant, Server, Usage};
 
 /// The chunk table's rows don't name every replica that may be the last copy of an acknowledged record. This adds the
 /// others: those of unsealed leases (S10), and the stale replicas of provisional chunks (S13).

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::disk_seals::SealEnd;
 use super::quotas::Owner;
 use super::{Catalog, Change, DiskNumber, LeaseCopy, LeaseTerms, Provisional, Row, Succession};
-use crate::lease::seal::SealDecision;
+use crate::SealDecision;
 
 /// A lease that isn't sealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

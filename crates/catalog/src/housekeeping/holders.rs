@@ -11,7 +11,7 @@ use protocol::{ChunkDigest, Handle, Incarnation, LogIndex, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::stale_command;
-use crate::catalog::{Answer, Catalog, DiskNumber, DiskState, Row};
+use crate::{Answer, Catalog, DiskNumber, DiskState, Row};
 
 /// Evidence that a disk has verified and synced its replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use protocol::{Incarnation, LeaseId, LogIndex};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, DiskNumber};
-use crate::recovery::denials::Source;
+use crate::denials::Source;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct OldImages {

@@ -25,7 +25,7 @@ use protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Grant, Housekeeping, ServerNumber, Settings, Uptime};
-use crate::lease::seal::SealDecision;
+use crate::SealDecision;
 
 /// A command, and when it was proposed: the time of day for people, and the uptime for ages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

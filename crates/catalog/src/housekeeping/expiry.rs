@@ -10,7 +10,7 @@ use protocol::messages::housekeeping::{Keep, Retention};
 use protocol::{ChunkIndex, FileId, Lease, Offset};
 
 use super::retention::{DroppedChunks, exceeds_retention};
-use crate::catalog::{Answer, Catalog, ROOT, Row, Uptime};
+use crate::{Answer, Catalog, ROOT, Row, Uptime};
 
 /// After a late seal, readers get as long to catch up as they were kept waiting, within these limits.
 const CATCH_UP_TIME_MIN: Duration = Duration::from_secs(5 * 60);
@@ -94,7 +94,7 @@ impl Catalog {
     }
 
     /// A skipped lease is out of the way, so readers can at last reach the chunks that followed it.
-    pub(in crate::catalog) fn defer_retention(&mut self, skipped: &Lease) {
+    pub(crate) fn defer_retention(&mut self, skipped: &Lease) {
         if !self.has(Feature::HeldTrims) {
             return;
         }
@@ -105,7 +105,7 @@ impl Catalog {
     }
 
     /// Gives readers time to catch up with records that they have been kept from for `waited`.
-    pub(in crate::catalog) fn hold_retention(&mut self, file: FileId, waited: Duration) {
+    pub(crate) fn hold_retention(&mut self, file: FileId, waited: Duration) {
         let now = self.uptime();
         let resumes = &mut *self.file_mut(file).retention_resumes;
         *resumes = (now + waited.clamp(CATCH_UP_TIME_MIN, CATCH_UP_TIME_MAX)).max(*resumes);

@@ -8,8 +8,8 @@ use protocol::messages::housekeeping::{Keep, Retention, SetRetention};
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{ChunkIndex, FileId, Handle, Lease, Offset, Refusal, Version};
 
-use crate::catalog::namespace::TrimmedGap;
-use crate::catalog::{Answer, Catalog, DiskNumber, Grant, Row, Stage, Uptime};
+use crate::namespace::TrimmedGap;
+use crate::{Answer, Catalog, DiskNumber, Grant, Row, Stage, Uptime};
 
 /// A row's time is rounded down to this.
 pub(super) const ROW_TIME_RESOLUTION: Duration = Duration::from_secs(1);

@@ -1,0 +1,25 @@
+//! The outcome of a failover, as the leader proposes it (S10).
+
+use protocol::{ChunkDigest, Offset};
+use serde::{Deserialize, Serialize};
+
+/// Where the lease's data ends, and the chunks that it leaves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealDecision {
+    pub end: Offset,
+    /// The highest commit mark that anyone reported. No later seal may end below it (S13).
+    pub commit: Offset,
+    /// Consecutive from the lease's first chunk that isn't in the table. None is empty, and all but the last are padded.
+    pub chunks: Vec<SealedChunk>,
+    /// No live replica vouches for the end, so the rest of the lease's range is never given out again (S12).
+    pub keeps_range: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedChunk {
+    pub digest: ChunkDigest,
+    /// Wholly below a commit mark, so it keeps the lease's version. The others get the seal's (S11).
+    pub finished: bool,
+    /// Which of the lease's replicas hold it, by slot.
+    pub held: [bool; 3],
+}
