@@ -43,3 +43,9 @@ A second independent review read the argument about witnesses, and found no way 
 
 A third independent review looked at one more design, and ran nothing. A member that stops last in a clean shutdown could record that it saw the others stop, and four that all have the same record could then elect.
 That covers no power cut, in which nobody sees the others stop, so it wasn't built.
+
+## A writer that starts during the wait
+
+An independent check found that an `append` which was started at the boot was never acknowledged. Opening the file is a call to the coordinators, and so gave up after 20 s, while they wait 25 s for the dead member.
+Opening an appender now waits for a leader for as long as its records would be retried, which is 60 s by default. Raising every call's timeout would also have worked, but a command that changes the namespace would then
+take twice as long to report an outage. The story `a_writer_that_starts_at_the_boot_outlasts_the_wait_for_a_dead_member` failed before the change.

@@ -26,6 +26,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coordinator_client::Purpose;
+use protocol::messages::members::FindLeader;
+use protocol::messages::namespace::Opened;
 use protocol::messages::tokens::GetWriterId;
 use protocol::{Access, ChunkSize, FileId, Rights, WriterId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -48,8 +50,8 @@ const RECORD_OVERHEAD_BYTES: usize = 256;
 pub struct AppendOptions {
     /// Create the file, and the directories above it, if they are missing. The default is `true`.
     pub create: bool,
-    /// The delivery timeout: how long a record is retried before its [`Ack`] fails, and the appender with it. The default
-    /// is 60 s.
+    /// The delivery timeout: how long a record is retried before its [`Ack`] fails, and the appender with it. Opening
+    /// the appender waits as long for the coordinators to elect a leader. The default is 60 s.
     pub give_up_after: Duration,
     /// The limit for backpressure: [`Appender::append`] waits while records of this many bytes have no outcome yet.
     /// The default is 16 MiB.
@@ -109,7 +111,7 @@ impl Client {
 
     /// Opens a file for appending, with the given options. Each call makes a new writer, with an id of its own.
     pub async fn appender_with(&self, path: &str, options: AppendOptions) -> Result<Appender, Error> {
-        let opened = self.open(path, options.create).await?;
+        let opened = self.open_for_appending(path, &options).await?;
         let writer = WriterId(runtime::random());
         let preparing =
             self.prepare(Purpose::Query, Access::File(Rights::APPEND, opened.file), self.config().timeout);
@@ -127,6 +129,19 @@ impl Client {
             room,
             room_bytes,
         })
+    }
+
+    /// Coordinators that restart without one of their members elect no leader for longer than a call's timeout, and a
+    /// writer that starts meanwhile is as patient as one that was running.
+    async fn open_for_appending(&self, path: &str, options: &AppendOptions) -> Result<Opened, Error> {
+        let began = runtime::now();
+        let opened = self.open(path, options.create).await;
+        let time_left = options.give_up_after.saturating_sub(began.elapsed());
+        if !matches!(opened, Err(Error::Unavailable(_))) || time_left.is_zero() {
+            return opened;
+        }
+        self.call_within(&FindLeader, time_left).await?;
+        self.open(path, options.create).await
     }
 
     async fn stored_writer(&self, file: FileId, writer: WriterId) -> Result<WriterId, Error> {

@@ -37,6 +37,19 @@ fn a_majority_serves_soon_after_a_power_cut_with_no_operator() {
     }
 }
 
+#[test]
+fn a_writer_that_starts_at_the_boot_outlasts_the_wait_for_a_dead_member() {
+    tell(async |cluster, _| {
+        sleep(3 * SECOND).await;
+        cut_power(&cluster.servers);
+        cut_power(&cluster.coordinators);
+        restart(&cluster.servers[1..]);
+        restart(&cluster.coordinators[1..]);
+        let writer = cluster.operator_client().appender("/f").await.unwrap();
+        writer.append("first").await.unwrap().await.unwrap();
+    });
+}
+
 /// Restarts all the coordinators but one, and says whether they have a leader 50 s later.
 async fn elect_without_one(cluster: &Cluster, client: &Client) -> bool {
     sleep(3 * SECOND).await;
