@@ -279,13 +279,13 @@ impl Catalog {
             }
             Command::TrustOldImages(_, lease) => self.forget_old_images(lease),
             Command::AdvanceUptime => self.batches.evict(self.head.uptime),
-            Command::SetDownSince(changes) => self.set_down_since(changes),
+            Command::SetDownSince(changes) => self.servers.set_down_since(changes),
             Command::ByToken(token, command) => {
                 self.caller = Some(token);
                 return self.execute(*command, previous);
             }
             Command::SetWidth(SetWidth { path, limits }) => self.set_width(&path, limits)?,
-            Command::SetQuota(request) => self.quotas = self.quotas.with(&request),
+            Command::SetQuota(request) => self.ledgers.set_quota(&request),
             Command::Once { nonce, seen, command } => {
                 let execute = |catalog: &mut Self, command| catalog.execute(command, previous);
                 return self.apply_once(nonce, |catalog| catalog.apply_over(seen, *command?, execute));
@@ -300,7 +300,7 @@ impl Catalog {
             Command::RegisterProducer(request) => {
                 return self.apply_once(request.nonce, |catalog| catalog.register_producer(&request));
             }
-            Command::SetWriterKey(key) => _ = self.writer_key.get_or_insert(key),
+            Command::SetWriterKey(key) => self.tokens.set_writer_key(key),
         }
         Ok(Answer::Done)
     }

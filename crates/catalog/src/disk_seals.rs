@@ -135,7 +135,7 @@ impl Catalog {
     }
 
     fn is_longer_seal(&self, Reopen { end, disk, late: LateFrames { chunks, .. }, .. }: &Reopen) -> bool {
-        self.disks.contains_key(disk)
+        self.servers.has_disk(*disk)
             && !self.is_destroyed(*disk)
             && chunks.first().is_some_and(|first| first.length > end.digest.length)
             && chunks.iter().all(|chunk| (1..=self.chunk_size().bytes()).contains(&chunk.length))

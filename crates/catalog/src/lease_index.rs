@@ -158,7 +158,7 @@ impl Catalog {
     pub(super) fn list_as_leased(&mut self, mut id: FileId) {
         let index = &mut self.indices.leases;
         // A damaged snapshot may have a lease whose file, or a directory above it, is missing.
-        while let Some(node) = self.nodes.get(&id) {
+        while let Some(node) = self.namespace.get(id) {
             match &node.location {
                 NodeLocation::In { directory, .. } if !index.leased.contains(&(*directory, id)) => {
                     index.leased.insert((*directory, id));
@@ -172,7 +172,7 @@ impl Catalog {
 
     /// Returns whether the node was listed.
     pub(super) fn unlist_as_leased(&mut self, id: FileId) -> bool {
-        match self.nodes[&id].location {
+        match self.namespace[id].location {
             NodeLocation::Root => false,
             NodeLocation::Trash { ref path, .. } => self.indices.leases.leased_trash.remove(path, id),
             NodeLocation::In { directory, .. } => {

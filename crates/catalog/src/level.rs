@@ -8,7 +8,7 @@ use super::{Catalog, ROOT};
 impl Catalog {
     pub fn level(&self) -> Level {
         // Until `Init` has made the root, the settings are only defaults.
-        if self.nodes.contains_key(&ROOT) { *self.head.settings.level } else { Level(0) }
+        if self.namespace.get(ROOT).is_some() { *self.head.settings.level } else { Level(0) }
     }
 
     pub(super) fn finalize(&mut self, level: Level) {

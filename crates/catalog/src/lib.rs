@@ -26,12 +26,14 @@ mod mount_points;
 mod namespace;
 mod old_images;
 mod page_format;
+mod parts;
 mod path_index;
 mod path_limits;
 mod producers;
 mod quotas;
 mod request_dedup;
 mod revisions;
+mod rules;
 mod seal_decision;
 mod servers;
 mod snapshot;
@@ -46,15 +48,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use protocol::level::{Hint, Level, Since};
 use protocol::messages::admin::Failover;
 use protocol::messages::housekeeping::{Limits, Retention};
 use protocol::messages::width::WidthLimits;
-use protocol::{
-    ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, LeaderEpoch, LeaseId, LogIndex, Nonce, Refusal,
-    Secret, TokenId,
-};
+use protocol::{ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, LeaderEpoch, LeaseId, LogIndex};
 use serde::{Deserialize, Serialize};
 
 pub use assignments::{AssignmentChanges, AssignmentSet};
@@ -70,11 +69,11 @@ pub use housekeeping::{
 pub use lease_index::LeaseCounts;
 pub use leases::{Grant, Stage};
 pub use namespace::{File, Node, NodeLocation, ROOT, Totals};
+pub use parts::PartBytes;
 pub use path_limits::MAX_PATH_DEPTH;
 pub use protocol::messages::housekeeping::Mode;
 pub use seal_decision::{SealDecision, SealedChunk};
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
-pub use snapshot::PartBytes;
 pub use uptime::Uptime;
 pub use width::Succession;
 
@@ -116,16 +115,11 @@ pub struct Catalog {
     head: Head,
     /// The leader epochs that have ended, by the index of each one's last command.
     epochs: OrdMap<LogIndex, LeaderEpoch>,
-    servers: OrdMap<ServerNumber, Arc<Server>>,
-    /// The servers that a leader has found silent, so that the next leader carries on their grace periods.
-    down_since: OrdMap<ServerNumber, Uptime>,
-    disks: OrdMap<DiskNumber, Disk>,
+    servers: servers::Servers,
     old_images: old_images::OldImages,
-    /// Where each disk was mounted when it last registered.
-    mount_points: OrdMap<DiskNumber, String>,
-    nodes: OrdMap<FileId, Arc<Node>>,
-    /// The answers to the latest changes, so that a retry gets the same answer.
-    answers: OrdMap<LogIndex, (Nonce, Result<Answer, Refusal>)>,
+    mount_points: mount_points::MountPoints,
+    namespace: namespace::Namespace,
+    answers: request_dedup::Answers,
     batches: batches::Batches,
     producers: producers::Producers,
     /// Every lease that isn't sealed.
@@ -135,16 +129,12 @@ pub struct Catalog {
     provisional: OrdMap<LeaseId, Provisional>,
     /// For each disk, the last entry that told it to discard a replica of a chunk that is in the table (S20).
     last_discards: OrdMap<DiskNumber, LogIndex>,
-    retentions: OrdMap<FileId, Retention>,
-    width_rules: OrdMap<FileId, WidthLimits>,
-    /// The entry that last set each setting (S22).
-    revisions: OrdMap<revisions::Setting, LogIndex>,
-    tokens: OrdMap<TokenId, Arc<tokens::IssuedToken>>,
+    retentions: rules::Rules<Retention, { snapshot::RETENTION }>,
+    width_rules: rules::Rules<WidthLimits, { snapshot::WIDTH_RULE }>,
+    revisions: revisions::Revisions,
+    tokens: tokens::Tokens,
     /// Leases that ended with no fault: by a hand-over, or with their file's removal.
     planned_move_count: u64,
-    /// Binds writer ids to tokens (S8), and gives the key to frames' tags (S10). It never changes, since a writer keeps its id for as long as it runs.
-    writer_key: Option<Secret>,
-    quotas: quotas::Quotas,
     ledgers: quotas::Ledgers,
     table: ChunkTable,
     indices: Indices,
@@ -188,20 +178,7 @@ struct Head {
 /// Derived from the rest, and so not in a snapshot.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Indices {
-    children: OrdMap<(FileId, Arc<str>), FileId>,
-    path_sizes: path_limits::PathSizes,
-    /// The entries of the trash, by when each expires.
-    trash: OrdSet<(Uptime, FileId)>,
-    /// The entries of the trash that can still be brought back.
-    recoverable: path_index::PathIndex,
     leases: lease_index::LeaseIndex,
-    /// The revisions of vacated names, oldest first.
-    vacated: OrdSet<(LogIndex, revisions::Setting)>,
-    nonces: OrdMap<Nonce, LogIndex>,
-    answers_by_owner: OrdSet<(quotas::Owner, LogIndex)>,
-    addrs: OrdMap<protocol::Addr, ServerNumber>,
-    incarnations: OrdMap<Incarnation, ServerNumber>,
-    disk_ids: OrdMap<DiskId, DiskNumber>,
     assignments: OrdMap<Incarnation, AssignmentSet>,
 }
 

@@ -95,7 +95,8 @@ impl Catalog {
                 "{entries} entries are too many to skip; restore a newer backup"
             )));
         }
-        let files: Vec<_> = self.nodes.keys().copied().filter(|id| self.file(*id).is_some()).collect();
+        let files: Vec<_> =
+            self.namespace.nodes().map(|(id, _)| id).filter(|id| self.file(*id).is_some()).collect();
         files.into_iter().for_each(|id| self.skip_file_ahead(id, entries as u32));
 
         let (first_lost, head) = (self.head.last_file + 1, &mut self.head);

@@ -5,15 +5,33 @@
 
 use std::path::Path;
 
+use consensus::{BadPart, PartId};
+use imbl::OrdMap;
 use protocol::level::Feature;
 use protocol::messages::heartbeat::{DiskDetails, Mount};
 
+use super::parts::{Diff, PartBytes, Parts, Table, restore_entry};
+use super::snapshot::MOUNT_POINT;
 use super::{Catalog, DiskNumber};
+
+/// Where each disk was mounted when it last registered.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct MountPoints(OrdMap<DiskNumber, String>);
+
+impl Table for MountPoints {
+    fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
+        parts.add_map(MOUNT_POINT, table.of(|it| &it.0));
+    }
+
+    fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        restore_entry(&mut self.0, id, bytes)
+    }
+}
 
 impl Catalog {
     /// Whether one of a server's directories is where this missing disk was mounted, and on a file system above that.
     pub(super) fn is_unmounted(&self, missing: DiskNumber, shown: &[DiskDetails]) -> bool {
-        let Some(former) = self.mount_points.get(&missing) else { return false };
+        let Some(former) = self.mount_points.0.get(&missing) else { return false };
         let mut mounts = shown.iter().filter_map(|details| details.mount.as_ref());
         mounts.any(|Mount { dir, point }| {
             Path::new(dir).starts_with(former) && !Path::new(point).starts_with(former)
@@ -24,11 +42,11 @@ impl Catalog {
     pub(super) fn new_mount_points(&self, shown: &[DiskDetails]) -> Vec<(DiskNumber, String)> {
         let shown = shown.iter().filter(|_| self.has(Feature::DiskAges));
         let points = shown.filter_map(|it| Some((self.disk_number(it.disk)?, it.mount.clone()?.point)));
-        points.filter(|(disk, point)| self.mount_points.get(disk) != Some(point)).collect()
+        points.filter(|(disk, point)| self.mount_points.0.get(disk) != Some(point)).collect()
     }
 
     pub(super) fn record_mount_points(&mut self, shown: &[DiskDetails]) {
         let points = self.new_mount_points(shown);
-        self.mount_points.extend(points);
+        self.mount_points.0.extend(points);
     }
 }

@@ -1,10 +1,11 @@
 //! Files and directories.
 
-use std::ops::Bound;
-use std::ops::Range;
+use std::ops::{Bound, Index, Range};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use consensus::{BadPart, PartId};
+use imbl::{OrdMap, OrdSet};
 use protocol::level::Since;
 use protocol::messages::amendments::Amendment;
 use protocol::messages::namespace::{Entry, FileInfo, FilesPage, List, ListFiles, Page, Remove, Rename};
@@ -13,8 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use super::disk_seals::DiskSeal;
 use super::housekeeping::PURGING;
-use super::path_limits::PathSize;
+use super::parts::{Diff, PartBytes, PartKey, Parts, Table};
+use super::path_index::PathIndex;
+use super::path_limits::{PathSize, PathSizes};
 use super::quotas::units_for;
+use super::snapshot::NODE;
 use super::{Catalog, Change, Settings, Uptime};
 
 /// Directories draw their ids from the same counter as files.
@@ -117,10 +121,131 @@ impl Totals {
     }
 }
 
+/// The tree of nodes, and the trash. Only `nodes` is in a snapshot.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Namespace {
+    nodes: OrdMap<FileId, Arc<Node>>,
+    children: OrdMap<(FileId, Arc<str>), FileId>,
+    path_sizes: PathSizes,
+    trash: OrdSet<(Uptime, FileId)>,
+    recoverable: PathIndex,
+}
+
+impl Index<FileId> for Namespace {
+    type Output = Node;
+
+    fn index(&self, id: FileId) -> &Node {
+        &self.nodes[&id]
+    }
+}
+
+impl Namespace {
+    pub fn get(&self, id: FileId) -> Option<&Node> {
+        self.nodes.get(&id).map(Arc::as_ref)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = (FileId, &Node)> {
+        self.nodes.iter().map(|(id, node)| (*id, &**node))
+    }
+
+    /// The entries of the trash, by when each expires.
+    pub fn trash(&self) -> &OrdSet<(Uptime, FileId)> {
+        &self.trash
+    }
+
+    /// The entries of the trash that can still be brought back.
+    pub fn recoverable(&self) -> &PathIndex {
+        &self.recoverable
+    }
+
+    /// Checks every path that there would be if the node were at `to`.
+    pub fn check_move(&self, id: FileId, to: &FilePath) -> Result<(), Refusal> {
+        self.path_sizes.below(id).check_under(to)
+    }
+
+    /// Removes an entry of the trash that has nothing left under it.
+    pub fn remove(&mut self, id: FileId) -> Node {
+        let node = Arc::unwrap_or_clone(self.nodes.remove(&id).expect("it is in the trash"));
+        self.unlist(id, &node.location);
+        node
+    }
+
+    /// Counts every restored node's paths, each before the directory that it is in.
+    pub fn count_paths(&mut self) {
+        let tops = self.nodes().filter(|(_, node)| !matches!(node.location, NodeLocation::In { .. }));
+        let (mut top_down, mut visited) = (Vec::from_iter(tops.map(|(id, _)| id)), 0);
+        while let Some(&id) = top_down.get(visited) {
+            if self[id].file.is_none() {
+                top_down.extend(self.children(id, None));
+            }
+            visited += 1;
+        }
+        for id in top_down.into_iter().rev() {
+            self.path_sizes.enter(id, &self.nodes[&id].location);
+        }
+    }
+
+    fn children(&self, directory: FileId, after: Option<&str>) -> impl Iterator<Item = FileId> + use<'_> {
+        let first = Bound::Excluded((directory, Arc::<str>::from(after.unwrap_or(""))));
+        let last = Bound::Excluded((directory + 1, Arc::from("")));
+        self.children.range((first, last)).map(|(_, child)| *child)
+    }
+
+    fn insert(&mut self, id: FileId, node: Node) {
+        self.list(id, &node.location);
+        self.nodes.insert(id, Arc::new(node));
+    }
+
+    fn relocate(&mut self, id: FileId, location: NodeLocation, moved: LogIndex) {
+        self.path_sizes.unlink(id, &self.nodes);
+        self.unlist(id, &self[id].location.clone());
+        self.list(id, &location);
+        let node = Arc::make_mut(&mut self.nodes[&id]);
+        node.location = location;
+        node.moved = moved;
+        self.path_sizes.link(id, &self.nodes);
+    }
+
+    fn list(&mut self, id: FileId, location: &NodeLocation) {
+        match location {
+            NodeLocation::Root => {}
+            NodeLocation::In { directory, name } => _ = self.children.insert((*directory, name.clone()), id),
+            NodeLocation::Trash { path, expires, .. } => {
+                self.trash.insert((*expires, id));
+                if *expires != PURGING {
+                    self.recoverable.insert(path, id);
+                }
+            }
+        }
+    }
+
+    fn unlist(&mut self, id: FileId, location: &NodeLocation) {
+        match location {
+            NodeLocation::Root => unreachable!("the root stays where it is"),
+            NodeLocation::In { directory, name } => _ = self.children.remove(&(*directory, name.clone())),
+            NodeLocation::Trash { path, expires, .. } => {
+                self.trash.remove(&(*expires, id));
+                self.recoverable.remove(path, id);
+            }
+        }
+    }
+}
+
+impl Table for Namespace {
+    fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
+        parts.add_map(NODE, table.of(|it| &it.nodes));
+    }
+
+    fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        self.insert(PartKey::of_part(id)?, bytes.decode()?);
+        Ok(())
+    }
+}
+
 impl Catalog {
     pub fn node(&self, id: FileId) -> Option<&Node> {
         super::count_visit();
-        self.nodes.get(&id).map(Arc::as_ref)
+        self.namespace.get(id)
     }
 
     /// The file with this id, even if it is in the trash.
@@ -140,7 +265,7 @@ impl Catalog {
 
     /// What has been removed, oldest first, and when each expires.
     pub fn trash(&self) -> impl DoubleEndedIterator<Item = (Uptime, FileId)> {
-        self.indices.trash.iter().copied()
+        self.namespace.trash.iter().copied()
     }
 
     pub fn resolve(&self, path: &FilePath) -> Result<FileId, Refusal> {
@@ -174,9 +299,7 @@ impl Catalog {
 
     /// A directory's entries in order of name.
     pub fn children(&self, directory: FileId, after: Option<&str>) -> impl Iterator<Item = FileId> + use<'_> {
-        let first = Bound::Excluded((directory, Arc::<str>::from(after.unwrap_or(""))));
-        let last = Bound::Excluded((directory + 1, Arc::from("")));
-        self.indices.children.range((first, last)).map(|(_, child)| *child)
+        self.namespace.children(directory, after)
     }
 
     /// A node, and then the directories above it, as far as the root or the trash.
@@ -231,7 +354,7 @@ impl Catalog {
             return Ok(page);
         }
         let mut visits = 0;
-        for (&id, node) in self.nodes.range(from..) {
+        for (&id, node) in self.namespace.nodes.range(from..) {
             if page.files.len() >= limit || visits >= VISITS_PER_PAGE {
                 return Ok(FilesPage { next: Some(id), ..page });
             }
@@ -244,7 +367,7 @@ impl Catalog {
     }
 
     fn entry(&self, id: FileId) -> Entry {
-        let node = &self.nodes[&id];
+        let node = &self.namespace.nodes[&id];
         let name = match &node.location {
             NodeLocation::In { name, .. } => name.to_string(),
             NodeLocation::Root | NodeLocation::Trash { .. } => self.path_of(id),
@@ -282,7 +405,7 @@ impl Catalog {
     }
 
     pub(super) fn child(&self, directory: FileId, name: &str) -> Option<FileId> {
-        self.indices.children.get(&(directory, Arc::from(name))).copied()
+        self.namespace.children.get(&(directory, Arc::from(name))).copied()
     }
 }
 
@@ -292,15 +415,8 @@ impl Catalog {
             return Err(Refusal::Exists(FilePath::root()));
         }
         self.head.settings = settings;
-        self.nodes.insert(
-            ROOT,
-            Arc::new(Node {
-                location: NodeLocation::Root,
-                created: self.now(),
-                moved: LogIndex(0),
-                file: None,
-            }),
-        );
+        let root = Node { location: NodeLocation::Root, created: self.now(), moved: LogIndex(0), file: None };
+        self.namespace.insert(ROOT, root);
         Ok(())
     }
 
@@ -339,9 +455,9 @@ impl Catalog {
             added.push(id);
         }
         for id in added[1..].iter().rev() {
-            self.indices.path_sizes.enter(*id, &self.nodes[id].location);
+            self.namespace.path_sizes.enter(*id, &self.namespace.nodes[id].location);
         }
-        self.link_paths(added[0]);
+        self.namespace.path_sizes.link(added[0], &self.namespace.nodes);
         Ok(id)
     }
 
@@ -360,7 +476,7 @@ impl Catalog {
         if self.file(directory).is_some() {
             return Err(Refusal::NotADirectory(above));
         }
-        self.check_move(moving, to)?;
+        self.namespace.check_move(moving, to)?;
         self.check_rule_is_known(moving, to, seen)?;
         match self.child(directory, name) {
             None => {}
@@ -410,30 +526,26 @@ impl Catalog {
         let id = self.head.last_file + 1;
         self.head.last_file = id;
         let location = NodeLocation::In { directory, name: name.into() };
-        self.indices.insert_node(id, &location);
         self.ledgers.names.charge(id, self.caller, location.quota_units());
-        self.nodes.insert(id, Arc::new(Node { location, created: self.now(), moved: LogIndex(0), file }));
+        self.namespace.insert(id, Node { location, created: self.now(), moved: LogIndex(0), file });
         id
     }
 
     pub(super) fn move_node(&mut self, id: FileId, location: NodeLocation) {
-        let owner = self.ledgers.names.refund(&id, self.nodes[&id].location.quota_units());
+        let owner = self.ledgers.names.refund(&id, self.namespace.nodes[&id].location.quota_units());
         self.ledgers.names.charge(id, owner, location.quota_units());
-        self.unlink_paths(id);
         let is_leased = self.unlist_as_leased(id);
-        let node = Arc::make_mut(&mut self.nodes[&id]);
-        self.indices.remove_node(id, &node.location);
-        self.indices.insert_node(id, &location);
-        node.location = location;
-        node.moved = self.head.applied;
-        self.link_paths(id);
+        self.namespace.relocate(id, location, self.head.applied);
         if is_leased {
             self.list_as_leased(id);
         }
     }
 
     pub(super) fn file_mut(&mut self, id: FileId) -> &mut File {
-        Arc::make_mut(&mut self.nodes[&id]).file.as_mut().expect("only files have leases and chunks")
+        Arc::make_mut(&mut self.namespace.nodes[&id])
+            .file
+            .as_mut()
+            .expect("only files have leases and chunks")
     }
 
     pub(super) fn raise_version(&mut self, id: FileId) -> Version {
@@ -441,31 +553,5 @@ impl Catalog {
         let file = self.file_mut(id);
         file.version = file.version + 1;
         file.version
-    }
-}
-
-impl super::Indices {
-    pub(super) fn insert_node(&mut self, id: FileId, location: &NodeLocation) {
-        match location {
-            NodeLocation::Root => {}
-            NodeLocation::In { directory, name } => _ = self.children.insert((*directory, name.clone()), id),
-            NodeLocation::Trash { path, expires, .. } => {
-                self.trash.insert((*expires, id));
-                if *expires != PURGING {
-                    self.recoverable.insert(path, id);
-                }
-            }
-        }
-    }
-
-    pub(super) fn remove_node(&mut self, id: FileId, location: &NodeLocation) {
-        match location {
-            NodeLocation::Root => unreachable!("the root stays where it is"),
-            NodeLocation::In { directory, name } => _ = self.children.remove(&(*directory, name.clone())),
-            NodeLocation::Trash { path, expires, .. } => {
-                self.trash.remove(&(*expires, id));
-                self.recoverable.remove(path, id);
-            }
-        }
     }
 }

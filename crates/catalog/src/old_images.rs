@@ -62,7 +62,7 @@ impl Catalog {
     /// A stamp that comes late does no harm, since the disk did save it.
     pub(super) fn record_stamps(&mut self, stamps: &[(DiskNumber, Stamp)]) {
         for &(disk, stamp) in stamps {
-            if self.disks.contains_key(&disk) && stamp > self.stamp_of(disk) {
+            if self.servers.has_disk(disk) && stamp > self.stamp_of(disk) {
                 self.old_images.stamps.insert(disk, stamp);
             }
         }

@@ -3,10 +3,12 @@
 //! A move changes the path of everything under a directory. To check it without a walk, each directory counts its
 //! entries by the longest and the deepest path through each. A change then costs one step for each directory above it.
 
+use std::sync::Arc;
+
 use imbl::OrdMap;
 use protocol::{FileId, FilePath, MAX_PATH_BYTES, Refusal};
 
-use super::{Catalog, NodeLocation};
+use super::{Node, NodeLocation};
 
 /// The most names in a path, and so the most directories that one request can make.
 pub const MAX_PATH_DEPTH: usize = 64;
@@ -55,6 +57,32 @@ impl PathSizes {
         self.depth.replace(directory, old.map(|size| size.depth), new.map(|size| size.depth));
     }
 
+    /// Counts a node's paths in every directory above its place.
+    pub fn link(&mut self, id: FileId, nodes: &OrdMap<FileId, Arc<Node>>) {
+        self.recount_above(id, None, Some(self.below(id)), nodes);
+    }
+
+    pub fn unlink(&mut self, id: FileId, nodes: &OrdMap<FileId, Arc<Node>>) {
+        self.recount_above(id, Some(self.below(id)), None, nodes);
+    }
+
+    /// `old` and `new` are the sizes below the node, or `None` for a node that isn't counted.
+    fn recount_above(
+        &mut self,
+        mut id: FileId,
+        mut old: Option<PathSize>,
+        mut new: Option<PathSize>,
+        nodes: &OrdMap<FileId, Arc<Node>>,
+    ) {
+        while old != new
+            && let Some(NodeLocation::In { directory, name }) = nodes.get(&id).map(|node| &node.location)
+        {
+            let before = self.below(*directory);
+            self.replace(*directory, old.map(|size| size.under(name)), new.map(|size| size.under(name)));
+            (id, old, new) = (*directory, Some(before), Some(self.below(*directory)));
+        }
+    }
+
     /// Counts a node in its own directory only. All that is under the node must have been counted already.
     pub fn enter(&mut self, id: FileId, location: &NodeLocation) {
         if let NodeLocation::In { directory, name } = location {
@@ -81,49 +109,6 @@ impl Histograms {
                 Some(count) if *count > 1 => *count -= 1,
                 _ => _ = self.0.remove(&(directory, size)),
             }
-        }
-    }
-}
-
-impl Catalog {
-    /// Checks every path that there would be if the node were at `to`.
-    pub(super) fn check_move(&self, id: FileId, to: &FilePath) -> Result<(), Refusal> {
-        self.indices.path_sizes.below(id).check_under(to)
-    }
-
-    /// Counts a node's paths in every directory above its place.
-    pub(super) fn link_paths(&mut self, id: FileId) {
-        self.recount_above(id, None, Some(self.indices.path_sizes.below(id)));
-    }
-
-    pub(super) fn unlink_paths(&mut self, id: FileId) {
-        self.recount_above(id, Some(self.indices.path_sizes.below(id)), None);
-    }
-
-    /// `old` and `new` are the sizes below the node, or `None` for a node that isn't counted.
-    fn recount_above(&mut self, mut id: FileId, mut old: Option<PathSize>, mut new: Option<PathSize>) {
-        let sizes = &mut self.indices.path_sizes;
-        while old != new
-            && let Some(NodeLocation::In { directory, name }) = self.nodes.get(&id).map(|node| &node.location)
-        {
-            let before = sizes.below(*directory);
-            sizes.replace(*directory, old.map(|size| size.under(name)), new.map(|size| size.under(name)));
-            (id, old, new) = (*directory, Some(before), Some(sizes.below(*directory)));
-        }
-    }
-
-    /// Counts every node afresh, each before the directory that it is in.
-    pub(super) fn count_paths(&mut self) {
-        let tops = self.nodes.iter().filter(|(_, node)| !matches!(node.location, NodeLocation::In { .. }));
-        let (mut top_down, mut visited) = (Vec::from_iter(tops.map(|(id, _)| *id)), 0);
-        while let Some(&id) = top_down.get(visited) {
-            if self.file(id).is_none() {
-                top_down.extend(self.children(id, None));
-            }
-            visited += 1;
-        }
-        for id in top_down.into_iter().rev() {
-            self.indices.path_sizes.enter(id, &self.nodes[&id].location);
         }
     }
 }

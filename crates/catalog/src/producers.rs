@@ -3,13 +3,16 @@
 //! An epoch is the position of the log entry that gave it out, so none is given out twice. That makes it safe to forget a
 //! producer: its epoch is then refused as unknown, and it asks for another.
 
+use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
 use protocol::level::{Added, Feature};
 use protocol::messages::producers::{BadEpoch, ProducerEpoch, RegisterProducer};
 use protocol::{Fingerprint, LogIndex, Refusal};
 use serde::{Deserialize, Serialize};
 
+use super::parts::{Diff, PartBytes, PartKey, Parts, Table};
 use super::quotas::{Ledger, Owner};
+use super::snapshot::PRODUCER;
 use super::{Answer, Catalog};
 
 const PRODUCERS_MAX: u64 = 250_000;
@@ -25,14 +28,14 @@ pub(super) struct Producer {
 /// Only `by_epoch` is in a snapshot.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Producers {
-    pub by_epoch: OrdMap<ProducerEpoch, Producer>,
+    by_epoch: OrdMap<ProducerEpoch, Producer>,
     by_name: OrdMap<(Owner, Fingerprint), ProducerEpoch>,
     by_last_use: OrdSet<(Owner, LogIndex, ProducerEpoch)>,
     counts: Ledger<()>,
 }
 
 impl Producers {
-    pub fn insert(&mut self, epoch: ProducerEpoch, producer: Producer) {
+    fn insert(&mut self, epoch: ProducerEpoch, producer: Producer) {
         self.remove(epoch);
         if let Some(&earlier) = self.by_name.get(&(producer.owner, producer.name)) {
             self.remove(earlier);
@@ -80,6 +83,17 @@ impl Producers {
             return Err(BadEpoch::Fenced);
         }
         self.insert(epoch, Producer { owner, name, last_used: now });
+        Ok(())
+    }
+}
+
+impl Table for Producers {
+    fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
+        parts.add_map(PRODUCER, table.of(|it| &it.by_epoch));
+    }
+
+    fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        self.insert(PartKey::of_part(id)?, bytes.decode()?);
         Ok(())
     }
 }

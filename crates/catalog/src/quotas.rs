@@ -5,11 +5,14 @@
 
 use std::collections::BTreeSet;
 
+use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
 use protocol::messages::quotas::{Quota, QuotaReport, QuotaUsage, Resource, SetQuota};
-use protocol::{FileId, LeaseId, LogIndex, Refusal, TokenId};
+use protocol::{FileId, LeaseId, Refusal, TokenId};
 use serde::{Deserialize, Serialize};
 
+use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
+use super::snapshot::{LEASE_OWNER, NAME_OWNER, QUOTAS};
 use super::{Catalog, Grant};
 
 const TOP_TOKENS: usize = 5;
@@ -24,14 +27,14 @@ pub(super) fn units_for(bytes: usize) -> u64 {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Quotas {
+struct Quotas {
     names: Quota,
     leases: Quota,
     chunks: Quota,
 }
 
 impl Quotas {
-    pub fn with(mut self, &SetQuota { resource, cluster, per_token }: &SetQuota) -> Self {
+    fn with(mut self, &SetQuota { resource, cluster, per_token }: &SetQuota) -> Self {
         let quota = match resource {
             Resource::Names => &mut self.names,
             Resource::Leases => &mut self.leases,
@@ -56,7 +59,7 @@ impl Default for Quotas {
 /// Who is charged for each thing of one kind, and what that comes to. Only `owners` is in a snapshot.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Ledger<K: Ord + Clone> {
-    pub owners: OrdMap<K, TokenId>,
+    owners: OrdMap<K, TokenId>,
     total: u64,
     used: OrdMap<Owner, u64>,
     by_use: OrdSet<(u64, Owner)>,
@@ -64,11 +67,48 @@ pub(super) struct Ledger<K: Ord + Clone> {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Ledgers {
+    quotas: Quotas,
     pub names: Ledger<FileId>,
     pub leases: Ledger<LeaseId>,
     /// It keeps no owners, since those are the owners of the files' names.
     pub chunks: Ledger<()>,
-    pub answers: Ledger<LogIndex>,
+}
+
+impl Ledgers {
+    pub fn set_quota(&mut self, request: &SetQuota) {
+        self.quotas = self.quotas.with(request);
+    }
+
+    /// Whether `request` would change nothing.
+    pub fn has_quota(&self, request: &SetQuota) -> bool {
+        self.quotas.with(request) == self.quotas
+    }
+}
+
+impl Table for Ledgers {
+    fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
+        parts.add_value(QUOTAS, table.of(|it| &it.quotas));
+        Ledger::save(NAME_OWNER, table.of(|it| &it.names), parts);
+        Ledger::save(LEASE_OWNER, table.of(|it| &it.leases), parts);
+    }
+
+    fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        match id.0 {
+            QUOTAS => bytes.decode().map(|quotas| self.quotas = quotas),
+            NAME_OWNER => self.names.restore(id, bytes),
+            _ => self.leases.restore(id, bytes),
+        }
+    }
+}
+
+impl<K: PartKey> Ledger<K> {
+    pub fn save<'a>(kind: u8, ledger: Diff<'a, Self>, parts: &mut Parts<'a>) {
+        parts.add_map(kind, ledger.of(|it| &it.owners));
+    }
+
+    pub fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        restore_entry(&mut self.owners, id, bytes)
+    }
 }
 
 impl<K: Ord + Clone> Default for Ledger<K> {
@@ -156,9 +196,9 @@ impl Catalog {
     pub fn quota_report(&self) -> QuotaReport {
         let Ledgers { names, leases, chunks, .. } = &self.ledgers;
         QuotaReport {
-            names: names.usage(self.quotas.names),
-            leases: leases.usage(self.quotas.leases),
-            chunks: chunks.usage(self.quotas.chunks),
+            names: names.usage(self.ledgers.quotas.names),
+            leases: leases.usage(self.ledgers.quotas.leases),
+            chunks: chunks.usage(self.ledgers.quotas.chunks),
         }
     }
 
@@ -200,12 +240,15 @@ impl Catalog {
 
     fn check_chunks_of(&self, owner: Owner) -> Result<(), Refusal> {
         let remedy = "trim files, or remove them and empty the trash";
-        self.ledgers.chunks.check(self.quotas.chunks, owner, 1, "chunks", remedy).map_err(Refusal::Invalid)
+        self.ledgers
+            .chunks
+            .check(self.ledgers.quotas.chunks, owner, 1, "chunks", remedy)
+            .map_err(Refusal::Invalid)
     }
 
     fn check_names_of(&self, owner: Owner, more: u64) -> Result<(), Refusal> {
         let remedy = "remove files or directories and empty the trash";
-        let checked = self.ledgers.names.check(self.quotas.names, owner, more, "names", remedy);
+        let checked = self.ledgers.names.check(self.ledgers.quotas.names, owner, more, "names", remedy);
         checked.map_err(Refusal::Invalid)
     }
 
@@ -216,7 +259,7 @@ impl Catalog {
 
     pub(super) fn check_quota_for_leases(&self, token: Option<TokenId>, count: u64) -> Result<(), Refusal> {
         let remedy = "append to fewer files at once";
-        let checked = self.ledgers.leases.check(self.quotas.leases, token, count, "leases", remedy);
+        let checked = self.ledgers.leases.check(self.ledgers.quotas.leases, token, count, "leases", remedy);
         checked.map_err(Refusal::Unavailable)
     }
 }

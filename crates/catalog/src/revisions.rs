@@ -3,6 +3,8 @@
 //! The catalog keeps the index of the entry that last set each setting, and goes on keeping it when the setting is
 //! cleared. Comparing values would let a late change through once the old value had been put back.
 
+use consensus::{BadPart, PartId};
+use imbl::{OrdMap, OrdSet};
 use protocol::frame::crc;
 use protocol::messages::changes::Revision;
 use protocol::messages::housekeeping::{Retention, SetRetention};
@@ -12,6 +14,8 @@ use protocol::messages::width::SetWidth;
 use protocol::{FileId, FilePath, LogIndex, Refusal};
 use serde::{Deserialize, Serialize};
 
+use super::parts::{Diff, PartBytes, PartKey, Parts, Table};
+use super::snapshot::REVISION;
 use super::{Answer, Catalog, Command, Housekeeping, NodeLocation, ROOT, ServerNumber};
 
 /// How many vacated names are remembered. A creation that looked before the oldest of them has to look again.
@@ -33,10 +37,9 @@ pub(super) enum Setting {
     Vacated(u32, FileId),
 }
 
-impl Setting {
-    /// The two numbers that name its part of a snapshot. They must sort as the settings do.
-    pub fn to_key(self) -> (u64, u64) {
-        match self {
+impl PartKey for Setting {
+    fn to_numbers(&self) -> (u64, u64) {
+        match *self {
             Self::Retention(node) => (0, node.0),
             Self::Width(node) => (1, node.0),
             Self::Quota(Resource::Names) => (2, 0),
@@ -50,8 +53,8 @@ impl Setting {
         }
     }
 
-    pub fn from_key(key: (u64, u64)) -> Option<Self> {
-        Some(match key {
+    fn from_numbers(major: u64, minor: u64) -> Option<Self> {
+        Some(match (major, minor) {
             (0, node) => Self::Retention(FileId(node)),
             (1, node) => Self::Width(FileId(node)),
             (2, 0) => Self::Quota(Resource::Names),
@@ -65,7 +68,9 @@ impl Setting {
             _ => return None,
         })
     }
+}
 
+impl Setting {
     fn conflict(self) -> Refusal {
         let what = match self {
             Self::Retention(_) => "the retention rule has been set",
@@ -78,6 +83,56 @@ impl Setting {
             Self::Vacated(..) => "the name has been vacated",
         };
         Refusal::Invalid(format!("{what} since this change looked, so it was not made; look, and try again"))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Revisions {
+    /// The entry that last set each setting.
+    last_set: OrdMap<Setting, LogIndex>,
+    /// Those of them that are for vacated names, oldest first.
+    vacated: OrdSet<(LogIndex, Setting)>,
+}
+
+impl Revisions {
+    pub fn is_set_since(&self, setting: Setting, seen: LogIndex) -> bool {
+        self.last_set.get(&setting).is_some_and(|set| *set > seen)
+    }
+
+    /// Forgets the settings of a node that has been purged.
+    pub fn forget_node(&mut self, node: FileId) {
+        for setting in [Setting::Retention, Setting::Width, Setting::RulesBeneath] {
+            self.last_set.remove(&setting(node));
+        }
+    }
+
+    fn check_unset(&self, setting: Setting, seen: LogIndex) -> Result<(), Refusal> {
+        if self.is_set_since(setting, seen) { Err(setting.conflict()) } else { Ok(()) }
+    }
+
+    fn insert(&mut self, setting: Setting, index: LogIndex) {
+        if let Some(earlier) = self.last_set.insert(setting, index) {
+            self.vacated.remove(&(earlier, setting));
+        }
+        if matches!(setting, Setting::Vacated(..)) {
+            self.vacated.insert((index, setting));
+        }
+        if self.vacated.len() > VACATED_NAMES_MAX
+            && let Some((_, oldest)) = self.vacated.remove_min()
+        {
+            self.last_set.remove(&oldest);
+        }
+    }
+}
+
+impl Table for Revisions {
+    fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
+        parts.add_map(REVISION, table.of(|it| &it.last_set));
+    }
+
+    fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        self.insert(PartKey::of_part(id)?, bytes.decode()?);
+        Ok(())
     }
 }
 
@@ -103,13 +158,14 @@ impl Catalog {
     }
 
     fn is_missing_and_vacated_since(&self, path: &FilePath, seen: LogIndex) -> bool {
-        let vacated = &self.indices.vacated;
+        let vacated = &self.revisions.vacated;
         let oldest = vacated.get_min().filter(|_| vacated.len() >= VACATED_NAMES_MAX);
         let mut may_be_vacated =
             seen < self.head.lost_history.abandoned_through || oldest.is_some_and(|(at, _)| *at > seen);
         let mut directory = ROOT;
         for name in path.names() {
-            may_be_vacated |= self.is_set_since(Setting::Vacated(crc(name.as_bytes()), directory), seen);
+            may_be_vacated |=
+                self.revisions.is_set_since(Setting::Vacated(crc(name.as_bytes()), directory), seen);
             match self.child(directory, name) {
                 Some(child) => directory = child,
                 None => return may_be_vacated,
@@ -120,17 +176,8 @@ impl Catalog {
 
     /// Notes that the entry being applied takes `node` away from its name.
     pub(super) fn revise_name_of(&mut self, node: FileId) {
-        let NodeLocation::In { directory, name } = &self.nodes[&node].location else { return };
-        let setting = Setting::Vacated(crc(name.as_bytes()), *directory);
-        if let Some(earlier) = self.revisions.insert(setting, self.head.applied) {
-            self.indices.vacated.remove(&(earlier, setting));
-        }
-        self.indices.vacated.insert((self.head.applied, setting));
-        if self.indices.vacated.len() > VACATED_NAMES_MAX
-            && let Some((_, oldest)) = self.indices.vacated.remove_min()
-        {
-            self.revisions.remove(&oldest);
-        }
+        let NodeLocation::In { directory, name } = &self.namespace[node].location else { return };
+        self.revise(Setting::Vacated(crc(name.as_bytes()), *directory));
     }
 
     /// Refuses to move or remove the node at `path` if it has been elsewhere since `seen`, as it may have by an earlier
@@ -139,7 +186,7 @@ impl Catalog {
         if seen < self.head.lost_history.abandoned_through {
             return Err(history_lost());
         }
-        if self.ancestors(node).any(|id| self.nodes[&id].moved > seen) {
+        if self.ancestors(node).any(|id| self.namespace[id].moved > seen) {
             return Err(Refusal::Replaced(path.clone()));
         }
         Ok(())
@@ -157,12 +204,12 @@ impl Catalog {
         let Some((set_on, rule)) = self.retention_of(nearest) else { return Ok(()) };
         let below_rule = self.ancestors(nearest).take_while(|id| *id != set_on);
         let mut deciding = below_rule.chain([set_on]).chain(self.ancestors(node));
-        let is_new = deciding.any(|id| self.is_set_since(Setting::Retention(id), seen))
-            || self.ancestors(nearest).any(|id| self.nodes[&id].moved > seen);
+        let is_new = deciding.any(|id| self.revisions.is_set_since(Setting::Retention(id), seen))
+            || self.ancestors(nearest).any(|id| self.namespace[id].moved > seen);
         match rule {
             _ if rule == Retention::default() => Ok(()),
             _ if is_new => Err(Setting::Retention(set_on).conflict()),
-            _ => self.check_unset(Setting::RulesBeneath(node), seen),
+            _ => self.revisions.check_unset(Setting::RulesBeneath(node), seen),
         }
     }
 
@@ -171,9 +218,9 @@ impl Catalog {
         let SetRetention { path, node, retention } = change;
         match retention {
             Some(rule) if *rule != Retention::default() => {
-                self.check_unset(Setting::RulesBeneath(*node), seen)
+                self.revisions.check_unset(Setting::RulesBeneath(*node), seen)
             }
-            None if *node != ROOT && self.retentions.contains_key(node) => {
+            None if *node != ROOT && self.retentions.on(*node).is_some() => {
                 self.check_rule_is_known(*node, path, seen)
             }
             _ => Ok(()),
@@ -184,14 +231,6 @@ impl Catalog {
     pub(super) fn revise_directories_above(&mut self, node: FileId) {
         let above: Vec<_> = self.ancestors(node).skip(1).collect();
         above.into_iter().for_each(|id| self.revise(Setting::RulesBeneath(id)));
-    }
-
-    fn check_unset(&self, setting: Setting, seen: LogIndex) -> Result<(), Refusal> {
-        if self.is_set_since(setting, seen) { Err(setting.conflict()) } else { Ok(()) }
-    }
-
-    pub(super) fn is_set_since(&self, setting: Setting, seen: LogIndex) -> bool {
-        self.revisions.get(&setting).is_some_and(|set| *set > seen)
     }
 
     /// Notes that the entry being applied has set `setting`.
@@ -212,7 +251,7 @@ impl Catalog {
         {
             return Err(history_lost());
         }
-        let is_stale = |setting| self.is_set_since(setting, seen.position.index);
+        let is_stale = |setting| self.revisions.is_set_since(setting, seen.position.index);
         match self.setting_of(&command, seen)? {
             Some((setting, false)) if is_stale(setting) => return Err(setting.conflict()),
             // Several callers may ask for the same at once, as producers do that each limit their file's width.
@@ -240,26 +279,27 @@ impl Catalog {
         Ok(Some(match command {
             Command::Housekeeping(Housekeeping::SetRetention(SetRetention { path, node, retention })) => {
                 self.check_node_at(path, *node)?;
-                (Setting::Retention(seen_at(path)?), self.retentions.get(node) == retention.as_ref())
+                (Setting::Retention(seen_at(path)?), self.retentions.on(*node) == *retention)
             }
             Command::SetWidth(SetWidth { path, limits }) => {
                 let node = seen_at(path)?;
-                (Setting::Width(node), self.width_rules.get(&node) == limits.as_ref())
+                (Setting::Width(node), self.width_rules.on(node) == *limits)
             }
             Command::SetQuota(request @ SetQuota { resource, .. }) => {
-                (Setting::Quota(*resource), self.quotas.with(request) == self.quotas)
+                (Setting::Quota(*resource), self.ledgers.has_quota(request))
             }
             Command::Housekeeping(Housekeeping::SetLimits(limits)) => {
                 (Setting::RepairLimits, self.limits() == *limits)
             }
             Command::Housekeeping(Housekeeping::SetMode { addr, mode }) => {
                 let number = self.find_server(addr)?;
-                (Setting::Mode(number), self.servers[&number].mode == *mode)
+                (Setting::Mode(number), self.server(number).is_some_and(|server| server.mode == *mode))
             }
             Command::Housekeeping(Housekeeping::Forget(disks)) => {
                 // A disk that has moved since is on a server that has registered since.
                 let servers = disks.iter().filter_map(|id| Some(self.disk(self.disk_number(*id)?).server));
-                let latest = servers.map(Setting::Registration).max_by_key(|it| self.revisions.get(it));
+                let latest =
+                    servers.map(Setting::Registration).max_by_key(|it| self.revisions.last_set.get(it));
                 return Ok(latest.map(|setting| (setting, false)));
             }
             // A loss that was accepted since the caller looked has had these refused already.

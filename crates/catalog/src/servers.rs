@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
+use consensus::{BadPart, PartId};
 use imbl::OrdMap;
 use protocol::messages::admin::Reason;
 use protocol::messages::heartbeat::Register;
@@ -10,7 +11,9 @@ use protocol::messages::housekeeping::Mode;
 use protocol::{Addr, DiskId, Holder, Incarnation, Refusal};
 use serde::{Deserialize, Serialize};
 
+use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
 use super::revisions::Setting;
+use super::snapshot::{DISK, DOWN_SINCE, SERVER};
 use super::{Catalog, Change, Uptime};
 
 const MAX_DISKS_PER_SERVER: usize = 256;
@@ -67,49 +70,133 @@ pub enum DiskState {
     Destroyed,
 }
 
-impl Catalog {
-    pub fn server(&self, number: ServerNumber) -> Option<&Arc<Server>> {
-        self.servers.get(&number)
+/// The last three maps are derived, and so not in a snapshot.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Servers {
+    by_number: OrdMap<ServerNumber, Arc<Server>>,
+    /// The servers that a leader has found silent, so that the next leader carries on their grace periods.
+    down_since: OrdMap<ServerNumber, Uptime>,
+    disks: OrdMap<DiskNumber, Disk>,
+    addrs: OrdMap<Addr, ServerNumber>,
+    incarnations: OrdMap<Incarnation, ServerNumber>,
+    disk_ids: OrdMap<DiskId, DiskNumber>,
+}
+
+impl Servers {
+    pub fn has_disk(&self, disk: DiskNumber) -> bool {
+        self.disks.contains_key(&disk)
     }
 
-    pub fn servers(&self) -> impl Iterator<Item = (ServerNumber, &Server)> {
-        self.servers.iter().map(|(number, server)| (*number, &**server))
+    pub fn last_disk(&self) -> DiskNumber {
+        self.disks.get_max().map(|(number, _)| *number).unwrap_or_default()
     }
 
-    pub fn server_at(&self, addr: &Addr) -> Option<ServerNumber> {
-        self.indices.addrs.get(addr).copied()
+    pub fn mark_destroyed(&mut self, disk: DiskNumber) {
+        self.disks[&disk].state = DiskState::Destroyed;
     }
 
-    /// `None` unless this is the latest process to have registered at its address.
-    pub fn server_of_incarnation(&self, incarnation: Incarnation) -> Option<ServerNumber> {
-        self.indices.incarnations.get(&incarnation).copied()
-    }
-
-    /// The servers that are recorded as silent, and since when. Some may have been forgotten since.
-    pub fn down_since(&self) -> &OrdMap<ServerNumber, Uptime> {
-        &self.down_since
-    }
-
-    pub(super) fn set_down_since(&mut self, changes: Vec<(ServerNumber, Option<Uptime>)>) {
+    pub fn set_down_since(&mut self, changes: Vec<(ServerNumber, Option<Uptime>)>) {
         for (number, since) in changes {
-            match since.filter(|_| self.servers.contains_key(&number)) {
+            match since.filter(|_| self.by_number.contains_key(&number)) {
                 Some(since) => self.down_since.insert(number, since),
                 None => self.down_since.remove(&number),
             };
         }
     }
 
+    fn take(&mut self, number: ServerNumber) -> Option<Server> {
+        let server = Arc::unwrap_or_clone(self.by_number.remove(&number)?);
+        self.addrs.remove(&server.addr);
+        self.incarnations.remove(&server.incarnation);
+        Some(server)
+    }
+
+    fn put(&mut self, number: ServerNumber, server: Arc<Server>) {
+        self.addrs.insert(server.addr.clone(), number);
+        self.incarnations.insert(server.incarnation, number);
+        self.by_number.insert(number, server);
+    }
+}
+
+impl Table for Servers {
+    fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
+        parts.add_map(SERVER, table.of(|it| &it.by_number));
+        parts.add_map(DISK, table.of(|it| &it.disks));
+        parts.add_map(DOWN_SINCE, table.of(|it| &it.down_since));
+    }
+
+    fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        match id.0 {
+            SERVER => self.put(PartKey::of_part(id)?, bytes.decode()?),
+            DISK => {
+                let (number, disk) = (DiskNumber::of_part(id)?, bytes.decode::<Disk>()?);
+                // The chunk table sizes an array by these numbers.
+                if number.index() != self.last_disk().index() + 1 {
+                    return Err(BadPart(format!("disk number {} is out of sequence", number.0)));
+                }
+                self.disks.insert(number, disk);
+                self.disk_ids.insert(disk.id, number);
+            }
+            _ => restore_entry(&mut self.down_since, id, bytes)?,
+        }
+        Ok(())
+    }
+}
+
+impl PartKey for ServerNumber {
+    fn to_numbers(&self) -> (u64, u64) {
+        (self.0.into(), 0)
+    }
+
+    fn from_numbers(major: u64, _: u64) -> Option<Self> {
+        major.try_into().ok().map(Self)
+    }
+}
+
+impl PartKey for DiskNumber {
+    fn to_numbers(&self) -> (u64, u64) {
+        (self.0.get().into(), 0)
+    }
+
+    fn from_numbers(major: u64, _: u64) -> Option<Self> {
+        NonZeroU32::new(major.try_into().ok()?).map(Self)
+    }
+}
+
+impl Catalog {
+    pub fn server(&self, number: ServerNumber) -> Option<&Arc<Server>> {
+        self.servers.by_number.get(&number)
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = (ServerNumber, &Server)> {
+        self.servers.by_number.iter().map(|(number, server)| (*number, &**server))
+    }
+
+    pub fn server_at(&self, addr: &Addr) -> Option<ServerNumber> {
+        self.servers.addrs.get(addr).copied()
+    }
+
+    /// `None` unless this is the latest process to have registered at its address.
+    pub fn server_of_incarnation(&self, incarnation: Incarnation) -> Option<ServerNumber> {
+        self.servers.incarnations.get(&incarnation).copied()
+    }
+
+    /// The servers that are recorded as silent, and since when. Some may have been forgotten since.
+    pub fn down_since(&self) -> &OrdMap<ServerNumber, Uptime> {
+        &self.servers.down_since
+    }
+
     /// A disk is never forgotten, since rows may name it.
     pub fn disk(&self, number: DiskNumber) -> &Disk {
-        &self.disks[&number]
+        &self.servers.disks[&number]
     }
 
     pub fn disks(&self) -> impl Iterator<Item = (DiskNumber, &Disk)> {
-        self.disks.iter().map(|(number, disk)| (*number, disk))
+        self.servers.disks.iter().map(|(number, disk)| (*number, disk))
     }
 
     pub fn disk_number(&self, id: DiskId) -> Option<DiskNumber> {
-        self.indices.disk_ids.get(&id).copied()
+        self.servers.disk_ids.get(&id).copied()
     }
 
     /// The address at which a disk can be reached, unless it is destroyed.
@@ -126,7 +213,7 @@ impl Catalog {
             let disk = self.disk_number(*id).map(|disk| self.disk(disk));
             disk.is_some_and(|disk| disk.server == number && disk.state == DiskState::Present)
         };
-        self.servers[&number].addr == register.addr
+        self.servers.by_number[&number].addr == register.addr
             && register.disks.iter().all(is_here)
             && self.new_mount_points(&register.details).is_empty()
     }
@@ -140,7 +227,7 @@ impl Catalog {
             self.head.last_server.0 += 1;
             self.head.last_server
         });
-        self.down_since.remove(&number);
+        self.servers.down_since.remove(&number);
         self.head.refused_clones.remove(&addr);
         let before = self.take_server(number);
         self.revise(Setting::Registration(number));
@@ -166,7 +253,7 @@ impl Catalog {
         let replaced = replaced && !has_unopened_disk;
         for disk in missing {
             let replaced = replaced && !self.is_unmounted(disk, &details);
-            self.disks[&disk].state = if replaced { DiskState::Destroyed } else { DiskState::Absent };
+            self.servers.disks[&disk].state = if replaced { DiskState::Destroyed } else { DiskState::Absent };
             disks.extend((!replaced).then_some(disk));
         }
 
@@ -194,7 +281,7 @@ impl Catalog {
             "two of its directories are copies of one disk; empty one of them"
         } else if self
             .server_of_incarnation(*incarnation)
-            .is_some_and(|known| self.servers[&known].addr != *addr)
+            .is_some_and(|known| self.servers.by_number[&known].addr != *addr)
         {
             "the same process is registered at another address"
         } else {
@@ -206,13 +293,13 @@ impl Catalog {
     fn attach_disk(&mut self, id: DiskId, server: ServerNumber) -> DiskNumber {
         let number = self.disk_number(id).unwrap_or_else(|| {
             self.head.last_disk = DiskNumber(self.head.last_disk.0.saturating_add(1));
-            self.indices.disk_ids.insert(id, self.head.last_disk);
+            self.servers.disk_ids.insert(id, self.head.last_disk);
             if self.table.total().chunks == 0 {
                 self.head.rebalanced_through = Some(self.head.last_disk);
             }
             self.head.last_disk
         });
-        let before = self.disks.insert(number, Disk { id, server, state: DiskState::Present });
+        let before = self.servers.disks.insert(number, Disk { id, server, state: DiskState::Present });
         if let Some(before) = before.filter(|before| before.state != DiskState::Destroyed) {
             self.detach_disk(number, before);
         }
@@ -233,23 +320,11 @@ impl Catalog {
     }
 
     pub(super) fn take_server(&mut self, number: ServerNumber) -> Option<Server> {
-        let server = Arc::unwrap_or_clone(self.servers.remove(&number)?);
-        self.indices.addrs.remove(&server.addr);
-        self.indices.incarnations.remove(&server.incarnation);
-        self.changes.push(Change::Server(number));
-        Some(server)
+        self.servers.take(number).inspect(|_| self.changes.push(Change::Server(number)))
     }
 
     pub(super) fn put_server(&mut self, number: ServerNumber, server: Server) {
-        self.indices.insert_server(number, &server);
-        self.servers.insert(number, Arc::new(server));
+        self.servers.put(number, Arc::new(server));
         self.changes.push(Change::Server(number));
-    }
-}
-
-impl super::Indices {
-    pub(super) fn insert_server(&mut self, number: ServerNumber, server: &Server) {
-        self.addrs.insert(server.addr.clone(), number);
-        self.incarnations.insert(server.incarnation, number);
     }
 }

@@ -66,7 +66,7 @@ impl Catalog {
         *self.head.lost_history.suspensions = Suspensions {
             has_retention: true,
             trash_through: self.recoverable().last().map(|(expires, _)| expires),
-            tokens: Arc::new(self.tokens.keys().copied().collect()),
+            tokens: Arc::new(self.tokens().map(|token| token.id).collect()),
         };
         self.discard_signing_key();
     }
@@ -82,7 +82,9 @@ impl Catalog {
 
     fn is_rule_suspended(&self, set_on: FileId) -> bool {
         self.suspensions().has_retention
-            && !self.is_set_since(Setting::Retention(set_on), self.head.lost_history.abandoned_through)
+            && !self
+                .revisions
+                .is_set_since(Setting::Retention(set_on), self.head.lost_history.abandoned_through)
     }
 
     fn suspensions(&self) -> &Suspensions {

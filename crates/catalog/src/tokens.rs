@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use consensus::{BadPart, PartId};
+use imbl::OrdMap;
 use protocol::frame::FrameKey;
 use protocol::messages::tokens::{CreateToken, TokenInfo};
 use protocol::{
@@ -12,6 +14,8 @@ use protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::Catalog;
+use super::parts::{Diff, PartBytes, Parts, Table, restore_entry};
+use super::snapshot::{TOKEN, WRITER_KEY};
 
 /// These three limits let the list of all tokens fit in one message.
 const MAX_TOKENS: usize = 10_000;
@@ -37,9 +41,47 @@ pub(super) struct FileTokens {
     revocations: Vec<(TokenId, SystemTime)>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Tokens {
+    issued: OrdMap<TokenId, Arc<IssuedToken>>,
+    /// Binds writer ids to tokens (S8), and gives the key to frames' tags (S10).
+    writer_key: Option<Secret>,
+}
+
+impl Tokens {
+    /// The key never changes once it is set, since a writer keeps its id for as long as it runs.
+    pub fn set_writer_key(&mut self, key: Secret) {
+        self.writer_key.get_or_insert(key);
+    }
+
+    fn remove_expired(&mut self, now: SystemTime) {
+        let retention =
+            if self.issued.len() >= MAX_TOKENS { Duration::ZERO } else { EXPIRED_TOKEN_RETENTION };
+        let is_due = |it: &&TokenInfo| it.revoked.or(it.expires).is_some_and(|end| end + retention <= now);
+        let due = self.issued.values().map(|issued| &issued.info).filter(is_due);
+        for id in due.map(|info| info.id).collect::<Vec<_>>() {
+            self.issued.remove(&id);
+        }
+    }
+}
+
+impl Table for Tokens {
+    fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
+        parts.add_map(TOKEN, table.of(|it| &it.issued));
+        parts.add_value(WRITER_KEY, table.of(|it| &it.writer_key));
+    }
+
+    fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        match id.0 {
+            TOKEN => restore_entry(&mut self.issued, id, bytes),
+            _ => bytes.decode().map(|key| self.writer_key = key),
+        }
+    }
+}
+
 impl Catalog {
     pub fn tokens(&self) -> impl Iterator<Item = &TokenInfo> {
-        self.tokens.values().map(|issued| &issued.info)
+        self.tokens.issued.values().map(|issued| &issued.info)
     }
 
     pub fn authorise(&self, key: &TokenKey, access: Access, now: SystemTime) -> Result<(), Refusal> {
@@ -48,11 +90,11 @@ impl Catalog {
 
     /// Like [`authorise`](Self::authorise), for a token whose secret has been checked already.
     pub fn authorise_id(&self, id: TokenId, access: Access, now: SystemTime) -> Result<(), Refusal> {
-        self.allows(check_valid(id, self.tokens.get(&id), now)?, access)
+        self.allows(check_valid(id, self.tokens.issued.get(&id), now)?, access)
     }
 
     pub(super) fn check_not_ended(&self, id: TokenId) -> Result<(), Refusal> {
-        check_valid(id, self.tokens.get(&id), self.now()).map(drop)
+        check_valid(id, self.tokens.issued.get(&id), self.now()).map(drop)
     }
 
     fn allows(&self, TokenInfo { id, rights, scope, .. }: &TokenInfo, access: Access) -> Result<(), Refusal> {
@@ -100,21 +142,27 @@ impl Catalog {
         let FileTokens { key, revocations } = &self.head.file_tokens;
         let recent = revocations.iter().filter(|(_, at)| now < *at + REVOCATION_RETENTION);
         let revoked = recent.map(|(id, _)| *id).collect();
-        Some(FileTokenRules { key: (*key)?, now: since_epoch(now), revoked, writer_key: self.writer_key? })
+        Some(FileTokenRules {
+            key: (*key)?,
+            now: since_epoch(now),
+            revoked,
+            writer_key: self.tokens.writer_key?,
+        })
     }
 
     pub fn writer_key(&self) -> Option<Secret> {
-        self.writer_key
+        self.tokens.writer_key
     }
 
     /// `None` only until the cluster's first leader has begun.
     pub fn frame_key(&self) -> Option<FrameKey> {
-        self.writer_key.as_ref().map(FrameKey::derive)
+        self.tokens.writer_key.as_ref().map(FrameKey::derive)
     }
 
     /// Only someone who knows a token's secret is told what became of it.
     fn authenticate(&self, key: &TokenKey, now: SystemTime) -> Result<&TokenInfo, Refusal> {
-        let issued = self.tokens.get(&key.id).filter(|issued| issued.secret == key.secret.fingerprint());
+        let issued =
+            self.tokens.issued.get(&key.id).filter(|issued| issued.secret == key.secret.fingerprint());
         check_valid(key.id, issued, now)
     }
 
@@ -137,7 +185,7 @@ impl Catalog {
     pub(super) fn create_token(&mut self, request: CreateToken) -> Result<(), Refusal> {
         let CreateToken { id, secret, name, rights, scope, lifetime } = request;
         let invalid = |reason: &str| Err(Refusal::Invalid(reason.to_owned()));
-        if let Some(earlier) = self.tokens.get(&id) {
+        if let Some(earlier) = self.tokens.issued.get(&id) {
             return if earlier.secret == secret { Ok(()) } else { invalid("that id is taken; try again") };
         }
         if name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
@@ -146,8 +194,8 @@ impl Catalog {
         if scope.as_str().len() > MAX_SCOPE_BYTES || lifetime > Some(LIFETIME_MAX) {
             return invalid("a token's path is at most 1024 bytes, and its life at most 100 years");
         }
-        self.remove_expired_tokens();
-        if self.tokens.len() >= MAX_TOKENS {
+        self.tokens.remove_expired(self.now());
+        if self.tokens.issued.len() >= MAX_TOKENS {
             return invalid("the cluster has 10,000 tokens already; revoke some");
         }
         // Each heartbeat's reply lists these, and a revoked token makes way for a new one at once.
@@ -159,14 +207,14 @@ impl Catalog {
         }
         let (created, expires) = (self.now(), lifetime.map(|lifetime| self.now() + lifetime));
         let info = TokenInfo { id, name, rights, scope, created, expires, revoked: None };
-        self.tokens.insert(id, Arc::new(IssuedToken { info, secret }));
+        self.tokens.issued.insert(id, Arc::new(IssuedToken { info, secret }));
         Ok(())
     }
 
     pub(super) fn revoke_token(&mut self, id: TokenId) -> Result<(), Refusal> {
         let now = self.now();
         let unknown = || Refusal::Invalid(format!("there is no token {id}; see `tallyfs token list`"));
-        let info = &mut Arc::make_mut(self.tokens.get_mut(&id).ok_or_else(unknown)?).info;
+        let info = &mut Arc::make_mut(self.tokens.issued.get_mut(&id).ok_or_else(unknown)?).info;
         if info.revoked.is_none() {
             info.revoked = Some(now);
             let revocations = &mut self.head.file_tokens.revocations;
@@ -174,16 +222,6 @@ impl Catalog {
             revocations.insert(revocations.partition_point(|(other, _)| *other < id), (id, now));
         }
         Ok(())
-    }
-
-    fn remove_expired_tokens(&mut self) {
-        let retention =
-            if self.tokens.len() >= MAX_TOKENS { Duration::ZERO } else { EXPIRED_TOKEN_RETENTION };
-        let is_due =
-            |it: &&TokenInfo| it.revoked.or(it.expires).is_some_and(|end| end + retention <= self.now());
-        for id in self.tokens().filter(is_due).map(|info| info.id).collect::<Vec<_>>() {
-            self.tokens.remove(&id);
-        }
     }
 }
 

@@ -164,7 +164,7 @@ impl Catalog {
     }
 
     fn width_rule(&self, id: FileId) -> Option<(FileId, WidthLimits)> {
-        self.ancestors(id).find_map(|above| Some((above, *self.width_rules.get(&above)?)))
+        self.width_rules.nearest(self.ancestors(id))
     }
 
     /// Whether the file's maximum has yet to take effect: it has more leases than that, or it has that many and a writer
@@ -200,7 +200,7 @@ impl Catalog {
     pub(super) fn set_width(&mut self, path: &FilePath, limits: Option<WidthLimits>) -> Result<(), Refusal> {
         let id = self.resolve(path)?;
         let Some(limits @ WidthLimits { min, max }) = limits else {
-            self.width_rules.remove(&id);
+            self.width_rules.set(id, None);
             return Ok(());
         };
         if !(1..=MAX_WIDTH).contains(&max) {
@@ -211,7 +211,7 @@ impl Catalog {
                 "the minimum width must be 1 to {MAX_SUCCESSORS}, and no more than the maximum"
             )));
         }
-        self.width_rules.insert(id, limits);
+        self.width_rules.set(id, Some(limits));
         Ok(())
     }
 

@@ -31,7 +31,7 @@ impl Catalog {
     }
 
     pub(super) fn end_maintenance(&mut self, addr: &Addr, until: SystemTime) -> Result<(), Refusal> {
-        if self.servers[&self.find_server(addr)?].mode != (Mode::Maintenance { until }) {
+        if self.server(self.find_server(addr)?).map(|it| it.mode) != Some(Mode::Maintenance { until }) {
             return Err(super::stale_command("the server's mode has been set since"));
         }
         self.set_mode(addr, Mode::InService)
@@ -41,7 +41,7 @@ impl Catalog {
     pub(super) fn forget(&mut self, id: DiskId) {
         let known = self.disk_number(id).filter(|disk| self.disk(*disk).state != DiskState::Destroyed);
         let Some(disk) = known else { return };
-        self.disks[&disk].state = DiskState::Destroyed;
+        self.servers.mark_destroyed(disk);
         let number = self.disk(disk).server;
         let Some(mut server) = self.take_server(number) else { return };
         let on_disk = self.leases_on(server.incarnation).filter(|grant| grant.disks.contains(&disk));

@@ -45,7 +45,7 @@ impl Catalog {
             }
             PreviewDrop::Undelete { from, to } => {
                 let top = self.last_removed_from(from)?;
-                let retention = self.retentions.get(&top).copied().or_else(|| self.inherited_retention(to));
+                let retention = self.retentions.on(top).or_else(|| self.inherited_retention(to));
                 (top, retention, Kind::Undelete)
             }
         };
@@ -64,9 +64,9 @@ impl Catalog {
                     return Some((id, keep));
                 }
                 unvisited.extend(self.children(id, None).filter_map(
-                    |child| match self.retentions.get(&child) {
+                    |child| match self.retentions.on(child) {
                         None => Some((child, keep)),
-                        Some(own) => is_undelete.then_some((child, limit_of(*own))),
+                        Some(own) => is_undelete.then_some((child, limit_of(own))),
                     },
                 ));
             }

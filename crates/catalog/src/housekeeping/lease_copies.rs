@@ -60,7 +60,7 @@ impl Catalog {
         let is_outdone = grant.copies.iter().any(|it| it.disk == copy.disk && it.end > copy.end);
         let mut copies = grant.copies.clone();
         copies.retain(|it| it.disk != copy.disk && !self.is_destroyed(it.disk));
-        let is_spare = self.disks.contains_key(&copy.disk) && !grant.disks.contains(&copy.disk);
+        let is_spare = self.servers.has_disk(copy.disk) && !grant.disks.contains(&copy.disk);
         if is_outdone || !is_spare || copies.len() >= LEASE_COPIES_MAX {
             return Err(stale_command("the lease has no use for that copy"));
         }

@@ -43,7 +43,7 @@ pub(super) fn exceeds_retention(
 impl Catalog {
     /// The rule that governs a file, and the node on which it was set.
     pub fn retention_of(&self, id: FileId) -> Option<(FileId, Retention)> {
-        self.ancestors(id).find_map(|above| Some((above, *self.retentions.get(&above)?)))
+        self.retentions.nearest(self.ancestors(id))
     }
 
     /// The files that a rule on `top` applies to: those at or beneath it that have no nearer rule.
@@ -55,7 +55,7 @@ impl Catalog {
                 if self.file(id).is_some() {
                     return Some(id);
                 }
-                unvisited.extend(self.children(id, None).filter(|id| !self.retentions.contains_key(id)));
+                unvisited.extend(self.children(id, None).filter(|id| self.retentions.on(*id).is_none()));
             }
         })
     }
@@ -190,10 +190,8 @@ impl Catalog {
         SetRetention { path, node, retention }: SetRetention,
     ) -> Result<(), Refusal> {
         self.check_node_at(&path, node)?;
-        match retention {
-            Some(retention) => _ = self.retentions.insert(node, retention),
-            None if self.retentions.remove(&node).is_some() => self.revise_directories_above(node),
-            None => {}
+        if self.retentions.set(node, retention).is_some() && retention.is_none() {
+            self.revise_directories_above(node);
         }
         Ok(())
     }

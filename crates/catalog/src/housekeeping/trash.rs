@@ -1,13 +1,11 @@
 //! The trash: restoring what was removed, or purging it for good (S20).
 
-use std::sync::Arc;
 use std::time::SystemTime;
 
 use protocol::messages::housekeeping::{Keep, TrashEntry, TrashKey};
 use protocol::{ChunkIndex, FileId, FilePath, LogIndex, Offset, Refusal};
 
 use super::retention::DroppedChunks;
-use crate::revisions::Setting;
 use crate::{Answer, Catalog, Change, NodeLocation, Uptime};
 
 /// The expiry that marks an entry as being purged. It can no longer be restored, and is freed a little at a time.
@@ -16,7 +14,7 @@ pub const PURGING: Uptime = Uptime::ZERO;
 impl Catalog {
     /// The entries of the trash that can still be brought back, oldest first, and when each expires.
     pub fn recoverable(&self) -> impl Iterator<Item = (Uptime, FileId)> {
-        self.indices.trash.range((PURGING, FileId(u64::MAX))..).copied()
+        self.namespace.trash().range((PURGING, FileId(u64::MAX))..).copied()
     }
 
     /// Those of them that were removed from `path` or from beneath it, in order of path, from just past `after`.
@@ -25,7 +23,7 @@ impl Catalog {
         path: &FilePath,
         after: Option<&(FilePath, FileId)>,
     ) -> impl Iterator<Item = FileId> {
-        self.indices.recoverable.within(path, after)
+        self.namespace.recoverable().within(path, after)
     }
 
     /// The entry of the trash that a node is, or is under.
@@ -55,7 +53,7 @@ impl Catalog {
 
     /// What was last removed from `path`, by itself or along with a directory above it.
     pub fn find_in_trash(&self, path: &FilePath) -> Option<FileId> {
-        let found = self.indices.recoverable.at_or_above(path).filter_map(|(top, depth)| {
+        let found = self.namespace.recoverable().at_or_above(path).filter_map(|(top, depth)| {
             Some((self.expiry(top), top, self.resolve_from(top, path.names().skip(depth))?))
         });
         found.max().map(|(.., id)| id)
@@ -81,7 +79,7 @@ impl Catalog {
     /// Looks from `from` to the end and then round again, so that a purge seldom passes the same waiting entry twice.
     fn next_to_purge(&self, from: FileId) -> Option<FileId> {
         let marked =
-            |first, end| self.indices.trash.range((PURGING, first)..(PURGING, end)).map(|(_, id)| *id);
+            |first, end| self.namespace.trash().range((PURGING, first)..(PURGING, end)).map(|(_, id)| *id);
         marked(from, FileId(u64::MAX)).chain(marked(FileId(0), from)).find(|id| self.is_ready_for_purge(*id))
     }
 
@@ -102,7 +100,7 @@ impl Catalog {
         if self.resolve(to).is_ok() {
             return Err(Refusal::Exists(to.clone()));
         }
-        self.check_move(id, to)?;
+        self.namespace.check_move(id, to)?;
         self.check_unmoved(to, id, seen)?;
         self.check_rule_is_known(id, to, seen)?;
         let directory = self.make_directory(&above)?;
@@ -114,7 +112,7 @@ impl Catalog {
 
     pub(super) fn purge(&mut self, trash: &[(Uptime, FileId)], chunks_max: u32) -> Answer {
         for entry @ (expires, id) in trash {
-            if *expires != PURGING && self.indices.trash.contains(entry) {
+            if *expires != PURGING && self.namespace.trash().contains(entry) {
                 self.mark_for_purge(*id);
             }
         }
@@ -141,15 +139,12 @@ impl Catalog {
         if let Some(child) = child {
             self.mark_for_purge(child);
         } else if self.leases_of(id).next().is_none() && self.table.rows(id, ChunkIndex(0)).next().is_none() {
-            let node = Arc::unwrap_or_clone(self.nodes.remove(&id).expect("it is in the trash"));
+            let node = self.namespace.remove(id);
             self.head.file_count -= u64::from(node.file.is_some());
-            self.indices.remove_node(id, &node.location);
             self.ledgers.names.refund(&id, node.location.quota_units());
-            self.retentions.remove(&id);
-            self.width_rules.remove(&id);
-            self.revisions.remove(&Setting::Retention(id));
-            self.revisions.remove(&Setting::Width(id));
-            self.revisions.remove(&Setting::RulesBeneath(id));
+            self.retentions.set(id, None);
+            self.width_rules.set(id, None);
+            self.revisions.forget_node(id);
             self.forget_concurrent_leases(id, ChunkIndex(u32::MAX));
         }
     }
