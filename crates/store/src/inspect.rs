@@ -11,7 +11,7 @@ use crate::OpenError;
 use crate::identity::Identity;
 use crate::layout::{QUARANTINE, ReplicaName, replica_at};
 use crate::log::Extent;
-use crate::open::read_contents;
+use crate::recovery::read_contents;
 use crate::span::{self, Place, Span};
 use crate::verifier::Verifier;
 

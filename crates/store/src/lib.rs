@@ -10,16 +10,15 @@
 //! | Formats | `layout`, `identity`, `log`, `verifier` | What the bytes and names on the disk mean |
 //! | Decisions | `state` | All that is known of the disk, and what it does next. No IO, lock or clock |
 //! | The owner | `disk` | Holds that state, and gives each call its turn |
-//! | Procedures | `write`, `read`, `scan`, `lost_frames`, `seal`, `receive`, `quarantine`, `damage_list`, `lengths`, `stamp`, `drain`, `compact`, `upkeep`, `open` | The calls to the disk, in the order that makes a crash harmless |
+//! | Procedures | `append`, `read`, `scan`, `lost_frames`, `seal`, `receive`, `quarantine`, `damage_list`, `lengths`, `stamp`, `upkeep`, `recovery` | The calls to the disk, in the order that makes a crash harmless |
 //!
 //! Any call may run beside any other, and a caller that stops waiting leaves nothing half done.
 
-mod compact;
+mod append;
 mod config;
 mod damage_list;
 mod directory_sync;
 mod disk;
-mod drain;
 mod error;
 mod identity;
 mod inspect;
@@ -27,12 +26,11 @@ mod layout;
 mod lengths;
 mod log;
 mod lost_frames;
-mod open;
 mod quarantine;
 mod read;
 mod receive;
+mod recovery;
 mod scan;
-mod scrub_place;
 mod seal;
 mod span;
 mod stamp;
@@ -41,7 +39,6 @@ mod store;
 mod upkeep;
 mod verbatim;
 mod verifier;
-mod write;
 
 pub use config::Config;
 pub use error::{OpenError, StoreError};
@@ -53,8 +50,9 @@ pub use inspect::{
 pub use layout::{
     CHUNKS, INCOMING, LOG, QUARANTINE, ReplicaName, STAMP, SegmentId, identity_path, replica_at, replica_path,
 };
-pub use log::{Extent, Table, extents_in_index, extents_in_segment};
+pub use log::{Extent, Table};
 pub use receive::Incoming;
+pub use recovery::{extents_in_index, extents_in_segment};
 pub use state::{Appended, ReplicaInfo};
 pub use store::Store;
 pub use verbatim::Verbatim;

@@ -11,11 +11,11 @@ use protocol::{ChunkDigest, Handle};
 use tokio::sync::oneshot;
 
 use crate::disk::{Disk, ReplicaGuard, State, run_to_completion};
-use crate::log::Recovered;
 use crate::read::{Source, read, read_shares};
+use crate::recovery::Recovered;
 use crate::state::{Access, Class, Damage, Replica, Stage, VERIFIED_LIFETIME, Verified};
 use crate::verifier::Verifier;
-use crate::{StoreError, log, lost_frames};
+use crate::{StoreError, lost_frames, recovery};
 
 /// How long a scan for a seal is reused. It is longer than a disk takes to read all its open chunks, since a seal may
 /// wait for the last of them.
@@ -248,11 +248,11 @@ async fn reread_incomplete_segments(disk: Arc<Disk>) -> Result<(), StoreError> {
         incomplete.map(|it| (it.id, it.path.clone())).collect()
     };
     for (id, _pinned) in incomplete {
-        let read = || disk.watch(Access::Read, log::read_segment(&disk.dir, id));
+        let read = || disk.watch(Access::Read, recovery::read_segment(&disk.dir, id));
         let mut recovered = read().await;
         if let Ok(Recovered { patches, .. }) = &mut recovered
             && !patches.is_empty()
-            && disk.watch(Access::Write, log::write_patches(&disk.dir, id, mem::take(patches))).await
+            && disk.watch(Access::Write, recovery::write_patches(&disk.dir, id, mem::take(patches))).await
         {
             recovered = read().await;
         }

@@ -24,12 +24,12 @@ impl SegmentId {
     }
 
     /// Whether there is any filler in these bytes, which begin a sector.
-    pub(super) fn has_filler(self, bytes: &[u8]) -> bool {
+    pub(crate) fn has_filler(self, bytes: &[u8]) -> bool {
         bytes.as_chunks().0.contains(&self.filler_word())
     }
 
     /// Whether these bytes, which end a sector, are all zeros or all filler.
-    pub(super) fn is_blank(self, bytes: &[u8]) -> bool {
+    pub(crate) fn is_blank(self, bytes: &[u8]) -> bool {
         let filler = self.filler_word().into_iter().rev().cycle();
         bytes.iter().all(|byte| *byte == 0) || bytes.iter().rev().zip(filler).all(|(byte, it)| *byte == it)
     }

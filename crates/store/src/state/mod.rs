@@ -30,7 +30,8 @@ use self::watchdog::Watchdog;
 pub use self::watchdog::{Access, Liveness, TICK_INTERVAL};
 use crate::identity::Identity;
 use crate::layout::{ReplicaName, SegmentId};
-use crate::log::{Extent, Recovered};
+use crate::log::Extent;
+use crate::recovery::Recovered;
 use crate::span::{PinnedSegment, SegmentPath};
 use crate::{Config, StoreError};
 

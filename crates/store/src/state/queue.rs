@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use runtime::Instant;
 
-use crate::log::GROUPS_IN_FLIGHT_MAX;
+use crate::recovery::GROUPS_IN_FLIGHT_MAX;
 
 /// A full commit group takes this many times as long as its sync, so that a flood gets most of the drive's bandwidth.
 const SYNCS_PER_GROUP: u32 = 8;

@@ -57,7 +57,7 @@ pub struct Segment {
     pub has_read_error: bool,
     /// It has lost its end, so reading it again would tell less than its index does.
     pub is_shorter_than_index: bool,
-    /// What its last reading found ([`crate::log::Recovered::is_only_erased`]).
+    /// What its last reading found ([`crate::recovery::Recovered::is_only_erased`]).
     pub is_only_erased: bool,
     /// After a drain that left something behind, the next waits.
     pub backoff: Backoff,

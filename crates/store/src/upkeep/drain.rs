@@ -24,7 +24,7 @@ use crate::read::{Share, read_shares};
 use crate::receive::Draft;
 use crate::state::{Access, Class, DrainOrder, Replica, Stage};
 use crate::verifier::Verifier;
-use crate::{Config, StoreError, lengths, scan, write};
+use crate::{Config, StoreError, append, lengths, scan};
 
 /// How many replicas' files may be being written at once, so that their syncs overlap.
 const CONCURRENT_REPLICAS: usize = 8;
@@ -51,7 +51,7 @@ pub async fn run(disk: Arc<Disk>) {
         // Appends stay held from one forced drain to the next, or the log would grow by what they take in between.
         let order = poll(&mut disk.state());
         disk.state().queue.hold_appends_to_drain(order.is_some_and(|order| order.is_forced));
-        write::submit(&disk);
+        append::submit(&disk);
         if let Some(DrainOrder { segment, is_forced }) = order {
             if is_forced {
                 runtime::cover("a drain holds up appends");
@@ -283,7 +283,7 @@ async fn write_and_sync(path: PathBuf, runs: Vec<(u32, Vec<Bytes>)>) -> io::Resu
 /// A byte has been drained once it has been both read and written, so each counts for half.
 fn note_progress(disk: &Arc<Disk>, transferred_bytes: usize) {
     disk.state().queue.note_drained(transferred_bytes.div_ceil(2));
-    write::submit(disk);
+    append::submit(disk);
 }
 
 /// Marks the files that have all of their replicas' bytes as whole. The rename needs no sync, since either name is true.

@@ -1,6 +1,6 @@
 //! Finding a segment's extents in its commit groups, and telling a torn write from damage.
 //!
-//! A group is torn only if it has [filler](super::filler) in it, or follows one that has. Whatever else is wrong with it is damage.
+//! A group is torn only if it has filler in it, or follows one that has. Whatever else is wrong with it is damage.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -9,11 +9,11 @@ use protocol::frame::{self, BadFrame, Header};
 use protocol::{Handle, LeaseId};
 use runtime::disk::BLOCK_BYTES;
 
-use super::filler::LEAD_BYTES;
-use super::format::{Extent, SECTOR_BYTES, Table};
 use super::mend::mend_table;
-use super::parity::{self, Patch};
 use crate::layout::SegmentId;
+use crate::log::LEAD_BYTES;
+use crate::log::parity::{self, Patch};
+use crate::log::{Extent, SECTOR_BYTES, Table};
 
 /// How many commit groups may be in flight, and so how many at a segment's end a crash can have torn.
 pub const GROUPS_IN_FLIGHT_MAX: usize = 2;

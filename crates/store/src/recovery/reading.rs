@@ -6,12 +6,12 @@ use std::path::Path;
 use protocol::Handle;
 use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 
-use super::format::{Extent, Table};
-use super::parity::Patch;
-use super::recovery::{Recovered, extents_in_index, recover, table_at};
+use super::groups::{Recovered, extents_in_index, recover, table_at};
 use crate::error::is_resource_exhaustion;
 use crate::identity::Identity;
 use crate::layout::SegmentId;
+use crate::log::parity::Patch;
+use crate::log::{Extent, Table};
 use crate::span::read_until_error;
 
 const PIECE_BYTES: usize = 4 << 20;

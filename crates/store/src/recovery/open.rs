@@ -14,15 +14,17 @@ use protocol::level::Level;
 use protocol::{DiskId, Handle};
 use runtime::disk::{self, Entry, File, Mode};
 
+use super::Recovered;
 use crate::disk::{Disk, State, remove_leftover};
 use crate::identity::Identity;
 use crate::layout::{
     CHUNKS, IDENTITY, INCOMING, LENGTHS, LOCK, LOG, QUARANTINE, RESERVE, ReplicaName, STAMP, SegmentId,
 };
 use crate::lengths::{self, Lengths};
-use crate::log::{Patch, Recovered};
+use crate::log::Patch;
 use crate::state::{Damage, Log, Replicas, Segment, Stage};
-use crate::{Config, OpenError, compact, log, quarantine, upkeep};
+use crate::upkeep::{compact, health};
+use crate::{Config, OpenError, quarantine};
 
 /// What an empty file system holds, what is left of a format that was cut short, and what a server may leave
 /// on a disk that was swapped beneath it.
@@ -123,10 +125,10 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
         disk.state().replaced_files.push(name);
     }
     if !has_reserve {
-        let _ = disk.write(upkeep::fill_reserve(&disk)).await;
+        let _ = disk.write(health::fill_reserve(&disk)).await;
     } else if space.free_bytes < disk.config.reserve_bytes {
         // The last process may have left only a part of the reserve, on a disk that is still full.
-        let _ = upkeep::resize_reserve(&disk).await.map_err(|error| disk.write_failed(&error));
+        let _ = health::resize_reserve(&disk).await.map_err(|error| disk.write_failed(&error));
     }
     for (segment, offset, bytes) in torn {
         quarantine::keep_torn_groups(&disk, segment, offset, bytes).await;
@@ -165,7 +167,7 @@ async fn sync_partial_files(dir: &Path) -> io::Result<()> {
 async fn read_patched_contents(dir: &Path) -> io::Result<Contents> {
     let (mut contents, mut has_changed) = (read_contents(dir).await?, false);
     for (segment, patches) in contents.patches.drain(..) {
-        has_changed |= log::write_patches(dir, segment, patches).await;
+        has_changed |= super::write_patches(dir, segment, patches).await;
     }
     // An empty file makes a replica's extents count again, and the bytes that they don't cover are a gap.
     for handle in &contents.missing {
@@ -269,7 +271,7 @@ impl Contents {
         }
         let read_index = |(id, bytes)| {
             let dir = dir.to_owned();
-            runtime::on_disk_thread(async move { ((id, bytes), log::read_index(&dir, id).await) })
+            runtime::on_disk_thread(async move { ((id, bytes), super::read_index(&dir, id).await) })
         };
         let mut indexes = stream::iter(segments.into_values()).map(read_index).buffered(CONCURRENT_CALLS);
         let mut last_lacking_table = None;
@@ -280,7 +282,7 @@ impl Contents {
                     if entries.iter().any(|entry| id.index_path(dir).ends_with(&entry.name)) {
                         self.damaged_indexes.push(id.index_path(dir));
                     }
-                    (Stage::Closed, log::read_segment(dir, id).await?)
+                    (Stage::Closed, super::read_segment(dir, id).await?)
                 }
             };
             let stage = if recovered.is_incomplete() { Stage::Incomplete } else { complete_stage };

@@ -13,12 +13,13 @@ use protocol::Handle;
 use protocol::level::Level;
 use runtime::disk::{self, Mode};
 
+use super::drain;
 use crate::disk::{Disk, remove_leftover};
 use crate::layout::{LOG, RESERVE, SegmentId};
 use crate::log::{Extent, LEAD_BYTES, Table};
 use crate::read::{Share, read_shares};
 use crate::state::{Access, Class};
-use crate::{drain, lengths, quarantine, scan};
+use crate::{lengths, quarantine, scan};
 
 /// Compacts segments for about one health check's time, and returns whether that freed anything, or more are left to try.
 pub async fn compact_log(disk: &Arc<Disk>) -> bool {

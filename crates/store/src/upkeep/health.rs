@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use runtime::disk::{self, Mode};
 
+use super::compact;
 use crate::disk::{Disk, remove_leftover};
 use crate::error::{is_out_of_space, is_resource_exhaustion};
 use crate::identity::{self, Identity};
 use crate::layout::{CHUNKS, RESERVE, identity_path};
 use crate::state::{Access, Liveness, TICK_INTERVAL};
-use crate::{StoreError, compact, lengths, quarantine};
+use crate::{StoreError, lengths, quarantine};
 
 const IDLE_CHECK_FACTOR: u32 = 5;
 const IDENTITY_ROOM_BYTES: [u64; 4] = [16 << 10, 32 << 10, 64 << 10, u64::MAX];

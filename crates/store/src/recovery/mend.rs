@@ -6,8 +6,8 @@ use protocol::Handle;
 use protocol::frame::Header;
 use runtime::disk::BLOCK_BYTES;
 
-use super::format::{CHECKSUM, Extent, SECTOR_BYTES, Table};
 use crate::layout::SegmentId;
+use crate::log::{CHECKSUM, Extent, SECTOR_BYTES, Table};
 
 /// A table may have this many wrong bytes in its salt, which leaves 48 bits for a writer to guess.
 const WRONG_SALT_BYTES_MAX: usize = 2;
