@@ -1,9 +1,10 @@
-//! The chunk table: 40 bytes for each finished or sealed chunk, in copy-on-write pages.
+//! The chunk table: 48 bytes for each finished or sealed chunk, in copy-on-write pages.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
+use protocol::level::Since;
 use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, LeaseId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -61,9 +62,10 @@ pub struct Row {
     pub(super) checksum: u32,
     pub(super) records: u32,
     pub(super) finished_uptime_seconds: u32,
+    pub(super) saved_bytes: Since<1, i64>,
 }
 
-const _: () = assert!(size_of::<Row>() == 40);
+const _: () = assert!(size_of::<Row>() == 48);
 
 impl Row {
     pub fn new(handle: Handle, version: Version, digest: ChunkDigest, holders: Holders, at: Uptime) -> Self {
@@ -75,6 +77,7 @@ impl Row {
             length_and_padded: digest.length & !PADDED | if digest.padded { PADDED } else { 0 },
             checksum: digest.checksum,
             records: digest.records,
+            saved_bytes: digest.saved_bytes,
             finished_uptime_seconds: at.0.as_secs().try_into().unwrap_or(u32::MAX),
         }
     }
@@ -89,6 +92,7 @@ impl Row {
             checksum: self.checksum,
             records: self.records,
             padded: self.length_and_padded & PADDED != 0,
+            saved_bytes: self.saved_bytes,
         }
     }
 

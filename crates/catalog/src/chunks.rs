@@ -138,8 +138,8 @@ impl Catalog {
             self.ledgers.chunks.resize(owner, before.is_some().into(), after.is_some().into());
             if let Some(end) = self.concurrent_record_at(file, index).map(|record| record.lease.chunks.end) {
                 let record = Arc::make_mut(&mut self.concurrent[&(file, end)]);
-                record.payload_bytes -= before.map_or(0, |digest| digest.payload_bytes());
-                record.payload_bytes += after.map_or(0, |digest| digest.payload_bytes());
+                record.payload_bytes -= before.map_or(0, |digest| digest.retained_bytes());
+                record.payload_bytes += after.map_or(0, |digest| digest.retained_bytes());
             }
         }
     }

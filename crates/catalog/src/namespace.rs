@@ -104,20 +104,36 @@ pub struct File {
 pub struct Totals {
     pub chunks: u64,
     pub records: u64,
+    /// As appended. The sizes of packs are their writers' claims, so this and the next two wrap rather than overflow.
     pub payload_bytes: u64,
+    /// The sum of the chunks' [`ChunkDigest::saved_bytes`].
+    pub saved_bytes: Since<1, i64>,
+    /// The part of `payload_bytes` that retention doesn't count, since it was compressed away.
+    pub uncounted_bytes: Since<1, u64>,
 }
 
 impl Totals {
+    /// The sum of the chunks' [`ChunkDigest::retained_bytes`].
+    pub fn retained_bytes(&self) -> u64 {
+        self.payload_bytes.wrapping_sub(*self.uncounted_bytes)
+    }
+
     pub(super) fn add(&mut self, chunk: &ChunkDigest) {
         self.chunks += 1;
         self.records += u64::from(chunk.records);
-        self.payload_bytes += chunk.payload_bytes();
+        self.payload_bytes = self.payload_bytes.wrapping_add(chunk.payload_bytes());
+        *self.saved_bytes = self.saved_bytes.wrapping_add(*chunk.saved_bytes);
+        *self.uncounted_bytes =
+            self.uncounted_bytes.wrapping_add(chunk.payload_bytes() - chunk.retained_bytes());
     }
 
     pub(super) fn subtract(&mut self, chunk: &ChunkDigest) {
         self.chunks -= 1;
         self.records -= u64::from(chunk.records);
-        self.payload_bytes -= chunk.payload_bytes();
+        self.payload_bytes = self.payload_bytes.wrapping_sub(chunk.payload_bytes());
+        *self.saved_bytes = self.saved_bytes.wrapping_sub(*chunk.saved_bytes);
+        *self.uncounted_bytes =
+            self.uncounted_bytes.wrapping_sub(chunk.payload_bytes() - chunk.retained_bytes());
     }
 }
 
@@ -391,7 +407,7 @@ impl Catalog {
         let last_concurrent = self.concurrent_records(id, ChunkIndex(0)).next_back();
         let wide_until = last_concurrent.map(|record| self.chunk_size().start_of(record.lease.chunks.end));
         let end = Some(end).filter(|end| wide_until.is_none_or(|wide_until| *end > wide_until));
-        let Totals { chunks, records, payload_bytes } = totals;
+        let Totals { chunks, records, payload_bytes, saved_bytes, .. } = totals;
         FileInfo {
             id,
             start: file.start,
@@ -399,6 +415,7 @@ impl Catalog {
             chunks,
             records,
             payload_bytes,
+            saved_bytes,
             width: self.width(id),
             was_wide: wide_until.is_some(),
         }

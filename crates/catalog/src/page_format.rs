@@ -13,6 +13,8 @@ use super::{DiskNumber, Holders, Row};
 type Word = [u8; 4];
 
 const WORDS_PER_ROW: usize = 4;
+/// If any row of a page has packs, the page ends with each row's saved bytes. No page of level 0 does.
+const WORDS_PER_SAVING: usize = 2;
 
 pub fn encode(rows: &[Row]) -> Vec<u8> {
     let follows = |a: &Row, b: &Row| {
@@ -29,7 +31,11 @@ pub fn encode(rows: &[Row]) -> Vec<u8> {
             words.extend_from_slice(&own.map(u32::to_le_bytes));
         }
     }
-    words.into_flattened()
+    let mut bytes = words.into_flattened();
+    if rows.iter().any(|row| *row.saved_bytes != 0) {
+        bytes.extend(rows.iter().flat_map(|row| row.saved_bytes.to_le_bytes()));
+    }
+    bytes
 }
 
 pub fn decode(bytes: &[u8]) -> Result<Vec<Row>, BadPart> {
@@ -41,7 +47,8 @@ fn try_decode(bytes: &[u8]) -> Option<Vec<Row>> {
     let (count, mut words) = words.split_first()?;
     let count = u32::from_le_bytes(*count) as usize;
     let mut rows = Vec::with_capacity(count.min(words.len()));
-    while let Some((shared, rest)) = words.split_first_chunk() {
+    while rows.len() < count {
+        let (shared, rest) = words.split_first_chunk()?;
         let [length, first, lease, version, a, b, c] = shared.map(u32::from_le_bytes);
         let holders = Holders([a, b, c].map(|disk| NonZeroU32::new(disk).map(DiskNumber)));
         let (run, rest) = rest.split_at_checked(length as usize * WORDS_PER_ROW)?;
@@ -58,9 +65,13 @@ fn try_decode(bytes: &[u8]) -> Option<Vec<Row>> {
                 checksum,
                 records,
                 finished_uptime_seconds,
+                saved_bytes: 0.into(),
             }
         }));
         words = rest;
     }
-    (words.is_empty() && rows.len() == count).then_some(rows)
+    for (row, saved_bytes) in rows.iter_mut().zip(words.as_flattened().as_chunks().0) {
+        *row.saved_bytes = i64::from_le_bytes(*saved_bytes);
+    }
+    (rows.len() == count && [0, WORDS_PER_SAVING * count].contains(&words.len())).then_some(rows)
 }

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use bytes::BytesMut;
+use protocol::level::{Feature, Level};
 use protocol::messages::data::Append;
 use protocol::messages::replication::{Confirm, Probe, Replicate};
 use protocol::{DiskId, LeaseId, Refusal};
@@ -16,7 +17,7 @@ use rpc::{Account, InOrder, Responder};
 use crate::credits::Credit;
 use crate::driver::{AppendCall, BatchCall, now};
 use crate::replica::Replica;
-use crate::server::Server;
+use crate::server::{COORDINATOR_TIMEOUT, Server};
 
 impl InOrder<Append> for Server {
     /// The lease's replica, the append's memory, and when it began to wait for that.
@@ -44,7 +45,15 @@ impl InOrder<Append> for Server {
     ) {
         let verified = self.authorizer.stored_writer(&request, responder.token()).and_then(|writer| {
             let (replica, credit, arrived) = admission?;
-            Ok((Records::verify(&request, writer, frames, replica.chunk_size)?, replica, credit, arrived))
+            let records = Records::verify(&request, writer, frames, replica.chunk_size)?;
+            if records.needs_level_1()
+                && let Err(refusal) = replica.driver.store.level().require(Feature::Packs)
+            {
+                // A writer may hear of the finalizing before this server does, so it must try again.
+                self.heartbeat.send_now();
+                return Err(Refusal::Unavailable(refusal.to_string()));
+            }
+            Ok((records, replica, credit, arrived))
         });
         let (records, replica, credit, arrived) = match verified {
             Ok(verified) => verified,
@@ -66,6 +75,9 @@ impl InOrder<Replicate> for Server {
     async fn admit(&self, request: &Replicate, payload_bytes: usize) -> Self::Admission {
         let replica = self.leases.get(request.lease)?;
         replica.primary.as_ref().ok_or(Refusal::NoLease)?.count_batch();
+        if replica.driver.store.level() < *request.level {
+            Box::pin(self.catch_up_with_level(&replica, *request.level)).await?;
+        }
         let credit = match self.batch_credits.acquire(replica.driver.disk, payload_bytes) {
             Ok(credit) => credit,
             Err(grant) => grant.await.map_err(|_| Refusal::NoLease)?,
@@ -90,6 +102,21 @@ impl InOrder<Replicate> for Server {
             }
             Err(refusal) => responder.reply(Err(refusal)),
         }
+    }
+}
+
+impl Server {
+    /// A primary may hear of the finalizing before its secondaries do. Only a coordinator is believed about that.
+    async fn catch_up_with_level(&self, replica: &Replica, level: Level) -> Result<(), Refusal> {
+        if self.identity.level() < level {
+            self.coordinators.learn_level(COORDINATOR_TIMEOUT).await;
+        }
+        if self.identity.level() < level {
+            return Err(Refusal::Unavailable(
+                "this server has yet to hear that the upgrade is finished".to_owned(),
+            ));
+        }
+        Ok(replica.driver.store.raise_level(level).await?)
     }
 }
 

@@ -5,7 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{HEADER_BYTES, Header, Kind, MAX_RECORD_BYTES};
+use crate::frame::{HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES};
+use crate::level::Since;
 use crate::{Addr, ChunkIndex, DiskId, FileId, LeaseId, Offset, Version};
 
 /// The most bytes that a chunk holds. Fixed for the life of a cluster.
@@ -37,6 +38,11 @@ impl ChunkSize {
     /// The largest record that fits in a chunk along with a pad.
     pub fn max_record_bytes(self) -> usize {
         MAX_RECORD_BYTES.min(self.0 as usize - 2 * HEADER_BYTES)
+    }
+
+    /// The largest payload that fits in a chunk along with a pad.
+    pub fn max_payload_bytes(self) -> usize {
+        MAX_PAYLOAD_BYTES.min(self.0 as usize - 2 * HEADER_BYTES)
     }
 
     /// The index of the chunk that `offset` is in. An offset beyond any that a file can reach falls in the last
@@ -95,9 +101,12 @@ pub struct ChunkDigest {
     pub length: u32,
     /// Folded from each frame's checksum in turn, so it covers every byte without reading any twice.
     pub checksum: u32,
+    /// Each record of a pack counts.
     pub records: u32,
     /// The last frame is a pad, and nothing can follow.
     pub padded: bool,
+    /// How much longer the chunk would be if each record were uncompressed, in a frame of its own.
+    pub saved_bytes: Since<1, i64>,
 }
 
 impl ChunkDigest {
@@ -105,16 +114,25 @@ impl ChunkDigest {
         assert!(!self.padded, "a frame follows a pad");
         self.length += frame.frame_bytes() as u32;
         self.checksum = (self.checksum.rotate_left(5) ^ frame.checksum).wrapping_mul(0x9E37_79B1);
-        match frame.kind {
-            Kind::Pad => self.padded = true,
-            Kind::Record | Kind::Resent { .. } => self.records += 1,
-            Kind::Void => {}
+        self.padded = frame.kind == Kind::Pad;
+        self.records += frame.records();
+        if let Some(pack) = frame.pack {
+            let unpacked = i64::from(pack.records) * HEADER_BYTES as i64 + i64::from(pack.appended_bytes);
+            *self.saved_bytes += unpacked - frame.frame_bytes() as i64;
         }
     }
 
+    /// The size of its records as they were appended.
     pub fn payload_bytes(&self) -> u64 {
         let frames = u64::from(self.records) + u64::from(self.padded);
-        u64::from(self.length).saturating_sub(frames * HEADER_BYTES as u64)
+        let unpacked = u64::from(self.length).saturating_add_signed(*self.saved_bytes);
+        unpacked.saturating_sub(frames * HEADER_BYTES as u64)
+    }
+
+    /// Its size as retention and trims count it: what is stored, but never more than was appended. So a rule keeps at least
+    /// the bytes that it names, however its records are framed.
+    pub fn retained_bytes(&self) -> u64 {
+        self.payload_bytes().min(self.length.into())
     }
 }
 

@@ -1,6 +1,6 @@
 //! Frames: what a chunk is made of, on the wire and on disk alike. `docs/reference/chunk-format.md` has the layout.
 //!
-//! A writer builds a frame, the primary [stamps](Header::stamp) it with its place, and from there the same
+//! A writer builds a frame, the primary [binds it to its place](Header::placed), and from there the same
 //! bytes travel to three disks and on to every reader.
 
 use std::ops::Range;
@@ -8,10 +8,22 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkDigest, Handle, Incarnation, LeaseId, Offset, Secret, Sequence, WriterId};
+use crate::pack::MAX_UNPACKED_BYTES;
+use crate::{ChunkDigest, ChunkSize, Handle, Incarnation, LeaseId, Offset, Secret, Sequence, WriterId};
 
 pub const HEADER_BYTES: usize = 48;
 pub const MAX_RECORD_BYTES: usize = 256 << 10;
+/// The longest record that level 0 takes.
+pub const LEVEL_0_RECORD_BYTES: usize = 256 << 10;
+/// A payload has room for the longest record, and 64 KiB more for its key, its headers and their encoding.
+pub const MAX_PAYLOAD_BYTES: usize = (1 << 20) + (64 << 10);
+pub const MAX_FRAME_BYTES: usize = HEADER_BYTES + MAX_PAYLOAD_BYTES;
+pub const MAX_PACK_RECORDS: u32 = 1 << (COUNT_BITS + MORE_COUNT_BITS);
+/// A pack's first sequence number is below this, since the top byte of that field has other uses.
+pub const PACK_SEQUENCE_LIMIT: u64 = 1 << PACK_SEQUENCE_BITS;
+
+/// Holders of different releases must fill a gap with the same voids, so this never changes.
+const MAX_VOID_BYTES: usize = 256 << 10;
 
 const PLACE_BYTES: usize = 20;
 
@@ -20,9 +32,26 @@ const MAX_SEQUENCE: u64 = u64::MAX / 2;
 
 /// A header's first word has a byte for the kind, codec and flags, two sizes of this many bits, and a count.
 const SIZE_BITS: u32 = 22;
+const COUNT_BITS: u32 = 12;
 
+/// A pack's third word has its sequence number, then more bits of its count, and then two more of its appended size.
+const PACK_SEQUENCE_BITS: u32 = 56;
+const MORE_COUNT_BITS: u32 = 6;
+
+/// A stamped resend keeps this many leading bits of its bound, and has six more to say how far to shift them.
+const BOUND_BITS: u32 = 26;
+const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
+
+const RECORD: u8 = 1;
+const RESENT: u8 = 2;
+const PAD: u8 = 3;
 /// A void has kind 0 and the last flag, since zeros alone must never be a frame.
 const VOID: u8 = 0x80;
+const STAMPED_RESENT: u8 = 0x80 | RESENT;
+const KIND_MASK: u8 = 0x83;
+const CODEC_SHIFT: u32 = 2;
+const PACK_FLAG: u8 = 0x20;
+const KAFKA_FLAG: u8 = 0x40;
 
 /// CRC-32C.
 pub fn crc(bytes: &[u8]) -> u32 {
@@ -42,19 +71,59 @@ pub enum Kind {
     Void,
 }
 
-/// The stored header also has fields for a count of records, a codec, flags and the records' size
-/// before compression. Each has only one lawful value so far, so they aren't kept here.
+/// How a pack's records are compressed. The numbers are Kafka's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Codec {
+    None = 0,
+    Gzip = 1,
+    Snappy = 2,
+    Lz4 = 3,
+    Zstd = 4,
+}
+
+impl Codec {
+    pub fn from_number(number: u8) -> Option<Self> {
+        [Self::None, Self::Gzip, Self::Snappy, Self::Lz4, Self::Zstd].get(usize::from(number)).copied()
+    }
+}
+
+/// What a header says of the [pack](crate::pack) in its payload. It is the writer's claim, which only readers check.
+///
+/// Record `i` has the frame's offset plus `i`, and the frame's sequence number plus `i`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pack {
+    pub codec: Codec,
+    /// At least one, and no more than the payload has bytes.
+    pub records: u32,
+    /// The total length of the records' values, keys, and headers' names and values. It is below 16 MiB.
+    pub appended_bytes: u32,
+    /// It is a Kafka producer's batch.
+    pub is_kafka: bool,
+}
+
+impl Pack {
+    /// The most that the records may take once decompressed. It leaves room for the lengths of the shortest headers.
+    pub fn unpacked_bytes_max(&self) -> usize {
+        MAX_UNPACKED_BYTES.min(3 * self.appended_bytes as usize + 40 * self.records as usize)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
     pub kind: Kind,
     pub payload_bytes: u32,
+    /// `None` if the payload is one record, as it was appended.
+    pub pack: Option<Pack>,
     pub writer: WriterId,
+    /// That of the frame's first record.
     pub sequence: Sequence,
+    /// When the primary took the frame, in microseconds since 1970, or zero if it doesn't say. See [`Self::stamped`].
+    pub stamp_us: u64,
     /// The primary's proof that a frame begins here: see [`FrameKey`]. Readers ignore it.
     pub tag: u64,
     /// Computed by the writer, and checked by everyone after it.
     pub payload_checksum: u32,
-    /// Covers the fields above, the chunk's handle and the frame's position. Zero until stamped.
+    /// Covers the fields above, the chunk's handle and the frame's position. Zero until placed.
     pub checksum: u32,
 }
 
@@ -77,7 +146,7 @@ impl FrameKey {
         self.0.hash(&place(handle, position))
     }
 
-    /// A tag which says that all but the last `uncommitted` of its chunk's earlier records are committed, if that fits.
+    /// A tag which says that all but the last `uncommitted` of its chunk's earlier frames are committed, if that fits.
     pub fn tag_with_commit(&self, handle: Handle, position: u32, uncommitted: u32) -> u64 {
         self.tag(handle, position) ^ u64::from(u16::try_from(uncommitted.saturating_add(1)).unwrap_or(0))
     }
@@ -130,54 +199,104 @@ impl Header {
     pub const PAD: Self = Self {
         kind: Kind::Pad,
         payload_bytes: 0,
+        pack: None,
         writer: WriterId(0),
         sequence: Sequence(0),
+        stamp_us: 0,
         tag: 0,
         payload_checksum: 0,
         checksum: 0,
     };
 
+    /// The header of a frame that holds one record, with no pack.
     pub fn record(writer: WriterId, sequence: Sequence, payload: &[u8]) -> Self {
-        assert!((1..=MAX_RECORD_BYTES).contains(&payload.len()), "a record is checked before it is framed");
-        let payload_bytes = payload.len() as u32;
-        Self {
-            kind: Kind::Record,
-            payload_bytes,
-            writer,
-            sequence,
-            tag: 0,
-            payload_checksum: crc(payload),
-            checksum: 0,
-        }
+        Self::of(writer, sequence, None, payload)
+    }
+
+    pub fn of(writer: WriterId, sequence: Sequence, pack: Option<Pack>, payload: &[u8]) -> Self {
+        assert!((1..=MAX_PAYLOAD_BYTES).contains(&payload.len()), "a record is checked before it is framed");
+        let (payload_bytes, payload_checksum) = (payload.len() as u32, crc(payload));
+        Self { kind: Kind::Record, payload_bytes, pack, writer, sequence, payload_checksum, ..Self::PAD }
     }
 
     pub fn frame_bytes(&self) -> usize {
         HEADER_BYTES + self.payload_bytes as usize
     }
 
+    /// How many records the frame holds.
+    pub fn records(&self) -> u32 {
+        match self.kind {
+            Kind::Record | Kind::Resent { .. } => self.pack.map_or(1, |pack| pack.records),
+            Kind::Pad | Kind::Void => 0,
+        }
+    }
+
+    /// The size of those records as they were appended.
+    pub fn appended_bytes(&self) -> u32 {
+        self.pack.map_or_else(|| self.records() * self.payload_bytes, |pack| pack.appended_bytes)
+    }
+
+    /// The sequence number after that of the frame's last record.
+    pub fn next_sequence(&self) -> Sequence {
+        self.sequence + u64::from(self.records())
+    }
+
+    /// Whether the previous release would take this frame for damage.
+    pub fn needs_level_1(&self) -> bool {
+        self.pack.is_some() || self.stamp_us != 0 || self.payload_bytes as usize > LEVEL_0_RECORD_BYTES
+    }
+
+    /// Gives the frame its stamp. That comes before [`placed`](Self::placed), whose checksum covers it.
+    ///
+    /// A resend shares the field with its bound, so its stamp is rounded down to a second, and its bound to 26 significant
+    /// bits. If that would move the bound to an earlier chunk, which may be another lease's, the frame gets no stamp.
+    #[must_use]
+    pub fn stamped(self, stamp_us: u64, chunk_size: ChunkSize) -> Self {
+        let Kind::Resent { look_back_to } = self.kind else { return Self { stamp_us, ..self } };
+        let rounded = widen_bound(narrow_bound(look_back_to));
+        let seconds = (stamp_us / MICROSECONDS_PER_SECOND).min(u32::MAX.into());
+        if seconds == 0 || chunk_size.index_of(rounded) != chunk_size.index_of(look_back_to) {
+            return Self { stamp_us: 0, ..self };
+        }
+        Self {
+            kind: Kind::Resent { look_back_to: rounded },
+            stamp_us: seconds * MICROSECONDS_PER_SECOND,
+            ..self
+        }
+    }
+
     /// Binds the frame to its place, so that it verifies nowhere else.
     #[must_use]
-    pub fn stamp(self, handle: Handle, position: u32) -> Self {
-        let mut covered = [0; HEADER_BYTES - 4 + PLACE_BYTES];
-        covered[..HEADER_BYTES].copy_from_slice(&self.encode());
-        covered[HEADER_BYTES - 4..].copy_from_slice(&place(handle, position));
-        Self { checksum: crc(&covered), ..self }
+    pub fn placed(self, handle: Handle, position: u32) -> Self {
+        Self { checksum: header_checksum(&self.encode(), handle, position), ..self }
     }
 
     pub fn encode(&self) -> [u8; HEADER_BYTES] {
-        let (kind, look_back_to) = match self.kind {
-            Kind::Record => (1, 0),
-            Kind::Resent { look_back_to } => (2, look_back_to.0),
-            Kind::Pad => (3, 0),
+        let (kind, stamp_or_bound) = match self.kind {
+            Kind::Record => (RECORD, self.stamp_us),
+            Kind::Resent { look_back_to } if self.stamp_us == 0 => (RESENT, look_back_to.0),
+            Kind::Resent { look_back_to } => {
+                let seconds = self.stamp_us / MICROSECONDS_PER_SECOND;
+                (STAMPED_RESENT, seconds << 32 | u64::from(narrow_bound(look_back_to)))
+            }
+            Kind::Pad => (PAD, self.stamp_us),
             Kind::Void => (VOID, 0),
         };
+        let flags = self.pack.map_or(0, |pack| {
+            PACK_FLAG | (pack.codec as u8) << CODEC_SHIFT | if pack.is_kafka { KAFKA_FLAG } else { 0 }
+        });
+        let appended = u64::from(self.pack.map_or(self.payload_bytes, |pack| pack.appended_bytes));
+        let further = u64::from(self.pack.map_or(0, |pack| pack.records.wrapping_sub(1)));
+        let sizes = u64::from(self.payload_bytes) | bits(appended, 0, SIZE_BITS) << SIZE_BITS;
+        let overflow = further >> COUNT_BITS | (appended >> SIZE_BITS) << MORE_COUNT_BITS;
+
         let mut bytes = [0; HEADER_BYTES];
         let mut out = &mut bytes[..];
-        out.put_u64_le(first_word(kind, self.payload_bytes));
+        out.put_u64_le(u64::from(kind | flags) | sizes << 8 | further << (8 + 2 * SIZE_BITS));
         out.put_u64_le(self.writer.0);
-        out.put_u64_le(self.sequence.0);
+        out.put_u64_le(self.sequence.0 | overflow << PACK_SEQUENCE_BITS);
         out.put_u64_le(self.tag);
-        out.put_u64_le(look_back_to);
+        out.put_u64_le(stamp_or_bound);
         out.put_u32_le(self.payload_checksum);
         out.put_u32_le(self.checksum);
         bytes
@@ -185,40 +304,76 @@ impl Header {
 
     /// Reads the fields, and checks only that they make sense.
     pub fn decode(bytes: &[u8]) -> Result<Self, BadFrame> {
-        let mut bytes = bytes.get(..HEADER_BYTES).ok_or(BadFrame::Incomplete)?;
+        let bytes = bytes.first_chunk().ok_or(BadFrame::Incomplete)?;
+        // Each header has one encoding, so a stray bit in a field that its kind doesn't use shows as a difference.
+        Self::parse(bytes).filter(|it| it.is_lawful() && it.encode() == *bytes).ok_or(BadFrame::Header)
+    }
+
+    fn parse(bytes: &[u8; HEADER_BYTES]) -> Option<Self> {
+        let mut bytes = &bytes[..];
         let word = bytes.get_u64_le();
-        let writer = bytes.get_u64_le();
-        let sequence = bytes.get_u64_le();
+        let writer = WriterId(bytes.get_u64_le());
+        let mut sequence = bytes.get_u64_le();
         let tag = bytes.get_u64_le();
-        let look_back_to = bytes.get_u64_le();
-        let payload_bytes = (word >> 8) as u32 % (1 << SIZE_BITS);
-        if word != first_word(word as u8, payload_bytes) {
-            return Err(BadFrame::Header);
-        }
-        let kind = match (word as u8, payload_bytes as usize, sequence, look_back_to) {
-            (1, 1..=MAX_RECORD_BYTES, ..=MAX_SEQUENCE, 0) => Kind::Record,
-            (2, 1..=MAX_RECORD_BYTES, ..=MAX_SEQUENCE, _) => {
-                Kind::Resent { look_back_to: Offset(look_back_to) }
+        let stamp_or_bound = bytes.get_u64_le();
+        let (kind, stamp_us) = match word as u8 & KIND_MASK {
+            RECORD => (Kind::Record, stamp_or_bound),
+            RESENT => (Kind::Resent { look_back_to: Offset(stamp_or_bound) }, 0),
+            STAMPED_RESENT => {
+                let look_back_to = widen_bound(stamp_or_bound as u32);
+                (Kind::Resent { look_back_to }, (stamp_or_bound >> 32) * MICROSECONDS_PER_SECOND)
             }
-            (3, 0, 0, 0) => Kind::Pad,
-            (VOID, ..=MAX_RECORD_BYTES, 0, 0) => Kind::Void,
-            _ => return Err(BadFrame::Header),
+            PAD => (Kind::Pad, stamp_or_bound),
+            VOID => (Kind::Void, 0),
+            _ => return None,
         };
-        Ok(Self {
+        let mut pack = None;
+        if word as u8 & PACK_FLAG != 0 {
+            let overflow = sequence >> PACK_SEQUENCE_BITS;
+            let further = word >> (8 + 2 * SIZE_BITS) | bits(overflow, 0, MORE_COUNT_BITS) << COUNT_BITS;
+            let appended = bits(word, 8 + SIZE_BITS, SIZE_BITS) | (overflow >> MORE_COUNT_BITS) << SIZE_BITS;
+            sequence %= PACK_SEQUENCE_LIMIT;
+            pack = Some(Pack {
+                codec: Codec::from_number(bits(word, CODEC_SHIFT, 3) as u8)?,
+                records: further as u32 + 1,
+                appended_bytes: appended as u32,
+                is_kafka: word as u8 & KAFKA_FLAG != 0,
+            });
+        }
+        Some(Self {
             kind,
-            payload_bytes,
-            writer: WriterId(writer),
+            payload_bytes: bits(word, 8, SIZE_BITS) as u32,
+            pack,
+            writer,
             sequence: Sequence(sequence),
+            stamp_us,
             tag,
             payload_checksum: bytes.get_u32_le(),
             checksum: bytes.get_u32_le(),
         })
     }
 
-    /// Reads a header that must have been stamped for this place. Its length can then be trusted.
+    fn is_lawful(&self) -> bool {
+        let payload_bytes = self.payload_bytes as usize;
+        let holds_nothing = self.pack.is_none() && self.sequence.0 == 0;
+        match self.kind {
+            Kind::Record | Kind::Resent { .. } => {
+                (self.records() as usize..=MAX_PAYLOAD_BYTES).contains(&payload_bytes)
+                    && self.sequence.0 <= MAX_SEQUENCE
+            }
+            Kind::Pad => holds_nothing && payload_bytes == 0,
+            Kind::Void => holds_nothing && payload_bytes <= MAX_VOID_BYTES,
+        }
+    }
+
+    /// Reads a header that must have been written for this place. Its length can then be trusted.
     pub fn decode_at(bytes: &[u8], handle: Handle, position: u32) -> Result<Self, BadFrame> {
         let header = Self::decode(bytes)?;
-        if header.stamp(handle, position) == header { Ok(header) } else { Err(BadFrame::Header) }
+        if header_checksum(bytes, handle, position) == header.checksum {
+            Ok(header)
+        } else {
+            Err(BadFrame::Header)
+        }
     }
 
     /// Checks the payload of `frame`, which starts with this header.
@@ -228,10 +383,27 @@ impl Header {
     }
 }
 
-/// The first word of a frame that holds one record as it was appended: no codec, no flags, and both sizes the same.
-fn first_word(kind: u8, payload_bytes: u32) -> u64 {
-    let size = u64::from(payload_bytes);
-    u64::from(kind) | size << 8 | size << (8 + SIZE_BITS)
+fn header_checksum(header: &[u8], handle: Handle, position: u32) -> u32 {
+    const COVERED_BYTES: usize = HEADER_BYTES - 4;
+    let mut covered = [0; COVERED_BYTES + PLACE_BYTES];
+    covered[..COVERED_BYTES].copy_from_slice(&header[..COVERED_BYTES]);
+    covered[COVERED_BYTES..].copy_from_slice(&place(handle, position));
+    crc(&covered)
+}
+
+/// The `count` bits of `word` from bit `first` on.
+fn bits(word: u64, first: u32, count: u32) -> u64 {
+    (word >> first) % (1 << count)
+}
+
+/// A resend's bound in 32 bits, rounded down. It doesn't depend on the chunk size, so a disk can be read without that.
+fn narrow_bound(bound: Offset) -> u32 {
+    let shift = (u64::BITS - bound.0.leading_zeros()).saturating_sub(BOUND_BITS);
+    shift << BOUND_BITS | (bound.0 >> shift) as u32
+}
+
+fn widen_bound(narrow: u32) -> Offset {
+    Offset(bits(narrow.into(), 0, BOUND_BITS) << (narrow >> BOUND_BITS))
 }
 
 /// The voids that fill these positions of a chunk exactly. There must be room for a header.
@@ -241,10 +413,10 @@ pub fn voids(handle: Handle, positions: Range<u32>) -> Vec<u8> {
     while frames.len() < positions.len() {
         let room = positions.len() - frames.len() - HEADER_BYTES;
         // A void that isn't the last leaves room for another.
-        let payload = vec![0; if room <= MAX_RECORD_BYTES { room } else { MAX_RECORD_BYTES - HEADER_BYTES }];
+        let payload = vec![0; if room <= MAX_VOID_BYTES { room } else { MAX_VOID_BYTES - HEADER_BYTES }];
         let (payload_bytes, payload_checksum) = (payload.len() as u32, crc(&payload));
         let header = Header { kind: Kind::Void, payload_bytes, payload_checksum, ..Header::PAD };
-        frames.extend(header.stamp(handle, positions.start + frames.len() as u32).encode());
+        frames.extend(header.placed(handle, positions.start + frames.len() as u32).encode());
         frames.extend(payload);
     }
     frames

@@ -80,6 +80,10 @@ impl fmt::Display for Level {
 /// Everything that waits for [`Level::NEWEST`]. A variant's uses are its gates, which lets the next release find them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Feature {
+    /// Frames may hold packs, and records over 256 KiB.
+    #[error("keys, headers, compression and records over 256 KiB")]
+    Packs,
+
     /// A producer's newest run fences its earlier ones (S23).
     #[error("producers' epochs")]
     ProducerEpochs,

@@ -11,6 +11,7 @@ pub mod inventory;
 mod lease;
 pub mod level;
 pub mod messages;
+pub mod pack;
 mod path;
 mod principal;
 mod refusal;

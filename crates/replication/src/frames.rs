@@ -34,17 +34,22 @@ impl Records {
         while !rest.is_empty() {
             let header = Header::decode(rest).map_err(corrupt)?;
             header.verify_payload(rest).map_err(corrupt)?;
-            let follows = headers.last().is_none_or(|last| header.sequence == last.sequence + 1);
+            let follows = headers.last().is_none_or(|last| header.sequence == last.next_sequence());
             if matches!(header.kind, Kind::Pad | Kind::Void) || header.writer != request.writer || !follows {
                 return invalid("an append must hold consecutive records of one writer");
             }
-            if header.payload_bytes as usize > chunk_size.max_record_bytes() {
+            if header.payload_bytes as usize > chunk_size.max_payload_bytes() {
                 return invalid("the record is too large for this cluster's chunks");
             }
             rest = &rest[header.frame_bytes()..];
-            headers.push(Header { writer: stored_writer, ..header });
+            headers.push(Header { writer: stored_writer, stamp_us: 0, ..header });
         }
         Ok(Self { oldest_outstanding: request.oldest_outstanding, headers, frames })
+    }
+
+    /// Whether the previous release would take any of the frames for damage.
+    pub fn needs_level_1(&self) -> bool {
+        self.headers.iter().any(Header::needs_level_1)
     }
 
     pub fn payload_bytes(&self) -> u64 {

@@ -40,8 +40,8 @@ pub struct Sequencer {
     /// The open chunk.
     index: ChunkIndex,
     chunk: ChunkDigest,
-    /// How many of the open chunk's records all three replicas have synced.
-    committed_records: u32,
+    /// The positions of the open chunk's frames that some replica has yet to sync.
+    uncommitted: VecDeque<u32>,
     unsent: VecDeque<Batch>,
 }
 
@@ -57,7 +57,7 @@ impl Sequencer {
             writers: DedupTable::new(&config),
             index: lease.first,
             chunk: ChunkDigest::default(),
-            committed_records: 0,
+            uncommitted: VecDeque::new(),
             unsent: VecDeque::new(),
         }
     }
@@ -70,7 +70,8 @@ impl Sequencer {
     pub fn handle_commit(&mut self, (index, committed): (ChunkIndex, ChunkDigest)) {
         if index == self.index {
             assert!(committed.records <= self.chunk.records, "only records that were placed are committed");
-            self.committed_records = committed.records;
+            self.uncommitted
+                .drain(..self.uncommitted.partition_point(|position| *position < committed.length));
         }
     }
 
@@ -132,7 +133,7 @@ impl Sequencer {
             self.push(Header::PAD, BytesMut::zeroed(HEADER_BYTES));
             self.index = self.index + 1;
             self.chunk = ChunkDigest::default();
-            self.committed_records = 0;
+            self.uncommitted.clear();
         }
     }
 
@@ -180,9 +181,9 @@ impl Sequencer {
     fn push(&mut self, header: Header, mut frame: BytesMut) {
         let (index, position) = (self.index, self.chunk.length);
         let handle = self.lease.handle(index);
-        let tag =
-            self.frame_key.tag_with_commit(handle, position, self.chunk.records - self.committed_records);
-        let header = Header { tag, ..header }.stamp(handle, position);
+        let tag = self.frame_key.tag_with_commit(handle, position, self.uncommitted.len() as u32);
+        self.uncommitted.push_back(position);
+        let header = Header { tag, ..header }.placed(handle, position);
         frame[..HEADER_BYTES].copy_from_slice(&header.encode());
         self.chunk.add(&header);
         assert!(index < self.limit, "a primary writes only the chunks that its lease covers");

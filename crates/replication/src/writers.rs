@@ -18,7 +18,7 @@ impl<F: FnMut(usize) -> Option<Box<dyn Send>>> EntryPool for F {}
 pub(crate) struct DedupTable {
     /// Not a hash map, since clients choose the ids and could make them collide.
     writers: BTreeMap<WriterId, Writer>,
-    records: usize,
+    frames: usize,
     entries_max: usize,
     own_entries: usize,
     /// Each is for another `own_entries`.
@@ -29,25 +29,38 @@ pub(crate) struct DedupTable {
 struct Writer {
     /// The writer will never ask about anything before this again.
     oldest: Sequence,
-    /// The records taken from `oldest` on.
-    taken: VecDeque<Record>,
+    /// The frames taken that hold records from `oldest` on.
+    taken: VecDeque<Frame>,
+}
+
+impl Writer {
+    fn next_sequence(&self) -> Sequence {
+        self.taken.back().map_or(self.oldest, |frame| frame.next_sequence)
+    }
+
+    /// How many of the taken frames lie wholly before `sequence`.
+    fn frames_before(&self, sequence: Sequence) -> usize {
+        self.taken.partition_point(|frame| frame.next_sequence <= sequence)
+    }
 }
 
 #[derive(Debug)]
-struct Record {
+struct Frame {
     offset: Offset,
+    next_sequence: Sequence,
+    records: u32,
     payload_checksum: u32,
 }
 
 impl DedupTable {
     pub fn new(config: &Config) -> Self {
         let (entries_max, own_entries) = (config.writer_table_entries, config.own_writer_table_entries);
-        Self { writers: BTreeMap::new(), records: 0, entries_max, own_entries, borrowed: Vec::new() }
+        Self { writers: BTreeMap::new(), frames: 0, entries_max, own_entries, borrowed: Vec::new() }
     }
 
     /// Whether the table can take another request, once it has borrowed what it needs from the sender's share.
     pub fn make_room(&mut self, mut pool: impl EntryPool) -> bool {
-        let entries = self.writers.len() + self.records;
+        let entries = self.writers.len() + self.frames;
         while entries >= self.own_entries * (1 + self.borrowed.len()) {
             let Some(more) = pool(self.own_entries) else {
                 return false;
@@ -66,26 +79,28 @@ impl DedupTable {
     ) -> Result<Vec<Offset>, Refusal> {
         let writer = self.writers.entry(records[0].writer).or_default();
         if oldest_outstanding > writer.oldest {
-            let answered = (oldest_outstanding.0 - writer.oldest.0).min(writer.taken.len() as u64) as usize;
+            let answered = writer.frames_before(oldest_outstanding);
             writer.taken.drain(..answered);
-            // The table's limit counts records, so a writer mustn't keep the room that a burst took.
+            // The table's limit counts frames, so a writer mustn't keep the room that a burst took.
             if writer.taken.capacity() > 4 * writer.taken.len() + 16 {
                 writer.taken.shrink_to(2 * writer.taken.len());
             }
             writer.oldest = oldest_outstanding;
-            self.records -= answered;
+            self.frames -= answered;
         }
         // Too early is a request that was overtaken on an old connection. Too late would leave a gap.
-        let skipped = records[0].sequence.0.checked_sub(writer.oldest.0).ok_or(Refusal::OutOfOrder)?;
-        if skipped > writer.taken.len() as u64 {
+        if !(writer.oldest..=writer.next_sequence()).contains(&records[0].sequence) {
             return Err(Refusal::OutOfOrder);
         }
-        if skipped + records.len() as u64 > MAX_OUTSTANDING_RECORDS {
+        let skipped = writer.frames_before(records[0].sequence);
+        if (skipped + records.len()) as u64 > MAX_OUTSTANDING_RECORDS {
             return Err(Refusal::Invalid("the writer has too many records outstanding".to_owned()));
         }
         let mut offsets = Vec::with_capacity(records.len());
-        for (taken, record) in writer.taken.range(skipped as usize..).zip(records) {
-            if taken.payload_checksum != record.payload_checksum {
+        for (taken, record) in writer.taken.range(skipped..).zip(records) {
+            let has_same_sequences =
+                (taken.next_sequence, taken.records) == (record.next_sequence(), record.records());
+            if !has_same_sequences || taken.payload_checksum != record.payload_checksum {
                 return Err(Refusal::Invalid(format!(
                     "sequence {} was used for another record",
                     record.sequence
@@ -100,11 +115,16 @@ impl DedupTable {
     pub fn remember(&mut self, records: &[Header], offsets: &[Offset]) {
         let Some(first) = records.first() else { return };
         let writer = self.writers.get_mut(&first.writer).expect("its repeats were looked up first");
-        assert_eq!(first.sequence, writer.oldest + writer.taken.len() as u64, "records are taken in order");
+        assert_eq!(first.sequence, writer.next_sequence(), "records are taken in order");
         for (record, &offset) in records.iter().zip(offsets) {
-            writer.taken.push_back(Record { offset, payload_checksum: record.payload_checksum });
+            writer.taken.push_back(Frame {
+                offset,
+                next_sequence: record.next_sequence(),
+                records: record.records(),
+                payload_checksum: record.payload_checksum,
+            });
         }
-        self.records += records.len();
+        self.frames += records.len();
     }
 }
 

@@ -199,7 +199,7 @@ pub async fn fill_hole(
 /// What takes the place of a replica's whole end. Wherever there was room for a record there is a void, by which readers know
 /// of the loss. Wherever there was room for a pad there is one, so that the lease's later chunks are kept.
 fn last_frames(handle: Handle, positions: Range<u32>) -> Vec<u8> {
-    let pad = |position| Header::PAD.stamp(handle, position).encode().to_vec();
+    let pad = |position| Header::PAD.placed(handle, position).encode().to_vec();
     if positions.len() <= HEADER_BYTES {
         pad(positions.start)
     } else if positions.len() < 2 * HEADER_BYTES {

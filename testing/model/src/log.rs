@@ -63,9 +63,9 @@ impl Log {
         let until = lengths.iter().rposition(|length| *length > 0).map_or(0, |last| last + 1);
         let digest = |frames: &u8| ChunkDigest {
             length: u32::from(*frames) * FRAME_BYTES,
-            checksum: 0,
             records: self.records_in(*frames).into(),
             padded: *frames == self.whole(),
+            ..ChunkDigest::default()
         };
         lengths[..until].iter().skip(from).map(digest).collect()
     }

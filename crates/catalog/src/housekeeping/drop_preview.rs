@@ -112,8 +112,10 @@ impl Catalog {
             let [before, after] = [&original, &self].map(|it| it.file(id).expect("it is a file").totals);
             preview.files += u64::from(dropped.chunks_left < chunks_left);
             preview.records += before.records - after.records;
-            preview.payload_bytes += before.payload_bytes - after.payload_bytes;
-            preview.kept_bytes += self.file(id).map_or(0, |file| self.file_info(id, file).payload_bytes);
+            preview.payload_bytes =
+                preview.payload_bytes.saturating_add(before.payload_bytes.wrapping_sub(after.payload_bytes));
+            let kept_bytes = self.file(id).map_or(0, |file| self.file_info(id, file).payload_bytes);
+            preview.kept_bytes = preview.kept_bytes.saturating_add(kept_bytes);
             preview.unsealed_leases +=
                 u64::from(chunks_left - dropped.chunks_left) - (before.chunks - after.chunks);
             preview.uncounted_files += u64::from(uncounted.contains(&id));

@@ -52,7 +52,7 @@ impl Catalog {
         let mut passed_bytes = 0;
         let mut until = None;
         for (count, row) in (1..).zip(rows) {
-            passed_bytes += row.digest().payload_bytes();
+            passed_bytes += row.digest().retained_bytes();
             if !exceeds_retention(retention, row, self.bytes_from(file, row.index) - passed_bytes, now) {
                 break;
             }

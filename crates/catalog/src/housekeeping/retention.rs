@@ -89,7 +89,7 @@ impl Catalog {
             // The file will start at the next chunk, and a reader at `offset` mustn't find itself before that.
             Keep::From(offset) => self.chunk_size().start_of(row.index + 1) <= offset,
             Keep::Within(retention) => {
-                let rest_bytes = self.bytes_from(file, row.index) - row.digest().payload_bytes();
+                let rest_bytes = self.bytes_from(file, row.index) - row.digest().retained_bytes();
                 exceeds_retention(retention, &row, rest_bytes, now)
             }
         };
@@ -100,7 +100,7 @@ impl Catalog {
     /// of a wide file writes its newest records too, and they mustn't go to make room for older ones above them.
     pub(super) fn bytes_from(&self, file: FileId, first: ChunkIndex) -> u64 {
         let overlapping: u64 = self.later_overlaps(file, first).map(|record| record.payload_bytes).sum();
-        self.file(file).map_or(0, |file| file.totals.payload_bytes - overlapping)
+        self.file(file).map_or(0, |file| file.totals.retained_bytes() - overlapping)
     }
 
     pub(super) fn trim(&mut self, file: FileId, keep: Keep, chunks_max: u32) -> Result<Answer, Refusal> {

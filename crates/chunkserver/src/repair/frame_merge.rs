@@ -90,7 +90,7 @@ mod tests {
 
     fn frame_at(position: usize, tag: u64, payload: &[u8]) -> Vec<u8> {
         let header = Header { tag, ..Header::record(WriterId(1), Sequence(0), payload) };
-        [&header.stamp(HANDLE, position as u32).encode()[..], payload].concat()
+        [&header.placed(HANDLE, position as u32).encode()[..], payload].concat()
     }
 
     /// Frames of these lengths. Each ends with a frame that its writer has forged, of one byte.

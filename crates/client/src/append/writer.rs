@@ -145,9 +145,8 @@ impl<T> Batch<'_, T> {
                 payload_bytes: record.payload.len() as u32,
                 writer: self.writer.id,
                 sequence: Sequence(sequence),
-                tag: 0,
                 payload_checksum: record.payload_checksum,
-                checksum: 0,
+                ..Header::PAD
             };
             (header, &record.payload)
         })

@@ -24,7 +24,7 @@ fn chunk_of(lengths: &[usize]) -> (Vec<u8>, Vec<Frame>) {
     for (sequence, length) in (0..).zip(lengths) {
         let payload = Bytes::from(vec![sequence as u8; *length]);
         let header =
-            Header::record(WriterId(1), Sequence(sequence), &payload).stamp(HANDLE, bytes.len() as u32);
+            Header::record(WriterId(1), Sequence(sequence), &payload).placed(HANDLE, bytes.len() as u32);
         frames.push(Frame { offset: Offset(bytes.len() as u64), header, payload: payload.clone() });
         bytes.extend(header.encode().into_iter().chain(payload));
     }

@@ -101,7 +101,13 @@ impl Fleet {
         self.apply(Command::Grant { file, past: Version(0), terms });
         let lease = self.catalog.leases_of(file).next().unwrap().lease.clone();
         let size = self.catalog.chunk_size();
-        let digest = ChunkDigest { length: size.bytes(), checksum: 0, records: 1, padded: true };
+        let digest = ChunkDigest {
+            length: size.bytes(),
+            checksum: 0,
+            records: 1,
+            padded: true,
+            ..ChunkDigest::default()
+        };
         let progress = Progress {
             lease: lease.id,
             commit: size.start_of(lease.limit),

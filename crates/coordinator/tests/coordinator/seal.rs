@@ -12,7 +12,13 @@ use tallyfs_coordinator::recovery::walk::{Continuation, Hole, extend, find_hole,
 const CHUNK: u64 = 1000;
 
 fn chunk(length: u64) -> ChunkDigest {
-    ChunkDigest { length: length as u32, checksum: length as u32, records: 1, padded: length == CHUNK }
+    ChunkDigest {
+        length: length as u32,
+        checksum: length as u32,
+        records: 1,
+        padded: length == CHUNK,
+        ..ChunkDigest::default()
+    }
 }
 
 fn up_to(end: u64) -> Vec<ChunkDigest> {

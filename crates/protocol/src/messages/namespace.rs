@@ -94,12 +94,22 @@ pub struct FileInfo {
     pub chunks: u64,
     /// How many records it stores.
     pub records: u64,
-    /// The total length of those records, without frame headers or padding.
+    /// The total length of those records as they were appended, with their keys and headers.
     pub payload_bytes: u64,
+    /// What packing and compression have saved. See [`Self::stored_bytes`].
+    pub saved_bytes: Since<1, i64>,
     /// How many leases it has. With none, it hasn't been appended to lately.
     pub width: u32,
     /// Some part that hasn't been trimmed was written under concurrent leases, so its offsets aren't in order of time.
     pub was_wide: bool,
+}
+
+impl FileInfo {
+    /// What one replica of its records takes on disk, with the headers of their frames.
+    pub fn stored_bytes(&self) -> u64 {
+        let headers = self.records.wrapping_mul(crate::frame::HEADER_BYTES as u64);
+        self.payload_bytes.wrapping_add(headers).wrapping_sub_signed(*self.saved_bytes)
+    }
 }
 
 /// A directory's entries in order of name, a page at a time.

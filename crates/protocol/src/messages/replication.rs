@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::level::{Hint, Level};
 use crate::{Access, DiskId, Handle, LeaseId, Offset, Request};
 
 requests! {
@@ -20,6 +21,8 @@ pub struct Replicate {
     pub lease: LeaseId,
     pub offset: Offset,
     pub commit: Offset,
+    /// The level that the frames may need. The secondary first brings its disk to that level.
+    pub level: Hint<1, Level>,
 }
 
 /// Checks, for a read, that the sender is still the primary. Succeeds only at a process that the lease names, and that

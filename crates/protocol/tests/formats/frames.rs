@@ -3,7 +3,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tallyfs_protocol::frame::{
-    BadFrame, FrameKey, HEADER_BYTES, Header, Kind, MAX_RECORD_BYTES, crc, verify, verify_all, voids,
+    BadFrame, FrameKey, HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES, crc, verify, verify_all, voids,
 };
 use tallyfs_protocol::{
     ChunkDigest, ChunkIndex, ChunkSize, FileId, Handle, LeaseId, Offset, Sequence, Version, WriterId,
@@ -28,7 +28,7 @@ const fn handle(file: u64, version: u32, index: u32) -> Handle {
 }
 
 fn push(chunk: &mut Vec<u8>, header: Header, payload: &[u8]) {
-    chunk.extend(header.stamp(HANDLE, chunk.len() as u32).encode());
+    chunk.extend(header.placed(HANDLE, chunk.len() as u32).encode());
     chunk.extend(payload);
 }
 
@@ -75,7 +75,8 @@ fn a_chunk_is_laid_out_as_documented() {
     push(&mut chunk, Header::PAD, b"");
     assert_eq!(chunk, hex(GOLDEN));
 
-    let digest = ChunkDigest { length: 154, checksum: 0x70cd5c4c, records: 2, padded: true };
+    let digest =
+        ChunkDigest { length: 154, checksum: 0x70cd5c4c, records: 2, padded: true, ..ChunkDigest::default() };
     assert_eq!(check(&chunk), (digest, Ok(())));
     assert_eq!(digest.payload_bytes(), 10);
 }
@@ -114,7 +115,7 @@ fn a_frame_verifies_only_in_its_own_place() {
 
 #[test]
 fn voids_fill_any_room_exactly_and_hold_no_record() {
-    let largest = HEADER_BYTES + MAX_RECORD_BYTES;
+    let largest = HEADER_BYTES + (256 << 10);
     for length in [HEADER_BYTES, FRAME_BYTES, largest, largest + 1, largest + HEADER_BYTES, 3 * largest - 1] {
         let (digest, fault) = check(&voids(HANDLE, 0..length as u32));
         assert_eq!(
@@ -132,8 +133,8 @@ fn nothing_follows_a_pad() {
 }
 
 #[test]
-fn a_record_holds_one_byte_to_256_kib() {
-    assert_eq!(check(&chunk_of(&[vec![0], vec![0; MAX_RECORD_BYTES]])).1, Ok(()));
+fn a_payload_holds_one_byte_to_1088_kib() {
+    assert_eq!(check(&chunk_of(&[vec![0], vec![0; MAX_PAYLOAD_BYTES]])).1, Ok(()));
 }
 
 #[test]
@@ -141,14 +142,14 @@ fn senseless_fields_are_refused_even_under_a_good_checksum() {
     let record = Header::record(WRITER, Sequence(0), b"x");
     for header in [
         Header { payload_bytes: 0, ..record },
-        Header { payload_bytes: MAX_RECORD_BYTES as u32 + 1, ..record },
+        Header { payload_bytes: MAX_PAYLOAD_BYTES as u32 + 1, ..record },
         Header { sequence: Sequence(1 << 63), ..record },
         Header { payload_bytes: 1, ..Header::PAD },
         Header { sequence: Sequence(1), ..Header::PAD },
     ] {
-        assert_eq!(Header::decode_at(&header.stamp(HANDLE, 0).encode(), HANDLE, 0), Err(BadFrame::Header));
+        assert_eq!(Header::decode_at(&header.placed(HANDLE, 0).encode(), HANDLE, 0), Err(BadFrame::Header));
     }
-    for (at, byte) in [(0, 0), (0, 4), (32, 1)] {
+    for (at, byte) in [(0, 0), (0, 4), (0, 0x81)] {
         let mut bytes = record.encode();
         bytes[at] = byte;
         assert_eq!(Header::decode(&bytes), Err(BadFrame::Header));
@@ -157,8 +158,8 @@ fn senseless_fields_are_refused_even_under_a_good_checksum() {
 }
 
 #[test]
-fn the_fields_that_are_not_yet_used_have_one_lawful_value() {
-    let (codec_and_flags, size_and_count) = (2..8, 30..64);
+fn the_fields_of_a_pack_have_one_lawful_value_in_other_frames() {
+    let (codec_and_flags, size_and_count) = ([2, 3, 4, 6, 7].into_iter(), 30..64);
     for bit in codec_and_flags.chain(size_and_count) {
         for header in [Header::record(WRITER, Sequence(0), b"x"), Header::PAD] {
             let mut bytes = header.encode();
@@ -184,7 +185,7 @@ fn an_offset_is_a_chunk_and_a_position() {
 fn a_chunk_has_room_for_its_largest_record_and_a_pad() {
     assert!(ChunkSize::try_from(255).is_err() && ChunkSize::try_from((1 << 30) + 1).is_err());
     assert_eq!(ChunkSize::try_from(256).unwrap().max_record_bytes(), 256 - 2 * HEADER_BYTES);
-    assert_eq!(ChunkSize::DEFAULT.max_record_bytes(), MAX_RECORD_BYTES);
+    assert_eq!(ChunkSize::DEFAULT.max_record_bytes(), 256 << 10);
 }
 
 proptest! {

@@ -5,6 +5,7 @@
 
 mod frames;
 mod levels;
+mod packs;
 mod paths;
 mod wire;
 

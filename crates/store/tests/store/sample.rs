@@ -78,8 +78,8 @@ impl Sample {
         for (sequence, payload) in payloads.into_iter().enumerate() {
             let mut digest = sample.whole();
             let header = Header::record(WriterId(1), Sequence(sequence as u64), &payload);
-            let header =
-                Header { tag: frame_key().tag(handle, digest.length), ..header }.stamp(handle, digest.length);
+            let header = Header { tag: frame_key().tag(handle, digest.length), ..header }
+                .placed(handle, digest.length);
             digest.add(&header);
             sample.frames.push([&header.encode()[..], &payload].concat().into());
             sample.prefixes.push(digest);

@@ -36,7 +36,7 @@ async fn fail_to_sync_partial_files(disk: Volume) {
 fn seal_an_unsynced_extension(does_sync_fail: bool) {
     fn finished() -> Sample {
         let mut sample = Sample::small(0);
-        let (mut digest, pad) = (sample.whole(), Header::PAD.stamp(sample.handle, sample.whole().length));
+        let (mut digest, pad) = (sample.whole(), Header::PAD.placed(sample.handle, sample.whole().length));
         digest.add(&pad);
         sample.frames.push(pad.encode().to_vec().into());
         sample.prefixes.push(digest);

@@ -31,6 +31,7 @@ impl Stat {
                 ("id", file.id.to_string()),
                 ("records", show_count(file.records)),
                 ("size", show_bytes(file.payload_bytes)),
+                ("stored", show_bytes(file.stored_bytes())),
                 ("chunks", show_count(file.chunks)),
                 ("offsets", show_offsets(&file)),
                 ("open", if file.width > 0 { "yes" } else { "no" }.into()),
@@ -57,6 +58,7 @@ pub fn to_json(path: &FilePath, entry: &Entry) -> Value {
         None => json!({}),
         Some(file) => json!({
             "id": file.id, "records": file.records, "bytes": file.payload_bytes, "chunks": file.chunks,
+            "payload_bytes": file.payload_bytes, "stored_bytes": file.stored_bytes(),
             "start": file.start, "end": file.end, "open": file.width > 0, "width": file.width,
         }),
     };

@@ -35,8 +35,20 @@ const NODES_MAX: usize = 1000;
 /// How many of each thing a command can name.
 const CHOICES: usize = 4;
 
-pub const FULL: ChunkDigest = ChunkDigest { length: CHUNK_BYTES, checksum: 1, records: 2, padded: true };
-const HALF: ChunkDigest = ChunkDigest { length: CHUNK_BYTES / 2, checksum: 2, records: 1, padded: false };
+pub const FULL: ChunkDigest = ChunkDigest {
+    length: CHUNK_BYTES,
+    checksum: 1,
+    records: 2,
+    padded: true,
+    saved_bytes: protocol::level::Since(0),
+};
+const HALF: ChunkDigest = ChunkDigest {
+    length: CHUNK_BYTES / 2,
+    checksum: 2,
+    records: 1,
+    padded: false,
+    saved_bytes: protocol::level::Since(0),
+};
 
 #[derive(Deserialize)]
 enum Step {

@@ -74,7 +74,7 @@ pub fn run(input: &[u8]) {
 pub fn chunk<'a>(handle: Handle, frames: impl Iterator<Item = (Header, &'a [u8])>) -> Vec<u8> {
     let mut bytes = Vec::new();
     for (header, payload) in frames {
-        bytes.extend(header.stamp(handle, bytes.len() as u32).encode().iter().chain(payload));
+        bytes.extend(header.placed(handle, bytes.len() as u32).encode().iter().chain(payload));
     }
     bytes
 }
@@ -85,7 +85,7 @@ fn fix_checksums(bytes: &mut [u8], handle: Handle) {
         && let Some(frame) = bytes.get_mut(position..position + header.frame_bytes())
     {
         let header = Header { payload_checksum: frame::crc(&frame[HEADER_BYTES..]), ..header };
-        frame[..HEADER_BYTES].copy_from_slice(&header.stamp(handle, position as u32).encode());
+        frame[..HEADER_BYTES].copy_from_slice(&header.placed(handle, position as u32).encode());
         position += frame.len();
     }
 }

@@ -176,7 +176,13 @@ pub fn fake_progress(manifest: &Manifest, lease: &Lease, count: u32, size: Chunk
 fn digest(size: ChunkSize) -> ChunkDigest {
     let frame_bytes = (64 << 10) + HEADER_BYTES as u32;
     let records = size.bytes() / frame_bytes;
-    ChunkDigest { length: records * frame_bytes + HEADER_BYTES as u32, checksum: 0, records, padded: true }
+    ChunkDigest {
+        length: records * frame_bytes + HEADER_BYTES as u32,
+        checksum: 0,
+        records,
+        padded: true,
+        ..ChunkDigest::default()
+    }
 }
 
 /// Keeps new leases and copies off these servers.

@@ -106,7 +106,7 @@ impl FakeCluster {
         let (mut bytes, mut digest) = (Vec::new(), ChunkDigest::default());
         for (writer, sequence, kind, payload) in frames(handle) {
             let header = Header { kind, ..Header::record(writer, Sequence(sequence), &payload) };
-            let header = header.stamp(handle, digest.length);
+            let header = header.placed(handle, digest.length);
             digest.add(&header);
             bytes.extend(header.encode().into_iter().chain(payload));
         }

@@ -145,7 +145,7 @@ impl FakeLease {
             let (lease, mut digest, mut bytes) = (self.lease(), ChunkDigest::default(), Vec::new());
             let handle = lease.id.handle(self.first + nth);
             for header in frames.iter().chain((frames.len() == FRAMES_PER_CHUNK).then_some(&Header::PAD)) {
-                let header = header.stamp(handle, digest.length);
+                let header = header.placed(handle, digest.length);
                 digest.add(&header);
                 bytes.extend(header.encode().iter().chain(&PAYLOAD[..header.payload_bytes as usize]));
             }

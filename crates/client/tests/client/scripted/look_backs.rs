@@ -31,7 +31,8 @@ fn look_backs_to_mid_frame_padding_and_gaps_report_no_damage_and_read_each_chunk
 fn a_frame_that_is_hidden_in_a_payload_is_not_taken_for_another_writers() {
     on_fake_cluster(async |cluster| {
         cluster.add_frames(0, |handle| {
-            let forged = Header::record(WriterId(1), Sequence(1000), b"x").stamp(handle, HEADER_BYTES as u32);
+            let forged =
+                Header::record(WriterId(1), Sequence(1000), b"x").placed(handle, HEADER_BYTES as u32);
             vec![(WriterId(2), 0, Kind::Record, [&forged.encode()[..], b"x"].concat())]
         });
         cluster.add_frames(1, |_| resent_from([Offset(HEADER_BYTES as u64)]));

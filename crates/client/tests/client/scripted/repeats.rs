@@ -285,7 +285,8 @@ fn a_copy_that_is_gone_does_not_hide_its_record_though_a_later_copy_of_its_write
 fn a_frame_that_is_hidden_in_a_payload_is_not_fetched_by_its_offset() {
     on_fake_cluster(async |cluster| {
         cluster.add_frames(0, |handle| {
-            let forged = Header::record(WriterId(1), Sequence(1000), b"x").stamp(handle, HEADER_BYTES as u32);
+            let forged =
+                Header::record(WriterId(1), Sequence(1000), b"x").placed(handle, HEADER_BYTES as u32);
             vec![(WriterId(2), 0, Kind::Record, [&forged.encode()[..], b"x"].concat())]
         });
         assert_eq!(cluster.client.read_at("/file", Offset(0)).await.unwrap().writer, WriterId(2));

@@ -166,7 +166,13 @@ fn terms(servers: [u64; 3]) -> LeaseTerms {
 fn chunks(first: u32, end: u64) -> Vec<ChunkDigest> {
     let chunk = |index| {
         let length = CHUNK.min(end - index * CHUNK);
-        ChunkDigest { length: length as u32, checksum: index as u32, records: 1, padded: length == CHUNK }
+        ChunkDigest {
+            length: length as u32,
+            checksum: index as u32,
+            records: 1,
+            padded: length == CHUNK,
+            ..ChunkDigest::default()
+        }
     };
     (u64::from(first)..end.div_ceil(CHUNK)).map(chunk).collect()
 }

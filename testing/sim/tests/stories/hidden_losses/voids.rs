@@ -219,7 +219,7 @@ fn a_frame_that_is_hidden_in_a_record_is_not_read_once_that_record_is_given_up_o
             let last =
                 replicas[0].with_replica(chunk, lease.id.version, |it| Header::decode(&it[FRAME_BYTES..]));
             let header = Header { tag: last.unwrap().unwrap().tag, ..header };
-            let hidden = header.stamp(chunk, (2 * FRAME_BYTES + HEADER_BYTES) as u32).encode();
+            let hidden = header.placed(chunk, (2 * FRAME_BYTES + HEADER_BYTES) as u32).encode();
             stop_reports(cluster, &replicas[0]);
             let appender = client.appender(PATH).await.unwrap();
             cluster.append(&appender, [&hidden[..], &payload].concat().into()).await.unwrap().await.unwrap();
