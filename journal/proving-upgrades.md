@@ -50,3 +50,9 @@ Seven runs of 100 to 150 s lost no record and repeated none. Two of them also re
 
 It found one fault. After finalizing, a forgotten old gateway answered each batch with 400, on which shippers drop the batch, because "upgrade this program" was an `Invalid` refusal.
 Making it `Unavailable` gave 503, but an old `tail --follow` then waited for ever and printed nothing. So reads of a file get the first kind, and all else the second.
+
+## A slow append beside the heavy scenarios
+
+In one full run the rolling test's slowest append took 1,019 ms from a new client, where the limit is 1,000. The old clients, which stop half way, saw 358. The test had started so late that the first of the lab's heavy scenarios
+ran beside its second half, on the same cores and disk. In three more runs we logged every append of over 150 ms. No restart of a node cost more than 470 ms, even on a busy machine. But all three runs had appends of 1.8 to 2.2 s
+at the same moment, when no node was being restarted and compilers were writing to the disk. So the test measures its neighbours too. It now starts first and takes more of the lane. Its limit, workload and seed are unchanged.
