@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use protocol::level::Feature;
 use protocol::messages::amendments::{self, Amendment, AmendmentKind};
-use protocol::{FileId, Offset, Version};
+use protocol::messages::numbers::ChunkOrdinal;
+use protocol::{ChunkDigest, FileId, Handle, Offset, Version};
 
 use super::{Catalog, File};
 
@@ -30,7 +31,9 @@ impl Catalog {
         file.amendments.push(Amendment { version: file.version, offsets, kind });
     }
 
-    pub(super) fn note_acknowledged_loss(&mut self, file: FileId, offset: Offset) {
+    pub(super) fn note_acknowledged_loss(&mut self, handle: Handle, prefix: &ChunkDigest) {
+        let (file, offset) = (handle.lease.file, self.chunk_size().end_of(handle.index, prefix));
+        self.tally_give_up(handle.lease, ChunkOrdinal { chunk: handle.index, ordinal: prefix.records });
         self.note_loss(file);
         let is_same = |it: &Amendment| it.kind == AmendmentKind::GivenUp && it.offsets.start == offset;
         if self.file(file).is_some_and(|file| !file.amendments.iter().any(is_same)) {

@@ -157,8 +157,9 @@ pub enum Command {
     ForgetUnknown(ForgetUnknown),
     /// Lengthens a seal from disks alone, by the frames that a disk has come back with (S11).
     Reopen(Added<1>, super::Reopen),
-    /// `NoteLoss` for a frame that may have been acknowledged, at which readers are to stop.
-    NoteAcknowledgedLoss(Added<1>, FileId, Offset),
+    /// `NoteLoss` for a frame that may have been acknowledged, at which readers are to stop. It follows this prefix of its chunk.
+    NoteAcknowledgedLoss(Added<1>, protocol::Handle, protocol::ChunkDigest),
+    Numbering(Added<1>, super::Numbering),
 }
 
 impl Command {
@@ -210,6 +211,8 @@ pub enum Change {
     /// The sealed lease has provisional chunks, which their holders have yet to hear of (S11).
     Sealed(LeaseId),
     Server(ServerNumber),
+    /// The file's next number rose.
+    Numbered(FileId),
     /// A lease is no longer open. The grant is `Ending` if it is to be fenced, and still open if it was released.
     LeaseEnded(Arc<Grant>),
 }
@@ -223,6 +226,7 @@ impl Catalog {
         let answer = authorised.and_then(|()| self.execute(proposal.command, previous));
         self.caller = None;
         self.follow_changed_files();
+        self.number_changed_files();
         self.index_changed_grants();
         Outcome { answer, changes: std::mem::take(&mut self.changes) }
     }
@@ -292,7 +296,8 @@ impl Catalog {
             }
             Command::RefuseClone(addr, incarnation, disk) => self.refuse_clone(addr, incarnation, disk),
             Command::NoteLoss(file) => self.note_loss(file),
-            Command::NoteAcknowledgedLoss(_, file, offset) => self.note_acknowledged_loss(file, offset),
+            Command::NoteAcknowledgedLoss(_, handle, prefix) => self.note_acknowledged_loss(handle, &prefix),
+            Command::Numbering(_, command) => self.apply_numbering(command)?,
             Command::Reopen(_, reopen) => self.reopen(&reopen)?,
             Command::ClaimBatch(request) => return self.claim_batch(request).map(Answer::Claim),
             Command::FinishBatch(request) => return Ok(Answer::IsSoleSender(self.finish_batch(request))),

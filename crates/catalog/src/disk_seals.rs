@@ -6,6 +6,7 @@
 use protocol::level::{Feature, Since};
 use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::chunkserver_control::LateFrames;
+use protocol::messages::numbers::ChunkOrdinal;
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{ChunkDigest, ChunkIndex, Handle, LeaseId, Refusal, Version};
 use serde::{Deserialize, Serialize};
@@ -108,6 +109,13 @@ impl Catalog {
             )));
         }
         let (file, size) = (lease.file, self.chunk_size());
+        let records: u64 = late.chunks.iter().map(|chunk| u64::from(chunk.records)).sum();
+        let old_end = ChunkOrdinal { chunk: end.index, ordinal: end.digest.records };
+        self.tally_reopening(
+            lease,
+            old_end..ChunkOrdinal::start_of(end.limit),
+            records > old_end.ordinal.into(),
+        );
         let version = self.raise_version(file);
         self.provisional.insert(lease, self.reopened_seal(reopen, version));
         // The frames are as old as their neighbours, and retention goes by that.

@@ -121,7 +121,7 @@ impl Catalog {
         self.changed_files(earlier).into_iter().for_each(|id| self.index_leases_of(id));
     }
 
-    fn changed_files(&self, from: usize) -> Vec<FileId> {
+    pub(super) fn changed_files(&self, from: usize) -> Vec<FileId> {
         let file = |change: &Change| if let Change::File(id) = change { Some(*id) } else { None };
         let mut files: Vec<_> = self.changes[from..].iter().filter_map(file).collect();
         files.dedup();

@@ -274,6 +274,9 @@ impl Catalog {
             self.note_disk_seal(id, witnesses, Some(end));
             self.note_cut_batches(id.file, decision.end..self.chunk_size().start_of(limit));
         }
+        if *decision.lacks_a_disk {
+            self.tally_seal_without_a_disk(id);
+        }
         let sealed = self.raise_version(id.file);
         for (index, chunk) in (from.0..).map(ChunkIndex).zip(&decision.chunks) {
             let version = if chunk.finished { id.version } else { sealed };

@@ -12,7 +12,11 @@ impl Catalog {
     }
 
     pub(super) fn finalize(&mut self, level: Level) {
+        let had_numbers = self.has(Feature::Numbers);
         *self.head.settings.level = level.max(self.level());
+        if self.has(Feature::Numbers) && !had_numbers {
+            self.begin_numbering();
+        }
     }
 
     pub fn has(&self, feature: Feature) -> bool {

@@ -38,6 +38,7 @@ mod seal_decision;
 mod servers;
 mod snapshot;
 mod suspensions;
+pub mod tallies;
 mod tokens;
 mod uptime;
 mod width;
@@ -74,6 +75,7 @@ pub use path_limits::MAX_PATH_DEPTH;
 pub use protocol::messages::housekeeping::Mode;
 pub use seal_decision::{SealDecision, SealedChunk};
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
+pub use tallies::Numbering;
 pub use uptime::Uptime;
 pub use width::Succession;
 
@@ -137,6 +139,7 @@ pub struct Catalog {
     planned_move_count: u64,
     ledgers: quotas::Ledgers,
     table: ChunkTable,
+    tallies: tallies::Tallies,
     indices: Indices,
     /// The token whose request is being applied.
     caller: quotas::Owner,

@@ -156,6 +156,7 @@ impl Catalog {
         file.version = version_after(file.version, entries);
         (file.lost_through, file.next) = (file.version, next);
         self.amend(id, known_to..self.chunk_size().start_of(next), AmendmentKind::LostHistory);
+        self.tally_lost_entries(id, entries);
     }
 
     /// Has a lease sealed from whatever any disk still holds. Its servers may have seen it sealed and forgotten it,

@@ -160,6 +160,10 @@ impl Namespace {
         self.nodes.get(&id).map(Arc::as_ref)
     }
 
+    pub fn first_from(&self, from: FileId) -> Option<FileId> {
+        self.nodes.get_next(&from).map(|(id, _)| *id)
+    }
+
     pub fn nodes(&self) -> impl Iterator<Item = (FileId, &Node)> {
         self.nodes.iter().map(|(id, node)| (*id, &**node))
     }
@@ -418,6 +422,7 @@ impl Catalog {
             saved_bytes,
             width: self.width(id),
             was_wide: wide_until.is_some(),
+            numbers: self.numbers_if_caught_up(id).into(),
         }
     }
 

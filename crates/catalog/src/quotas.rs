@@ -231,7 +231,7 @@ impl Catalog {
 
     /// Charges a node's name, and any chunks that it has, to the caller from now on.
     pub(super) fn charge_node_to_caller(&mut self, id: FileId) {
-        let chunks = self.file(id).map_or(0, |file| file.totals.chunks);
+        let chunks = self.file(id).map_or(0, |file| file.totals.chunks) + self.tallies.quota_units(id);
         let owner = self.ledgers.names.refund(&id, 1);
         self.ledgers.names.charge(id, self.caller, 1);
         self.ledgers.chunks.resize(owner, chunks, 0);

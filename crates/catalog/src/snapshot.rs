@@ -36,6 +36,9 @@ pub const STAMP: u8 = 40;
 pub const OLD_IMAGES: u8 = 41;
 pub const MOUNT_POINT: u8 = 42;
 pub const RESTARTS: u8 = 43;
+pub const TALLY: u8 = 50;
+pub const RUN_PAGE: u8 = 51;
+pub const UNVISITED_FILES: u8 = 52;
 
 impl StateMachine for Catalog {
     type Command = Proposal;
@@ -67,6 +70,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.mount_points), &mut parts);
         Table::save(catalog.of(|it| &it.namespace), &mut parts);
         Table::save(catalog.of(|it| &it.answers), &mut parts);
+        Table::save(catalog.of(|it| &it.tallies), &mut parts);
         Table::save(catalog.of(|it| &it.tokens), &mut parts);
         Table::save(catalog.of(|it| &it.ledgers), &mut parts);
         Table::save(catalog.of(|it| &it.retentions), &mut parts);
@@ -107,6 +111,7 @@ impl Catalog {
             MOUNT_POINT => self.mount_points.restore(id, bytes)?,
             NODE => self.namespace.restore(id, bytes)?,
             ANSWER | ANSWER_OWNER => self.answers.restore(id, bytes)?,
+            TALLY | RUN_PAGE | UNVISITED_FILES => self.tallies.restore(id, bytes)?,
             TOKEN | WRITER_KEY => self.tokens.restore(id, bytes)?,
             QUOTAS | NAME_OWNER | LEASE_OWNER => self.ledgers.restore(id, bytes)?,
             RETENTION => self.retentions.restore(id, bytes)?,
@@ -136,7 +141,8 @@ impl Catalog {
         self.leases().for_each(|grant| indices.insert_lease(grant));
         for (id, node) in self.namespace.nodes() {
             self.ledgers.names.recharge(&id, node.location.quota_units());
-            let chunks = node.file.as_ref().map_or(0, |file| file.totals.chunks);
+            let chunks =
+                node.file.as_ref().map_or(0, |file| file.totals.chunks) + self.tallies.quota_units(id);
             self.ledgers.chunks.resize(self.ledgers.names.owner(&id), 0, chunks);
         }
         self.leases.keys().for_each(|lease| self.ledgers.leases.recharge(lease, 1));

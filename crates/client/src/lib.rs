@@ -87,6 +87,7 @@ pub use lines::{Line, LineSplitter};
 pub use locations::{ChunkState, Location};
 pub use protocol::messages::housekeeping::TrashEntry;
 pub use protocol::messages::namespace::{Entry, FileInfo, Opened};
+pub use protocol::messages::numbers::FileNumbers;
 pub use protocol::messages::width::{Bucket, WidthInfo, WidthLimits};
 pub use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, Sequence, Token, WriterId};
 pub use rpc::Credentials;

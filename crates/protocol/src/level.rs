@@ -100,6 +100,10 @@ pub enum Feature {
     #[error("amendments")]
     Amendments,
 
+    /// The catalog numbers each file's records (T1 to T7).
+    #[error("record numbers")]
+    Numbers,
+
     /// A disk that was given to its clone goes back to the process that had it.
     #[error("giving a disk back")]
     DisplacedDisks,

@@ -25,7 +25,7 @@ pub use authorization::{
 pub use chunk::{Chunk, ChunkDigest, ChunkSize, Handle, Holder};
 pub use ids::{
     Addr, ChunkIndex, ClusterId, DiskId, FileId, Incarnation, LeaderEpoch, LogIndex, LogPosition, Nonce,
-    Offset, Sequence, TokenId, Version, WriterId,
+    Offset, RecordNumber, Sequence, TokenId, Version, WriterId,
 };
 pub use lease::{ConcurrentLease, Lease, LeaseId, ReplicaSlot};
 pub use path::{BadPath, FilePath, MAX_PATH_BYTES};

@@ -248,6 +248,10 @@ class Entry:
     width: int = 0
     """How many leases it has now."""
     _stop: int | None = 0
+    first_number: int | None = None
+    """The number of its first stored record. Like `next_number`, it is None until the cluster's upgrade is finalized."""
+    next_number: int | None = None
+    """The first number that it has yet to give."""
 
     @property
     def stop(self) -> int:

@@ -74,6 +74,7 @@ impl LeaseStep {
                     commit: grant.commit,
                     chunks: vec![kept; count as usize],
                     keeps_range: false,
+                    lacks_a_disk: false.into(),
                 };
                 Command::Seal { lease, decision, next }
             }

@@ -97,6 +97,10 @@ impl Catalog {
             let (rows, size) = (self.provisional_rows(lease), self.chunk_size());
             let until = size.start_of(rows.last().map_or(handle.index, |row| row.index) + 1);
             self.note_cut_batches(lease.file, size.end_of(handle.index, &digest)..until);
+            let mut asked = self.provisional[&lease].disks.into_iter().zip(reseal.verified);
+            if asked.any(|(disk, verified)| verified.is_none() && !self.is_destroyed(disk)) {
+                self.tally_seal_without_a_disk(lease);
+            }
             // The later chunks would leave a hole in their writers' order.
             for later in rows.iter().filter(|row| row.index > handle.index) {
                 self.set_row(lease.file, later.index, None);
@@ -126,6 +130,7 @@ impl Catalog {
             return Err(stale_command("a chunk's holders changed after they confirmed it"));
         }
         self.provisional.remove(&lease);
+        self.number_file(lease.file);
         Ok(())
     }
 }

@@ -124,12 +124,14 @@ impl Catalog {
                 if self.is_lost(file, &row) {
                     self.note_loss(file);
                 }
+                self.tally_trimmed_chunk(file, &row);
                 self.set_row(file, row.index, None);
                 (row.index + 1, self.records_end(&row))
             } else if let Some(grant) = self.droppable_skipped_lease(file, keep, self.uptime()) {
                 let Lease { id, first, limit, .. } = grant.lease;
                 self.note_gap_before(file, first);
                 self.note_loss(file);
+                self.tally_trimmed_lease(id, limit);
                 self.drop_skipped_lease(id);
                 (limit, self.chunk_size().start_of(limit))
             } else {
@@ -149,6 +151,7 @@ impl Catalog {
                 );
             }
             self.forget_concurrent_leases(file, until);
+            self.number_file(file);
             dropped.chunks_left -= 1;
         }
     }

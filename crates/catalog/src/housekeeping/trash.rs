@@ -141,6 +141,7 @@ impl Catalog {
         } else if self.leases_of(id).next().is_none() && self.table.rows(id, ChunkIndex(0)).next().is_none() {
             let node = self.namespace.remove(id);
             self.head.file_count -= u64::from(node.file.is_some());
+            self.forget_tally(id);
             self.ledgers.names.refund(&id, node.location.quota_units());
             self.retentions.set(id, None);
             self.width_rules.set(id, None);

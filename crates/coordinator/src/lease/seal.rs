@@ -76,6 +76,7 @@ pub fn choose_end(input: &SealInput) -> Option<SealDecision> {
         commit,
         chunks: input.sealed_chunks(chunks, commit),
         keeps_range,
+        lacks_a_disk: (keeps_range && reports.contains(&ReplicaReport::Away)).into(),
     })
 }
 

@@ -6,6 +6,7 @@
 //! | [`layout`] | client | coordinator | 200… |
 //! | [`batches`] | client | coordinator | 221… |
 //! | [`producers`] | client | coordinator | 225 |
+//! | [`numbers`] | client | coordinator | 230… |
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
@@ -78,6 +79,7 @@ pub mod housekeeping;
 pub mod layout;
 pub mod members;
 pub mod namespace;
+pub mod numbers;
 pub mod producers;
 pub mod quotas;
 pub mod reach;
@@ -125,6 +127,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     layout::visit(visitor);
     members::visit(visitor);
     namespace::visit(visitor);
+    numbers::visit(visitor);
     chunkserver_control::visit(visitor);
     quotas::visit(visitor);
     reach::visit(visitor);

@@ -102,6 +102,8 @@ pub struct FileInfo {
     pub width: u32,
     /// Some part that hasn't been trimmed was written under concurrent leases, so its offsets aren't in order of time.
     pub was_wide: bool,
+    /// The bounds of its records' numbers. `None` until the cluster's upgrade is finalized and its old records have been numbered.
+    pub numbers: crate::level::Hint<1, Option<super::numbers::FileNumbers>>,
 }
 
 impl FileInfo {

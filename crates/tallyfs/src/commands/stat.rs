@@ -34,6 +34,7 @@ impl Stat {
                 ("stored", show_bytes(file.stored_bytes())),
                 ("chunks", show_count(file.chunks)),
                 ("offsets", show_offsets(&file)),
+                ("numbers", show_numbers(&file)),
                 ("open", if file.width > 0 { "yes" } else { "no" }.into()),
                 ("width", file.width.to_string()),
             ]);
@@ -49,6 +50,13 @@ fn show_offsets(FileInfo { start, end, .. }: &FileInfo) -> String {
     }
 }
 
+fn show_numbers(file: &FileInfo) -> String {
+    match *file.numbers {
+        Some(numbers) => format!("first {}, next {}", numbers.first, numbers.next),
+        None => "none yet; records are numbered after `tallyfs upgrade finalize`".to_owned(),
+    }
+}
+
 pub fn kind(entry: &Entry) -> &'static str {
     if entry.file.is_some() { "file" } else { "directory" }
 }
@@ -60,6 +68,7 @@ pub fn to_json(path: &FilePath, entry: &Entry) -> Value {
             "id": file.id, "records": file.records, "bytes": file.payload_bytes, "chunks": file.chunks,
             "payload_bytes": file.payload_bytes, "stored_bytes": file.stored_bytes(),
             "start": file.start, "end": file.end, "open": file.width > 0, "width": file.width,
+            "first_number": file.numbers.map(|it| it.first), "next_number": file.numbers.map(|it| it.next),
         }),
     };
     described["path"] = json!(path);

@@ -17,6 +17,7 @@ use protocol::messages::heartbeat::{Progress, Register};
 use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::layout::Locate;
 use protocol::messages::namespace::{Creation, List, Remove, Rename};
+use protocol::messages::numbers::ListRuns;
 use protocol::messages::width::{SetWidth, WidthLimits};
 use protocol::wire::MAX_MESSAGE_BYTES;
 use protocol::{
@@ -125,8 +126,13 @@ impl Log {
                 log.apply(Command::End { lease, reason: Reason::Restarted, suspect: None });
             }
             let chunks = vec![SealedChunk { digest: FULL, finished: false, held: [true, false, false] }; 2];
-            let decision =
-                SealDecision { end: chunk_size.start_of(ChunkIndex(4)), commit, chunks, keeps_range: false };
+            let decision = SealDecision {
+                end: chunk_size.start_of(ChunkIndex(4)),
+                commit,
+                chunks,
+                keeps_range: false,
+                lacks_a_disk: false.into(),
+            };
             match name {
                 "/a/b" => log.apply(Command::Seal { lease, decision, next: Vec::new() }),
                 "/b" => log.apply(Command::Skip(lease)),
@@ -258,6 +264,10 @@ pub fn check_invariants(catalog: &Catalog) {
         assert!(rows.iter().all(|row| row.lease <= row.version && row.version <= file.version));
         assert!(rows.is_sorted_by(|a, b| a.index < b.index && a.lease <= b.lease), "leases overlap");
         wide_files::check_file(catalog, id);
+        let request = ListRuns { added: Default::default(), file: id, from: Default::default(), limit: 1000 };
+        if let Ok(page) = catalog.run_page(protocol::ClusterId(1), &request) {
+            assert!(page.until <= page.numbers.next);
+        }
         let layout = catalog.layout(
             protocol::ClusterId(1),
             &Locate { file: id, from: ChunkIndex(0), limit: 1000 },
@@ -347,7 +357,13 @@ pub fn known_in(catalog: &Catalog) -> KnownValues {
                 finished: false,
                 held: [true, true, false],
             });
-            known.add([SealDecision { end, commit: start, chunks: kept.collect(), keeps_range: false }]);
+            known.add([SealDecision {
+                end,
+                commit: start,
+                chunks: kept.collect(),
+                keeps_range: false,
+                lacks_a_disk: false.into(),
+            }]);
             known.add([Progress { lease, commit: end, first, chunks }]);
         }
     }

@@ -22,6 +22,7 @@ use protocol::messages::layout::{
 };
 use protocol::messages::members::{FindLeader, GetMembers};
 use protocol::messages::namespace::{Creation, List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
+use protocol::messages::numbers::{AwaitNumbered, AwaitRuns, ChunkOrdinal, FindNumber, ListRuns};
 use protocol::messages::producers::RegisterProducer;
 use protocol::messages::reach::{Echo, Identify};
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
@@ -94,6 +95,15 @@ pub fn all() -> Result<Vec<Flood>> {
         Locate => it.call(Locate { file: data_file(it), from: ChunkIndex(0), limit: u32::MAX }).await;
         ListLeases => it.call(ListLeases { file: data_file(it) }).await;
         ListAmendments => it.call(ListAmendments { file: data_file(it), added: Default::default() }).await;
+        ListRuns => it.call(runs_from(it, 0)).await;
+        AwaitRuns => it.call(AwaitRuns(runs_from(it, 0), Version(0))).await;
+        AwaitNumbered => {
+            it.call(AwaitNumbered { added: Default::default(), file: data_file(it), version: Version(0), marks: Vec::new() }).await
+        };
+        FindNumber => {
+            let among = vec![ChunkOrdinal::default()..ChunkOrdinal::MAX; 256];
+            it.call(FindNumber { added: Default::default(), file: data_file(it), among }).await
+        };
         FindResendHorizon => {
             it.call(FindResendHorizon { file: data_file(it), offset: Offset(u64::MAX), window: Duration::from_secs(120) }).await
         };
@@ -247,6 +257,15 @@ fn new_claim(it: &Sender) -> ClaimBatch {
 
 fn data_file(sender: &Sender) -> FileId {
     sender.attacker.data.1.id.file
+}
+
+fn runs_from(sender: &Sender, from: u64) -> ListRuns {
+    ListRuns {
+        added: Default::default(),
+        file: data_file(sender),
+        from: protocol::RecordNumber(from),
+        limit: u32::MAX,
+    }
 }
 
 fn any_file(sender: &Sender) -> FileId {

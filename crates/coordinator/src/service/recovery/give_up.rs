@@ -21,7 +21,7 @@ pub async fn give_up(leader: Arc<Leader>, request: GiveUp) -> Result<(), Refusal
     tracing::warn!(%handle, file = frame.path, offset = %frame.offset, %disk, "an operator gives up on a replica");
     // A commit mark can show that the frame was acknowledged, but nothing can show that it wasn't.
     let note = match leader.read(|catalog| catalog.has(Feature::Amendments)) {
-        true => Command::NoteAcknowledgedLoss(Added, handle.lease.file, frame.offset),
+        true => Command::NoteAcknowledgedLoss(Added, handle, prefix),
         false => Command::NoteLoss(handle.lease.file),
     };
     leader.propose(note).await?;

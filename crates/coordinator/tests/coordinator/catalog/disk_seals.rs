@@ -12,8 +12,13 @@ fn seal_from_disks(log: &mut Log, file: FileId) -> Reopen {
     let lease = log.grant(file);
     let grant = log.lease(lease).unwrap().clone();
     log.end(lease).unwrap();
-    let decision =
-        SealDecision { end: grant.commit, commit: grant.commit, chunks: Vec::new(), keeps_range: true };
+    let decision = SealDecision {
+        end: grant.commit,
+        commit: grant.commit,
+        chunks: Vec::new(),
+        keeps_range: true,
+        lacks_a_disk: false.into(),
+    };
     log.apply(Command::Seal { lease, decision, next: Vec::new() }).unwrap();
     let late = LateFrames { chunks: chunks(0, CHUNK * 3 / 2), was_committed: false };
     Reopen { lease, end: log.reopenable_end(lease).unwrap(), disk: grant.disks[2], late }

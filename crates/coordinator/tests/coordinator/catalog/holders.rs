@@ -23,7 +23,7 @@ impl Log {
     }
 
     /// The receipt that a disk would give, if it were asked to adopt a chunk now.
-    fn adopt_receipt(&self, disk: u64) -> AdoptReceipt {
+    pub fn adopt_receipt(&self, disk: u64) -> AdoptReceipt {
         let disk = self.number(disk);
         AdoptReceipt {
             disk,
@@ -32,7 +32,7 @@ impl Log {
         }
     }
 
-    fn add_holder(
+    pub fn add_holder(
         &mut self,
         handle: Handle,
         receipt: AdoptReceipt,

@@ -21,7 +21,13 @@ pub fn seal(lease: LeaseId, from: u32, commit: u64, end: u64, next: Option<Lease
     let chunks = (u64::from(from)..).zip(chunks(from, end)).map(kept).collect();
     Command::Seal {
         lease,
-        decision: SealDecision { end: Offset(end), commit: Offset(commit), chunks, keeps_range: false },
+        decision: SealDecision {
+            end: Offset(end),
+            commit: Offset(commit),
+            chunks,
+            keeps_range: false,
+            lacks_a_disk: false.into(),
+        },
         next: next.into_iter().collect(),
     }
 }

@@ -11,6 +11,7 @@ mod limits;
 mod losses;
 mod moves;
 mod namespace;
+mod numbers;
 mod old_images;
 mod placement;
 mod resend_horizon;

@@ -45,7 +45,7 @@ fn needs(method: u16) -> Needs {
         100 | 101 | 203 | 741 | 763 => Needs::AnyRightOnTarget,
         102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
         103 | 200 | 206 | 208 | 220..=222 | 300 | 770 => Needs::AppendTarget,
-        715 => Needs::ReadTarget,
+        230..=233 | 715 => Needs::ReadTarget,
         632 => Needs::Coordinator,
         225 => Needs::AppendSomewhere,
         104 | 105 | 726 | 727 | 729..=732 | 740 => Needs::AdminTarget,

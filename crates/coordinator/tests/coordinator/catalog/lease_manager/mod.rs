@@ -77,7 +77,7 @@ impl Leader {
                     self.causes.push(cause);
                 }
                 Change::Server(number) => self.servers.refresh_server(&self.log, number, self.now),
-                Change::Sealed(_) => {}
+                Change::Sealed(_) | Change::Numbered(_) => {}
             }
         }
         self.log.leases_of(self.file).map(|grant| grant.lease.id).filter(|it| it.version > before).collect()

@@ -1,0 +1,148 @@
+//! What readers and the leader ask about files' numbers (T8).
+
+use protocol::level::Feature;
+use protocol::messages::numbers::{
+    AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, ListRuns, LiveLease, RUNS_PER_PAGE_MAX, RunPage,
+};
+use protocol::messages::width::MAX_WIDTH;
+use protocol::{ClusterId, FileId, LeaseId, Offset, RecordNumber, Refusal, Version};
+
+use super::view::CatalogFile;
+use super::{FileView, Standing, Tally};
+use crate::{Catalog, Stage};
+
+/// A cursor has a position in each of a file's leases, and this leaves as many again for closed and for skipped ones.
+const RANGES_MAX: usize = 4 * MAX_WIDTH as usize;
+
+impl Catalog {
+    fn tally_for_reader(&self, file: FileId) -> Result<(&Tally, CatalogFile<'_>), Refusal> {
+        self.require(Feature::Numbers)?;
+        self.live_file(file)?;
+        Ok((self.tallies.get(file), CatalogFile { catalog: self, file }))
+    }
+
+    pub fn file_numbers(&self, file: FileId) -> FileNumbers {
+        self.tallies.get(file).numbers()
+    }
+
+    /// `None` until the file has been numbered as far as it can be.
+    pub(crate) fn numbers_if_caught_up(&self, file: FileId) -> Option<FileNumbers> {
+        (self.has(Feature::Numbers) && !self.tallies.is_behind(file)).then(|| self.file_numbers(file))
+    }
+
+    /// How many numbers have been given from `from` on, less those of leaps. That is the lag of a reader which is there.
+    pub fn count_numbers_from(&self, file: FileId, from: RecordNumber) -> u64 {
+        let tally = self.tallies.get(file);
+        let from = from.max(tally.numbers().first);
+        let leaps = tally.leaps().iter().map(|leap| &leap.numbers);
+        let leapt: u64 = leaps.map(|leap| leap.end.0.saturating_sub(leap.start.max(from).0)).sum();
+        tally.next().0.saturating_sub(from.0).saturating_sub(leapt)
+    }
+
+    /// Whether a reader may have had every number below this one, from the catalog or from a base (T4).
+    pub fn may_have_reached(&self, file: FileId, number: RecordNumber) -> bool {
+        number <= self.tallies.get(file).unused_from()
+    }
+
+    /// The file's lease that has a base and may still commit records (T4).
+    pub fn live_lease(&self, file: FileId) -> Option<LiveLease> {
+        let is_open = |version| self.lease(LeaseId { file, version }).is_some_and(|it| it.stage.is_open());
+        self.tallies.get(file).lease_with_base().filter(|live| is_open(live.lease))
+    }
+
+    pub fn run_page(&self, cluster: ClusterId, request: &ListRuns) -> Result<RunPage, Refusal> {
+        let &ListRuns { file, from, limit, .. } = request;
+        let (tally, view) = self.tally_for_reader(file)?;
+        let limit = limit.min(RUNS_PER_PAGE_MAX) as usize;
+        let leaps = tally.leaps().iter().filter(|leap| from < leap.numbers.end);
+        let until = leaps.clone().nth(RUNS_PER_PAGE_MAX as usize).map_or(tally.next(), |it| it.numbers.start);
+        let mut all_runs = tally.runs_from(from, &view).take_while(|run| run.first < until);
+        let runs = all_runs.by_ref().take(limit).collect();
+        let until = all_runs.next().map_or(until, |run| run.first).max(from);
+        let skipped = self.leases_of(file).filter(|grant| grant.stage == Stage::Skipped);
+        Ok(RunPage {
+            cluster,
+            numbers: tally.numbers(),
+            runs,
+            leaps: leaps.take_while(|leap| leap.numbers.start < until).cloned().collect(),
+            until,
+            live: self.live_lease(file),
+            skipped: skipped
+                .map(|it| it.lease.id.version)
+                .find(|it| tally.unsettled().any(|(lease, _)| lease == *it)),
+        })
+    }
+
+    pub fn find_number(&self, request: &FindNumber) -> Result<RecordNumber, Refusal> {
+        let (tally, view) = self.tally_for_reader(request.file)?;
+        if request.among.len() > RANGES_MAX {
+            return Err(Refusal::Invalid(format!("a number can be sought in at most {RANGES_MAX} ranges")));
+        }
+        Ok(tally.lowest_among(&request.among, &view))
+    }
+
+    /// The file's next number, if each lease up to the request's version is settled or is numbered up to its mark (T9).
+    pub fn end_if_numbered(&self, request: &AwaitNumbered) -> Result<Option<RecordNumber>, Refusal> {
+        let (tally, view) = self.tally_for_reader(request.file)?;
+        if request.marks.len() > RANGES_MAX {
+            return Err(Refusal::Invalid(format!("a read can end at no more than {RANGES_MAX} marks")));
+        }
+        let is_wanted = |(lease, _): &(Version, ChunkOrdinal)| *lease <= request.version;
+        let waiting = tally.waiting(&view).map(|(lease, first)| (lease, ChunkOrdinal::start_of(first)));
+        let is_numbered = tally.unsettled().filter(is_wanted).chain(waiting.take_while(is_wanted)).all(
+            |(version, next)| {
+                let numbered_to = self.offset_at_or_before(LeaseId { file: request.file, version }, next);
+                request.marks.iter().any(|(lease, mark)| *lease == version && *mark <= numbered_to)
+            },
+        );
+        Ok(is_numbered.then(|| tally.next()))
+    }
+
+    /// The highest offset that the catalog knows not to be past a record of a lease.
+    fn offset_at_or_before(&self, lease: LeaseId, record: ChunkOrdinal) -> Offset {
+        let grant = self.lease(lease).filter(|grant| grant.lease.unrecorded == record.chunk);
+        let before = grant.map(|grant| grant.open_chunk).filter(|open| open.records <= record.ordinal);
+        self.chunk_size().end_of(record.chunk, &before.unwrap_or_default())
+    }
+}
+
+/// What the leader has to propose.
+impl Catalog {
+    pub fn is_followed(&self, file: FileId) -> bool {
+        self.tallies.followed().contains(&file)
+    }
+
+    pub fn followed_files(&self) -> impl Iterator<Item = FileId> {
+        self.tallies.followed().iter().copied()
+    }
+
+    pub fn has_numbering_backlog(&self) -> bool {
+        self.tallies.first_behind().or(self.tallies.unvisited_from()).is_some()
+    }
+
+    /// Whether the file is part of that backlog.
+    pub fn is_numbering_behind(&self, file: FileId) -> bool {
+        self.tallies.is_behind(file)
+    }
+
+    /// The files whose numbers are waiting for a lease that has lost all its disks. The entry that destroys a disk doesn't visit
+    /// its leases, so only a [`CatchUp`](super::Numbering::CatchUp) lets them go on (T5).
+    pub fn files_awaiting_destroyed_leases(&self) -> impl Iterator<Item = FileId> {
+        let unsealed = self.unsealed_leases().map(|grant| grant.lease.id);
+        let undecided = unsealed.chain(self.provisional_seals().map(|(lease, _)| lease));
+        let is_awaited = |&LeaseId { file, version }: &LeaseId| {
+            let standing = CatalogFile { catalog: self, file }.standing(version);
+            matches!(standing, Standing::Undecided { are_disks_destroyed: true, .. })
+                && self.tallies.get(file).unsettled().any(|(lease, _)| lease == version)
+        };
+        undecided.filter(is_awaited).map(|lease| lease.file)
+    }
+
+    /// The active lease that has to end before a reopened seal's records can be numbered (T5).
+    pub fn lease_before_late_records(&self, file: FileId) -> Option<LeaseId> {
+        let lease = LeaseId { file, version: self.live_lease(file)?.lease };
+        let is_in_the_way = self.tallies.get(file).has_late_records(&CatalogFile { catalog: self, file });
+        Some(lease)
+            .filter(|lease| is_in_the_way && self.lease(*lease).is_some_and(|it| it.stage == Stage::Active))
+    }
+}
