@@ -11,6 +11,7 @@ use protocol::messages::admin::Reason;
 use protocol::messages::batches::{Claim, ClaimBatch, FinishBatch};
 use protocol::messages::changes::Revision;
 use protocol::messages::chunkserver_control::Discard;
+use protocol::messages::consumers::{ChangeConsumer, ConsumerState};
 use protocol::messages::heartbeat::{Progress, Register, Stamp};
 use protocol::messages::namespace::{Creation, Remove, Rename};
 use protocol::messages::producers::{ProducerEpoch, RegisterProducer};
@@ -160,6 +161,9 @@ pub enum Command {
     /// `NoteLoss` for a frame that may have been acknowledged, at which readers are to stop. It follows this prefix of its chunk.
     NoteAcknowledgedLoss(Added<1>, protocol::Handle, protocol::ChunkDigest),
     Numbering(Added<1>, super::Numbering),
+    ChangeConsumer(ChangeConsumer),
+    /// The commits and claims that were waiting, each with the token that asked for it (T11).
+    ConsumerSteps(Added<1>, Vec<(Option<TokenId>, super::ConsumerStep)>),
 }
 
 impl Command {
@@ -201,6 +205,9 @@ pub enum Answer {
     /// Whether nobody else was told to send a batch that has been finished.
     IsSoleSender(bool),
     ProducerEpoch(protocol::level::Added<1>, ProducerEpoch),
+    Consumer(Added<1>, Option<ConsumerState>),
+    /// The outcome of each step, with the range that a claim got.
+    ConsumerSteps(Added<1>, Vec<Result<Option<std::ops::Range<protocol::RecordNumber>>, Refusal>>),
 }
 
 /// What the leader has to look at again.
@@ -299,6 +306,10 @@ impl Catalog {
             Command::NoteAcknowledgedLoss(_, handle, prefix) => self.note_acknowledged_loss(handle, &prefix),
             Command::Numbering(_, command) => self.apply_numbering(command)?,
             Command::Reopen(_, reopen) => self.reopen(&reopen)?,
+            Command::ChangeConsumer(request) => {
+                return self.apply_once(request.nonce, |catalog| catalog.change_consumer(&request));
+            }
+            Command::ConsumerSteps(_, steps) => return Ok(self.apply_consumer_steps(steps)),
             Command::ClaimBatch(request) => return self.claim_batch(request).map(Answer::Claim),
             Command::FinishBatch(request) => return Ok(Answer::IsSoleSender(self.finish_batch(request))),
             Command::Finalize(level) => self.finalize(level),

@@ -11,6 +11,7 @@ mod chunk_table;
 mod chunks;
 mod clones;
 mod command;
+mod consumers;
 pub mod denials;
 mod disk_seals;
 mod epochs;
@@ -61,6 +62,7 @@ pub use assignments::{AssignmentChanges, AssignmentSet};
 pub use chunk_table::{ChunkTable, Holders, Row, Usage};
 pub use chunks::Provisional;
 pub use command::{Answer, Change, Command, LeaseTerms, Outcome, Proposal};
+pub use consumers::{ConsumerPlace, ConsumerStep, RangeClaim};
 pub use disk_seals::Reopen;
 pub use failover_stats::STORM_WINDOW;
 pub use grants::MAX_LEASES_PER_SERVER;
@@ -123,6 +125,7 @@ pub struct Catalog {
     namespace: namespace::Namespace,
     answers: request_dedup::Answers,
     batches: batches::Batches,
+    consumers: consumers::Consumers,
     producers: producers::Producers,
     /// Every lease that isn't sealed.
     leases: OrdMap<LeaseId, Arc<Grant>>,

@@ -246,7 +246,7 @@ impl Catalog {
             .map_err(Refusal::Invalid)
     }
 
-    fn check_names_of(&self, owner: Owner, more: u64) -> Result<(), Refusal> {
+    pub(super) fn check_names_of(&self, owner: Owner, more: u64) -> Result<(), Refusal> {
         let remedy = "remove files or directories and empty the trash";
         let checked = self.ledgers.names.check(self.ledgers.quotas.names, owner, more, "names", remedy);
         checked.map_err(Refusal::Invalid)

@@ -39,6 +39,7 @@ pub const RESTARTS: u8 = 43;
 pub const TALLY: u8 = 50;
 pub const RUN_PAGE: u8 = 51;
 pub const UNVISITED_FILES: u8 = 52;
+pub const CONSUMER: u8 = 60;
 
 impl StateMachine for Catalog {
     type Command = Proposal;
@@ -71,6 +72,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.namespace), &mut parts);
         Table::save(catalog.of(|it| &it.answers), &mut parts);
         Table::save(catalog.of(|it| &it.tallies), &mut parts);
+        Table::save(catalog.of(|it| &it.consumers), &mut parts);
         Table::save(catalog.of(|it| &it.tokens), &mut parts);
         Table::save(catalog.of(|it| &it.ledgers), &mut parts);
         Table::save(catalog.of(|it| &it.retentions), &mut parts);
@@ -112,6 +114,7 @@ impl Catalog {
             NODE => self.namespace.restore(id, bytes)?,
             ANSWER | ANSWER_OWNER => self.answers.restore(id, bytes)?,
             TALLY | RUN_PAGE | UNVISITED_FILES => self.tallies.restore(id, bytes)?,
+            CONSUMER => self.consumers.restore(id, bytes)?,
             TOKEN | WRITER_KEY => self.tokens.restore(id, bytes)?,
             QUOTAS | NAME_OWNER | LEASE_OWNER => self.ledgers.restore(id, bytes)?,
             RETENTION => self.retentions.restore(id, bytes)?,
@@ -137,6 +140,7 @@ impl Catalog {
     fn rebuild_indices(&mut self) {
         self.namespace.count_paths();
         self.answers.reindex();
+        self.consumers.charges().for_each(|(owner, units)| self.ledgers.names.resize(owner, 0, units));
         let mut indices = Indices::default();
         self.leases().for_each(|grant| indices.insert_lease(grant));
         for (id, node) in self.namespace.nodes() {

@@ -88,6 +88,10 @@ pub enum Feature {
     #[error("producers' epochs")]
     ProducerEpochs,
 
+    /// The catalog keeps the places of consumers, and the claims of pools (T11, T12).
+    #[error("consumers")]
+    Consumers,
+
     /// Chunkservers save the log position of each confirmed change (S19).
     #[error("witnesses")]
     Witnesses,

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::level::Added;
+use crate::messages::consumers::Superseded;
 use crate::{Addr, FileId, FilePath, LogIndex, Offset};
 
 /// Unless it is [`InDoubt`](Self::InDoubt) or [`Unconfirmed`](Self::Unconfirmed), a refusal means that this send of the
@@ -76,4 +77,12 @@ pub enum Refusal {
     /// caller asks again until its timeout, and is then left in doubt.
     #[error("{1}")]
     Unconfirmed(Added<1>, String),
+    #[error("{1}")]
+    Superseded(Added<1>, Superseded),
+}
+
+impl From<Superseded> for Refusal {
+    fn from(cause: Superseded) -> Self {
+        Self::Superseded(Added, cause)
+    }
 }

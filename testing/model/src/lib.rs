@@ -8,6 +8,7 @@
 //!
 //! [`wide`] is a second model, of a design that is not built: a file with several leases open at once.
 
+pub mod consumers;
 pub mod late_disk;
 mod log;
 mod machines;

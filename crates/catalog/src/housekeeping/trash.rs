@@ -135,6 +135,9 @@ impl Catalog {
     fn purge_some_of(&mut self, id: FileId, dropped: &mut DroppedChunks) {
         self.drop_oldest(id, Keep::From(Offset(u64::MAX)), dropped);
         dropped.chunks_left = dropped.chunks_left.saturating_sub(1);
+        if self.purge_a_consumer(id) {
+            return;
+        }
         let child = self.children(id, None).next();
         if let Some(child) = child {
             self.mark_for_purge(child);

@@ -143,8 +143,4 @@ impl Catalog {
             }
         }
     }
-
-    /// The numbers from `end` on will be given to new records, though a base may have given them out before (T4). The catalog
-    /// keeps no reader's place that could be past it.
-    fn lower_places(&mut self, _file: FileId, _end: protocol::RecordNumber) {}
 }

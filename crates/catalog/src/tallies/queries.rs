@@ -2,7 +2,8 @@
 
 use protocol::level::Feature;
 use protocol::messages::numbers::{
-    AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, ListRuns, LiveLease, RUNS_PER_PAGE_MAX, RunPage,
+    AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, ListRuns, LiveLease, RUNS_PER_PAGE_MAX, Run,
+    RunPage,
 };
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{ClusterId, FileId, LeaseId, Offset, RecordNumber, Refusal, Version};
@@ -37,6 +38,20 @@ impl Catalog {
         let leaps = tally.leaps().iter().map(|leap| &leap.numbers);
         let leapt: u64 = leaps.map(|leap| leap.end.0.saturating_sub(leap.start.max(from).0)).sum();
         tally.next().0.saturating_sub(from.0).saturating_sub(leapt)
+    }
+
+    /// The number that is `count` on from `from`, with leaps not counted.
+    pub(crate) fn number_after(&self, file: FileId, from: RecordNumber, count: u64) -> RecordNumber {
+        let leaps = self.tallies.get(file).leaps().iter().map(|leap| &leap.numbers);
+        leaps.fold(RecordNumber(from.0.saturating_add(count)), |end, leap| match leap.start < end {
+            true => end + leap.end.0.saturating_sub(leap.start.max(from).0),
+            false => end,
+        })
+    }
+
+    /// Where the first stored record from a number on is.
+    pub fn first_run_from(&self, file: FileId, from: RecordNumber) -> Option<Run> {
+        self.tallies.get(file).runs_from(from, &CatalogFile { catalog: self, file }).next()
     }
 
     /// Whether a reader may have had every number below this one, from the catalog or from a base (T4).

@@ -8,6 +8,7 @@ use std::any::Any;
 use protocol::messages::admin::{FailOver, Status};
 use protocol::messages::batches::{ClaimBatch, FinishBatch};
 use protocol::messages::changes::{GetRevision, Once};
+use protocol::messages::consumers::{ChangeConsumer, ClaimRange, CommitRange, GetLagReport, RenewClaim};
 use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers};
 use protocol::messages::layout::{AwaitBucketLease, AwaitLease, CannotReach, DeclareRetryTime};
 use protocol::messages::namespace::{Open, Stat};
@@ -32,7 +33,7 @@ pub enum Rule {
     Read,
     /// It waits for the check of the history, and its answer waits for witnesses.
     Change,
-    /// The same for a change that comes with every batch of appends, for which enough coordinators will do instead.
+    /// The same for a change that comes with every batch of records, for which enough coordinators will do instead.
     FrequentChange,
 }
 
@@ -44,7 +45,9 @@ impl Rule {
             Status::METHOD | GetUpgrade::METHOD | GetTraffic::METHOD | ReadBackup::METHOD => Self::Always,
             GetLoss::METHOD | AcceptLoss::METHOD => Self::Always,
 
-            ListServers::METHOD | GetRepairInfo::METHOD | BeginBackup::METHOD => Self::UncheckedRead,
+            ListServers::METHOD | GetRepairInfo::METHOD | BeginBackup::METHOD | GetLagReport::METHOD => {
+                Self::UncheckedRead
+            }
             // The root is in every history, and clients ask for it to learn whether anybody answers.
             _ if any.downcast_ref().is_some_and(|it: &Stat| it.path.split_last().is_none()) => {
                 Self::UncheckedRead
@@ -62,6 +65,8 @@ impl Rule {
             _ if R::IS_READ_ONLY || any.downcast_ref().is_some_and(|it: &Open| it.create.is_none()) => {
                 Self::Read
             }
+            RenewClaim::METHOD => Self::Read,
+            ChangeConsumer::METHOD | ClaimRange::METHOD | CommitRange::METHOD => Self::FrequentChange,
             ClaimBatch::METHOD => Self::FrequentChange,
             _ => Self::Change,
         }

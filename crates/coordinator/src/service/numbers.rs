@@ -60,7 +60,7 @@ impl Leader {
     }
 
     /// Waits until `answer` gives something or the long poll times out, and has the file numbered meanwhile.
-    async fn await_numbers<T>(
+    pub(super) async fn await_numbers<T>(
         self: &Arc<Self>,
         file: FileId,
         answer: impl Fn(&Catalog) -> Result<Option<T>, Refusal>,

@@ -7,6 +7,7 @@
 //! | [`batches`] | client | coordinator | 221… |
 //! | [`producers`] | client | coordinator | 225 |
 //! | [`numbers`] | client | coordinator | 230… |
+//! | [`consumers`] | client | coordinator | 250… |
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
@@ -73,6 +74,7 @@ pub mod amendments;
 pub mod batches;
 pub mod changes;
 pub mod chunkserver_control;
+pub mod consumers;
 pub mod data;
 pub mod heartbeat;
 pub mod housekeeping;
@@ -120,6 +122,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     amendments::visit(visitor);
     batches::visit(visitor);
     changes::visit(visitor);
+    consumers::visit(visitor);
     data::visit(visitor);
     visitor.visit::<data::Read>();
     visitor.visit::<data::Tail>();

@@ -12,6 +12,10 @@ use protocol::frame::Header;
 use protocol::messages::amendments::ListAmendments;
 use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord};
 use protocol::messages::changes::{GetRevision, Once};
+use protocol::messages::consumers::{
+    ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerHandle, GetConsumer, ListConsumers,
+    RenewClaim,
+};
 use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, ReportDamage, Tail};
 use protocol::messages::housekeeping::{
     self, EmptyTrash, GetRetention, ListTrash, PreviewDrop, Retention, TrimTo, Undelete,
@@ -89,6 +93,21 @@ pub fn all() -> Result<Vec<Flood>> {
         };
         Remove => remove(it, create(it).await?).await;
         Remove "leased" => remove(it, create_with_lease(it).await?).await;
+
+        GetConsumer => it.call(GetConsumer { added: Default::default(), file: data_file(it), name: "pool".parse().ok()? }).await;
+        ChangeConsumer => open_consumer(it, &nonce().to_string(), false).await;
+        ClaimRange => claim(it).await;
+        RenewClaim => {
+            let ClaimRange { added, consumer, claim, .. } = claim(it).await?;
+            it.call(RenewClaim { added, consumer, claim, release: true }).await
+        };
+        CommitRange => {
+            let consumer = open_consumer(it, &nonce().to_string(), false).await?;
+            for _ in 0..100 {
+                it.call(CommitRange { added: Default::default(), consumer, numbers: Default::default(), claim: None }).await?;
+            }
+        };
+        ListConsumers => it.call(ListConsumers { added: Default::default(), path: path(DIRECTORY), name: None, from: None }).await;
 
         AwaitLease => it.call(AwaitLease { file: any_file(it), past: Version(0) }).await;
         AwaitLease "new" => create_with_lease(it).await;
@@ -266,6 +285,31 @@ fn runs_from(sender: &Sender, from: u64) -> ListRuns {
         from: protocol::RecordNumber(from),
         limit: u32::MAX,
     }
+}
+
+async fn open_consumer(sender: &Sender, name: &str, is_shared: bool) -> Option<ConsumerHandle> {
+    let request = ChangeConsumer {
+        added: Default::default(),
+        nonce: nonce(),
+        file: data_file(sender),
+        name: name.parse().ok()?,
+        seen: None,
+        change: ConsumerChange::Open { is_shared },
+    };
+    Some(sender.call(request).await??.handle)
+}
+
+async fn claim(sender: &Sender) -> Option<ClaimRange> {
+    let consumer = open_consumer(sender, "pool", true).await?;
+    let request = ClaimRange {
+        added: Default::default(),
+        consumer,
+        claim: nonce(),
+        records_max: 1,
+        until: None,
+        wait: false,
+    };
+    sender.call(request.clone()).await.map(|_| request)
 }
 
 fn any_file(sender: &Sender) -> FileId {

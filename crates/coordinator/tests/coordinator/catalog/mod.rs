@@ -2,6 +2,7 @@
 
 mod batches;
 mod closed_leases;
+mod consumers;
 mod disk_seals;
 mod expiry;
 mod holders;

@@ -47,6 +47,8 @@ fn needs(method: u16) -> Needs {
         103 | 200 | 206 | 208 | 220..=222 | 300 | 770 => Needs::AppendTarget,
         230..=233 | 715 => Needs::ReadTarget,
         632 => Needs::Coordinator,
+        250..=255 => Needs::ReadTarget,
+        256 => Needs::Observer,
         225 => Needs::AppendSomewhere,
         104 | 105 | 726 | 727 | 729..=732 | 740 => Needs::AdminTarget,
         700 | 701 | 704 | 720 | 723 | 792 | 800 => Needs::Observer,

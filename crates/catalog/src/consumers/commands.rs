@@ -1,0 +1,238 @@
+//! The commands that change consumers.
+
+use std::ops::Range;
+
+use protocol::level::{Added, Feature};
+use protocol::messages::consumers::{
+    BATCH_BYTES, BATCH_RECORDS_MAX, ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerEpoch,
+    ConsumerHandle, ConsumerId, ConsumerName, ConsumerState, KnownTrim, Superseded,
+};
+use protocol::{Access, FileId, Nonce, RecordNumber, Refusal, Rights, TokenId};
+use serde::{Deserialize, Serialize};
+
+use super::table::{Consumer, Key, quota_units};
+use super::{ConsumerPlace, RangeClaim};
+use crate::{Answer, Catalog};
+
+/// The most unfinished ranges that one pool may have.
+const CLAIMS_MAX: usize = 10_000;
+
+/// One of the many commits and claims that share a log entry (T11).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ConsumerStep {
+    Commit(CommitRange),
+    /// A claim, with one that the leader has found to have lapsed.
+    Claim(ClaimRange, Option<Nonce>),
+}
+
+impl Catalog {
+    pub fn consumer(&self, file: FileId, name: &ConsumerName) -> Result<Option<ConsumerState>, Refusal> {
+        self.require(Feature::Consumers)?;
+        let file_start = self.live_file(file)?.start;
+        Ok(self.consumers.find(file, name).map(|((_, id), consumer)| ConsumerState {
+            handle: ConsumerHandle { file, id, epoch: consumer.place.epoch() },
+            is_shared: consumer.place.is_shared(),
+            place: consumer.place.lowest_unfinished(),
+            known_trim: consumer.known_trim,
+            file_start,
+        }))
+    }
+
+    /// The pool that a worker has joined, unless the worker has been fenced.
+    pub fn pool(
+        &self,
+        ConsumerHandle { file, id, epoch }: ConsumerHandle,
+    ) -> Result<&ConsumerPlace, Refusal> {
+        self.live_file(file)?;
+        let place = &self.consumers.get((file, id)).ok_or(Superseded::Fenced)?.place;
+        place.check(epoch, true)?;
+        Ok(place)
+    }
+
+    /// The number below which a request may be given a new range.
+    pub fn claimable_below(&self, request: &ClaimRange) -> RecordNumber {
+        let file = request.consumer.file;
+        let until = request.until.filter(|until| self.may_have_reached(file, *until));
+        until.unwrap_or_else(|| self.file_numbers(file).next)
+    }
+
+    pub(crate) fn change_consumer(&mut self, request: &ChangeConsumer) -> Result<Answer, Refusal> {
+        let &ChangeConsumer { file, ref name, seen, change, .. } = request;
+        let before = self.consumer(file, name)?;
+        let joins_pool =
+            before.is_some_and(|it| it.is_shared) && change == ConsumerChange::Open { is_shared: true };
+        if !joins_pool && seen != before.map(|it| it.handle.epoch) {
+            return Err(Superseded::Fenced.into());
+        }
+        match (before.map(|it| (file, it.handle.id)), change) {
+            (None, ConsumerChange::Open { is_shared }) => self.create_consumer(file, name, is_shared)?,
+            (None, _) => return Err(Refusal::Invalid("the file has no consumer of that name".to_owned())),
+            (Some(key), ConsumerChange::Open { is_shared }) => self.open_consumer(key, is_shared)?,
+            (Some(key), ConsumerChange::Seek(number)) => self.seek_consumer(key, number)?,
+            (Some(key), ConsumerChange::Remove) => {
+                self.check_may_manage(key)?;
+                self.remove_consumer(key);
+            }
+        }
+        Ok(Answer::Consumer(Added, self.consumer(file, name)?))
+    }
+
+    fn create_consumer(&mut self, file: FileId, name: &ConsumerName, is_shared: bool) -> Result<(), Refusal> {
+        name.check().map_err(|error| Refusal::Invalid(error.to_string()))?;
+        self.check_name_quota(quota_units(0))?;
+        let (first, known_trim) = self.beginning_of(file)?;
+        let place = ConsumerPlace::new(self.new_consumer_epoch(), is_shared, first);
+        let consumer = Consumer { name: name.clone(), owner: self.caller, known_trim, place };
+        self.ledgers.names.resize(consumer.owner, 0, consumer.quota_units());
+        self.consumers.insert((file, ConsumerId(self.head.applied.0)), consumer);
+        Ok(())
+    }
+
+    fn open_consumer(&mut self, key: Key, is_shared: bool) -> Result<(), Refusal> {
+        let epoch = self.new_consumer_epoch();
+        let is_open = self.update_consumer(key, |it| it.place.open(epoch, is_shared))?;
+        is_open.then_some(()).ok_or_else(|| {
+            let reason = "that consumer is a pool with unfinished batches; open it as shared to finish them";
+            Refusal::Invalid(reason.to_owned())
+        })
+    }
+
+    fn seek_consumer(&mut self, key @ (file, _): Key, number: Option<RecordNumber>) -> Result<(), Refusal> {
+        self.check_may_manage(key)?;
+        let (first, known_trim) = self.beginning_of(file)?;
+        let place = number.unwrap_or(first);
+        if place < first && place < known_trim.below {
+            return Err(Refusal::Invalid(format!(
+                "number {place} has been trimmed; the file begins at number {first}"
+            )));
+        }
+        self.check_reached(file, place)?;
+        let epoch = self.new_consumer_epoch();
+        self.update_consumer(key, |consumer| {
+            consumer.place.seek(epoch, place);
+            consumer.known_trim = known_trim;
+        })
+    }
+
+    fn remove_consumer(&mut self, key: Key) {
+        if let Some(consumer) = self.consumers.remove(key) {
+            self.ledgers.names.resize(consumer.owner, consumer.quota_units(), 0);
+        }
+    }
+
+    /// Removes one consumer of a file that is being purged, and returns whether it had any.
+    pub(crate) fn purge_a_consumer(&mut self, file: FileId) -> bool {
+        let first = self.consumers.of_file(file).next().map(|(key, _)| key);
+        first.inspect(|key| self.remove_consumer(*key)).is_some()
+    }
+
+    /// The numbers from `end` on will be given to new records, though a base may have given them out before (T4).
+    pub(crate) fn lower_places(&mut self, file: FileId, end: RecordNumber) {
+        let past_end = self.consumers.of_file(file).filter(|(_, it)| end < it.place.next());
+        let epoch = self.new_consumer_epoch();
+        for key in Vec::from_iter(past_end.map(|(key, _)| key)) {
+            self.update_consumer(key, |it| it.place.lower(epoch, end)).expect("it was just found");
+        }
+    }
+
+    /// Each step stands alone, and is refused if its token has ended by this place in the log.
+    pub(crate) fn apply_consumer_steps(&mut self, steps: Vec<(Option<TokenId>, ConsumerStep)>) -> Answer {
+        let apply = |(token, step): (Option<TokenId>, _)| {
+            token.map_or(Ok(()), |token| self.check_not_ended(token))?;
+            match step {
+                ConsumerStep::Commit(request) => self.commit_range(request).map(|()| None),
+                ConsumerStep::Claim(request, lapsed) => self.claim_range(&request, lapsed),
+            }
+        };
+        Answer::ConsumerSteps(Added, steps.into_iter().map(apply).collect())
+    }
+
+    fn commit_range(
+        &mut self,
+        CommitRange { consumer, numbers, claim, .. }: CommitRange,
+    ) -> Result<(), Refusal> {
+        let ConsumerHandle { file, id, epoch } = consumer;
+        self.live_file(file)?;
+        self.check_reached(file, numbers.end)?;
+        Ok(self.update_consumer((file, id), |it| match claim {
+            Some(nonce) => it.place.commit_claim(epoch, &RangeClaim { numbers, nonce }),
+            None => it.place.commit_to(epoch, numbers.end),
+        })??)
+    }
+
+    fn claim_range(
+        &mut self,
+        request: &ClaimRange,
+        lapsed: Option<Nonce>,
+    ) -> Result<Option<Range<RecordNumber>>, Refusal> {
+        let ConsumerHandle { file, id, epoch } = request.consumer;
+        let pool = self.pool(request.consumer)?;
+        let end = self
+            .number_after(file, pool.next(), self.range_length(request)?)
+            .min(self.claimable_below(request));
+        let has_range = lapsed.into_iter().chain([request.claim]).any(|nonce| pool.range_of(nonce).is_some());
+        if !has_range && pool.next() < end {
+            self.check_room_for_claim((file, id))?;
+        }
+        Ok(self.update_consumer((file, id), |it| it.place.claim(epoch, request.claim, lapsed, end))??)
+    }
+
+    fn range_length(&self, request: &ClaimRange) -> Result<u64, Refusal> {
+        let file = self.file_info(request.consumer.file, self.live_file(request.consumer.file)?);
+        let record_bytes = (file.payload_bytes / file.records.max(1)).max(1);
+        Ok(u64::from(request.records_max.min(BATCH_RECORDS_MAX)).min(BATCH_BYTES / record_bytes).max(1))
+    }
+
+    /// The refusal is a passing one, since every commit makes room.
+    fn check_room_for_claim(&self, key: Key) -> Result<(), Refusal> {
+        let consumer = self.consumers.get(key).ok_or(Superseded::Fenced)?;
+        let count = consumer.place.claims().len();
+        if count >= CLAIMS_MAX {
+            return Err(Refusal::Unavailable(format!(
+                "a pool may have at most {CLAIMS_MAX} unfinished batches"
+            )));
+        }
+        match quota_units(count + 1) - quota_units(count) {
+            0 => Ok(()),
+            more => {
+                self.check_names_of(consumer.owner, more).map_err(|it| Refusal::Unavailable(it.to_string()))
+            }
+        }
+    }
+
+    fn update_consumer<T>(
+        &mut self,
+        key: Key,
+        change: impl FnOnce(&mut Consumer) -> T,
+    ) -> Result<T, Refusal> {
+        let consumer = self.consumers.get_mut(key).ok_or(Superseded::Fenced)?;
+        let units_before = consumer.quota_units();
+        let outcome = change(consumer);
+        self.ledgers.names.resize(consumer.owner, units_before, consumer.quota_units());
+        Ok(outcome)
+    }
+
+    fn check_may_manage(&self, key: Key) -> Result<(), Refusal> {
+        let owner = self.consumers.get(key).and_then(|consumer| consumer.owner);
+        let Some(token) = self.caller.filter(|token| Some(*token) != owner) else { return Ok(()) };
+        self.authorise_id(token, Access::File(Rights::ADMIN, key.0), self.now()).map_err(|_| {
+            Refusal::Forbidden(format!(
+                "token {token} didn't make that consumer, so it needs admin to move or remove it"
+            ))
+        })
+    }
+
+    fn check_reached(&self, file: FileId, number: RecordNumber) -> Result<(), Refusal> {
+        let beyond = || Refusal::Invalid(format!("number {number} is beyond the end of the file"));
+        self.may_have_reached(file, number).then_some(()).ok_or_else(beyond)
+    }
+
+    fn beginning_of(&self, file: FileId) -> Result<(RecordNumber, KnownTrim), Refusal> {
+        let numbers = self.file_numbers(file);
+        Ok((numbers.first, KnownTrim { below: numbers.trimmed_below, start: self.live_file(file)?.start }))
+    }
+
+    fn new_consumer_epoch(&self) -> ConsumerEpoch {
+        ConsumerEpoch(self.head.applied.0)
+    }
+}

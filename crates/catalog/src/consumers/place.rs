@@ -1,0 +1,139 @@
+//! The rules for what one consumer has committed (T11), and for which worker of a pool has which numbers (T12).
+//!
+//! None of them depends on time. The leader says which claim has lapsed, and a wrong guess costs only repeated work.
+
+use std::ops::Range;
+
+use protocol::messages::consumers::{ConsumerEpoch, Superseded};
+use protocol::{Nonce, RecordNumber};
+use serde::{Deserialize, Serialize};
+
+/// Every number below `next` has been committed, unless it is in one of the claims.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ConsumerPlace {
+    epoch: ConsumerEpoch,
+    is_shared: bool,
+    next: RecordNumber,
+    /// In order. Only a pool has any.
+    claims: Vec<RangeClaim>,
+    /// No range from here on has had a second claim.
+    contested_below: RecordNumber,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RangeClaim {
+    pub numbers: Range<RecordNumber>,
+    pub nonce: Nonce,
+}
+
+impl ConsumerPlace {
+    pub fn new(epoch: ConsumerEpoch, is_shared: bool, place: RecordNumber) -> Self {
+        Self { epoch, is_shared, next: place, claims: Vec::new(), contested_below: place }
+    }
+
+    pub fn epoch(&self) -> ConsumerEpoch {
+        self.epoch
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.is_shared
+    }
+
+    /// The lowest number that hasn't been committed.
+    pub fn lowest_unfinished(&self) -> RecordNumber {
+        self.claims.first().map_or(self.next, |claim| claim.numbers.start)
+    }
+
+    /// No number from here on has been claimed or committed.
+    pub fn next(&self) -> RecordNumber {
+        self.next
+    }
+
+    pub fn claims(&self) -> &[RangeClaim] {
+        &self.claims
+    }
+
+    pub fn range_of(&self, nonce: Nonce) -> Option<Range<RecordNumber>> {
+        self.claims.iter().find(|claim| claim.nonce == nonce).map(|claim| claim.numbers.clone())
+    }
+
+    /// Whether a client that opened the consumer under `epoch`, as a pool or not, may still use it.
+    pub fn check(&self, epoch: ConsumerEpoch, is_shared: bool) -> Result<(), Superseded> {
+        let is_current = epoch == self.epoch && is_shared == self.is_shared;
+        is_current.then_some(()).ok_or(Superseded::Fenced)
+    }
+
+    /// Joins the pool, or else fences everyone who has opened the consumer before. Returns false, and changes nothing, if a pool
+    /// has unfinished ranges and isn't being joined: a lone consumer would get the committed ones between them again.
+    #[must_use]
+    pub fn open(&mut self, new_epoch: ConsumerEpoch, is_shared: bool) -> bool {
+        if self.is_shared && (is_shared || !self.claims.is_empty()) {
+            return is_shared;
+        }
+        self.is_shared = is_shared;
+        self.seek(new_epoch, self.next);
+        true
+    }
+
+    pub fn seek(&mut self, new_epoch: ConsumerEpoch, place: RecordNumber) {
+        *self = Self::new(new_epoch, self.is_shared, place);
+    }
+
+    /// Commits every number below `end` (T11).
+    pub fn commit_to(&mut self, epoch: ConsumerEpoch, end: RecordNumber) -> Result<(), Superseded> {
+        self.check(epoch, false)?;
+        self.next = self.next.max(end);
+        Ok(())
+    }
+
+    /// Gives the claim `nonce` the range that it has already, or else that of the `lapsed` claim, or else the numbers from
+    /// [`next`](Self::next) up to `end` if there are any (T12).
+    pub fn claim(
+        &mut self,
+        epoch: ConsumerEpoch,
+        nonce: Nonce,
+        lapsed: Option<Nonce>,
+        end: RecordNumber,
+    ) -> Result<Option<Range<RecordNumber>>, Superseded> {
+        self.check(epoch, true)?;
+        if let Some(numbers) = self.range_of(nonce) {
+            return Ok(Some(numbers));
+        }
+        if let Some(claim) = self.claims.iter_mut().find(|claim| Some(claim.nonce) == lapsed) {
+            claim.nonce = nonce;
+            self.contested_below = self.contested_below.max(claim.numbers.end);
+        } else if self.next < end {
+            self.claims.push(RangeClaim { numbers: self.next..end, nonce });
+            self.next = end;
+        }
+        Ok(self.range_of(nonce))
+    }
+
+    /// Commits a claim's range (T12). Of all the claims that a range has had, this succeeds for at most one.
+    ///
+    /// A finished range that only ever had one claim was finished by that claim, so a repeat succeeds. For any other, the catalog
+    /// no longer knows who finished it, and refuses. A worker whose first attempt had no answer is then left in doubt.
+    pub fn commit_claim(&mut self, epoch: ConsumerEpoch, claim: &RangeClaim) -> Result<(), Superseded> {
+        self.check(epoch, true)?;
+        let Range { start, end } = claim.numbers;
+        let nth = self.claims.partition_point(|other| other.numbers.end <= start);
+        match self.claims.get(nth).filter(|other| other.numbers.start < end) {
+            Some(holder) if holder == claim => _ = self.claims.remove(nth),
+            None if self.contested_below <= start && end <= self.next => {}
+            _ => return Err(Superseded::ClaimLapsed),
+        }
+        if self.claims.is_empty() {
+            self.claims = Vec::new();
+        }
+        Ok(())
+    }
+
+    /// Takes back every number from `end` on, since those will be given to new records (T4).
+    pub fn lower(&mut self, new_epoch: ConsumerEpoch, end: RecordNumber) {
+        assert!(end < self.next, "a consumer that hasn't passed the end keeps its epoch");
+        self.claims.retain(|claim| claim.numbers.start < end);
+        self.claims.iter_mut().for_each(|claim| claim.numbers.end = claim.numbers.end.min(end));
+        self.next = end;
+        self.epoch = new_epoch;
+    }
+}

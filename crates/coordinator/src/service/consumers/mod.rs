@@ -1,0 +1,124 @@
+//! The requests of consumers (T11), and of the workers of pools (T12).
+
+mod claim_deadlines;
+mod lag;
+mod steps;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use protocol::level::Feature;
+use protocol::messages::consumers::{
+    CLAIM_TIMEOUT, ChangeConsumer, ClaimRange, Claimed, CommitRange, ConsumerState, GetConsumer, RenewClaim,
+    Superseded,
+};
+use protocol::{Principal, Refusal, TokenId};
+use runtime::Instant;
+
+use self::claim_deadlines::ClaimDeadlines;
+use self::steps::StepQueue;
+use super::Leader;
+use super::changes::nonce_reused;
+use crate::catalog::{Answer, Catalog, Command, ConsumerStep};
+
+pub(super) struct Consumers {
+    steps: StepQueue,
+    deadlines: Mutex<ClaimDeadlines>,
+}
+
+impl Consumers {
+    pub fn new(elected: Instant) -> Self {
+        let deadlines = Mutex::new(ClaimDeadlines::new(elected));
+        Self { steps: StepQueue::default(), deadlines }
+    }
+}
+
+/// What a worker that asks for a range needn't wait for.
+enum Prospect {
+    Range,
+    Finished,
+}
+
+impl Leader {
+    pub async fn get_consumer(
+        self: Arc<Self>,
+        request: GetConsumer,
+    ) -> Result<Option<ConsumerState>, Refusal> {
+        self.read(|catalog| catalog.consumer(request.file, &request.name))
+    }
+
+    pub async fn change_consumer(
+        self: Arc<Self>,
+        request: ChangeConsumer,
+        token: Option<TokenId>,
+    ) -> Result<Option<ConsumerState>, Refusal> {
+        self.read(|catalog| catalog.require(Feature::Consumers))?;
+        request.name.check().map_err(|error| Refusal::Invalid(error.to_string()))?;
+        match self.propose(Command::ChangeConsumer(request).by(token)).await? {
+            Answer::Consumer(_, state) => Ok(state),
+            _ => Err(nonce_reused()),
+        }
+    }
+
+    /// A worker that would get nothing costs no entry in the log.
+    pub async fn claim_range(
+        self: Arc<Self>,
+        request: ClaimRange,
+        caller: Principal,
+    ) -> Result<Claimed, Refusal> {
+        let find = |catalog: &Catalog| self.prospect(catalog, &request);
+        let prospect = match request.wait {
+            true => self.await_numbers(request.consumer.file, find).await?,
+            false => self.read(find)?,
+        };
+        Ok(match prospect {
+            None => Claimed::Nothing,
+            Some(Prospect::Finished) => Claimed::Finished,
+            Some(Prospect::Range) => {
+                let numbers = self.propose_step(ConsumerStep::Claim(request, None), caller).await?;
+                numbers.map_or(Claimed::Nothing, Claimed::Range)
+            }
+        })
+    }
+
+    fn prospect(&self, catalog: &Catalog, request: &ClaimRange) -> Result<Option<Prospect>, Refusal> {
+        let (pool, end) = (catalog.pool(request.consumer)?, catalog.claimable_below(request));
+        let is_repeat = pool.range_of(request.claim).is_some();
+        if !is_repeat && request.until.is_some() && end <= pool.lowest_unfinished() {
+            return Ok(Some(Prospect::Finished));
+        }
+        let lapsed =
+            || self.consumers.deadlines.lock().lapsed(request.consumer.id, pool.claims(), runtime::now());
+        Ok((is_repeat || pool.next() < end || !lapsed().is_empty()).then_some(Prospect::Range))
+    }
+
+    pub async fn renew_claim(self: Arc<Self>, request: RenewClaim) -> Result<(), Refusal> {
+        let RenewClaim { consumer, claim, release, .. } = request;
+        self.read(|catalog| {
+            catalog.pool(consumer)?.range_of(claim).ok_or(Refusal::from(Superseded::ClaimLapsed))
+        })?;
+        let deadline = if release { runtime::now() } else { runtime::now() + CLAIM_TIMEOUT };
+        self.consumers.deadlines.lock().set(consumer.id, claim, deadline);
+        if release {
+            self.number_waiters.watchers.notify(consumer.file);
+        }
+        Ok(())
+    }
+
+    pub async fn commit_range(
+        self: Arc<Self>,
+        request: CommitRange,
+        caller: Principal,
+    ) -> Result<(), Refusal> {
+        self.read(|catalog| catalog.require(Feature::Consumers))?;
+        let pool = request.claim.map(|_| request.consumer);
+        self.propose_step(ConsumerStep::Commit(request), caller).await?;
+        // Workers that stop at the file's end are waiting for the pool's last range.
+        let is_idle =
+            |pool: &_| self.read(|catalog| catalog.pool(*pool).is_ok_and(|it| it.claims().is_empty()));
+        if let Some(pool) = pool.filter(is_idle) {
+            self.number_waiters.watchers.notify(pool.file);
+        }
+        Ok(())
+    }
+}

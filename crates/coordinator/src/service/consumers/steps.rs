@@ -1,0 +1,124 @@
+//! Putting all the commits and claims that are waiting into one log entry, with one such entry in flight (T11).
+//!
+//! However many consumers there are, a seal then waits behind at most one of their entries.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use protocol::level::Added;
+use protocol::messages::consumers::CLAIM_TIMEOUT;
+use protocol::{Principal, RecordNumber, Refusal};
+use tokio::sync::{Notify, oneshot};
+
+use crate::catalog::{Answer, Catalog, Command, ConsumerStep};
+use crate::service::Leader;
+
+/// Keeps an entry under 100 kB, and its application under a millisecond or so.
+const STEPS_PER_ENTRY: usize = 1024;
+
+type Outcome = Result<Option<Range<RecordNumber>>, Refusal>;
+
+struct Waiter {
+    caller: Principal,
+    step: ConsumerStep,
+    reply: oneshot::Sender<Outcome>,
+}
+
+#[derive(Default)]
+pub struct StepQueue {
+    waiting: Mutex<Waiting>,
+    has_waiters: Notify,
+}
+
+/// Callers take turns, so that one token's flood delays no other's commits.
+#[derive(Default)]
+struct Waiting {
+    by_caller: BTreeMap<Principal, VecDeque<Waiter>>,
+    turns: VecDeque<Principal>,
+}
+
+impl Waiting {
+    fn push(&mut self, waiter: Waiter) {
+        let line = self.by_caller.entry(waiter.caller).or_default();
+        self.turns.extend(line.is_empty().then_some(waiter.caller));
+        line.push_back(waiter);
+    }
+
+    fn pop(&mut self) -> Option<Waiter> {
+        let caller = self.turns.pop_front()?;
+        let mut line = self.by_caller.remove(&caller)?;
+        let waiter = line.pop_front();
+        if !line.is_empty() {
+            self.by_caller.insert(caller, line);
+            self.turns.push_back(caller);
+        }
+        waiter
+    }
+}
+
+impl Leader {
+    pub(super) async fn propose_step(&self, step: ConsumerStep, caller: Principal) -> Outcome {
+        let (reply, outcome) = oneshot::channel();
+        self.consumers.steps.waiting.lock().push(Waiter { caller, step, reply });
+        self.consumers.steps.has_waiters.notify_one();
+        outcome.await.unwrap_or(Err(Refusal::InDoubt))
+    }
+
+    pub(in crate::service) async fn propose_consumer_steps(self: Arc<Self>) {
+        let queue = &self.consumers.steps;
+        let mut pruned = runtime::now();
+        loop {
+            if pruned.elapsed() >= CLAIM_TIMEOUT {
+                pruned = runtime::now();
+                self.consumers.deadlines.lock().prune(pruned);
+            }
+            while self.consensus.log_percent() >= 100 {
+                runtime::sleep(self.config.consensus.heartbeat_interval).await;
+            }
+            let waiters = std::iter::from_fn(|| queue.waiting.lock().pop());
+            let waiters = Vec::from_iter(waiters.filter(|it| !it.reply.is_closed()).take(STEPS_PER_ENTRY));
+            if waiters.is_empty() {
+                queue.has_waiters.notified().await;
+            } else {
+                self.propose_entry(waiters).await;
+            }
+        }
+    }
+
+    async fn propose_entry(self: &Arc<Self>, mut waiters: Vec<Waiter>) {
+        self.read(|catalog| self.assign_lapsed_claims(catalog, &mut waiters));
+        let steps = waiters.iter().map(|it| (it.caller.token(), it.step.clone())).collect();
+        let outcomes = match self.propose(Command::ConsumerSteps(Added, steps)).await {
+            Ok(Answer::ConsumerSteps(_, outcomes)) => outcomes,
+            Ok(other) => unreachable!("consumers' steps were answered with {other:?}"),
+            Err(refusal) => vec![Err(refusal); waiters.len()],
+        };
+        let mut deadlines = self.consumers.deadlines.lock();
+        for (Waiter { step, reply, .. }, outcome) in waiters.into_iter().zip(outcomes) {
+            let has_range = matches!(outcome, Ok(Some(_)));
+            let is_wanted = reply.send(outcome).is_ok();
+            if let (ConsumerStep::Claim(request, _), true) = (step, has_range) {
+                let deadline = if is_wanted { runtime::now() + CLAIM_TIMEOUT } else { runtime::now() };
+                deadlines.set(request.consumer.id, request.claim, deadline);
+            }
+        }
+    }
+
+    /// Every claim in the catalog has its deadline by now, since no other entry of steps is in flight.
+    fn assign_lapsed_claims(&self, catalog: &Catalog, waiters: &mut [Waiter]) {
+        let mut deadlines = self.consumers.deadlines.lock();
+        let mut lapsed_by_pool = BTreeMap::new();
+        for waiter in waiters {
+            if let ConsumerStep::Claim(request, lapsed) = &mut waiter.step
+                && let Ok(pool) = catalog.pool(request.consumer)
+            {
+                let id = request.consumer.id;
+                let find = || deadlines.lapsed(id, pool.claims(), runtime::now()).into_iter();
+                *lapsed = lapsed_by_pool.entry(id).or_insert_with(find).next();
+                lapsed.inspect(|_| runtime::cover("a lapsed claim goes to another worker"));
+            }
+        }
+    }
+}
