@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::disk::{Disk, ReplicaGuard, State, run_to_completion};
 use crate::read::{Source, read, read_shares};
-use crate::recovery::Recovered;
+use crate::recovery::{Doubt, Recovered};
 use crate::state::{Access, Class, Damage, Replica, Stage, VERIFIED_LIFETIME, Verified};
 use crate::verifier::Verifier;
 use crate::{StoreError, lost_frames, recovery};
@@ -244,7 +244,8 @@ async fn reread_incomplete_segments(disk: Arc<Disk>) -> Result<(), StoreError> {
     }
     let incomplete: Vec<_> = {
         let log = &disk.state().log;
-        let incomplete = log.all().filter(|it| it.stage == Stage::Incomplete && !it.is_shorter_than_index);
+        let incomplete =
+            log.all().filter(|it| it.stage == Stage::Incomplete && it.doubt != Some(Doubt::CutShort));
         incomplete.map(|it| (it.id, it.path.clone())).collect()
     };
     for (id, _pinned) in incomplete {

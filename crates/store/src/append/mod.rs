@@ -1,16 +1,17 @@
 //! Writing commit groups, and making the files that they need: segments of the log, their indexes, and replicas' names.
 
-use std::sync::Arc;
-use std::{io, mem};
+mod group_writer;
+mod segment_files;
 
-use bytes::Bytes;
+use std::sync::Arc;
+
 use runtime::disk::{self, Mode};
 
+pub use self::group_writer::{GroupWrite, GroupWriter, Room};
+pub use self::segment_files::{index_and_remove_segments, prepare_segments};
 use crate::disk::{Disk, State, remove_leftover};
-use crate::layout::{LOG, ReplicaName, SegmentId};
-use crate::log::{LEAD_BYTES, Table};
-use crate::state::{Access, GroupId, GroupWrite, Segment, Stage};
-use crate::{StoreError, lengths};
+use crate::layout::ReplicaName;
+use crate::state::{Access, GroupId};
 
 /// Starts as many commit groups as should be in flight now, each on a disk thread.
 pub fn submit(disk: &Arc<Disk>) {
@@ -25,7 +26,7 @@ pub fn submit(disk: &Arc<Disk>) {
 async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
     let mut next = Some(first);
     while let Some((id, call, write)) = next {
-        let result = write_group(&disk, write).await;
+        let result = write.run(&disk).await;
         let now = runtime::now();
         let evicted;
         (next, evicted) = disk.step(|state| {
@@ -52,52 +53,6 @@ fn submit_later(disk: &Arc<Disk>) {
             disk.upgrade().inspect(submit);
         });
     }
-}
-
-/// The write that completes a group goes only over durable filler, and only once the group before it is complete. So a
-/// group is whole if it has no filler in it, and filler follows the last whole one.
-async fn write_group(disk: &Disk, write: GroupWrite) -> Result<(), StoreError> {
-    let GroupWrite { segment, file, table, frames, previous, outcome, .. } = write;
-    let offset = u64::from(table.offset);
-    let writing = async {
-        if offset == 0 {
-            disk.write(file.write_at(0, vec![segment.filler(LEAD_BYTES)])).await?;
-        }
-        if let Some(bytes) = write.allocate_bytes {
-            // Not every file system can. If there is really no room, the write says so.
-            let _ = file.allocate(bytes).await;
-        }
-        let mut pieces = table.encode_group(segment, frames);
-        if !write.is_within_filler {
-            pieces.push(segment.filler(write.filler_bytes));
-            let rest = split_off(&mut pieces, LEAD_BYTES);
-            if !rest.is_empty() {
-                disk.write(file.write_at(offset + LEAD_BYTES as u64, rest)).await?;
-            }
-        }
-        if let Some(previous) = previous.filter(|_| !table.follows_confirmed) {
-            runtime::cover("a commit group waits for the one before it");
-            previous
-                .await
-                .unwrap_or_else(|_| Err(StoreError::Failed("the server is stopping".to_owned())))?;
-        }
-        disk.write(file.write_at(offset, pieces)).await
-    };
-    let result = writing.await;
-    let _ = outcome.send(result.clone());
-    result
-}
-
-/// Leaves the first `bytes` in `pieces`, and returns the rest.
-fn split_off(pieces: &mut Vec<Bytes>, mut bytes: usize) -> Vec<Bytes> {
-    let mut rest = mem::take(pieces);
-    for piece in &mut rest {
-        let front = piece.split_to(bytes.min(piece.len()));
-        bytes -= front.len();
-        pieces.extend(Some(front).filter(|it| !it.is_empty()));
-    }
-    rest.retain(|piece| !piece.is_empty());
-    rest
 }
 
 /// Creates the empty files of new replicas, and removes those that were created ahead and never used.
@@ -133,90 +88,4 @@ pub async fn create_replica_files(disk: Arc<Disk>) {
             remove_leftover(&path(handle)).await;
         }
     }
-}
-
-/// Keeps a spare segment ready.
-pub async fn prepare_segments(disk: Arc<Disk>) {
-    loop {
-        let poll = |state: &mut State| {
-            let is_wanted = !state.log.has_spare() && state.write_error.is_none();
-            is_wanted.then(|| state.log.take_number())
-        };
-        let number = disk.until_work(poll).await;
-        match prepare_segment(&disk, SegmentId { number, salt: runtime::random() }).await {
-            Ok(()) => submit(&disk),
-            Err(error) => {
-                // With no call pending, the disk would seem neither failed nor silent, and its leases would stay.
-                disk.step(|state| state.abort_unless_there_is_a_head(&error));
-                runtime::sleep(disk.config.check_interval).await;
-            }
-        }
-    }
-}
-
-async fn prepare_segment(disk: &Disk, id: SegmentId) -> Result<(), StoreError> {
-    let path = id.path(&disk.dir);
-    let preparing = async {
-        let file = disk::open(&path, Mode::WriteDirect).await?;
-        // Without a name, what is written to it would be lost with the power.
-        disk::sync_dir(&disk.dir.join(LOG)).await.map(|()| file)
-    };
-    let file = match disk.write(preparing).await {
-        Ok(file) => file,
-        Err(error) => {
-            remove_leftover(&path).await;
-            return Err(error);
-        }
-    };
-    let segment = Segment::new(&disk.dir, id, Stage::Open, 0, runtime::now());
-    disk.state().log.set_spare(segment, file);
-    Ok(())
-}
-
-/// Writes each closed segment's index, and removes the segments that are no longer needed.
-pub async fn index_and_remove_segments(disk: Arc<Disk>) {
-    loop {
-        let poll = |state: &mut State| {
-            let dead = state.log.next_to_remove().map(|it| (it.id.number, it.has_released));
-            let closed = state.log.next_to_index().map(|it| (it.id, it.path.clone(), state.extents_in(it)));
-            (dead.is_some() || closed.is_some()).then_some((dead, closed))
-        };
-        let (dead, closed) = disk.until_log_work(poll).await;
-        // The segment is about to stop showing how long its drained replicas are.
-        let omits_extents = |(id, ..): &(SegmentId, _, _)| disk.state().log.get_mut(id.number).has_released;
-        if dead.is_some_and(|(_, has_released)| has_released) || closed.as_ref().is_some_and(omits_extents) {
-            if lengths::raise_for_drained(&disk).await.is_err() {
-                runtime::sleep(disk.config.check_interval).await;
-                continue;
-            }
-        } else {
-            disk.state().has_unrecorded_lengths |= closed.is_some();
-        }
-        if let Some(dead) = dead.and_then(|(number, _)| disk.state().log.take_if_dead(number)) {
-            remove_leftover(&dead.path).await;
-            remove_leftover(&dead.id.index_path(&disk.dir)).await;
-            // A power cut would bring it back, to be drained again.
-            let _ = disk.write(disk::sync_dir(&disk.dir.join(LOG))).await;
-            disk.state().is_active = true;
-        }
-        if let Some((id, _pinned, extents)) = closed {
-            let writing = write_index(&disk, id, Table { extents, ..Table::default() });
-            if let Err(error) = disk.watch_syncs(2, writing).await {
-                // The next start reads the segment itself.
-                tracing::debug!(dir = %disk.dir.display(), segment = %id, %error, "can't write a segment's index");
-            }
-            disk.state().log.get_mut(id.number).stage = Stage::Indexed;
-        }
-    }
-}
-
-async fn write_index(disk: &Disk, id: SegmentId, table: Table) -> io::Result<()> {
-    let file = disk::open(&id.index_path(&disk.dir), Mode::Create).await?;
-    file.write_at(0, vec![table.encode(id).into()]).await?;
-    file.sync().await?;
-    // If another index is waiting, its sync of the directory will do for both.
-    if disk.state().log.all().any(|it| it.stage == Stage::Closed && it.id != id) {
-        return Ok(());
-    }
-    disk::sync_dir(&disk.dir.join(LOG)).await
 }

@@ -9,6 +9,7 @@ use protocol::frame::{self, BadFrame, Header};
 use protocol::{Handle, LeaseId};
 use runtime::disk::BLOCK_BYTES;
 
+use super::doubt::{Doubt, Evidence};
 use super::mend::mend_table;
 use crate::layout::SegmentId;
 use crate::log::LEAD_BYTES;
@@ -23,8 +24,9 @@ pub struct Recovered {
     pub extents: Vec<(Handle, Extent)>,
     /// A table couldn't be read and no other repeats it, so any replica may have more extents (S10).
     pub lacks_table: bool,
-    /// It is incomplete only because its end is blank or cut off. So all of it can be read, and what it may lack is gone.
-    pub is_only_erased: bool,
+    is_from_index: bool,
+    /// All of the segment can be read, and nothing in it is left unused.
+    is_exhausted: bool,
     /// Extents that a bad sector keeps from being known as torn or as whole, or that wait for `patches`. Only their verified
     /// frames are among `extents`.
     pub unverifiable: Vec<(Handle, Extent)>,
@@ -45,8 +47,14 @@ impl Recovered {
         Self {
             unverifiable: extents.iter().copied().filter(is_cut_off).collect(),
             extents,
+            is_from_index: true,
             ..Self::default()
         }
+    }
+
+    pub fn doubt(&self) -> Option<Doubt> {
+        let Self { is_from_index, is_exhausted, .. } = *self;
+        Doubt::classify(Evidence { may_lack_frames: self.is_incomplete(), is_from_index, is_exhausted })
     }
 
     pub fn is_incomplete(&self) -> bool {
@@ -238,8 +246,7 @@ pub fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[Range<usize>]) -
     recovered.torn = last_written.map(|last| {
         (accounted_bytes, image.within(accounted_bytes..accounted_bytes + (last + 1) * SECTOR_BYTES).to_vec())
     });
-    recovered.is_only_erased = recovered.is_incomplete()
-        && !lacks_earlier_table
+    recovered.is_exhausted = !lacks_earlier_table
         && last_written.is_none()
         && bad_sectors.is_empty()
         && recovered.patches.is_empty();

@@ -287,10 +287,9 @@ impl Contents {
             };
             let stage = if recovered.is_incomplete() { Stage::Incomplete } else { complete_stage };
             let mut segment = Segment::new(dir, id, stage, bytes, runtime::now());
-            segment.is_shorter_than_index = complete_stage == Stage::Indexed && recovered.is_incomplete();
+            segment.doubt = recovered.doubt();
             // An index lists only the extents that were live when it was written.
             segment.has_removed_since = Some(runtime::now());
-            segment.is_only_erased = recovered.is_only_erased;
             self.has_rot |= recovered.has_rot || recovered.is_incomplete();
             last_lacking_table = recovered.lacks_table.then_some(id.number).or(last_lacking_table);
             self.log.insert(segment);

@@ -18,16 +18,17 @@ use protocol::{ChunkDigest, Handle, Version};
 use runtime::Instant;
 use runtime::disk::Space;
 
-pub use self::appends::Append;
 use self::appends::Appends;
+pub use self::appends::{Append, Run};
 pub use self::backoff::Backoff;
 use self::meter::LoadMeter;
 pub use self::queue::{Class, Grant, Queue};
 pub use self::replicas::{Damage, Replica, Replicas, Verified};
-pub use self::segments::{DrainOrder, GroupWrite, Log, Segment, Stage};
+pub use self::segments::{DrainOrder, Log, Segment, Stage};
 use self::short_run::RunLimits;
 use self::watchdog::Watchdog;
 pub use self::watchdog::{Access, Liveness, TICK_INTERVAL};
+use crate::append::GroupWrite;
 use crate::identity::Identity;
 use crate::layout::{ReplicaName, SegmentId};
 use crate::log::Extent;
@@ -331,8 +332,8 @@ impl<W> State<W> {
         if head.is_none_or(|head| self.groups.iter().any(|group| group.segment != head)) {
             return None;
         }
-        let (write, extents) =
-            self.log.append(self.appends.take_group(limit_bytes), self.identity.level, now);
+        let write = self.log.append(self.appends.take_group(limit_bytes), self.identity.level, now);
+        let extents = write.table.extents.clone();
         let bytes = extents.iter().map(|(_, extent)| extent.length as usize).sum();
         let grant = self.queue.start_group(bytes, limit_bytes, now);
         self.started_group_count += 1;
@@ -420,7 +421,7 @@ impl<W> State<W> {
                 *due = position.min(*due);
             }
         }
-        self.log.get_mut(segment).is_only_erased = recovered.is_only_erased;
+        self.log.get_mut(segment).doubt = recovered.doubt();
         if !recovered.is_incomplete() && self.log.get_mut(segment).stage == Stage::Incomplete {
             runtime::cover("an unreadable part of the log reads again");
             self.log.get_mut(segment).stage = Stage::Closed;

@@ -6,25 +6,21 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use protocol::Handle;
 use protocol::level::Level;
 use runtime::Instant;
-use runtime::disk::{BLOCK_BYTES, File};
-use tokio::sync::oneshot;
 
 use super::Backoff;
 use super::appends::Run;
+use crate::Config;
+use crate::append::{GroupWrite, GroupWriter, Room};
 use crate::layout::SegmentId;
-use crate::log::{Extent, LEAD_BYTES, PARITY_BYTES, Table};
+use crate::log::{Extent, LEAD_BYTES, Table};
+use crate::recovery::Doubt;
 use crate::span::{PinnedSegment, SegmentPath};
-use crate::{Config, StoreError};
 
-/// A commit group this short shows that the disk has time to spare.
-const SHORT_GROUP_BYTES: usize = (16 << 10) + PARITY_BYTES;
 /// A full disk waits this long before it spends its reserve on freeing padding. Whatever filled it may still be writing.
 const PADDING_DRAIN_DELAY: Duration = Duration::from_secs(30);
-const FILLER_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -40,9 +36,8 @@ pub struct Segment {
     pub id: SegmentId,
     pub path: PinnedSegment,
     pub stage: Stage,
-    /// The length of its file, and how much of that has ever been written.
+    /// The length of its file.
     pub bytes: u64,
-    written_bytes: u64,
     pub live_bytes: u64,
     pub live_extents: usize,
     /// Some of its extents are no longer live, so an index won't list them.
@@ -55,10 +50,8 @@ pub struct Segment {
     pub runs: Vec<(Handle, u32)>,
     pub closed: Instant,
     pub has_read_error: bool,
-    /// It has lost its end, so reading it again would tell less than its index does.
-    pub is_shorter_than_index: bool,
-    /// What its last reading found ([`crate::recovery::Recovered::is_only_erased`]).
-    pub is_only_erased: bool,
+    /// Why it was incomplete when it was last read.
+    pub doubt: Option<Doubt>,
     /// After a drain that left something behind, the next waits.
     pub backoff: Backoff,
     groups_in_flight: usize,
@@ -71,7 +64,6 @@ impl Segment {
             path: SegmentPath::pin(id.path(dir)),
             stage,
             bytes,
-            written_bytes: 0,
             live_bytes: 0,
             live_extents: 0,
             has_released: false,
@@ -80,8 +72,7 @@ impl Segment {
             runs: Vec::new(),
             closed: now,
             has_read_error: false,
-            is_shorter_than_index: false,
-            is_only_erased: false,
+            doubt: None,
             backoff: Backoff::new(now),
             groups_in_flight: 0,
         }
@@ -110,44 +101,6 @@ impl Segment {
     }
 }
 
-/// A segment that is open for writing.
-struct Writable {
-    number: u32,
-    file: Arc<dyn File>,
-    /// The table of its last commit group.
-    last: Table,
-    last_outcome: Option<oneshot::Receiver<Result<(), StoreError>>>,
-}
-
-/// One commit group, and how it is to be written.
-pub struct GroupWrite {
-    pub segment: SegmentId,
-    pub file: Arc<dyn File>,
-    /// The file is to be lengthened to this first.
-    pub allocate_bytes: Option<u64>,
-    pub table: Table,
-    pub frames: Vec<Bytes>,
-    /// The group and the lead of the next lie within durable filler, so one write will do.
-    pub is_within_filler: bool,
-    /// How much filler is to be written after it.
-    pub filler_bytes: usize,
-    /// How the writing of the segment's previous group ends, and where to tell the next group the same.
-    pub previous: Option<oneshot::Receiver<Result<(), StoreError>>>,
-    pub outcome: oneshot::Sender<Result<(), StoreError>>,
-}
-
-impl GroupWrite {
-    /// How many durable writes it makes, one after another.
-    pub fn step_count(&self) -> u32 {
-        1 + u32::from(!self.is_within_filler) + u32::from(self.table.offset == 0)
-    }
-
-    /// Whether the next group can't even begin until this one has been written.
-    pub fn is_exclusive(&self) -> bool {
-        self.filler_bytes > LEAD_BYTES || self.table.offset == 0
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DrainOrder {
     pub segment: u32,
@@ -157,9 +110,9 @@ pub struct DrainOrder {
 
 pub struct Log {
     segments: BTreeMap<u32, Segment>,
-    head: Option<Writable>,
+    head: Option<GroupWriter>,
     /// Empty, and with a name that is durable, so that no append waits for a new segment.
-    spare: Option<Writable>,
+    spare: Option<GroupWriter>,
     pub segment_bytes: u64,
     /// Rises when a segment closes or empties, and at each health check. Only then are the segments searched for work.
     pub revision: u64,
@@ -219,9 +172,8 @@ impl Log {
         self.spare.is_some()
     }
 
-    pub fn set_spare(&mut self, segment: Segment, file: Arc<dyn File>) {
-        self.spare =
-            Some(Writable { number: segment.id.number, file, last: Table::default(), last_outcome: None });
+    pub fn set_spare(&mut self, segment: Segment, writer: GroupWriter) {
+        self.spare = Some(writer);
         self.insert(segment);
     }
 
@@ -243,7 +195,7 @@ impl Log {
 
     /// Whether no incomplete segment has anything left in it that a start couldn't use.
     pub fn is_only_erased(&self) -> bool {
-        self.all().all(|segment| segment.stage != Stage::Incomplete || segment.is_only_erased)
+        self.all().all(|segment| segment.stage != Stage::Incomplete || segment.doubt == Some(Doubt::Erased))
     }
 
     pub fn add_live(&mut self, extent: Extent) {
@@ -281,32 +233,31 @@ impl Log {
     }
 
     /// A full head is written on for a while if the spare is late.
-    fn head_bytes_max(&self) -> u64 {
-        self.segment_bytes * if self.spare.is_some() { 1 } else { 2 }
+    fn room(&self) -> Room {
+        let limit_bytes = self.segment_bytes * if self.spare.is_some() { 1 } else { 2 };
+        Room { usual_bytes: self.segment_bytes, limit_bytes }
     }
 
     /// Moves on to the spare if the head is full, and returns the number of the head, if there is one.
     pub fn prepare_head(&mut self, now: Instant) -> Option<u32> {
-        let limit_bytes = self.head_bytes_max();
-        if self.head.as_ref().is_some_and(|head| head.last.is_last || u64::from(head.last.end) >= limit_bytes)
-        {
+        if self.head.as_ref().is_some_and(|head| head.is_full(self.room())) {
             self.close_head(now);
         }
         if self.head.is_none() {
             self.head = self.spare.take();
             self.head_opened = now;
         }
-        self.head.as_ref().map(|head| head.number)
+        self.head.as_ref().map(|head| head.number())
     }
 
     pub fn close_head(&mut self, now: Instant) {
         if let Some(head) = self.head.take() {
-            self.close_if_finished(head.number, now);
+            self.close_if_finished(head.number(), now);
         }
     }
 
     fn close_if_finished(&mut self, number: u32, now: Instant) {
-        let is_head = self.head.as_ref().is_some_and(|head| head.number == number);
+        let is_head = self.head.as_ref().is_some_and(|head| head.number() == number);
         let segment = self.get_mut(number);
         if !is_head && segment.groups_in_flight == 0 {
             segment.stage = Stage::Closed;
@@ -315,66 +266,23 @@ impl Log {
         }
     }
 
-    /// Lays a commit group out at the end of the head, and returns its write and its extents.
-    pub fn append(
-        &mut self,
-        runs: BTreeMap<Handle, Run>,
-        level: Level,
-        now: Instant,
-    ) -> (GroupWrite, Vec<(Handle, Extent)>) {
-        let limit_bytes = self.head_bytes_max();
+    /// Lays a commit group out at the end of the head.
+    pub fn append(&mut self, runs: BTreeMap<Handle, Run>, level: Level, now: Instant) -> GroupWrite {
+        let room = self.room();
         let head = self.head.as_mut().expect("a head has been prepared");
-        let segment = self.segments.get_mut(&head.number).expect("the head is listed");
-        let positions = runs.iter().map(|(handle, it)| (*handle, it.position..it.position + it.length));
-        let follows_confirmed = segment.groups_in_flight == 0;
-        head.last = mem::take(&mut head.last).next(head.number, positions.collect(), follows_confirmed);
-        head.last.level = level;
-        let Table { offset, end, .. } = head.last;
-        // The first group has only just taken the spare, so the next spare isn't late.
-        head.last.is_last = u64::from(end) >= if offset == 0 { self.segment_bytes } else { limit_bytes };
-
-        // A group that lies within filler takes one write and not two, and that write changes no metadata.
-        // Where a table is torn, a start looks for filler only in the lead. So a longer table needs two writes.
-        let is_within_filler =
-            u64::from(end) + LEAD_BYTES as u64 <= segment.written_bytes && head.last.bytes() <= LEAD_BYTES;
-        let filler_bytes = if is_within_filler || head.last.is_last {
-            0
-        } else if (end - offset) as usize <= SHORT_GROUP_BYTES {
-            (self.segment_bytes as usize / 256).clamp(LEAD_BYTES, FILLER_BYTES_MAX) / BLOCK_BYTES
-                * BLOCK_BYTES
-        } else {
-            LEAD_BYTES
-        };
-        let write_end = u64::from(end) + filler_bytes as u64;
-        // A start has to search all that follows the last group, so not much is allocated ahead.
-        let allocated_end = write_end + write_end.min(self.segment_bytes / 8);
-        let allocate_bytes =
-            (write_end > segment.bytes).then(|| allocated_end.min(self.segment_bytes).max(write_end));
-        segment.bytes = allocate_bytes.unwrap_or(segment.bytes);
-        segment.written_bytes = segment.written_bytes.max(write_end);
+        let segment = self.segments.get_mut(&head.number()).expect("the head is listed");
+        let write = head.lay_out(runs, level, segment.groups_in_flight == 0, room);
+        segment.bytes = head.file_bytes();
         segment.groups_in_flight += 1;
         self.last_group = now;
-        let file = head.file.clone();
-        let (outcome, for_next) = oneshot::channel();
-        let write = GroupWrite {
-            segment: segment.id,
-            file,
-            allocate_bytes,
-            table: head.last.clone(),
-            frames: runs.into_values().flat_map(|run| run.frames).collect(),
-            is_within_filler,
-            filler_bytes,
-            previous: head.last_outcome.replace(for_next),
-            outcome,
-        };
-        (write, head.last.extents.clone())
+        write
     }
 
     /// Nothing more is written to a segment after a write to it has failed, so only its last groups can be torn.
     pub fn finish_group(&mut self, number: u32, has_failed: bool, now: Instant) {
         let segment = self.get_mut(number);
         segment.groups_in_flight -= 1;
-        self.head.take_if(|head| has_failed && head.number == number);
+        self.head.take_if(|head| has_failed && head.number() == number);
         self.close_if_finished(number, now);
     }
 

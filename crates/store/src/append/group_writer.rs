@@ -1,0 +1,190 @@
+//! Laying commit groups out in a segment, and writing each so that a start can tell a torn write from damage.
+//!
+//! The write that completes a group goes only over durable filler, and only once the group before it is complete. So a
+//! group is whole if it has no filler in it, and filler follows the last whole one.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use protocol::Handle;
+use protocol::level::Level;
+use runtime::disk::{BLOCK_BYTES, File};
+use tokio::sync::oneshot;
+
+use crate::StoreError;
+use crate::disk::Disk;
+use crate::layout::SegmentId;
+use crate::log::{LEAD_BYTES, PARITY_BYTES, Table};
+use crate::state::Run;
+
+/// A commit group this short shows that the disk has time to spare.
+const SHORT_GROUP_BYTES: usize = (16 << 10) + PARITY_BYTES;
+const FILLER_BYTES_MAX: usize = 256 << 10;
+
+type Outcome = Result<(), StoreError>;
+
+/// How long a segment may grow.
+#[derive(Clone, Copy)]
+pub struct Room {
+    pub usual_bytes: u64,
+    /// It is more than usual while the next segment isn't ready.
+    pub limit_bytes: u64,
+}
+
+/// A segment that is open for writing.
+pub struct GroupWriter {
+    segment: SegmentId,
+    file: Arc<dyn File>,
+    file_bytes: u64,
+    /// Where the filler that has been written ends.
+    filled_bytes: u64,
+    /// The table of its last commit group.
+    last: Table,
+    last_outcome: Option<oneshot::Receiver<Outcome>>,
+}
+
+impl GroupWriter {
+    pub fn new(segment: SegmentId, file: Arc<dyn File>) -> Self {
+        Self { segment, file, file_bytes: 0, filled_bytes: 0, last: Table::default(), last_outcome: None }
+    }
+
+    pub fn number(&self) -> u32 {
+        self.segment.number
+    }
+
+    /// How long the file is once the groups so far have been written.
+    pub fn file_bytes(&self) -> u64 {
+        self.file_bytes
+    }
+
+    pub fn is_full(&self, room: Room) -> bool {
+        self.last.is_last || u64::from(self.last.end) >= room.limit_bytes
+    }
+
+    /// Places the next commit group, and decides how it is to be written.
+    pub fn lay_out(
+        &mut self,
+        runs: BTreeMap<Handle, Run>,
+        level: Level,
+        follows_confirmed: bool,
+        room: Room,
+    ) -> GroupWrite {
+        let positions = runs.iter().map(|(handle, it)| (*handle, it.position..it.position + it.length));
+        self.last = mem::take(&mut self.last).next(self.number(), positions.collect(), follows_confirmed);
+        self.last.level = level;
+        let (offset, end) = (u64::from(self.last.offset), u64::from(self.last.end));
+        // The first group has only just taken the spare, so the next spare isn't late.
+        self.last.is_last = end >= if offset == 0 { room.usual_bytes } else { room.limit_bytes };
+
+        // A group that lies within filler takes one write and not two, and that write changes no metadata.
+        // Where a table is torn, a start looks for filler only in the lead. So a longer table needs two writes.
+        let is_within_filler =
+            end + LEAD_BYTES as u64 <= self.filled_bytes && self.last.bytes() <= LEAD_BYTES;
+        let filler_bytes = if is_within_filler || self.last.is_last {
+            0
+        } else if (end - offset) as usize <= SHORT_GROUP_BYTES {
+            (room.usual_bytes as usize / 256).clamp(LEAD_BYTES, FILLER_BYTES_MAX) / BLOCK_BYTES * BLOCK_BYTES
+        } else {
+            LEAD_BYTES
+        };
+        let write_end = end + filler_bytes as u64;
+        // A start has to search all that follows the last group, so not much is allocated ahead.
+        let allocated_end = write_end + write_end.min(room.usual_bytes / 8);
+        let allocate_bytes =
+            (write_end > self.file_bytes).then(|| allocated_end.min(room.usual_bytes).max(write_end));
+        self.file_bytes = allocate_bytes.unwrap_or(self.file_bytes);
+        let lacks_lead = self.filled_bytes == 0;
+        self.filled_bytes = self.filled_bytes.max(write_end);
+        let (outcome, for_next) = oneshot::channel();
+        GroupWrite {
+            segment: self.segment,
+            table: self.last.clone(),
+            file: self.file.clone(),
+            allocate_bytes,
+            frames: runs.into_values().flat_map(|run| run.frames).collect(),
+            lacks_lead,
+            is_within_filler,
+            filler_bytes,
+            previous: self.last_outcome.replace(for_next).filter(|_| !follows_confirmed),
+            outcome,
+        }
+    }
+}
+
+/// One commit group, and how it is to be written.
+pub struct GroupWrite {
+    pub segment: SegmentId,
+    pub table: Table,
+    file: Arc<dyn File>,
+    /// The file is to be lengthened to this first.
+    allocate_bytes: Option<u64>,
+    frames: Vec<Bytes>,
+    /// The file is empty, so even the group's own lead has yet to get its filler.
+    lacks_lead: bool,
+    /// The group and the lead of the next lie within durable filler, so one write will do.
+    is_within_filler: bool,
+    /// How much filler is to be written after it.
+    filler_bytes: usize,
+    /// How the writing of the segment's previous group ends, and where to tell the next group the same.
+    previous: Option<oneshot::Receiver<Outcome>>,
+    outcome: oneshot::Sender<Outcome>,
+}
+
+impl GroupWrite {
+    /// How many durable writes it makes, one after another.
+    pub fn step_count(&self) -> u32 {
+        1 + u32::from(!self.is_within_filler) + u32::from(self.lacks_lead)
+    }
+
+    /// Whether the next group can't even begin until this one has been written.
+    pub fn is_exclusive(&self) -> bool {
+        self.filler_bytes > LEAD_BYTES || self.lacks_lead
+    }
+
+    pub async fn run(mut self, disk: &Disk) -> Outcome {
+        let result = self.write(disk).await;
+        let _ = self.outcome.send(result.clone());
+        result
+    }
+
+    async fn write(&mut self, disk: &Disk) -> Outcome {
+        let offset = u64::from(self.table.offset);
+        if self.lacks_lead {
+            disk.write(self.file.write_at(0, vec![self.segment.filler(LEAD_BYTES)])).await?;
+        }
+        if let Some(bytes) = self.allocate_bytes {
+            // Not every file system can. If there is really no room, the write says so.
+            let _ = self.file.allocate(bytes).await;
+        }
+        let mut pieces = self.table.encode_group(self.segment, mem::take(&mut self.frames));
+        if !self.is_within_filler {
+            pieces.push(self.segment.filler(self.filler_bytes));
+            let rest = split_off(&mut pieces, LEAD_BYTES);
+            if !rest.is_empty() {
+                disk.write(self.file.write_at(offset + LEAD_BYTES as u64, rest)).await?;
+            }
+        }
+        self.wait_for_previous().await?;
+        disk.write(self.file.write_at(offset, pieces)).await
+    }
+
+    async fn wait_for_previous(&mut self) -> Outcome {
+        let Some(previous) = self.previous.take() else { return Ok(()) };
+        runtime::cover("a commit group waits for the one before it");
+        previous.await.unwrap_or_else(|_| Err(StoreError::Failed("the server is stopping".to_owned())))
+    }
+}
+
+/// Leaves the first `bytes` in `pieces`, and returns the rest.
+fn split_off(pieces: &mut Vec<Bytes>, mut bytes: usize) -> Vec<Bytes> {
+    let mut rest = mem::take(pieces);
+    for piece in &mut rest {
+        let front = piece.split_to(bytes.min(piece.len()));
+        bytes -= front.len();
+        pieces.extend(Some(front).filter(|it| !it.is_empty()));
+    }
+    rest.retain(|piece| !piece.is_empty());
+    rest
+}

@@ -1,0 +1,99 @@
+//! The life of a segment's file: it is prepared ahead of need, indexed once it is closed, and freed once it is dead.
+
+use std::io;
+use std::sync::Arc;
+
+use runtime::disk::{self, Mode};
+
+use super::{GroupWriter, submit};
+use crate::disk::{Disk, State, remove_leftover};
+use crate::layout::{LOG, SegmentId};
+use crate::log::Table;
+use crate::state::{Segment, Stage};
+use crate::{StoreError, lengths};
+
+/// Keeps a spare segment ready.
+pub async fn prepare_segments(disk: Arc<Disk>) {
+    loop {
+        let poll = |state: &mut State| {
+            let is_wanted = !state.log.has_spare() && state.write_error.is_none();
+            is_wanted.then(|| state.log.take_number())
+        };
+        let number = disk.until_work(poll).await;
+        match prepare_segment(&disk, SegmentId { number, salt: runtime::random() }).await {
+            Ok(()) => submit(&disk),
+            Err(error) => {
+                // With no call pending, the disk would seem neither failed nor silent, and its leases would stay.
+                disk.step(|state| state.abort_unless_there_is_a_head(&error));
+                runtime::sleep(disk.config.check_interval).await;
+            }
+        }
+    }
+}
+
+async fn prepare_segment(disk: &Disk, id: SegmentId) -> Result<(), StoreError> {
+    let path = id.path(&disk.dir);
+    let preparing = async {
+        let file = disk::open(&path, Mode::WriteDirect).await?;
+        // Without a name, what is written to it would be lost with the power.
+        disk::sync_dir(&disk.dir.join(LOG)).await.map(|()| file)
+    };
+    let file = match disk.write(preparing).await {
+        Ok(file) => file,
+        Err(error) => {
+            remove_leftover(&path).await;
+            return Err(error);
+        }
+    };
+    let segment = Segment::new(&disk.dir, id, Stage::Open, 0, runtime::now());
+    disk.state().log.set_spare(segment, GroupWriter::new(id, file));
+    Ok(())
+}
+
+/// Writes each closed segment's index, and removes the segments that are no longer needed.
+pub async fn index_and_remove_segments(disk: Arc<Disk>) {
+    loop {
+        let poll = |state: &mut State| {
+            let dead = state.log.next_to_remove().map(|it| (it.id.number, it.has_released));
+            let closed = state.log.next_to_index().map(|it| (it.id, it.path.clone(), state.extents_in(it)));
+            (dead.is_some() || closed.is_some()).then_some((dead, closed))
+        };
+        let (dead, closed) = disk.until_log_work(poll).await;
+        // The segment is about to stop showing how long its drained replicas are.
+        let omits_extents = |(id, ..): &(SegmentId, _, _)| disk.state().log.get_mut(id.number).has_released;
+        if dead.is_some_and(|(_, has_released)| has_released) || closed.as_ref().is_some_and(omits_extents) {
+            if lengths::raise_for_drained(&disk).await.is_err() {
+                runtime::sleep(disk.config.check_interval).await;
+                continue;
+            }
+        } else {
+            disk.state().has_unrecorded_lengths |= closed.is_some();
+        }
+        if let Some(dead) = dead.and_then(|(number, _)| disk.state().log.take_if_dead(number)) {
+            remove_leftover(&dead.path).await;
+            remove_leftover(&dead.id.index_path(&disk.dir)).await;
+            // A power cut would bring it back, to be drained again.
+            let _ = disk.write(disk::sync_dir(&disk.dir.join(LOG))).await;
+            disk.state().is_active = true;
+        }
+        if let Some((id, _pinned, extents)) = closed {
+            let writing = write_index(&disk, id, Table { extents, ..Table::default() });
+            if let Err(error) = disk.watch_syncs(2, writing).await {
+                // The next start reads the segment itself.
+                tracing::debug!(dir = %disk.dir.display(), segment = %id, %error, "can't write a segment's index");
+            }
+            disk.state().log.get_mut(id.number).stage = Stage::Indexed;
+        }
+    }
+}
+
+async fn write_index(disk: &Disk, id: SegmentId, table: Table) -> io::Result<()> {
+    let file = disk::open(&id.index_path(&disk.dir), Mode::Create).await?;
+    file.write_at(0, vec![table.encode(id).into()]).await?;
+    file.sync().await?;
+    // If another index is waiting, its sync of the directory will do for both.
+    if disk.state().log.all().any(|it| it.stage == Stage::Closed && it.id != id) {
+        return Ok(());
+    }
+    disk::sync_dir(&disk.dir.join(LOG)).await
+}
