@@ -4,17 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use checker::WriterHistory;
-use client::{Client, Error, WriterId};
+use client::{AppendError, Client, Error, WriterId};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use protocol::FilePath;
 use runtime::Task;
 use tokio::sync::watch;
 
+use crate::outstanding::{Outstanding, Told};
 use crate::read_back::{self, ReadBack};
 use crate::{
     Arrival, Arrivals, Attempt, Observer, Outcome, Pace, Payloads, Producer, Rate, Record, Retry, Route,
 };
-use crate::{Sizes, Timer, Window, Zipf};
+use crate::{Followers, Sizes, Timer, Window, Zipf};
 
 const OPENS_AT_ONCE: usize = 256;
 /// A record due in a window is still sent up to this long after its end.
@@ -42,6 +44,9 @@ pub enum Offer {
     Closed { in_flight: usize },
     /// Poisson arrivals at this rate in all, whether or not the cluster keeps up.
     Open { mb_s: f64 },
+    /// Each file is given its own fraction of a chunk, as a file that has long been in use would have. Chunks then fill,
+    /// and expire, at an even pace from the start.
+    Stagger { chunk_bytes: u32 },
 }
 
 /// One writer's file, and what it has sent there.
@@ -51,14 +56,35 @@ pub(crate) struct Writer {
     pub sent: Mutex<Sent>,
 }
 
+impl Writer {
+    pub fn outstanding(&self) -> MappedMutexGuard<'_, Outstanding> {
+        MutexGuard::map(self.sent.lock(), |sent| sent.outstanding.as_mut().expect("its file is followed"))
+    }
+}
+
 pub(crate) struct Sent {
     /// Its sequences are those of the producer's labels. It has no times, which would cost a clock reading and
     /// sixteen bytes for each record.
     pub history: WriterHistory,
+    /// Takes the place of the history if the files are followed.
+    pub outstanding: Option<Outstanding>,
     bytes: u64,
 }
 
 impl Sent {
+    fn settle(&mut self, sequence: u32, outcome: &Outcome) {
+        match (&mut self.outstanding, outcome) {
+            (Some(outstanding), &Ok((offset, _))) => {
+                outstanding.settle(sequence, Told::Acknowledged { offset, at: runtime::now() });
+            }
+            (Some(outstanding), Err(AppendError::Refused(_))) => outstanding.settle(sequence, Told::Refused),
+            (Some(outstanding), Err(AppendError::Unknown(_))) => outstanding.settle(sequence, Told::Unknown),
+            (None, &Ok((offset, _))) => self.history.acknowledge(sequence, offset, None),
+            (None, Err(AppendError::Refused(_))) => self.history.refuse(sequence),
+            (None, Err(AppendError::Unknown(_))) => {}
+        }
+    }
+
     pub fn take_history(&mut self) -> WriterHistory {
         std::mem::replace(&mut self.history, WriterHistory::new(WriterId(0)))
     }
@@ -81,7 +107,8 @@ impl Crowd {
         let (zipf, payloads) = (Zipf::new(workload.files, workload.zipf), Payloads::new(*seed));
         let new_writer = |number| {
             let rank = zipf.deal(number, *writer_count);
-            let sent = Sent { history: WriterHistory::new(WriterId(number as _)), bytes: 0 };
+            let sent =
+                Sent { history: WriterHistory::new(WriterId(number as _)), outstanding: None, bytes: 0 };
             Writer { rank, path: format!("{directory}/{rank}").into(), sent: Mutex::new(sent) }
         };
         let writers: Arc<[Writer]> = (0..*writer_count).map(new_writer).collect();
@@ -111,9 +138,10 @@ impl Crowd {
     pub async fn run(&self, offer: Offer, window: &Arc<Window>) {
         let (give_up, given_up) = watch::channel(());
         let producers = std::mem::take(&mut *self.producers.lock());
-        let tasks = producers.into_iter().map(|mut producer| {
+        let tasks = producers.into_iter().zip(self.writers.iter()).map(|(mut producer, writer)| {
             let (pace, in_flight) = self.pace(offer, window);
-            let watcher = Watcher { writers: self.writers.clone(), window: window.clone() };
+            let sent_bytes_max = self.sent_bytes_max(offer, writer.rank);
+            let watcher = Watcher { writers: self.writers.clone(), window: window.clone(), sent_bytes_max };
             let mut given_up = given_up.clone();
             Task::spawn(async move {
                 tokio::select! {
@@ -142,9 +170,24 @@ impl Crowd {
         read_back::run(&self.writers, &self.payloads, readers).await
     }
 
+    /// Has the records checked as they are appended, and then dropped at `age`. It must be called before any is sent, and
+    /// takes the place of [`read_back`](Self::read_back).
+    pub fn followers(&self, clients: Vec<Client>, directory: FilePath, age: Duration) -> Followers {
+        Followers::new(self.writers.clone(), self.payloads.clone(), clients, directory, age)
+    }
+
+    fn sent_bytes_max(&self, offer: Offer, rank: usize) -> Option<u64> {
+        let Offer::Stagger { chunk_bytes } = offer else { return None };
+        // Multiples of the golden ratio are spread evenly over any run of ranks.
+        let fraction = (rank as f64 * 0.618_033_988_75).fract();
+        let writer_count = self.writers.iter().filter(|writer| writer.rank == rank).count();
+        Some((fraction * f64::from(chunk_bytes)) as u64 / writer_count as u64)
+    }
+
     fn pace(&self, offer: Offer, window: &Window) -> (Pace, usize) {
         match offer {
             Offer::Closed { in_flight } => (Pace::Closed, in_flight),
+            Offer::Stagger { .. } => (Pace::Closed, 1),
             Offer::Open { mb_s } => {
                 let records_s = mb_s * 1e6 / self.mean_bytes / self.writers.len() as f64;
                 let span_s = 0.0..(window.until() - window.start).as_secs_f64();
@@ -160,33 +203,33 @@ impl Crowd {
 struct Watcher {
     writers: Arc<[Writer]>,
     window: Arc<Window>,
+    sent_bytes_max: Option<u64>,
 }
 
 impl Observer for Watcher {
     fn route(&self, record: &Record) -> Route {
         let until = self.window.until();
-        if record.due >= until {
+        let writer = &self.writers[record.label.producer as usize];
+        if record.due >= until || self.sent_bytes_max.is_some_and(|max| writer.sent.lock().bytes >= max) {
             return Route::Stop;
         }
         if !self.window.admit(record, runtime::now() > until + SEND_TIMEOUT) {
             return Route::Skip;
         }
-        let writer = &self.writers[record.label.producer as usize];
         let mut sent = writer.sent.lock();
-        sent.history.skip_to(record.label.sequence);
-        sent.history.send(record.bytes as u32, None);
+        if let Some(outstanding) = &mut sent.outstanding {
+            outstanding.send(record.label.sequence, record.bytes);
+        } else {
+            sent.history.skip_to(record.label.sequence);
+            sent.history.send(record.bytes as u32, None);
+        }
         sent.bytes += record.bytes as u64;
         Route::To(writer.path.clone())
     }
 
     fn settled(&self, record: &Record, _: Option<&Attempt>, outcome: Outcome) -> Retry {
         let writer = &self.writers[record.label.producer as usize];
-        let sequence = record.label.sequence;
-        match outcome {
-            Ok((offset, _)) => writer.sent.lock().history.acknowledge(sequence, offset, None),
-            Err(client::AppendError::Refused(_)) => writer.sent.lock().history.refuse(sequence),
-            Err(client::AppendError::Unknown(_)) => {}
-        }
+        writer.sent.lock().settle(record.label.sequence, &outcome);
         self.window.settle(record, writer.rank == 0, outcome.err());
         Retry::No
     }

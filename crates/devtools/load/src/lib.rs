@@ -1,7 +1,7 @@
 //! The load generator behind `bench`, `demo` and the fault lab: what is sent, to which file, and when.
 //!
 //! A [`Producer`] tells an [`Observer`] of every send and outcome. A [`Crowd`] is many of them, measured through a
-//! [`Window`] and then checked by a [`ReadBack`].
+//! [`Window`] and then checked by a [`ReadBack`], or meanwhile by [`Followers`].
 //!
 //! Every draw comes from a seed. MB is 10^6 payload bytes.
 
@@ -9,7 +9,9 @@
 
 mod arrivals;
 mod crowd;
+mod followers;
 mod layouts;
+mod outstanding;
 mod payloads;
 mod popularity;
 mod producer;
@@ -22,6 +24,7 @@ use rand::{Rng as _, SeedableRng};
 
 pub use arrivals::{Arrival, Arrivals, Rate, spread};
 pub use crowd::{Crowd, Offer, Workload};
+pub use followers::Followers;
 pub use layouts::{concurrent_leases, layouts};
 pub use payloads::{Label, MIN_PAYLOAD_BYTES, Payloads};
 pub use popularity::Zipf;

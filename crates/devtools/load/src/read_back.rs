@@ -51,7 +51,7 @@ impl ReadBack {
         } += 1;
     }
 
-    fn add(&mut self, other: &Self) {
+    pub(crate) fn add(&mut self, other: &Self) {
         self.read_bytes += other.read_bytes;
         self.acked_records += other.acked_records;
         self.missing += other.missing;

@@ -74,6 +74,11 @@ pub struct Usage {
     /// User and system time.
     pub cpu: Duration,
     pub resident_bytes: u64,
+    /// The most that has ever been resident.
+    pub peak_resident_bytes: u64,
+    /// What it has had storage devices write and read.
+    pub written_bytes: u64,
+    pub read_bytes: u64,
 }
 
 pub fn usage(pid: u32) -> Option<Usage> {
@@ -82,7 +87,17 @@ pub fn usage(pid: u32) -> Option<Usage> {
     Some(Usage {
         cpu: Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()),
         resident_bytes: stat.number(24) * rustix::param::page_size() as u64,
+        peak_resident_bytes: counter(pid, "status", "VmHWM:") << 10,
+        written_bytes: counter(pid, "io", "write_bytes:"),
+        read_bytes: counter(pid, "io", "read_bytes:"),
     })
+}
+
+/// The number that follows `name` in a file under `/proc/PID`, or zero.
+fn counter(pid: u32, file: &str, name: &str) -> u64 {
+    let text = fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
+    let number = text.split_whitespace().skip_while(|word| *word != name).nth(1);
+    number.and_then(|text| text.parse().ok()).unwrap_or(0)
 }
 
 pub(crate) fn by_command_line() -> BTreeMap<Vec<String>, u32> {

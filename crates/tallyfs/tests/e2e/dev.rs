@@ -80,6 +80,10 @@ fn commands_find_a_dev_cluster_by_themselves_and_bench_can_hurt_it() {
         tallyfs("status --json").run().stdout.starts_with(b"{").then_some(())
     });
 
+    let load = "--writers 50 --files 1 --rate 2 --warmup 0 --seconds 0.5 --retain 6";
+    let figures: Value = tallyfs(&format!("bench --json {load} --cluster {}", manifest.cluster)).run().json();
+    assert!(figures["verified"] == true && figures["steady"] == true, "{figures}");
+
     let load = "--writers 50 --files 1 --rate 2 --warmup 0 --seconds 2 --fault kill --fault-at 1";
     let figures: Value = tallyfs(&format!("bench --json {load} --cluster {}", manifest.cluster)).run().json();
     assert!(

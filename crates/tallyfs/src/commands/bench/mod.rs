@@ -9,13 +9,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use client::Client;
 use indicatif::ProgressBar;
-use load::{Crowd, Offer, Sizes, Window, Workload};
+use load::{Crowd, Followers, Offer, Sizes, Window, Workload};
 use protocol::FilePath;
 use serde::{Serialize, Serializer};
 
 use self::fault::Fault;
 pub use self::fault::lease_after;
-use self::report::{Report, Step};
+use self::report::{Report, Step, Sustained};
 use self::servers::Servers;
 use crate::exit::Exit;
 use crate::output::{self, say};
@@ -24,6 +24,16 @@ use crate::{Global, units};
 /// The warm-up of a ladder's later steps.
 const STEP_WARMUP: Duration = Duration::from_secs(1);
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+const SPACE_INTERVAL: Duration = Duration::from_secs(1);
+/// A log counts as steady if it has gained no more than this share of what was written to it, and this much on each server.
+/// Space is freed in whole chunks and segments, so it is never quite level.
+const GROWTH_SHARE_MAX: f64 = 0.1;
+const GROWTH_SLACK_BYTES: f64 = 64e6;
+/// How often a step is run, at most, while the log is still growing.
+const STEP_TRIES_MAX: usize = 4;
+const STAGGER_TIMEOUT: Duration = Duration::from_secs(600);
+/// Longer than a chunkserver takes to notice that it is idle, and to begin draining its log.
+const REST_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Put load on a running cluster, then read back and check every byte
 ///
@@ -78,10 +88,15 @@ pub struct Bench {
     #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = units::seconds)]
     #[serde(serialize_with = "in_seconds")]
     pause: Duration,
+    /// Measure the steady state: follow and check every file meanwhile, drop chunks at this age, and repeat each rate
+    /// until the log has stopped growing
+    #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = units::seconds)]
+    #[serde(serialize_with = "in_seconds")]
+    retain: Duration,
     /// Readers in the read-back, each on one file at a time
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = units::count)]
     readers: usize,
-    /// End the measured time early once three copies of what was sent come to this much
+    /// End the measured time early once three copies of what was sent, or with --retain the servers' files, come to this much
     #[arg(long, value_name = "GB", default_value_t = 36.0, value_parser = units::amount)]
     max_disk_gb: f64,
     /// Decides every payload, size and arrival
@@ -106,6 +121,7 @@ struct Rig {
     client: Client,
     crowd: Crowd,
     servers: Option<Servers>,
+    followers: Option<Followers>,
     progress: ProgressBar,
 }
 
@@ -117,11 +133,19 @@ impl Bench {
         let client = global.cluster.connect().await?;
         let workload = self.workload()?;
         let crowd = Crowd::gather(&workload, new_client).await?;
-        let rig = Rig { client, crowd, servers, progress: ProgressBar::new_spinner() };
+        let readers = || (0..self.readers).map(|_| new_client()).collect();
+        let directory = workload.directory.parse()?;
+        let followers = self.is_sustained().then(|| crowd.followers(readers(), directory, self.retain));
+        let rig = Rig { client, crowd, servers, followers, progress: ProgressBar::new_spinner() };
 
-        let steps = self.climb(&rig).await?;
-        rig.progress.set_message("reading back");
-        let read_back = rig.crowd.read_back((0..self.readers).map(|_| new_client()).collect()).await?;
+        let (steps, read_back) = if let Some(followers) = &rig.followers {
+            let (steps, read_back) = followers.beside(self.climb(&rig)).await?;
+            (steps?, read_back)
+        } else {
+            let steps = self.climb(&rig).await?;
+            rig.progress.set_message("reading back");
+            (steps, rig.crowd.read_back(readers()).await?)
+        };
         rig.progress.finish_and_clear();
         if self.keep || !read_back.is_verified() {
             say!("The files are in {}", workload.directory);
@@ -129,16 +153,24 @@ impl Bench {
             say!("Couldn't remove {}: {error}", workload.directory);
         }
 
-        let report = Report { steps, read_back, slo_ms: self.slo_ms, ladder: self.rate.len() > 1 };
+        let ladder = self.rate.len() > 1 || self.is_sustained();
+        let report = Report { steps, read_back, slo_ms: self.slo_ms, ladder };
         if global.json { output::json(&report.to_json(&self)) } else { report.print() }?;
         ensure!(read_back.acked_records > 0, "no record was acknowledged; see `tallyfs status`");
         ensure!(read_back.is_verified(), "what was read back isn't what was acknowledged");
         Ok(())
     }
 
+    fn is_sustained(&self) -> bool {
+        !self.retain.is_zero()
+    }
+
     fn check(&self, servers: Option<&Servers>) -> Result<()> {
         let problem = match self.fault {
             _ if self.seconds.is_zero() => "--seconds must be above 0",
+            _ if self.is_sustained() && servers.is_none() => {
+                "--retain needs a `dev` cluster on this machine, or its --cluster-json"
+            }
             Fault::None => return Ok(()),
             _ if self.rate.len() > 1 || self.fault_at >= self.seconds => {
                 "--fault needs a single --rate, and --fault-at below --seconds"
@@ -157,8 +189,19 @@ impl Bench {
 
     async fn climb(&self, rig: &Rig) -> Result<Vec<Step>> {
         let mut steps = Vec::<Step>::new();
+        if let Some(servers) = rig.servers.as_ref().filter(|_| self.is_sustained()) {
+            self.stagger(rig, servers).await?;
+        }
         for &rate in &self.rate {
-            let step = self.step(rig, rate, if steps.is_empty() { self.warmup } else { STEP_WARMUP }).await?;
+            let warmup = if steps.is_empty() || self.is_sustained() { self.warmup } else { STEP_WARMUP };
+            let mut step = self.step(rig, rate, warmup).await?;
+            for _ in 1..STEP_TRIES_MAX {
+                // A rate that misses while work is being put off would miss afterwards too.
+                if step.is_steady() || step.figures.cut_short || rate > 0.0 && !step.is_prompt(self.slo_ms) {
+                    break;
+                }
+                step = self.step(rig, rate, STEP_WARMUP).await?;
+            }
             if let Some(error) = &step.figures.first_error {
                 rig.progress.suspend(|| say!("{} appends failed, such as: {error}", step.figures.errors));
             }
@@ -172,10 +215,31 @@ impl Bench {
         Ok(steps)
     }
 
+    /// Fills each file's first chunk part of the way, and waits for the servers to finish what that has left them to do.
+    async fn stagger(&self, rig: &Rig, servers: &Servers) -> Result<()> {
+        let chunk_bytes = rig.client.open(rig.crowd.hottest_path(), false).await?.chunk_size.bytes();
+        let window = Arc::new(Window::starting_now(STAGGER_TIMEOUT, Duration::ZERO));
+        tokio::select! {
+            () = rig.crowd.run(Offer::Stagger { chunk_bytes }, &window) => {}
+            _ = self.watch(rig, &window) => {
+                anyhow::bail!("there was no room or time to put half a chunk in each file; use fewer --files")
+            }
+        }
+        rig.progress.set_message("resting");
+        loop {
+            let before_bytes = servers.bytes_in(store::LOG);
+            runtime::sleep(REST_INTERVAL.min(self.seconds)).await;
+            if servers.bytes_in(store::LOG) >= before_bytes {
+                return Ok(());
+            }
+        }
+    }
+
     async fn step(&self, rig: &Rig, rate: f64, warmup: Duration) -> Result<Step> {
         let offer =
             if rate > 0.0 { Offer::Open { mb_s: rate } } else { Offer::Closed { in_flight: self.inflight } };
         let window = Arc::new(Window::starting_now(warmup, self.seconds));
+        rig.followers.as_ref().map(Followers::take_longest_lag);
         let loading = async {
             rig.crowd.run(offer, &window).await;
             Ok(())
@@ -190,18 +254,34 @@ impl Bench {
             self.fault.strike(&rig.client, rig.crowd.hottest_path(), servers, self.pause).await
         };
         let ((), (), cost) = tokio::try_join!(loading, striking, self.watch(rig, &window))?;
-        Ok(Step { offered_mb_s: (rate > 0.0).then_some(rate), figures: window.figures(), cost })
+        let figures = window.figures();
+        let sustained = rig.followers.as_ref().zip(rig.servers.as_ref()).map(|(followers, servers)| {
+            let slack_bytes = GROWTH_SLACK_BYTES * servers.chunkservers().count() as f64;
+            let growth_bytes_max = GROWTH_SHARE_MAX * 3.0 * figures.acked_bytes as f64 + slack_bytes;
+            let is_steady = cost.log_bytes as f64 <= growth_bytes_max;
+            Sustained { is_steady, follower_lag: followers.take_longest_lag() }
+        });
+        Ok(Step { offered_mb_s: (rate > 0.0).then_some(rate), figures, cost, sustained })
     }
 
     /// Keeps the disk limit and the progress line until the window ends, and gives what the window cost.
     async fn watch(&self, rig: &Rig, window: &Window) -> Result<servers::Cost> {
         let mut before = None;
+        let (mut stored_bytes, mut next_space_check) = (0, runtime::now());
         while !window.has_ended() {
             let (now, sent_bytes) = (runtime::now(), rig.crowd.sent_bytes());
             if now >= window.from {
                 before.get_or_insert_with(|| servers::Cost::so_far(rig.servers.as_ref()));
             }
-            if 3.0 * sent_bytes as f64 > self.max_disk_gb * 1e9
+            match rig.servers.as_ref().filter(|_| self.is_sustained()) {
+                None => stored_bytes = 3 * sent_bytes,
+                Some(servers) if now >= next_space_check => {
+                    stored_bytes = servers.bytes_in(store::LOG) + servers.bytes_in(store::CHUNKS);
+                    next_space_check = now + SPACE_INTERVAL;
+                }
+                Some(_) => {}
+            }
+            if stored_bytes as f64 > self.max_disk_gb * 1e9
                 || rig.servers.as_ref().is_some_and(Servers::are_full)
             {
                 window.cut_short();

@@ -17,10 +17,27 @@ pub struct Step {
     pub offered_mb_s: Option<f64>,
     pub figures: Figures,
     pub cost: Cost,
+    pub sustained: Option<Sustained>,
+}
+
+/// What is known of a step that ran with followers and retention.
+#[derive(Clone, Copy)]
+pub struct Sustained {
+    /// The log didn't grow, so the rate could have been kept up for ever.
+    pub is_steady: bool,
+    pub follower_lag: Duration,
 }
 
 impl Step {
     pub fn meets(&self, slo_ms: f64) -> bool {
+        self.is_prompt(slo_ms) && self.is_steady()
+    }
+
+    pub fn is_steady(&self) -> bool {
+        self.sustained.is_none_or(|it| it.is_steady)
+    }
+
+    pub fn is_prompt(&self, slo_ms: f64) -> bool {
         let Figures { pending, unsent, errors, cut_short, .. } = self.figures;
         self.figures.latency_ms(99.0) <= slo_ms && pending + unsent + errors == 0 && !cut_short
     }
@@ -31,6 +48,10 @@ impl Step {
 
     fn per_gb(&self, cpu: Duration) -> f64 {
         cpu.as_secs_f64() * 1e9 / self.figures.acked_bytes as f64
+    }
+
+    fn per_byte(&self, bytes: f64) -> f64 {
+        rounded(bytes / self.figures.acked_bytes as f64)
     }
 
     fn to_json(&self) -> Value {
@@ -51,8 +72,16 @@ impl Step {
             "server_cpu_s_per_gb": cost.servers.map(|servers| rounded(self.per_gb(servers.cpu))),
             "client_cpu_s_per_gb": rounded(self.per_gb(cost.client_cpu)),
             "server_rss_mb": cost.servers.map(|servers| servers.resident_bytes / 1_000_000),
+            "server_peak_mib": cost.servers.map(|servers| servers.peak_resident_bytes >> 20),
+            "device_bytes_per_byte": cost.servers.map(|it| self.per_byte(it.written_bytes as f64)),
+            "device_read_bytes_per_byte": cost.servers.map(|it| self.per_byte(it.read_bytes as f64)),
         });
         extend(&mut fields, measured);
+        if let Some(Sustained { is_steady, follower_lag }) = self.sustained {
+            fields["steady"] = json!(is_steady);
+            fields["log_growth_per_byte"] = json!(self.per_byte(cost.log_bytes as f64));
+            fields["follower_lag_ms"] = json!(follower_lag.as_millis());
+        }
         fields
     }
 
@@ -72,7 +101,13 @@ impl Step {
             format!(
                 "{:.1}{}",
                 figures.measured.as_secs_f64(),
-                if figures.cut_short { ", cut short" } else { "" }
+                if figures.cut_short {
+                    ", cut short"
+                } else if self.is_steady() {
+                    ""
+                } else {
+                    ", log still growing"
+                }
             ),
         ]
     }
