@@ -178,7 +178,9 @@ impl State {
         let mut starts_at = self.timeline.now();
         if let (Call::Read { bytes }, Some(rate)) = (call, self.read_bytes_per_second) {
             starts_at = self.queue_transfer(bytes, rate);
-        } else if call == Call::WriteThrough && self.write_bytes_per_second.is_some() {
+        } else if call == Call::WriteThrough && self.write_bytes_per_second.is_some()
+            || matches!(call, Call::Read { .. }) && !self.seek_time.is_zero()
+        {
             starts_at = starts_at.max(self.transfers_end_at);
         }
         let latency = if call == Call::Sync { &self.latency.sync } else { &self.latency.call };
@@ -188,6 +190,14 @@ impl State {
             return self.transfers_end_at;
         }
         starts_at + latency
+    }
+
+    fn seek(&mut self, inode: &Inode, position: usize, bytes: usize) {
+        let (file, range) =
+            std::mem::replace(&mut self.head, (Arc::downgrade(inode), position..=position + bytes));
+        if !(file.ptr_eq(&self.head.0) && range.contains(&position)) {
+            self.transfers_end_at = self.transfers_end_at.max(self.timeline.now()) + self.seek_time;
+        }
     }
 
     /// Returns when the drive will have transferred these bytes, and all before them.
@@ -244,6 +254,7 @@ impl File for OpenFile {
         let is_direct = self.mode == Mode::ReadDirect;
         Box::pin(async move {
             let bytes = inode.lock().within(position, length).len();
+            access.volume.0.lock().seek(&inode, position, bytes);
             let effect = move |state: &mut State| {
                 fail_if_due(&mut state.failing_reads)?;
                 let contents = inode.lock();
@@ -293,6 +304,7 @@ impl File for OpenFile {
                 outcome = Err(ErrorKind::StorageFull.into());
             }
             if let Some(rate) = state.write_bytes_per_second {
+                state.seek(&inode, position as usize, bytes.len());
                 state.queue_transfer(bytes.len(), rate);
             }
             state.timeline.add_to_trace(FxBuildHasher.hash_one(&bytes));

@@ -7,7 +7,7 @@ mod directories;
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{iter, mem};
 
@@ -46,6 +46,9 @@ struct State {
     write_bytes_per_second: Option<u64>,
     /// The true time at which the reads and writes that have begun will all have been transferred.
     transfers_end_at: Duration,
+    seek_time: Duration,
+    /// The file that was last read or written, and the range in it.
+    head: (Weak<Mutex<Contents>>, RangeInclusive<usize>),
     reads: u64,
     bytes_read: u64,
     bad_sector_errors: u64,
@@ -105,6 +108,8 @@ impl Volume {
             read_bytes_per_second: None,
             write_bytes_per_second: None,
             transfers_end_at: Duration::ZERO,
+            seek_time: Duration::ZERO,
+            head: (Weak::new(), 0..=0),
             reads: 0,
             bytes_read: 0,
             bad_sector_errors: 0,
@@ -226,6 +231,12 @@ impl Volume {
     /// A write that the page cache takes doesn't wait for that queue.
     pub fn set_write_rate(&self, bytes_per_second: Option<u64>) {
         self.0.lock().write_bytes_per_second = bytes_per_second;
+    }
+
+    /// Makes it a spinning disk. A read, or a write at a limited rate, takes the drive this long to begin, unless it follows on from the last one or
+    /// begins within it.
+    pub fn set_seek_time(&self, time: Duration) {
+        self.0.lock().seek_time = time;
     }
 
     /// How many reads have succeeded.
