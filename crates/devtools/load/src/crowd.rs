@@ -152,7 +152,9 @@ impl Crowd {
             })
         });
         let tasks: Vec<_> = tasks.collect();
-        window.ended().await;
+        if !matches!(offer, Offer::Stagger { .. }) {
+            window.ended().await;
+        }
         let over = |limit| runtime::now() > window.until() + limit;
         let quiet = || over(SEND_TIMEOUT) && window.pending() == 0;
         // A producer that has finished has dropped its receiver, which leaves the one here.
