@@ -42,7 +42,7 @@ The cost is a needless `Lost` where the frame was never acknowledged. Readers st
 - If a late record's writer is dead, and the cursor doesn't list it or all its writers, the reader reads again all that it has passed since the seal. It does so once. A bound would have to end in a needless error or a silent miss.
 - The late disk is the one holder of the longer chunk until it is copied. If it dies in that moment, the chunk can't be read until the other two disks [have sealed it again](bug-H180-a-server-that-boots-and-dies.md), after 15 s.
 - A consumer that resumes from a bare offset hears of nothing behind it. [The client guide](../docs/guide/client.md#records-that-come-back) has the other limits for readers.
-- A numbered batch that a short seal cut is marked as lost (S23), so its retry gets a new writer. If the seal is then reopened, that batch is in the file twice ([W200](bug-W200-a-batch-that-is-put-back.md)).
+- A numbered batch that a short seal cut is marked as lost (S23), so its retry gets a substitute writer. If the seal is then reopened, readers take the first copy for that writer's ([W200](bug-W200-a-batch-that-is-put-back.md)).
 
 ## Tests
 

@@ -1,9 +1,10 @@
 //! Each file's list of the changes to its past that readers must hear of (S11, S16).
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use protocol::level::Feature;
-use protocol::messages::amendments::{self, Amendment, AmendmentKind};
+use protocol::messages::amendments::{self, Amendment, AmendmentKind, RetriedBatch};
 use protocol::messages::numbers::ChunkOrdinal;
 use protocol::{ChunkDigest, FileId, Handle, Offset, Version};
 
@@ -28,7 +29,16 @@ impl Catalog {
         let file = self.file_mut(id);
         let is_routine = |kind| matches!(kind, AmendmentKind::Reopened { was_committed: false, .. });
         file.amendments.retain(|it| !is_routine(it.kind) || file.start < it.offsets.end);
-        file.amendments.push(Amendment { version: file.version, offsets, kind });
+        let retried = if matches!(kind, AmendmentKind::Reopened { .. }) {
+            let overlaps =
+                |it: &&RetriedBatch| offsets.start < it.offsets.end && it.offsets.start < offsets.end;
+            let writers =
+                BTreeSet::from_iter(file.retried_batches.iter().filter(overlaps).map(|it| it.writer));
+            file.retried_batches.iter().filter(|it| writers.contains(&it.writer)).cloned().collect()
+        } else {
+            Vec::new()
+        };
+        file.amendments.push(Amendment { version: file.version, offsets, kind, retried });
     }
 
     pub(super) fn note_acknowledged_loss(&mut self, handle: Handle, prefix: &ChunkDigest) {

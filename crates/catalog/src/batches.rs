@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use imbl::{OrdMap, OrdSet};
-use protocol::level::Added;
+use protocol::level::{Added, Since};
+use protocol::messages::amendments::{AmendmentKind, RetriedBatch};
 use protocol::messages::batches::{
     BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
 };
-use protocol::{FileId, LogIndex, Offset, Refusal};
+use protocol::{FileId, Fingerprint, LogIndex, Offset, Refusal, WriterId};
 use serde::{Deserialize, Serialize};
 
 use super::quotas::Owner;
@@ -29,9 +30,25 @@ pub(super) struct Batch {
     /// A second claim has been told to send it.
     is_shared: bool,
     placement: Option<Placement>,
+    /// The writer that it has been sent under since a seal cut it off.
+    substitute: Since<1, Option<WriterId>>,
+}
+
+fn substitute_for(first: FirstRecord) -> WriterId {
+    let hash = Fingerprint::of([first.writer.0, first.sequence.0].map(u64::to_le_bytes).as_flattened());
+    WriterId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
 }
 
 impl Batch {
+    fn order_to_send(&self) -> Claim {
+        Claim::Send { first: self.first, look_back_to: self.look_back_to, substitute: self.substitute }
+    }
+
+    /// The offsets of its records in each chunk, once it has been acknowledged.
+    fn runs(&self) -> impl Iterator<Item = Range<Offset>> {
+        self.placement.iter().flatten().map(|run| *run.start()..Offset(run.end().0.saturating_add(1)))
+    }
+
     /// The offset of its last record in each chunk, once it has been acknowledged.
     fn last_offsets(&self) -> impl Iterator<Item = Offset> {
         self.placement.iter().flatten().map(|run| *run.end())
@@ -80,6 +97,15 @@ impl Batches {
         Some((index, &self.by_claim[&index]))
     }
 
+    /// The batches whose last record in some chunk is at one of these offsets.
+    fn acknowledged_in(&self, file: FileId, offsets: Range<Offset>) -> Vec<LogIndex> {
+        let later = self.by_last_offset.range((file, offsets.start, LogIndex(0))..);
+        later
+            .take_while(|(its_file, offset, _)| *its_file == file && *offset < offsets.end)
+            .map(|it| it.2)
+            .collect()
+    }
+
     /// Forgets some that have expired. None goes sooner: the leader limits their number by pacing the claims.
     pub fn evict(&mut self, now: Uptime) {
         for _ in 0..EXPIRIES_MAX {
@@ -112,11 +138,51 @@ impl Catalog {
     /// A seal has left these offsets empty. A batch that was acknowledged there is marked now, since a trim would hide that.
     /// The file's other batches are still stored.
     pub(super) fn note_cut_batches(&mut self, file: FileId, cut: Range<Offset>) {
-        let Batches { by_claim, by_last_offset, .. } = &mut self.batches;
-        let later = by_last_offset.range((file, cut.start, LogIndex(0))..);
-        for (.., index) in later.take_while(|(its_file, offset, _)| *its_file == file && *offset < cut.end) {
-            by_claim[index].mark_lost();
+        for index in self.batches.acknowledged_in(file, cut) {
+            self.batches.by_claim[&index].mark_lost();
         }
+    }
+
+    /// A reopening has filled these offsets again, so a batch that is now whole needs no retry.
+    pub(super) fn note_restored_batches(&mut self, id: FileId, restored: Range<Offset>) {
+        for index in self.batches.acknowledged_in(id, restored) {
+            let (Some(file), batch) = (self.file(id), &self.batches.by_claim[&index]) else { return };
+            let mut voids = file.amendments.iter().filter(|it| it.kind == AmendmentKind::GivenUp);
+            let has_void = voids.any(|void| batch.runs().any(|run| run.contains(&void.offsets.start)));
+            let loss_count = file.loss_count;
+            if !has_void && self.are_stored(id, loss_count, batch.last_offsets()) == Ok(true) {
+                self.batches.by_claim[&index].loss_count = loss_count;
+            }
+        }
+    }
+
+    /// Has a batch sent again whose first copy may yet be put back. Its own writer may have gone on to later batches, so it
+    /// gets a substitute, which sends nothing else. The file notes that the first copy counts as the substitute's.
+    fn retry_cut_batch(&mut self, index: LogIndex) -> Claim {
+        let mut batch = self.batches.remove(index).expect("the caller has found it");
+        if batch.substitute.is_none() {
+            let writer = substitute_for(batch.first);
+            let binding = self.writer_key().zip(batch.owner);
+            let stored =
+                |id: WriterId| binding.map_or(id, |(key, token)| id.bind(&key, token, batch.id.file));
+            let original = stored(batch.first.writer);
+            let file = self.file_mut(batch.id.file);
+            file.retried_batches.retain(|it| file.start < it.offsets.end);
+            file.retried_batches.extend(batch.runs().map(|offsets| RetriedBatch {
+                offsets,
+                original,
+                writer: stored(writer),
+            }));
+            let first_copy = batch.runs().next().expect("it was acknowledged").start;
+            batch.look_back_to = self.chunk_size().start_of(self.chunk_size().index_of(first_copy));
+            *batch.substitute = Some(writer);
+        }
+        batch.placement = None;
+        batch.is_shared = true;
+        batch.loss_count = self.file_mut(batch.id.file).loss_count;
+        let claim = batch.order_to_send();
+        self.batches.insert(index, batch);
+        claim
     }
 
     pub(super) fn claim_batch(&mut self, request: ClaimBatch) -> Result<Claim, Refusal> {
@@ -129,19 +195,29 @@ impl Catalog {
         if let Some(stored) = self.stored_batch(owner, id, now)? {
             return Ok(stored);
         }
+        let mut cut = None;
         if let Some((index, _)) = self.batches.find(owner, id) {
             let batch = &mut self.batches.by_claim[&index];
             let is_copy = batch.first == proposed;
             if is_copy || (now < batch.expiry && batch.placement.is_none()) {
                 batch.is_shared |= !is_copy;
-                return Ok(Claim::Send { first: batch.first, look_back_to: batch.look_back_to });
+                return Ok(batch.order_to_send());
             }
-            self.batches.remove(index);
+            let batch = &self.batches.by_claim[&index];
+            if now < batch.expiry && batch.last_offsets().any(|offset| self.may_be_put_back(id.file, offset))
+            {
+                cut = Some(index);
+            } else {
+                self.batches.remove(index);
+            }
         }
         if let Some((name, epoch)) = *producer
             && let Err(bad) = self.producers.admit(owner, name, epoch, self.head.applied)
         {
             return Ok(Claim::BadEpoch(Added, bad));
+        }
+        if let Some(index) = cut {
+            return Ok(self.retry_cut_batch(index));
         }
         let look_back_to = self.chunk_size().start_of(lowest);
         let batch = Batch {
@@ -153,11 +229,13 @@ impl Catalog {
             loss_count,
             is_shared: false,
             placement: None,
+            substitute: Since(None),
         };
+        let claim = batch.order_to_send();
         self.note_numbered_batch(id.file);
         self.batches.insert(self.head.applied, batch);
         self.batches.evict(now);
-        Ok(Claim::Send { first: proposed, look_back_to })
+        Ok(claim)
     }
 
     pub(super) fn finish_batch(&mut self, FinishBatch { batch: id, first, placement }: FinishBatch) -> bool {

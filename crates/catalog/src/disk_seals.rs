@@ -8,7 +8,7 @@ use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::chunkserver_control::LateFrames;
 use protocol::messages::numbers::ChunkOrdinal;
 use protocol::messages::width::MAX_WIDTH;
-use protocol::{ChunkDigest, ChunkIndex, Handle, LeaseId, Refusal, Version};
+use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, LeaseId, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::leases::index_after;
@@ -76,6 +76,15 @@ impl Catalog {
         self.seal_end(lease).filter(|end| start <= self.chunk_size().start_of(end.index))
     }
 
+    /// Whether a seal lacks this offset, and could still be reopened to include it.
+    pub(super) fn may_be_put_back(&self, file: FileId, offset: Offset) -> bool {
+        let (Some(file), size) = (self.file(file), self.chunk_size()) else { return false };
+        file.disk_seals.iter().filter_map(|seal| *seal.end).any(|end| {
+            file.start <= size.start_of(end.index)
+                && (size.end_of(end.index, &end.digest)..size.start_of(end.limit)).contains(&offset)
+        })
+    }
+
     /// What a seal had of a trimmed chunk, if a replica of that chunk may have frames which no reader was ever given.
     pub(super) fn sealed_part_of(&self, handle: Handle) -> Option<ChunkDigest> {
         let end = self.seal_end(handle.lease).filter(|end| end.index <= handle.index)?;
@@ -129,6 +138,7 @@ impl Catalog {
         let witnesses = self.disk_seal(lease).map_or(0, |seal| seal.witnesses);
         self.note_disk_seal(lease, witnesses.into(), Some(end.after(end.index, &late.chunks)));
         if !offsets.is_empty() {
+            self.note_restored_batches(file, offsets.clone());
             self.hold_retention(file, self.uptime().since(finished).unwrap_or_default());
             let last_overlap = self.later_overlaps(file, end.index).last();
             let successors_from = size.start_of(last_overlap.map_or(end.limit, |it| it.lease.chunks.end));

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
 use protocol::level::Since;
-use protocol::messages::amendments::Amendment;
+use protocol::messages::amendments::{Amendment, RetriedBatch};
 use protocol::messages::namespace::{Entry, FileInfo, FilesPage, List, ListFiles, Page, Remove, Rename};
 use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, LogIndex, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
@@ -93,6 +93,8 @@ pub struct File {
     pub disk_seals: Vec<DiskSeal>,
     /// The changes to its past that readers must hear of, oldest first.
     pub amendments: Since<1, Vec<Amendment>>,
+    /// The first copies of the numbered batches that were cut off and retried, in case they are put back (S23).
+    pub retried_batches: Since<1, Vec<RetriedBatch>>,
     /// Retention drops nothing before this, so that readers can catch up after a late seal (W8).
     pub retention_resumes: Since<1, Uptime>,
     /// The longest time for which any of its writers has said that it retries a record.

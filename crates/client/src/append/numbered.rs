@@ -146,9 +146,9 @@ impl Appender {
         let claim = runtime::timeout_at(deadline, client.call(&request)).await;
         let late =
             || Error::Unavailable("the coordinators didn't give the batch a writer in time".to_owned());
-        let (first, look_back_to) =
+        let (first, look_back_to, substitute) =
             match claim.ok().filter(|_| runtime::now() < deadline).ok_or_else(late)?? {
-                Claim::Send { first, look_back_to } => (first, look_back_to),
+                Claim::Send { first, look_back_to, substitute } => (first, look_back_to, *substitute),
                 Claim::BadEpoch(_, bad) => return Err(Error::BadEpoch(bad)),
                 Claim::Stored { first, placement } => {
                     let offsets = offsets_in(&placement, records).ok_or_else(|| bad_claim("offsets"))?;
@@ -169,7 +169,8 @@ impl Appender {
                 .await
                 .unwrap_or(false)
         };
-        let (_writer, acks) = self.sender.append_claimed(first, look_back_to, records, deadlines)?;
+        let sent_as = FirstRecord { writer: substitute.unwrap_or(first.writer), ..first };
+        let (_writer, acks) = self.sender.append_claimed(sent_as, look_back_to, records, deadlines)?;
         match offsets_of(acks).await {
             Ok(offsets) => {
                 if finish(Some(placement_of(&offsets, self.chunk_size()))).await && first == proposed {

@@ -27,6 +27,7 @@ mod plan;
 mod position;
 mod read_ahead;
 mod record;
+mod retried;
 mod scan;
 mod seal_wait;
 mod seek;
@@ -179,6 +180,7 @@ impl Client {
             open_when_split: Default::default(),
             hidden: Default::default(),
             given_up: Default::default(),
+            retried: Default::default(),
             known_amendment: None,
             seal_waits: Default::default(),
         }

@@ -22,6 +22,7 @@ use super::last::Estimate;
 use super::last_reader::{LastReader, Request};
 use super::offset_set::OffsetSet;
 use super::position::Position;
+use super::retried::RetriedBatches;
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
 use super::{Cursor, ReadOptions};
@@ -123,6 +124,7 @@ impl Pipeline {
         self.source.known_amendment = Some((amendments::last_version(&self.amendments), outdated.clone()));
         self.source.hidden = self.hidden_offsets(&cursor);
         self.source.given_up = self.given_up_offsets();
+        self.source.retried = RetriedBatches::new(&self.amendments);
         let batches = match (self.error_of_split(), self.pending()) {
             (Some(error), _) => stream::repeat_with(move || Err(error.clone())).boxed(),
             (None, Some(amendment)) => self.deal_with(amendment, cursor),

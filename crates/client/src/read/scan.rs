@@ -157,6 +157,7 @@ impl FrameScanner {
             frames.truncate(unwanted);
         }
         frames.retain(|frame| !self.locator.source.hidden.contains(frame.offset));
+        self.locator.source.retried.substitute_writers(&mut frames);
         Ok(frames)
     }
 

@@ -14,6 +14,7 @@ use super::Cursor;
 use super::offset_set::OffsetSet;
 use super::position::{Place, Position};
 use super::seal_wait::SealWaits;
+use crate::read::retried::RetriedBatches;
 use crate::{Client, Error};
 
 #[derive(Clone)]
@@ -34,6 +35,7 @@ pub struct SourceFile {
     pub hidden: OffsetSet,
     /// The offsets of the acknowledged records that were given up on, and that the reader is to stop at.
     pub given_up: OffsetSet,
+    pub retried: RetriedBatches,
     /// The version of the last amendment that the reader knows of, and where to say that the file has another.
     pub known_amendment: Option<(Version, Arc<Notify>)>,
     pub seal_waits: SealWaits,

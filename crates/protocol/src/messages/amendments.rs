@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::level::Added;
-use crate::{FileId, Offset, Rights, Version};
+use crate::{FileId, Offset, Rights, Version, WriterId};
 
 requests! {
     715: ListAmendments => Vec<Amendment>, |it| File(Rights::READ, it.file), reads 0;
@@ -25,6 +25,21 @@ pub struct Amendment {
     pub version: Version,
     pub offsets: Range<Offset>,
     pub kind: AmendmentKind,
+    /// The numbered batches in these offsets that were retried while a seal lacked them.
+    pub retried: Vec<RetriedBatch>,
+}
+
+/// The first copy of a numbered batch that was sent again under a substitute writer. Readers take its frames for that
+/// writer's, which makes the retry an ordinary resend of them (S23).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetriedBatch {
+    /// The offsets of its records in one chunk.
+    pub offsets: Range<Offset>,
+    /// The writer of those records, as a primary stores it (S8). The offsets are only their sender's word, and this keeps
+    /// it from naming another token's records.
+    pub original: WriterId,
+    /// The substitute, as a primary stores it.
+    pub writer: WriterId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

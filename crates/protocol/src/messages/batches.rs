@@ -46,7 +46,12 @@ pub struct ClaimBatch {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Claim {
     /// Send it in one request, with each record marked as resent, since another process may send it too (S9).
-    Send { first: FirstRecord, look_back_to: Offset },
+    Send {
+        first: FirstRecord,
+        look_back_to: Offset,
+        /// The writer to send it under in place of `first`'s, since a seal has cut off a copy that may yet be put back.
+        substitute: Since<1, Option<WriterId>>,
+    },
     /// It has been acknowledged, and the coordinators know of no loss of it.
     Stored { first: FirstRecord, placement: Placement },
     /// It is new, and mustn't be sent.

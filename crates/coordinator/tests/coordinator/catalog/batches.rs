@@ -23,7 +23,7 @@ fn first(writer: u64) -> FirstRecord {
 }
 
 fn send_as(writer: u64, look_back_to: u64) -> Claim {
-    Claim::Send { first: first(writer), look_back_to: Offset(look_back_to) }
+    Claim::Send { first: first(writer), look_back_to: Offset(look_back_to), substitute: None.into() }
 }
 
 fn stored() -> Claim {
@@ -200,14 +200,13 @@ fn a_lost_batch_stays_lost_however_many_marks_and_losses_follow() {
 
 /// Readers know a copy by its writer and sequence, so a retry that has other ones is delivered as well.
 #[test]
-#[should_panic(expected = "the batch is in the file twice")] // Known bug W200
 fn a_batch_that_is_cut_retried_and_put_back_is_read_once() {
     let mut it = Attempts::new();
     let (lease, disk) = (it.lease, it.log.lease(it.lease).unwrap().disks[2]);
     it.claim(1);
     it.finish(1, true);
     it.restart_and_seal(0);
-    let Claim::Send { first: retry, .. } = it.claim(2) else {
+    let Claim::Send { first: retry, substitute, .. } = it.claim(2) else {
         panic!("a batch that was cut counts as stored")
     };
 
@@ -215,5 +214,8 @@ fn a_batch_that_is_cut_retried_and_put_back_is_read_once() {
     let end = it.log.reopenable_end(lease).unwrap();
     it.log.apply(Command::Reopen(Added, Reopen { lease, end, disk, late })).unwrap();
     assert_eq!(it.log.are_stored(lease.file, 0, [Offset(50)]), Ok(true));
-    assert_eq!(retry, first(1), "the batch is in the file twice");
+    let retried = &it.log.file(lease.file).unwrap().amendments[0].retried;
+    let read_as = retried.first().map_or(first(1).writer, |it| it.writer);
+    assert_eq!(substitute.unwrap_or(retry.writer), read_as, "the batch is in the file twice");
+    assert_eq!(retry.sequence, first(1).sequence);
 }
