@@ -9,6 +9,7 @@ use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
 use crate::pack::MAX_UNPACKED_BYTES;
+pub use crate::walker::{Walked, Walker};
 use crate::{ChunkDigest, ChunkSize, Handle, Incarnation, LeaseId, Offset, Secret, Sequence, WriterId};
 
 pub const HEADER_BYTES: usize = 48;
@@ -154,6 +155,14 @@ impl FrameKey {
     /// Whether the primary wrote this header here.
     pub fn has_tagged(&self, header: &Header, handle: Handle, position: u32) -> bool {
         self.commit_code(header, handle, position).is_some()
+    }
+
+    /// How far into `bytes`, which were read from `position`, the first header is that the primary wrote. The search goes
+    /// through payloads, in which a writer may have put headers of its own, so a good checksum isn't enough.
+    pub fn find_frame(&self, bytes: &[u8], handle: Handle, position: u32) -> Option<usize> {
+        bytes.windows(HEADER_BYTES).zip(position..).position(|(bytes, at)| {
+            Header::decode_at(bytes, handle, at).is_ok_and(|header| self.has_tagged(&header, handle, at))
+        })
     }
 
     /// What [`tag_with_commit`](Self::tag_with_commit) was given, if the header says.
@@ -432,14 +441,9 @@ pub fn verify(bytes: &[u8], handle: Handle, position: u32) -> Result<Header, Bad
 /// Checks `bytes`, which continue the chunk where `digest` leaves off, and adds each good frame to it.
 ///
 /// On an error, `digest` describes everything before the frame at fault.
-pub fn verify_all(mut bytes: &[u8], handle: Handle, digest: &mut ChunkDigest) -> Result<(), BadFrame> {
-    while !bytes.is_empty() {
-        if digest.padded {
-            return Err(BadFrame::Header);
-        }
-        let header = verify(bytes, handle, digest.length)?;
-        digest.add(&header);
-        bytes = &bytes[header.frame_bytes()..];
-    }
-    Ok(())
+pub fn verify_all(bytes: &[u8], handle: Handle, digest: &mut ChunkDigest) -> Result<(), BadFrame> {
+    let mut walker = Walker::new(handle, *digest);
+    let fed = walker.feed(bytes, |_, _, _| ());
+    *digest = walker.digest();
+    fed.and(if walker.is_mid_frame() { Err(BadFrame::Incomplete) } else { Ok(()) })
 }

@@ -16,6 +16,7 @@ mod path;
 mod principal;
 mod refusal;
 pub mod stats;
+mod walker;
 pub mod wire;
 
 pub use access::{Access, Rights, Role};

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use protocol::frame::{BadFrame, Header};
+use protocol::frame::{BadFrame, Header, Walker};
 use protocol::{ChunkDigest, ClusterId, DiskId, Handle, LogPosition, Version};
 use runtime::disk::{self, Mode};
 
@@ -13,7 +13,6 @@ use crate::layout::{QUARANTINE, ReplicaName, replica_at};
 use crate::log::Extent;
 use crate::recovery::read_contents;
 use crate::span::{self, Place, Span};
-use crate::verifier::Verifier;
 
 const PIECE_BYTES: usize = 4 << 20;
 
@@ -133,16 +132,16 @@ pub async fn inspect_replica(
     let logged_bytes = extents.iter().map(|(extent, _)| extent.length).sum();
     let failed = |error| InspectError::Io { path: path.clone(), error };
     let file = disk::open(&path, Mode::Read).await.map_err(failed)?;
-    let (mut spans, mut verifier, mut fault) =
-        (spans.into(), Verifier::new(handle, ChunkDigest::default()), None);
+    let (mut spans, mut walker, mut fault) =
+        (spans.into(), Walker::new(handle, ChunkDigest::default()), None);
     while fault.is_none()
         && let taken @ [_, ..] = &span::take_for_one_turn(&mut spans, PIECE_BYTES)[..]
     {
         let (pieces, error) = span::read_spans(taken, Some(&*file), Mode::Read).await;
         error.map_or(Ok(()), |it| Err(failed(it.error)))?;
-        fault = pieces.iter().find_map(|piece| verifier.feed(piece, &mut visit).err());
+        fault = pieces.iter().find_map(|piece| walker.feed(piece, &mut visit).err());
     }
-    let digest = verifier.digest;
+    let digest = walker.digest();
     let fault = fault.or((digest.length < length).then_some(BadFrame::Incomplete));
     Ok(ReplicaInspection { path, handle, version, length, logged_bytes, digest, fault })
 }

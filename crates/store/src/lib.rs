@@ -7,7 +7,7 @@
 //!
 //! | Layer | Modules | |
 //! |---|---|---|
-//! | Formats | `layout`, `identity`, `log`, `verifier` | What the bytes and names on the disk mean |
+//! | Formats | `layout`, `identity`, `log` | What the bytes and names on the disk mean |
 //! | Decisions | `state` | All that is known of the disk, and what it does next. No IO, lock or clock |
 //! | The owner | `disk` | Holds that state, and gives each call its turn |
 //! | Procedures | `append`, `read`, `scan`, `lost_frames`, `seal`, `receive`, `quarantine`, `damage_list`, `lengths`, `stamp`, `upkeep`, `recovery` | The calls to the disk, in the order that makes a crash harmless |
@@ -38,7 +38,6 @@ mod state;
 mod store;
 mod upkeep;
 mod verbatim;
-mod verifier;
 
 pub use config::Config;
 pub use error::{OpenError, StoreError};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use protocol::frame::{self, FrameKey, HEADER_BYTES, Header, Kind, crc};
+use protocol::frame::{self, FrameKey, HEADER_BYTES, Header, Kind, Walker, crc};
 use protocol::messages::chunkserver_control::{LateFrames, LostFrame};
 use protocol::{ChunkDigest, Handle};
 
@@ -15,7 +15,6 @@ use crate::read::{Source, read};
 use crate::receive::Draft;
 use crate::scan::examine_rest;
 use crate::state::{Class, Replica};
-use crate::verifier::Verifier;
 
 const MARK_MAGIC: &[u8; 8] = b"TLFSGONE";
 const CHUNK_END: u32 = LostFrame::CHUNK_END;
@@ -58,8 +57,7 @@ pub fn was_whole(disk: &Disk, handle: Handle) -> bool {
     state.replicas.get(handle).is_none_or(is_unsealed) && later_chunks(&state, handle).any(is_unsealed)
 }
 
-/// The first header after the one at `position` that the primary wrote. The search goes through a payload, in which a writer
-/// may have put headers of its own, so a good checksum isn't enough.
+/// The first header after the one at `position` that the primary wrote.
 pub async fn find_next_frame(
     disk: &Arc<Disk>,
     handle: Handle,
@@ -68,11 +66,8 @@ pub async fn find_next_frame(
 ) -> Result<Option<u32>, StoreError> {
     let (mut start, mut window) = (position + HEADER_BYTES as u32, Vec::new());
     while read_more(disk, handle, start, &mut window).await? {
-        let is_header = |(bytes, at): &(&[u8], u32)| {
-            Header::decode_at(bytes, handle, *at).is_ok_and(|header| key.has_tagged(&header, handle, *at))
-        };
-        if let Some((_, at)) = window.windows(HEADER_BYTES).zip(start..).find(is_header) {
-            return Ok(Some(at));
+        if let Some(skipped) = key.find_frame(&window, handle, start) {
+            return Ok(Some(start + skipped as u32));
         }
         let searched = window.len().saturating_sub(HEADER_BYTES - 1);
         window.drain(..searched);
@@ -114,10 +109,10 @@ pub async fn has_commit_beyond(
     sealed: ChunkDigest,
     key: FrameKey,
 ) -> Result<bool, StoreError> {
-    let (mut verifier, mut start, mut piece) = (Verifier::new(handle, sealed), sealed.length, Vec::new());
+    let (mut walker, mut start, mut piece) = (Walker::new(handle, sealed), sealed.length, Vec::new());
     let (mut records_before, mut is_shown) = (0, false);
     while !is_shown && read_more(disk, handle, start, &mut piece).await? {
-        let fed = verifier.feed(&piece, |position, header, _| {
+        let fed = walker.feed(&piece, |position, header, _| {
             is_shown |=
                 key.uncommitted_before(header, handle, position).is_some_and(|it| it < records_before);
             records_before += u32::from(header.kind != Kind::Void);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use protocol::frame::BadFrame;
+use protocol::frame::{BadFrame, Walker};
 use protocol::messages::chunkserver_control::LostFrame;
 use protocol::{ChunkDigest, Handle};
 use tokio::sync::oneshot;
@@ -14,7 +14,6 @@ use crate::disk::{Disk, ReplicaGuard, State, run_to_completion};
 use crate::read::{Source, read, read_shares};
 use crate::recovery::{Doubt, Recovered};
 use crate::state::{Access, Class, Damage, Replica, Stage, VERIFIED_LIFETIME, Verified};
-use crate::verifier::Verifier;
 use crate::{StoreError, lost_frames, recovery};
 
 /// How long a scan for a seal is reused. It is longer than a disk takes to read all its open chunks, since a seal may
@@ -26,7 +25,7 @@ const REREAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// The good frames that a scan has found, and what stopped them short, if anything did.
 pub struct Scan {
     handle: Handle,
-    verifier: Verifier,
+    walker: Walker,
     /// How far it has read, and how far it is to read.
     position: u32,
     end: u32,
@@ -38,12 +37,12 @@ pub struct Scan {
 impl Scan {
     fn new(disk: &Disk, handle: Handle, after: ChunkDigest, at_most: u32) -> Self {
         let end = disk.state().replicas.get(handle).map_or(0, |replica| replica.length.min(at_most));
-        let verifier = Verifier::new(handle, after);
-        Self { handle, verifier, position: after.length, end, fault: None, read_error: None }
+        let walker = Walker::new(handle, after);
+        Self { handle, walker, position: after.length, end, fault: None, read_error: None }
     }
 
     pub fn digest(&self) -> ChunkDigest {
-        self.verifier.digest
+        self.walker.digest()
     }
 
     pub fn unless_unreadable(mut self) -> Result<Self, StoreError> {
@@ -57,7 +56,7 @@ impl Scan {
     fn feed(&mut self, piece: &[u8]) {
         if !self.is_over() {
             let piece = &piece[..piece.len().min((self.end - self.position) as usize)];
-            self.fault = self.verifier.feed(piece, |_, _, _| ()).err();
+            self.fault = self.walker.feed(piece, |_, _, _| ()).err();
             self.position += piece.len() as u32;
         }
     }

@@ -62,13 +62,10 @@ impl FrameMerge {
 
     /// Passes over the bytes before the next header that has the primary's tag, or over as many as can be searched.
     fn by_tag(&mut self, own: &[u8], source: &[u8]) -> Choice {
-        let is_tagged = |bytes: &[u8], skipped: usize| {
-            let position = self.position + skipped as u32;
-            let header = Header::decode_at(bytes.get(skipped..).unwrap_or_default(), self.handle, position);
-            header.is_ok_and(|it| self.key.has_tagged(&it, self.handle, position))
-        };
         let searched = own.len().max(source.len()).min(MAX_RECORD_BYTES);
-        let next = (1..=searched).find(|skipped| is_tagged(own, *skipped) || is_tagged(source, *skipped));
+        let find =
+            |bytes: &[u8]| Some(1 + self.key.find_frame(bytes.get(1..)?, self.handle, self.position + 1)?);
+        let next = [own, source].into_iter().filter_map(find).min().filter(|next| *next <= searched);
         self.is_at_frame = next.is_some();
         Choice::Neither(next.unwrap_or(searched))
     }

@@ -16,9 +16,9 @@ use protocol::{Offset, Sequence, Version, WriterId};
 use super::decode::Frame;
 use super::dedup::RecordBatch;
 use super::dedup::sequence_set::SequenceSet;
+use super::lease_stream::{LeaseStream, Stretch};
 use super::offset_set::OffsetSet;
 use super::plan::Finality;
-use super::scan::FrameScanner;
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
 use super::{Cursor, ReadOptions, Record, RecordKind};
@@ -43,10 +43,12 @@ impl SourceFile {
     /// has only the place of its first delivery, so that takes a record of those leases which was passed before it.
     async fn began_later(&self, cursor: &Cursor, successors_from: Offset) -> Result<bool, Error> {
         let began = cursor.origin.map_or(cursor.offset(), |origin| origin.delivered_from);
-        let mut scan = FrameScanner::new(self, ReadMode::Delivered, successors_from, began);
+        let mut scan = LeaseStream::new(self, ReadMode::Delivered, successors_from, began);
         loop {
             match scan.next().await {
-                Ok(Some(frames)) if frames.iter().any(|it| it.header.kind != Kind::Pad) => return Ok(true),
+                Ok(Some(Stretch { frames, .. })) if frames.iter().any(|it| it.header.kind != Kind::Pad) => {
+                    return Ok(true);
+                }
                 Ok(Some(_)) => {}
                 Ok(None) => return Ok(false),
                 Err(Error::Trimmed { start }) => scan.skip_to(start),
@@ -150,7 +152,7 @@ pub struct CatchUp {
     options: ReadOptions,
     reopened: Reopened,
     search: Option<Search>,
-    scan: FrameScanner,
+    scan: LeaseStream,
     unjudged: VecDeque<Frame>,
 }
 
@@ -160,7 +162,7 @@ impl CatchUp {
         let as_passed = SourceFile { allows_repeats: false, ..source.clone() };
         let source = SourceFile { hidden: OffsetSet::default(), ..as_passed.clone() };
         let scan =
-            FrameScanner::new(&source, ReadMode::Snapshot, reopened.offsets.start, reopened.unread.end());
+            LeaseStream::new(&source, ReadMode::Snapshot, reopened.offsets.start, reopened.unread.end());
         Self { source, as_passed, cursor, options, reopened, search: None, scan, unjudged: VecDeque::new() }
     }
 
@@ -195,7 +197,7 @@ impl CatchUp {
             self.search = Some(self.search().await?);
         }
         if self.unjudged.is_empty() {
-            let Some(frames) = self.scan.next().await? else { return Ok(None) };
+            let Some(Stretch { frames, .. }) = self.scan.next().await? else { return Ok(None) };
             self.unjudged = frames.into_iter().filter(|frame| self.is_unread(frame)).collect();
         }
         let (mut records, mut resent) = (Vec::new(), Vec::new());
@@ -254,16 +256,18 @@ impl CatchUp {
         let mut wanted = passed.within(from..Offset(u64::MAX));
         wanted.remove(start..self.reopened.successors_from);
         for range in wanted.ranges() {
-            let mut scan = FrameScanner::new(&self.as_passed, ReadMode::Delivered, range.start, range.end);
+            let mut scan = LeaseStream::new(&self.as_passed, ReadMode::Delivered, range.start, range.end);
             while !search.has_met_every_writer() {
                 match scan.next().await {
-                    Ok(Some(frames)) => frames.iter().for_each(|frame| search.observe(&frame.header)),
+                    Ok(Some(Stretch { frames, .. })) => {
+                        frames.iter().for_each(|frame| search.observe(&frame.header))
+                    }
                     Ok(None) => break,
                     Err(Error::Trimmed { start }) => scan.skip_to(start),
                     Err(error) => return Err(error),
                 }
             }
-            search.has_hole |= !scan.locator.gone.within(range.clone()).is_empty();
+            search.has_hole |= !scan.locator().gone().within(range.clone()).is_empty();
         }
         Ok(search)
     }
@@ -272,8 +276,8 @@ impl CatchUp {
     async fn list_writers(&mut self) -> Result<(Search, Offset), Error> {
         let (mut search, mut first_sent) = (Search::default(), self.reopened.offsets.start);
         let mut scan =
-            FrameScanner::new(&self.source, ReadMode::Snapshot, first_sent, self.reopened.unread.end());
-        while let Some(frames) = scan.next().await? {
+            LeaseStream::new(&self.source, ReadMode::Snapshot, first_sent, self.reopened.unread.end());
+        while let Some(Stretch { frames, .. }) = scan.next().await? {
             for frame in frames.iter().filter(|frame| self.is_unread(frame)) {
                 let Header { writer, sequence, kind, .. } = frame.header;
                 if let Kind::Resent { look_back_to } = kind {

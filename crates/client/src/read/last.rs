@@ -5,7 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use protocol::{ConcurrentLease, Offset, Sequence, Version, WriterId};
 
 use super::dedup::{DedupReader, RecordBatch};
-use super::file_scan::{FileScanner, Order};
+use super::file_scan::FileScanner;
+use super::merge::Order;
 use super::offset_set::OffsetSet;
 use super::position::{Place, Position};
 use super::source_file::SourceFile;

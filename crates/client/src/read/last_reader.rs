@@ -17,8 +17,9 @@ use runtime::Instant;
 use super::dedup::memory::TableCharge;
 use super::dedup::provisional::ProvisionalDeliveries;
 use super::dedup::{DedupReader, RecordBatch};
-use super::file_scan::{FileScanner, Order};
+use super::file_scan::FileScanner;
 use super::last::Estimate;
+use super::merge::Order;
 use super::offset_set::OffsetSet;
 use super::plan::Finality;
 use super::position::Position;
@@ -162,8 +163,8 @@ impl LastReader {
 
 impl Request {
     fn open(&self, estimate: &Estimate, order: Order, to: Option<Position>) -> DedupReader {
-        let mut scan = FileScanner::new(&self.source, order, estimate.position(&self.end), to);
-        scan.may_skip_below = self.end.lowest();
+        let scan = FileScanner::new(&self.source, order, estimate.position(&self.end), to)
+            .skipping_trims_below(self.end.lowest());
         let mut dedup = DedupReader::new(&self.source, scan, None, Default::default(), Default::default());
         dedup.apply(&self.options);
         dedup.counted_resends = estimate.resent.clone();

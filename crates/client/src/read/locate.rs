@@ -1,6 +1,7 @@
 //! Locating the next part of a file: recorded chunks from the coordinator, and then the commit mark from the primary
 //! (S15).
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,17 +34,17 @@ pub enum Scope {
 
 /// Makes one [`ReadPlan`] after another as a reader advances, and backs off after failures.
 pub struct Locator {
-    pub source: SourceFile,
-    pub mode: ReadMode,
-    pub scope: Scope,
-    pub history: Option<History>,
+    source: SourceFile,
+    mode: ReadMode,
+    scope: Scope,
+    history: Option<History>,
     /// The offsets that its scan has met whose records have been trimmed or given up on, or are in a finalized chunk with
     /// no holder.
-    pub gone: OffsetSet,
+    gone: OffsetSet,
     /// Spreads readers over the replicas.
     seed: u32,
     /// The file's version when the read began.
-    pub first_version: Option<Version>,
+    first_version: Option<Version>,
     /// The concurrent leases of the last layout. In [`Scope::Exclusive`], those of the first layout that had any.
     concurrent: Vec<ConcurrentLease>,
     /// The newest version of the file that has been seen.
@@ -53,11 +54,11 @@ pub struct Locator {
     /// A long poll that ends when the file's version is past `version`.
     watch: Option<Task<Version>>,
     /// Tells when a concurrent lease ends. Scans that run side by side share one, and others start it if they need it.
-    pub lease_watch: Option<LeaseWatch>,
+    lease_watch: Option<LeaseWatch>,
     /// When the failures since the last progress began, and how many there have been.
     failing_since: Option<(Instant, u32)>,
     /// A look-back that allows repeats has waited long enough for provisional chunks, and now skips them.
-    pub skips_provisional: bool,
+    skips_provisional: bool,
     /// When a follower began waiting for a seal to be finalized.
     held_back_since: Option<Instant>,
     seal_wait: Option<Arc<SealWait>>,
@@ -83,6 +84,43 @@ impl Locator {
             held_back_since: None,
             seal_wait: None,
         }
+    }
+
+    /// Limits it to some leases, for a reader that has seen this much of the file's history.
+    pub fn scoped(self, scope: Scope, history: Option<History>, lease_watch: Option<LeaseWatch>) -> Self {
+        Self { scope, history, lease_watch, ..self }
+    }
+
+    pub fn source(&self) -> &SourceFile {
+        &self.source
+    }
+
+    pub fn follows(&self) -> bool {
+        self.mode == ReadMode::Follow
+    }
+
+    pub fn history(&self) -> Option<History> {
+        self.history
+    }
+
+    pub fn gone(&self) -> &OffsetSet {
+        &self.gone
+    }
+
+    pub fn skips_provisional(&self) -> bool {
+        self.skips_provisional
+    }
+
+    pub fn first_version(&self) -> Option<Version> {
+        self.first_version
+    }
+
+    pub fn handle_first_version(&mut self, version: Option<Version>) {
+        self.first_version = version.or(self.first_version);
+    }
+
+    pub fn handle_void(&mut self, void: Range<Offset>) {
+        self.gone.insert(void);
     }
 
     pub fn concurrent(&self) -> &[ConcurrentLease] {

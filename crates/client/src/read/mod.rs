@@ -1,15 +1,21 @@
 //! The read path, as a pipeline.
 //!
-//! [`locate`] asks the coordinator and the primary where the file's bytes are. [`visibility`] decides how much of
-//! that a reader may see, and the result is a [`plan`]. [`fetch`] gets a planned range from the best replica, and
-//! [`decode`] turns bytes into verified frames. [`scan`] drives those steps, with read-ahead, over one range.
-//! [`file_scan`] runs such a scan for each concurrent lease of a wide file, and keeps the reader's [`position`].
-//! [`dedup`] then drops padding and duplicates, and [`Reader`] gives out the records and the [`cursor`]. A read of
-//! the last records has [`last_reader`] between those two. [`pipeline`] builds those stages, and puts a [`catch_up`]
-//! before them if a seal has been reopened behind the reader.
+//! Each stage passes its results up, and none reaches into another:
+//!
+//! 1. [`chunk_source`] gets bytes from the best replicas ([`fetch`]), with read-ahead.
+//! 2. [`lease_stream`] reads one range of offsets. [`locate`] asks the coordinator and the primary where its bytes are,
+//!    [`visibility`] decides how much of that may be seen, and the result is a [`plan`]. [`decode`] verifies the frames.
+//! 3. [`merge`] decides which lease of a wide file goes next, and keeps the reader's [`position`]. [`file_scan`] runs
+//!    the streams for it.
+//! 4. [`dedup`] drops padding and duplicates.
+//! 5. [`Reader`] gives out the records and the [`cursor`].
+//!
+//! A read of the last records has [`last_reader`] after the fourth stage. [`pipeline`] builds the stages, and puts a
+//! [`catch_up`] before them if a seal has been reopened behind the reader.
 
 mod bounds;
 mod catch_up;
+mod chunk_source;
 mod cursor;
 mod decode;
 pub mod dedup;
@@ -18,8 +24,10 @@ mod file_scan;
 mod history;
 mod last;
 mod last_reader;
+mod lease_stream;
 mod lease_watch;
 mod locate;
+mod merge;
 mod offset_set;
 mod options;
 mod pipeline;
@@ -28,7 +36,6 @@ mod position;
 mod read_ahead;
 mod record;
 mod retried;
-mod scan;
 mod seal_wait;
 mod seek;
 mod source_file;

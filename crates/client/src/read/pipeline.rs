@@ -17,9 +17,10 @@ use tokio::sync::Notify;
 
 use super::catch_up::{CatchUp, Reopened, unread_offsets};
 use super::dedup::{DedupReader, RecordBatch};
-use super::file_scan::{FileScanner, Order};
+use super::file_scan::FileScanner;
 use super::last::Estimate;
 use super::last_reader::{LastReader, Request};
+use super::merge::Order;
 use super::offset_set::OffsetSet;
 use super::position::Position;
 use super::retried::RetriedBatches;
@@ -208,8 +209,8 @@ impl Pipeline {
             let last = LastReader::new(request, estimate);
             return stream::unfold(last, |mut last| async { Some((last.next().await, last)) }).boxed();
         }
-        let mut scan = FileScanner::new(&self.source, Order::of(options), cursor.position(), to.clone());
-        scan.may_skip_below = if has_returned_none { *may_skip_below } else { Offset(0) };
+        let scan = FileScanner::new(&self.source, Order::of(options), cursor.position(), to.clone())
+            .skipping_trims_below(if has_returned_none { *may_skip_below } else { Offset(0) });
         let Cursor { origin, provisional_deliveries, recent_writers, .. } = cursor;
         let mut dedup = DedupReader::new(&self.source, scan, origin, provisional_deliveries, recent_writers);
         dedup.apply(options);

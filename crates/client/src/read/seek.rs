@@ -9,9 +9,9 @@ use protocol::{ChunkIndex, Offset, Version};
 
 use super::cursor::Origin;
 use super::decode::{Frame, FrameDecoder};
+use super::lease_stream::{LeaseStream, Stretch};
 use super::locate::Locator;
 use super::position::{LeasePosition, Place, Position};
-use super::scan::FrameScanner;
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
 use super::{Cursor, Record, RecordKind};
@@ -132,7 +132,7 @@ impl SourceFile {
         let (bytes, _) = self.client.fetch_frame(&extent.replicas, extent.from).await?;
         let mut frames = Vec::new();
         let decoded = FrameDecoder::new(extent.replicas.handle, extent.replicas.start, extent.from)
-            .decode(bytes, &mut frames);
+            .decode(&bytes, &mut frames);
         decoded.expect("the frame has been verified");
         Ok(frames.pop())
     }
@@ -140,9 +140,9 @@ impl SourceFile {
     /// Finds the frame at `offset` by scanning from the start of its chunk. Nothing less shows that a frame starts
     /// there, since a payload can hold bytes that verify as a frame of any writer.
     async fn walk_to(&self, offset: Offset) -> Result<Option<Frame>, Error> {
-        let mut scan = FrameScanner::new(self, ReadMode::Snapshot, self.chunk_start(offset), offset + 1);
+        let mut scan = LeaseStream::new(self, ReadMode::Snapshot, self.chunk_start(offset), offset + 1);
         let mut last = None;
-        while let Some(mut frames) = scan.next().await? {
+        while let Some(Stretch { mut frames, .. }) = scan.next().await? {
             last = frames.pop().or(last);
         }
         Ok(last.filter(|frame| frame.offset == offset))

@@ -35,14 +35,14 @@ fn decode_in_pieces(bytes: &[u8], piece_bytes: usize) -> (Vec<Frame>, bool) {
     let (mut decoder, mut frames) = (FrameDecoder::new(HANDLE, Offset(0), 0), Vec::new());
     let all_good = bytes
         .chunks(piece_bytes)
-        .all(|piece| decoder.decode(Bytes::copy_from_slice(piece), &mut frames).is_ok());
+        .all(|piece| decoder.decode(&Bytes::copy_from_slice(piece), &mut frames).is_ok());
     (frames, all_good && !decoder.is_mid_frame())
 }
 
 #[test]
 fn a_record_within_one_read_is_not_copied() {
     let (bytes, mut frames) = (Bytes::from(chunk_of(&[10, 20]).0), Vec::new());
-    FrameDecoder::new(HANDLE, Offset(0), 0).decode(bytes.clone(), &mut frames).unwrap();
+    FrameDecoder::new(HANDLE, Offset(0), 0).decode(&bytes, &mut frames).unwrap();
     assert!(bytes.as_ptr_range().contains(&frames[1].payload.as_ptr()));
 }
 

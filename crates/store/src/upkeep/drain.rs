@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use protocol::frame::Walker;
 use protocol::{ChunkDigest, Handle};
 use runtime::disk::{self, Mode};
 
@@ -23,7 +24,6 @@ use crate::log::Extent;
 use crate::read::{Share, read_shares};
 use crate::receive::Draft;
 use crate::state::{Access, Class, DrainOrder, Replica, Stage};
-use crate::verifier::Verifier;
 use crate::{Config, StoreError, append, lengths, scan};
 
 /// How many replicas' files may be being written at once, so that their syncs overlap.
@@ -240,14 +240,14 @@ async fn rewrite(disk: &Arc<Disk>, handle: Handle, class: Class) -> Result<bool,
 
 /// Every extent begins and ends between frames.
 pub fn verify(handle: Handle, share: &Share) -> Result<(), StoreError> {
-    let (mut verifier, mut end) = (Verifier::new(handle, ChunkDigest::default()), 0);
+    let (mut walker, mut end) = (Walker::new(handle, ChunkDigest::default()), 0);
     for (position, piece) in &share.pieces {
         if *position != end {
-            verifier = Verifier::new(handle, ChunkDigest { length: *position, ..ChunkDigest::default() });
+            walker = Walker::at(handle, *position);
         }
         end = position + piece.len() as u32;
-        let fed = verifier.feed(piece, |_, _, _| ());
-        fed.map_err(|fault| StoreError::Damaged { handle, position: verifier.digest.length, fault })?;
+        let fed = walker.feed(piece, |_, _, _| ());
+        fed.map_err(|fault| StoreError::Damaged { handle, position: walker.digest().length, fault })?;
     }
     Ok(())
 }

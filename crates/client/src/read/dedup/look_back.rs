@@ -14,10 +14,10 @@ use super::filter::{DuplicateFilter, LookBack};
 use super::first_lease::FirstLease;
 use super::memory::TableCharge;
 use crate::Error;
+use crate::read::lease_stream::{LeaseStream, Stretch};
 use crate::read::offset_set::OffsetSet;
 use crate::read::plan::Finality;
 use crate::read::position::{Place, Position};
-use crate::read::scan::FrameScanner;
 use crate::read::source_file::SourceFile;
 use crate::read::visibility::ReadMode;
 
@@ -280,12 +280,12 @@ impl LookBacks {
         let source = &self.source;
         let known = self.start.places().find(|place| place.offset == range.start);
         let from = source.boundary_at_or_before(known.unwrap_or(Place::boundary(range.start)));
-        let mut scan = FrameScanner::new(source, mode, from, range.end);
+        let mut scan = LeaseStream::new(source, mode, from, range.end);
         loop {
             match scan.next().await {
-                Ok(Some(frames)) => {
-                    found.lease_floor = scan.lease_floor;
-                    found.is_provisional = scan.finality() == Finality::Provisional;
+                Ok(Some(Stretch { frames, finality, lease_floor, .. })) => {
+                    found.lease_floor = lease_floor;
+                    found.is_provisional = finality == Finality::Provisional;
                     let wanted = frames.iter().filter(|frame| frame.offset >= range.start);
                     wanted.for_each(|frame| found.observe(frame.offset, &frame.header));
                     if let (Some(first), Some(last)) = (frames.first(), frames.last()) {
@@ -298,8 +298,8 @@ impl LookBacks {
                     charge.cover(found.writers(), frames.len())?;
                 }
                 Ok(None) => {
-                    found.is_shortened |= scan.locator.skips_provisional;
-                    for hole in scan.locator.gone.ranges() {
+                    found.is_shortened |= scan.locator().skips_provisional();
+                    for hole in scan.locator().gone().ranges() {
                         // Only a void lets a split's look-back get here, and a finalized chunk gets no new void.
                         let was_open = !source.open_when_split.within(hole.clone()).is_empty();
                         found.holes.observe(hole.clone(), mode != ReadMode::OtherSplits || was_open);

@@ -1,0 +1,223 @@
+//! Reading a range of a file in the order of offsets: one concurrent lease, or exclusive leases one after another.
+
+use std::mem;
+use std::ops::Range;
+
+use protocol::{Offset, Version};
+
+use super::chunk_source::{ChunkSource, Piece};
+use super::decode::{Frame, FrameDecoder};
+use super::fetch::Preference;
+use super::locate::Locator;
+use super::offset_set::OffsetSet;
+use super::plan::{ExtentEnd, Finality};
+use super::position::Place;
+use super::read_ahead::ReadAhead;
+use super::source_file::SourceFile;
+use super::visibility::ReadMode;
+use crate::Error;
+
+/// Follows read plans, and yields every frame, verified and in order.
+pub struct LeaseStream {
+    locator: Locator,
+    /// With the decoder's partial frame, its extents cover `at..planned_to`.
+    chunks: ChunkSource,
+    /// The stream's position, a frame boundary. All the frames before it have been returned.
+    at: Offset,
+    /// Frames that start here or later aren't wanted.
+    until: Offset,
+    planned_to: Offset,
+    decoder: Option<FrameDecoder>,
+    finality: Finality,
+    has_passed_void: bool,
+    stops_at: OffsetSet,
+    /// The void that it has stopped at.
+    lost: Option<Range<Offset>>,
+    lease_floor: Offset,
+    /// The lease that it last decoded bytes of, and where those frames end.
+    last_decoded: Option<(Version, Offset)>,
+}
+
+/// What a stream needs to know if its frames are to be delivered, and not only searched.
+#[derive(Default)]
+pub struct StreamOptions {
+    pub read_ahead: ReadAhead,
+    /// The stream's first lease has no frame below this.
+    pub lease_floor: Offset,
+    /// The stream doesn't pass a void that covers one of these offsets.
+    pub stops_at: OffsetSet,
+}
+
+/// Some consecutive frames of one chunk. There are none if the stream only crossed a gap.
+pub struct Stretch {
+    pub frames: Vec<Frame>,
+    /// Where the stream goes on.
+    pub end: Place,
+    /// Whether a seal could yet cut the frames.
+    pub finality: Finality,
+    /// Their lease has no frame below this.
+    pub lease_floor: Offset,
+}
+
+impl LeaseStream {
+    /// `from` must be a frame boundary.
+    pub fn new(source: &SourceFile, mode: ReadMode, from: Offset, until: Offset) -> Self {
+        Self::with_options(Locator::new(source.clone(), mode), from..until, StreamOptions::default())
+    }
+
+    pub fn with_options(locator: Locator, range: Range<Offset>, options: StreamOptions) -> Self {
+        // A follower must keep up with each lease, and what it reads is usually in every replica's page cache.
+        let preference = if locator.follows() { Preference::LeastBusy } else { Preference::Listed };
+        Self {
+            chunks: ChunkSource::new(locator.source().client.clone(), preference, options.read_ahead),
+            locator,
+            at: range.start,
+            until: range.end,
+            planned_to: range.start,
+            decoder: None,
+            finality: Finality::Final,
+            has_passed_void: false,
+            stops_at: options.stops_at,
+            lost: None,
+            lease_floor: options.lease_floor,
+            last_decoded: None,
+        }
+    }
+
+    pub fn at(&self) -> Offset {
+        self.at
+    }
+
+    /// What the stream has learned of the file's leases and holes.
+    pub fn locator(&self) -> &Locator {
+        &self.locator
+    }
+
+    /// Whether it has passed a frame that an operator gave up on.
+    pub fn has_passed_void(&self) -> bool {
+        self.has_passed_void
+    }
+
+    /// Tells the stream the file's version when the read began, which another of the reader's streams may have found.
+    pub fn handle_first_version(&mut self, version: Option<Version>) {
+        self.locator.handle_first_version(version);
+    }
+
+    /// Moves on to a later frame boundary, over frames that are gone.
+    pub fn skip_to(&mut self, offset: Offset) {
+        self.at = self.at.max(offset);
+        self.drop_plan();
+    }
+
+    /// A stretch that only says where the stream is.
+    pub fn empty_stretch(&self) -> Stretch {
+        let Self { finality, lease_floor, .. } = *self;
+        Stretch { frames: Vec::new(), end: Place::boundary(self.at), finality, lease_floor }
+    }
+
+    /// The next frames. `None` is the end. After an error, it can be asked again.
+    pub async fn next(&mut self) -> Result<Option<Stretch>, Error> {
+        let from = self.at;
+        while self.at < self.until {
+            if let Some(void) = &self.lost {
+                return Err(Error::Lost { from: void.start, to: void.end });
+            }
+            match self.step().await {
+                Ok(frames) if self.at > from => {
+                    self.locator.handle_progress();
+                    return Ok(Some(Stretch { frames, ..self.empty_stretch() }));
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    self.drop_plan();
+                    self.locator.handle_failure(error).await?;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Discards the plan and its fetches. Once one part of a layout has proved stale, none of the rest is trusted.
+    fn drop_plan(&mut self) {
+        self.chunks.drop_plan();
+        self.planned_to = self.at;
+        self.decoder = None;
+    }
+
+    async fn step(&mut self) -> Result<Vec<Frame>, Error> {
+        if self.chunks.next_offset().is_none() {
+            self.make_plan().await?;
+        }
+        let mut frames = Vec::new();
+        if let Some(piece) = self.chunks.next().await? {
+            self.finality = piece.extent.finality;
+            if !self.decode(&piece, &mut frames) {
+                self.chunks.handle_damage(&piece);
+                self.drop_plan();
+            }
+        }
+        if self.decoder.as_ref().is_none_or(|decoder| !decoder.is_mid_frame()) {
+            self.at = self.chunks.next_offset().unwrap_or(self.planned_to).max(self.at);
+        }
+        if let Some(void) = self.lost.clone() {
+            frames.retain(|frame| frame.offset < void.start);
+            self.at = void.start;
+            self.drop_plan();
+        }
+        if let Some(unwanted) = frames.iter().position(|frame| frame.offset >= self.until) {
+            self.at = frames[unwanted].offset;
+            frames.truncate(unwanted);
+        }
+        frames.retain(|frame| !self.locator.source().hidden.contains(frame.offset));
+        self.locator.source().retried.substitute_writers(&mut frames);
+        Ok(frames)
+    }
+
+    async fn make_plan(&mut self) -> Result<(), Error> {
+        let mut plan = self.locator.next(self.at, self.until).await?;
+        if plan.is_last && !self.locator.follows() {
+            self.until = self.until.min(plan.end);
+        }
+        self.until = self.locator.within_scope(self.until);
+        plan.clip(self.until);
+        let end = plan.end;
+        self.chunks.begin(plan).await?;
+        self.planned_to = end;
+        self.decoder = None;
+        Ok(())
+    }
+
+    /// Decodes a piece into `frames`. Returns false if its bytes were damaged or too few.
+    fn decode(&mut self, Piece { extent, bytes, .. }: &Piece, frames: &mut Vec<Frame>) -> bool {
+        let (handle, start) = (extent.replicas.handle, extent.replicas.start);
+        let continued = mem::take(&mut self.decoder).filter(|decoder| decoder.handle() == handle);
+        let decoder =
+            self.decoder.insert(continued.unwrap_or_else(|| FrameDecoder::new(handle, start, extent.from)));
+        let is_whole = bytes.len() == (extent.to - extent.from) as usize;
+        let verified = decoder.decode(bytes, frames).is_ok();
+        self.at = decoder.offset();
+        let previous = self.last_decoded.replace((handle.lease.version, self.at));
+        match (extent.finality, previous) {
+            (Finality::Committed { lease_start }, _) => self.lease_floor = lease_start,
+            (_, Some((lease, end))) if lease != handle.lease.version => self.lease_floor = end,
+            _ => {}
+        }
+        for void in decoder.take_voids() {
+            if let Some(lost) = &mut self.lost {
+                lost.end = if lost.end == void.start { void.end } else { lost.end };
+                continue;
+            }
+            if !self.stops_at.within(void.clone()).is_empty() {
+                self.lost = Some(void);
+                continue;
+            }
+            self.has_passed_void = true;
+            self.locator.handle_void(void);
+        }
+        if decoder.is_padded() {
+            self.chunks.handle_pad(handle);
+            return true;
+        }
+        verified && is_whole && (extent.ending == ExtentEnd::Unaligned || !decoder.is_mid_frame())
+    }
+}
