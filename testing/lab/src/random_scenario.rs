@@ -1,5 +1,5 @@
 //! Scenarios drawn from a seed: any faults at all, overlapping freely, within what Tallyfs promises to survive.
-//! With an even seed the files are wide.
+//! With an even seed the files are wide, and with a multiple of three the cluster is secured.
 
 use std::fmt::Write as _;
 
@@ -80,7 +80,7 @@ impl ScenarioGenerator {
             "\"onoff\"\non_ms = 100\noff_ms = 400",
             "\"tick\"\ntick_ms = 250\njitter_ms = 20",
         ]);
-        let is_wide = seed.is_multiple_of(2);
+        let (is_wide, is_secured) = (seed.is_multiple_of(2), seed.is_multiple_of(3));
         let widths = if is_wide { width_steps(seed, duration_s) } else { String::new() };
         let resumers = if is_wide { RESUMERS } else { "" };
         self.text = format!(
@@ -89,7 +89,7 @@ about = "Faults drawn from a seed."
 seed = {seed}
 duration_s = {duration_s}
 settle_s = 12
-cluster = {{ servers = {servers}, racks = 3, coordinators = {coordinators}, chunk_mib = {chunk_mib}, repair_delay_s = {repair_delay_s} }}
+cluster = {{ servers = {servers}, racks = 3, coordinators = {coordinators}, chunk_mib = {chunk_mib}, repair_delay_s = {repair_delay_s}, secure = {is_secured} }}
 files = [{{ name = "queue", count = 4, zipf_s = 1{files}{widths} }}]
 readers = [
     {{ name = "tails", kind = "tail", count = 4, files = "queue" }},

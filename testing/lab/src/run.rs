@@ -11,7 +11,7 @@ use protocol::{ChunkIndex, FileId};
 use tokio::runtime::Runtime;
 
 use crate::check::{self, Breach, ReplicaScan, Violations};
-use crate::clients::{self, Clock, ClusterAccess, FileNames, Share, WorkerPool};
+use crate::clients::{self, Clock, FileNames, Share, WorkerPool};
 use crate::faults::{FaultInjector, FaultScheduler, FaultSpan, disks};
 use crate::history::{HistoryFile, Recorder, Time};
 use crate::metrics::{LeaseEnds, Repairs, Samples};
@@ -78,7 +78,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
         replication: ReplicationCheck {
             rig: &rig,
             injector: &FaultInjector::new(scenario, &rig),
-            inspector: &Inspector::new(ClusterAccess::unsecured(rig.addrs(rig.coordinators.clone()))),
+            inspector: &Inspector::new(rig.access()?),
             sets: &FileNames::of_every_set(scenario, ROOT),
         },
     };
@@ -145,7 +145,7 @@ impl Run<'_> {
                 &inspector.client,
                 &recorder,
             ))?;
-            rig.worker_pool.start_workers(ClusterAccess::unsecured(rig.addrs(rig.coordinators.clone())))?;
+            rig.worker_pool.start_workers(rig.access()?)?;
             let clock = rig.worker_pool.start_clock(Duration::ZERO);
             let observed = self.run_load_and_faults(clock, &recorder)?;
             self.judge(clock, observed, synthetic.exits(), HistoryFile::read(&own_history, clock.origin)?)

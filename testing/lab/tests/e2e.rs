@@ -159,6 +159,11 @@ fn a_random_mix_on_wide_files() {
     mix_is_safe(2);
 }
 
+#[test]
+fn a_random_mix_on_a_secured_cluster() {
+    mix_is_safe(3);
+}
+
 fn mix_is_safe(seed: u64) {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("mix.toml"), tallyfs_lab::random_scenario::scenario(seed, 15.0)).unwrap();

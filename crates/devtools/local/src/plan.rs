@@ -201,7 +201,7 @@ impl Plan {
     }
 
     /// A command that is run with the operator's rights.
-    pub(crate) fn tool_argv(&self, words: &[&str]) -> Vec<String> {
+    pub fn tool_argv(&self, words: &[&str]) -> Vec<String> {
         let mut argv = self.command_line(&self.tool_wrapper, words);
         argv.extend(self.credentials_flag("operator"));
         argv

@@ -24,10 +24,6 @@ impl ClusterAccess {
         Ok(Self { coordinators, token })
     }
 
-    pub fn unsecured(coordinators: Vec<Addr>) -> Self {
-        Self { coordinators, token: None }
-    }
-
     /// Connections to the coordinators themselves, whichever of them leads.
     pub fn coordinator_pool(&self) -> Pool {
         Pool::new(Identity::client().with(self.credentials()).to_coordinators())

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use protocol::Addr;
 use rayon::prelude::*;
 
-use crate::clients::WorkerPool;
+use crate::clients::{ClusterAccess, WorkerPool};
 use crate::scenario::{FaultKind, MIB, Scenario, Target};
 use crate::synthetic;
 use network::Network;
@@ -139,7 +139,7 @@ impl Rig {
         let given = &scenario.cluster;
         let shape = Shape {
             gateway: false,
-            secure: false,
+            secure: given.secure,
             servers: given.servers,
             racks: given.racks,
             coordinators: given.coordinators,
@@ -193,8 +193,8 @@ impl Rig {
         let fake_servers = workers.end..nodes.len();
         let cluster = Mutex::new(LocalCluster::start(plan)?);
         if !given.repair_throttle {
-            let addrs = cluster.lock().addrs();
-            tool::run(&binary.to_string_lossy(), &[&"repair", &"limit", &"--off", &"--cluster", &addrs])?;
+            let argv = cluster.lock().plan().tool_argv(&["repair", "limit", "--off"]);
+            tool::run(&argv[0], &Vec::from_iter(argv[1..].iter().map(|word| word as _)))?;
         }
         let rig = Self {
             nodes,
@@ -245,6 +245,17 @@ impl Rig {
 
     pub fn addrs(&self, ids: Range<NodeId>) -> Vec<Addr> {
         self.nodes[ids].iter().filter_map(|node| node.addr.clone()).collect()
+    }
+
+    /// How clients reach the cluster. In a secured one they all share the admin's token.
+    pub fn access(&self) -> Result<ClusterAccess> {
+        let cluster = self.cluster.lock();
+        let token =
+            cluster.plan().shape().secure.then(|| std::fs::read_to_string(cluster.plan().token_file()));
+        ClusterAccess::new(
+            self.addrs(self.coordinators.clone()),
+            token.transpose()?.map(|it| it.trim().to_owned()),
+        )
     }
 
     pub fn server_at(&self, addr: &Addr) -> Option<NodeId> {

@@ -88,6 +88,7 @@ pub struct Cluster {
     pub chunk_mib: f64,
     pub repair_delay_s: Option<f64>,
     pub repair_throttle: bool,
+    pub secure: bool,
     pub ballast_chunks: u64,
     pub ballast_servers: Option<usize>,
     pub disk_mib_s: Option<f64>,
@@ -111,6 +112,7 @@ impl Default for Cluster {
             chunk_mib: 64.0,
             repair_delay_s: None,
             repair_throttle: true,
+            secure: false,
             ballast_chunks: 0,
             ballast_servers: None,
             disk_mib_s: None,
@@ -150,6 +152,10 @@ impl Cluster {
         ensure!(
             self.ballast_servers.is_none_or(|count| count >= 3 || count as u64 + self.ballast_chunks == 0),
             "`ballast_servers` must be at least 3"
+        );
+        ensure!(
+            !self.secure || self.ballast_chunks + self.ballast_servers.unwrap_or(0) as u64 == 0,
+            "fake chunkservers have no credentials, so a `secure` cluster can have no ballast"
         );
         positive("disk_mib_s", self.disk_mib_s)?;
         only_with(
@@ -233,6 +239,10 @@ impl Scenario {
         for group in &self.readers {
             group.validate(self).with_context(|| format!("in readers {:?}", group.name))?;
         }
+        ensure!(
+            !self.cluster.secure || self.attackers.is_empty(),
+            "attackers speak no TLS, so a `secure` cluster can have none; `tenants` floods a secured cluster"
+        );
         for group in &self.attackers {
             group.validate(self).with_context(|| format!("in the attackers with {}", group.attack))?;
         }
