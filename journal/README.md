@@ -35,7 +35,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Late keepalives and surges](late-keepalives-and-surges.md): what a cold start and a reshuffle wait for on real machines, and why a peer that sends data is not late.
 - [Early hand-overs](early-hand-overs.md): a lease is closed, and its successors granted, before it has drained.
 - [Reading a wide file](wide-readers.md): a head in offset order, and a scan for each concurrent lease below it.
-- [A model of one order for every file](one-order-model.md): twelve rules for positions and watermarks, not yet built, and what broke in them.
+- [A model of one order for every file](one-order-model.md): twelve rules for positions and watermarks, which were never built, and what broke in them.
+- [Numbering records](numbering-records.md): the catalog counts what primaries already report, and leaps where it can't know.
 
 ## Appending and reading
 

@@ -148,6 +148,15 @@ def test_all_that_a_release_stored_is_read_back_after_finalizing_and_a_restart(r
     released.start(*NODES)
     check_everything(released, expected)
     assert released.json("upgrade", "status")["finalized"]
+    for path in expected["records"]:
+        eventually(f"each record of {path} has a number", lambda path=path: is_numbered_from_zero(released, path))
+
+
+def is_numbered_from_zero(cluster, path):
+    stored = sum(frame["kind"] != "pad" for frame in cluster.json_lines("cat", path, "--frames"))
+    info = cluster.json("stat", path)
+    # Nobody follows the wide files, so the record that has just been appended to each may be waiting for another lease.
+    return info["first_number"] == 0 and stored - (info["width"] > 1) <= info["next_number"] <= stored
 
 
 @pytest.mark.parametrize(("source", "is_finalized"), [("backup", False), ("backup", True), ("directory", False)])

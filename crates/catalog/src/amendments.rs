@@ -41,6 +41,13 @@ impl Catalog {
         file.amendments.push(Amendment { version: file.version, offsets, kind, retried });
     }
 
+    pub(super) fn has_given_up_in(&self, file: FileId, chunk: protocol::ChunkIndex) -> bool {
+        let mut amendments = self.file(file).into_iter().flat_map(|file| file.amendments.iter());
+        amendments.any(|it| {
+            it.kind == AmendmentKind::GivenUp && self.chunk_size().index_of(it.offsets.start) == chunk
+        })
+    }
+
     pub(super) fn note_acknowledged_loss(&mut self, handle: Handle, prefix: &ChunkDigest) {
         let (file, offset) = (handle.lease.file, self.chunk_size().end_of(handle.index, prefix));
         self.tally_give_up(handle.lease, ChunkOrdinal { chunk: handle.index, ordinal: prefix.records });

@@ -148,6 +148,10 @@ impl Catalog {
                 AmendmentKind::Reopened { was_committed: late.was_committed, successors_from },
             );
         }
+        // The chunk can be sealed a second time again, and a replica that was once marked could then bring a void (T5).
+        if self.has_given_up_in(file, end.index) {
+            self.tally_give_up(lease, ChunkOrdinal::start_of(end.index));
+        }
         self.changes.push(Change::Sealed(lease));
         Ok(())
     }

@@ -12,6 +12,7 @@ pub mod consumers;
 pub mod late_disk;
 mod log;
 mod machines;
+pub mod numbers;
 mod promises;
 mod state;
 mod steps;

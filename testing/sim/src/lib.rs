@@ -66,6 +66,7 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
         }
         let cluster = Cluster::start(&world, settings).await;
         cluster.keep_checking_levels();
+        cluster.keep_checking_numbers();
         workload::start(&cluster);
         nemesis::run_safety_phase(&cluster).await;
         cluster.run_liveness_phase().await;

@@ -91,6 +91,7 @@ impl LivenessPhase<'_> {
 
         for (file, contents) in files.iter().zip(&contents) {
             saved_on_three::at_the_end(self.cluster, file.id, contents);
+            eventually("a number for each record", async || self.cluster.check_numbers(file.id)).await;
             let reads = self.read_every_way(file, contents).await;
             reads.unwrap_or_else(|error| panic!("a healthy cluster can't read file {}: {error}", file.id));
             read_once::at_the_end(self.cluster, file.id, contents);

@@ -67,6 +67,7 @@ pub(crate) struct FileWireState {
     pub given_up: BTreeSet<Offset>,
     /// The amendments that readers have been told of, each with the first time that one was.
     pub amendments: BTreeMap<Version, (Amendment, Duration)>,
+    pub numbers: crate::promises::one_number::SeenNumbers,
     /// When a removal returned that no undelete can have undone.
     pub removed_at: Option<Duration>,
     /// The hostile client made it, and nothing is expected of its replicas.

@@ -9,6 +9,8 @@
 //! acknowledged | | [`one_history`] | What the coordinator has decided stays decided | | [`no_denial`] | No client can
 //! stall the others' appends and reads, or cause an election |
 //!
+//! [`one_number`] checks that no number names two records, and that each stored record has one.
+//!
 //! [`old_formats`] checks that the previous release could read all that is sent or stored until an upgrade is finalized.
 //!
 //! The rules that need only what clients saw are in the `checker` crate, and [`read_once`] applies them. Those here need
@@ -25,6 +27,7 @@ pub(crate) mod never_false;
 pub(crate) mod no_denial;
 pub(crate) mod old_formats;
 pub(crate) mod one_history;
+pub(crate) mod one_number;
 mod one_primary;
 pub(crate) mod read_once;
 mod same_bytes;

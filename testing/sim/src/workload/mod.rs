@@ -2,6 +2,7 @@
 
 mod cursors;
 mod namespace;
+mod numbers;
 pub(crate) mod readers;
 mod scripted_reader;
 mod stale_reader;
@@ -47,6 +48,9 @@ fn start_actors(cluster: &Rc<Cluster>, node: &Node) {
     }
     for _ in 0..cluster.settings.readers_per_client {
         act(cluster, node, "reader", readers::run(cluster.clone(), client()));
+    }
+    if cluster.random().one_in(3) {
+        act(cluster, node, "waiter for numbers", numbers::run(cluster.clone(), client()));
     }
     if cluster.random().one_in(2) {
         act(cluster, node, "namespace user", namespace::run(cluster.clone(), client()));

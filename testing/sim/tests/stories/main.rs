@@ -15,6 +15,7 @@ mod hidden_losses;
 mod hung_disks;
 mod known_faults;
 mod late_changes;
+mod leaps;
 mod limits;
 mod network_faults;
 mod numbered_batches;

@@ -1,0 +1,203 @@
+//! Each kind of leap in a file's numbers (T5). The `one_number` checker judges what every number has named.
+
+use std::rc::Rc;
+
+use client::{AppendOptions, Client};
+use protocol::level::{Added, Level};
+use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
+use protocol::messages::layout::ListLeases;
+use protocol::messages::numbers::LeapCause::{self, *};
+use protocol::messages::numbers::{AwaitNumbered, AwaitRuns, ListRuns};
+use protocol::messages::width::{Bucket, WidthLimits};
+use protocol::{RecordNumber, Version};
+use runtime::sleep;
+use tallyfs_sim::{Cluster, Settings, Stop};
+
+use crate::hidden_losses::story::{self, *};
+use crate::rolled_back_coordinators::{accept_loss, roll_back};
+
+fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
+    story::tell(async |cluster, client| {
+        cluster.keep_checking_numbers();
+        story(cluster, client).await;
+    });
+}
+
+fn runs_from(cluster: &Cluster, from: u64) -> ListRuns {
+    ListRuns { added: Added, file: cluster.files()[0].id, from: RecordNumber(from), limit: 100 }
+}
+
+async fn count_numbered(cluster: &Cluster, client: &Client) -> u32 {
+    client.call(&runs_from(cluster, 0)).await.unwrap().runs.iter().map(|run| run.count).sum()
+}
+
+/// Waits for the file's leases to end, and then has the checker judge its numbers.
+async fn leaps_at_rest(cluster: &Cluster) -> Vec<LeapCause> {
+    for _ in 0..60 {
+        sleep(10 * SECOND).await;
+        let catalog = cluster.leaders_catalog();
+        if catalog.leases().count() + catalog.provisional_seals().count() == 0 {
+            break;
+        }
+    }
+    cluster.check_numbers(cluster.files()[0].id).unwrap().iter().map(|leap| leap.cause).collect()
+}
+
+#[test]
+fn numbers_go_on_without_a_leap_through_a_failover_and_a_power_cut() {
+    tell(async |cluster, client| {
+        let (_, replicas) = append_unreported(cluster, &client).await;
+        while_down(&replicas, || {});
+        heal_and_lose_heartbeats(cluster);
+        let (_, replicas) = append(cluster, &client, "AB").await;
+        while_down(&replicas[..1], || {});
+        append(cluster, &client, "CD").await;
+        assert_eq!(leaps_at_rest(cluster).await, []);
+        let numbers = client.stat(PATH).await.unwrap().file.unwrap().numbers.unwrap();
+        assert_eq!((numbers.first.0, numbers.next.0), (0, 30));
+    });
+}
+
+/// Two disks go back to before "c" while the third is away, so the seal lacks records whose numbers their writer knows.
+#[test]
+fn the_numbers_of_an_absent_disks_records_go_to_no_others() {
+    tell(async |cluster, client| {
+        let (_, replicas) = append(cluster, &client, "ab").await;
+        sleep(2 * SECOND).await;
+        replicas.iter().for_each(|replica| stop_reports(cluster, replica));
+        let old = replicas.each_ref().map(|replica| replica.images());
+        append(cluster, &client, "cdef").await;
+        replicas[2].stop(Stop::PowerCut);
+        while_down(&replicas[..2], || (0..2).for_each(|slot| replicas[slot].restore(&old[slot])));
+        heal_and_lose_heartbeats(cluster);
+        sleep(60 * SECOND).await;
+        let (in_the_way, _) = append(cluster, &client, "AB").await;
+        replicas[2].restart();
+        sleep(15 * SECOND).await;
+        assert_eq!(count_numbered(cluster, &client).await, 4);
+
+        // A bounded read doesn't end without the records that came back, and needn't wait for the lease to fall idle.
+        let file = in_the_way.id.file;
+        let version = client.call(&ListLeases { file }).await.unwrap().version;
+        let marks = vec![(in_the_way.id.version, cluster.chunk_size().start_of(in_the_way.first))];
+        assert!(client.call(&AwaitNumbered { added: Added, file, version, marks }).await.unwrap().is_some());
+        assert_eq!(count_numbered(cluster, &client).await, 8);
+        assert_eq!(leaps_at_rest(cluster).await, [AbsentDisk, Reopened]);
+    });
+}
+
+#[test]
+fn the_records_after_a_void_get_new_numbers() {
+    tell(async |cluster, client| {
+        let (lease, replicas) = append(cluster, &client, "abc").await;
+        sleep(3 * SECOND).await;
+        // With "d" in place of "b", the seal has as many records as were reported.
+        stop_reports(cluster, &replicas[0]);
+        append(cluster, &client, "d").await;
+        while_down(&replicas, || replicas.iter().for_each(|it| rot(it, lease.id.handle(lease.first), 1)));
+        heal_and_lose_heartbeats(cluster);
+        sleep(60 * SECOND).await;
+        let [frame] = client.call(&GetRepairInfo).await.unwrap().unreadable_frames.try_into().unwrap();
+        cluster.give_up(&client, &frame).await.unwrap_err();
+        client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
+        assert_eq!(leaps_at_rest(cluster).await, [GivenUp]);
+        assert_eq!(count_numbered(cluster, &client).await, 3);
+    });
+}
+
+#[test]
+fn numbers_wait_for_a_skipped_lease_until_it_is_trimmed_or_its_disks_are_destroyed() {
+    for cause in [TrimmedLease, DestroyedLease] {
+        tell(async move |cluster, client| {
+            let (lease, replicas) = append(cluster, &client, "ab").await;
+            sleep(2 * SECOND).await;
+            stop_reports(cluster, &replicas[0]);
+            append(cluster, &client, "cd").await;
+            replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
+            heal_and_lose_heartbeats(cluster);
+            append(cluster, &client, "AB").await;
+            sleep(5 * SECOND).await;
+            let page = client.call(&runs_from(cluster, 2)).await.unwrap();
+            assert_eq!((page.runs, page.live, page.skipped), (Vec::new(), None, Some(lease.id.version)));
+
+            let past_lease = client::Stop::Offset(cluster.chunk_size().start_of(lease.limit));
+            if cause == DestroyedLease {
+                forget(&client, &replicas).await;
+                sleep(3 * SECOND).await;
+                let page = client.call(&runs_from(cluster, 3)).await.unwrap();
+                assert_eq!((page.leaps[0].cause, page.runs[0].count), (cause, 2));
+            }
+            client.trim(PATH, &past_lease).await.unwrap();
+            let page = client.call(&runs_from(cluster, 3)).await.unwrap();
+            leaps_at_rest(cluster).await;
+            assert!(
+                page.numbers.trimmed_below.0 > 3 || !page.leaps.is_empty(),
+                "a reader is told nothing: {page:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn an_accepted_loss_gives_no_number_of_the_lost_history_again() {
+    tell(async |cluster, client| {
+        append(cluster, &client, "abcde").await;
+        sleep(3 * SECOND).await;
+        let lost = async {
+            append(cluster, &client, "f").await;
+            leaps_at_rest(cluster).await;
+            append(cluster, &client, "gh").await;
+        };
+        roll_back(cluster, false, lost).await;
+        sleep(20 * SECOND).await;
+        accept_loss(&client).await;
+        append(cluster, &client, "ABC").await;
+        assert_eq!(leaps_at_rest(cluster).await, [LostHistory]);
+        assert_eq!(count_numbered(cluster, &client).await, 9);
+    });
+}
+
+#[test]
+fn a_wide_file_is_followed_while_somebody_waits_for_its_numbers() {
+    tell(async |cluster, client| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+        let file = cluster.files()[0].id;
+        for (number, bucket) in (0..).zip(Bucket::all().take(6)) {
+            let options = AppendOptions { bucket: Some(bucket), ..AppendOptions::default() };
+            let appender = client.appender_with(PATH, options).await.unwrap();
+            cluster.append(&appender, "a".into()).await.unwrap().await.unwrap();
+            let acknowledged = runtime::now();
+            while client
+                .call(&AwaitRuns(runs_from(cluster, number), Version(0)))
+                .await
+                .unwrap()
+                .runs
+                .is_empty()
+            {}
+            assert!(acknowledged.elapsed() < 2 * SECOND, "number {number} took {:?}", acknowledged.elapsed());
+        }
+        let runs = client.call(&runs_from(cluster, 0)).await.unwrap().runs;
+        assert!(!runs.is_sorted_by_key(|run| run.lease) && cluster.leaders_catalog().is_followed(file));
+        sleep(60 * SECOND).await;
+        assert_eq!(leaps_at_rest(cluster).await, []);
+        assert!(!cluster.leaders_catalog().is_followed(file));
+    });
+}
+
+#[test]
+fn old_records_are_numbered_when_the_upgrade_is_finalized() {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.cluster.level = Level(0).into();
+    tell_on(settings, async |cluster, client| {
+        cluster.keep_checking_numbers();
+        append(cluster, &client, "abcde").await;
+        sleep(60 * SECOND).await;
+        append(cluster, &client, "fg").await;
+        let error = client.call(&runs_from(cluster, 0)).await.unwrap_err();
+        assert!(error.to_string().contains("upgrade finalize"), "{error}");
+        cluster.finalize().await.unwrap();
+        append(cluster, &client, "h").await;
+        assert_eq!(leaps_at_rest(cluster).await, []);
+        assert_eq!(count_numbered(cluster, &client).await, 8);
+    });
+}
