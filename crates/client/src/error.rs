@@ -129,6 +129,19 @@ pub enum Error {
         /// Where it ends.
         to: Offset,
     },
+    /// A writer stored a pack of records that can't be decoded. A reader returns this once, with its cursor already past the
+    /// pack, so report it and go on reading.
+    #[error("skipped {records} records at offset {offset}, which writer {writer} stored wrongly: {cause}")]
+    Undecodable {
+        /// The offset of the first record that was skipped.
+        offset: Offset,
+        /// Who stored the pack.
+        writer: protocol::WriterId,
+        /// How many records were skipped, by the pack's own claim.
+        records: u32,
+        /// What is wrong with it.
+        cause: protocol::pack::BadPack,
+    },
     /// [`Client::read_at`](crate::Client::read_at) was given an offset at which no record starts.
     #[error("no record starts at offset {offset}")]
     NoRecord {

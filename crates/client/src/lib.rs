@@ -89,10 +89,10 @@ pub use protocol::messages::housekeeping::TrashEntry;
 pub use protocol::messages::namespace::{Entry, FileInfo, Opened};
 pub use protocol::messages::numbers::FileNumbers;
 pub use protocol::messages::width::{Bucket, WidthInfo, WidthLimits};
-pub use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, Sequence, Token, WriterId};
+pub use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, RecordNumber, Sequence, Token, WriterId};
 pub use rpc::Credentials;
 // For the model checker and the fuzzer, which run the real filter.
 #[doc(hidden)]
 pub use read::dedup::filter as duplicate_filter;
 pub use read::dedup::memory::ReaderMemory;
-pub use read::{Cursor, ReadOptions, Reader, Record, RecordKind, SealWatch, Split, Start, Stop};
+pub use read::{Cursor, Headers, ReadOptions, Reader, Record, RecordKind, SealWatch, Split, Start, Stop};

@@ -64,6 +64,7 @@ impl From<Error> for Failure {
             Error::Trimmed { .. }
             | Error::MayRepeat { .. }
             | Error::OutOfOrder { .. }
+            | Error::Undecodable { .. }
             | Error::Missed { .. }
             | Error::Lost { .. } => StatusCode::GONE,
             Error::NotADirectory(_) | Error::IsADirectory(_) => StatusCode::CONFLICT,

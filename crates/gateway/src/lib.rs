@@ -14,6 +14,7 @@ mod metrics;
 mod producers;
 mod quota;
 mod read;
+mod reply_encoding;
 mod request;
 mod server;
 mod session;

@@ -3,16 +3,15 @@
 //! The reply is chunked, and gets its closing chunk only at the true end of what was asked for. After any
 //! failure the connection is cut instead, which every HTTP client reports as an error.
 
-use std::io::{self, Write};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{StatusCode, Version, header};
+use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
-use base64::prelude::{BASE64_STANDARD, Engine};
-use client::{Offset, ReadOptions, Reader, Record, SealWatch, Start, Stop};
+use client::{Error, Offset, ReadOptions, Reader, Record, SealWatch, Start, Stop};
 use futures::{FutureExt, StreamExt, stream};
 use runtime::Task;
 use serde::Deserialize;
@@ -20,6 +19,7 @@ use serde::Deserialize;
 use crate::Shared;
 use crate::failure::Failure;
 use crate::quota::Claim;
+use crate::reply_encoding::Encoding;
 use crate::request::{Parameters, Target};
 use crate::session::Admitted;
 
@@ -136,6 +136,7 @@ pub async fn handle(
     Admitted { session, deadline, request_claim }: Admitted,
     Parameters(options): Parameters<Options>,
     version: Version,
+    request_headers: HeaderMap,
 ) -> Result<Response, Failure> {
     check_can_show_failure(version)?;
     let Options { at, follow, format, cursors, .. } = options;
@@ -175,6 +176,7 @@ pub async fn handle(
         cursors,
         sends_keepalives,
         follow,
+        unreported: None,
         _claims: claims,
     };
     let first = if follow {
@@ -188,6 +190,8 @@ pub async fn handle(
     };
     // A reader that has no records yet still needs a place to come back to.
     let first = first.or_else(|| cursors.then(|| pieces.cursor_line().into_bytes()));
+    let encoding =
+        Encoding::accepted_by(&request_headers).filter(|_| first.as_deref().is_none_or(is_worth_compressing));
     let rest = stream::try_unfold(pieces, async |mut pieces| match pieces.next_or_keepalive().await {
         Ok(piece) => Ok(piece.map(|piece| (piece, pieces))),
         Err(Failure { message, .. }) => {
@@ -195,7 +199,18 @@ pub async fn handle(
             Err(io::Error::other(message))
         }
     });
-    Ok((headers, warning, Body::from_stream(stream::iter(first.map(Ok)).chain(rest))).into_response())
+    let pieces = stream::iter(first.map(Ok)).chain(rest);
+    let body = match encoding {
+        Some(encoding) => Body::from_stream(encoding.encode(pieces).map_err(Failure::unavailable)?),
+        None => Body::from_stream(pieces),
+    };
+    let encoding = encoding.map(|encoding| [(header::CONTENT_ENCODING, encoding.name())]);
+    Ok((headers, warning, encoding, body).into_response())
+}
+
+/// A whole first piece that looks random stands for the file. A short one says little.
+fn is_worth_compressing(first_piece: &[u8]) -> bool {
+    first_piece.len() < PIECE_BYTES || protocol::pack::may_compress(first_piece)
 }
 
 pub fn check_can_show_failure(version: Version) -> Result<(), Failure> {
@@ -217,6 +232,8 @@ struct Pieces {
     cursors: bool,
     sends_keepalives: bool,
     follow: bool,
+    /// A pack was skipped, which the reply's format can't show. So the reply fails, after its last record.
+    unreported: Option<Error>,
     _claims: [Claim; 2],
 }
 
@@ -231,7 +248,14 @@ impl Pieces {
             None => loop {
                 tokio::select! {
                     failure = &mut self.token_ended => return Err(failure),
-                    record = self.reader.next() => break record?,
+                    record = self.reader.next() => match record {
+                        Err(skipped @ Error::Undecodable { .. }) => {
+                            if let Some(line) = self.report(skipped) {
+                                return Ok(Some(line.into_bytes()));
+                            }
+                        }
+                        record => break record?,
+                    },
                     () = self.shared.until_leaving() => return Err(Failure::unavailable("the gateway is stopping")),
                     wait = self.seal_watch.next_wait(), if self.follow => {
                         let cursor = self.reader.cursor();
@@ -244,7 +268,9 @@ impl Pieces {
                 }
             },
         };
-        let Some(first) = first else { return Ok(None) };
+        let Some(first) = first else {
+            return self.unreported.take().map_or(Ok(None), |skipped| Err(skipped.into()));
+        };
         let mut piece = Vec::new();
         self.format.write(&first, &mut piece);
         while piece.len() < PIECE_BYTES
@@ -270,6 +296,23 @@ impl Pieces {
             })
     }
 
+    /// Reports a pack that can't be decoded, in a line of the reply if that is JSON.
+    fn report(&mut self, skipped: Error) -> Option<String> {
+        let cursor = self.reader.cursor();
+        tracing::warn!(file = %cursor.file(), reason = %skipped, "a read skipped a pack");
+        let reason = serde_json::Value::from(skipped.to_string());
+        match self.format {
+            Format::Json if self.cursors => {
+                Some(format!("{{\"cursor\":\"{cursor}\",\"skipped\":{reason}}}\n"))
+            }
+            Format::Json => Some(format!("{{\"skipped\":{reason}}}\n")),
+            Format::Lines | Format::Raw => {
+                self.unreported.get_or_insert(skipped);
+                None
+            }
+        }
+    }
+
     fn cursor_line(&self) -> String {
         format!("{{\"cursor\":\"{}\"}}\n", self.reader.cursor())
     }
@@ -284,20 +327,14 @@ impl Format {
         }
     }
 
-    fn write(self, Record { offset, writer, sequence, data, .. }: &Record, out: &mut Vec<u8>) {
+    fn write(self, record @ Record { data, .. }: &Record, out: &mut Vec<u8>) {
         match self {
             Self::Raw => out.extend_from_slice(data),
             Self::Lines => {
                 out.extend_from_slice(data);
                 out.push(b'\n');
             }
-            Self::Json => {
-                let data = BASE64_STANDARD.encode(data);
-                _ = writeln!(
-                    out,
-                    r#"{{"offset":{offset},"writer":"{writer}","seq":{sequence},"data":"{data}"}}"#
-                );
-            }
+            Self::Json => record.write_json(false, out),
         }
     }
 }

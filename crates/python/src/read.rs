@@ -1,8 +1,10 @@
 //! The Python `Reader` and `Record`.
 
+use std::borrow::Cow;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::UNIX_EPOCH;
 
 use client::{Cursor, Error};
 use pyo3::prelude::*;
@@ -93,12 +95,18 @@ impl Reader {
     fn __next__(&self, py: Python<'_>) -> PyResult<Option<Record>> {
         loop {
             let site = CallSite::enter(py)?;
-            let mut wait = None;
+            let mut warning = None;
             let next = self.0.poll_until(py, None, |state, context| {
                 let mut state = lock(state);
                 let polled = state.poll_next(py, context);
-                wait = polled.is_pending().then(|| state.seal_watch.new_wait()).flatten();
-                if wait.is_some() {
+                warning = match &polled {
+                    Poll::Pending => {
+                        state.seal_watch.new_wait().map(|wait| format!("waiting for a seal, since {wait}"))
+                    }
+                    Poll::Ready(Err(skipped @ Error::Undecodable { .. })) => Some(skipped.to_string()),
+                    Poll::Ready(_) => None,
+                };
+                if warning.is_some() {
                     return Poll::Ready(Ok(None));
                 }
                 let Some((mut record, given)) = ready!(polled)? else {
@@ -113,9 +121,9 @@ impl Reader {
                 }
                 Poll::Ready(Ok(Some(record)))
             });
-            let Some(wait) = wait else { return next?.map_err(raise) };
+            let Some(warning) = warning else { return next?.map_err(raise) };
             let logger = py.import("logging")?.call_method1("getLogger", ("tallyfs",))?;
-            logger.call_method1("warning", ("waiting for a seal, since %s", wait.to_string()))?;
+            logger.call_method1("warning", ("%s", warning))?;
         }
     }
 
@@ -139,7 +147,16 @@ pub struct Record {
     #[pyo3(get)]
     data: Py<PyBytes>,
     #[pyo3(get)]
-    kind: String,
+    kind: Cow<'static, str>,
+    #[pyo3(get)]
+    number: Option<u64>,
+    /// In seconds since 1970.
+    #[pyo3(get)]
+    time: Option<f64>,
+    #[pyo3(get)]
+    key: Option<Py<PyBytes>>,
+    #[pyo3(get)]
+    headers: Headers,
     /// The reader that gave it to the main thread.
     origin: Option<(Receipt, Weak<SharedState>)>,
 }
@@ -156,24 +173,62 @@ impl Drop for Record {
     }
 }
 
-type Fields<'a> = (u64, u64, u64, &'a Py<PyBytes>, &'a str);
+type Headers = Vec<(String, Vec<u8>)>;
+type Fields<'a> =
+    (u64, u64, u64, &'a Py<PyBytes>, &'a str, Option<u64>, Option<f64>, &'a Option<Py<PyBytes>>, &'a Headers);
 
 impl Record {
     pub fn of(py: Python<'_>, record: &client::Record) -> Self {
-        let data = PyBytes::new(py, &record.data).unbind();
-        Self::new(record.offset.0, record.writer.0, record.sequence.0, data, record.kind.name().to_owned())
+        let since_1970 = record.time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Self {
+            offset: record.offset.0,
+            writer: record.writer.0,
+            seq: record.sequence.0,
+            data: PyBytes::new(py, &record.data).unbind(),
+            kind: record.kind.name().into(),
+            number: record.number.map(|number| number.0),
+            time: since_1970.map(|time| time.as_secs_f64()),
+            key: record.key.as_ref().map(|key| PyBytes::new(py, key).unbind()),
+            headers: record.headers.iter().map(|(name, value)| (name.to_owned(), value.to_vec())).collect(),
+            origin: None,
+        }
     }
 }
 
 #[pymethods]
 impl Record {
     #[new]
-    fn new(offset: u64, writer: u64, seq: u64, data: Py<PyBytes>, kind: String) -> Self {
-        Self { offset, writer, seq, data, kind, origin: None }
+    #[pyo3(signature = (offset, writer, seq, data, kind, number=None, time=None, key=None, headers=Vec::new()))]
+    #[expect(clippy::too_many_arguments, reason = "pickle passes every field")]
+    fn new(
+        offset: u64,
+        writer: u64,
+        seq: u64,
+        data: Py<PyBytes>,
+        kind: String,
+        number: Option<u64>,
+        time: Option<f64>,
+        key: Option<Py<PyBytes>>,
+        headers: Headers,
+    ) -> Self {
+        Self { offset, writer, seq, data, kind: kind.into(), number, time, key, headers, origin: None }
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> (Bound<'py, PyType>, Fields<'_>) {
-        (py.get_type::<Self>(), (self.offset, self.writer, self.seq, &self.data, &self.kind))
+        (
+            py.get_type::<Self>(),
+            (
+                self.offset,
+                self.writer,
+                self.seq,
+                &self.data,
+                &self.kind,
+                self.number,
+                self.time,
+                &self.key,
+                &self.headers,
+            ),
+        )
     }
 
     fn __eq__(&self, py: Python<'_>, other: &Self) -> bool {

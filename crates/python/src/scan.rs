@@ -1,6 +1,7 @@
 //! Reading as an Arrow C stream. Batches are built on the client's thread, and no record becomes a Python object.
 
 use std::cell::Cell;
+use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll};
@@ -10,7 +11,7 @@ use arrow_array::builder::{BinaryBuilder, UInt64Builder};
 use arrow_array::ffi_stream::FFI_ArrowArrayStream;
 use arrow_array::{ArrayRef, RecordBatch, RecordBatchIterator};
 use arrow_schema::{ArrowError, DataType, Field, Schema, SchemaRef};
-use client::{Client, Error, ReadOptions, Reader, Split};
+use client::{Client, Error, ReadOptions, Reader, Record, Split};
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 use tokio::sync::mpsc;
@@ -109,7 +110,7 @@ async fn next_batch(reader: &mut Reader) -> BatchResult {
     let mut records = 0;
     while records < BATCH_RECORDS
         && data.values_slice().len() < BATCH_BYTES
-        && let Some(record) = reader.next().await?
+        && let Some(record) = next_decodable(reader).await?
     {
         for (column, number) in numbers.iter_mut().zip([record.offset.0, record.writer.0, record.sequence.0])
         {
@@ -121,6 +122,16 @@ async fn next_batch(reader: &mut Reader) -> BatchResult {
     let numbers = numbers.iter_mut().map(|column| Arc::new(column.finish()) as ArrayRef);
     let columns = numbers.chain([Arc::new(data.finish()) as ArrayRef]).collect();
     Ok((records > 0).then(|| RecordBatch::try_new(schema(), columns).expect("the columns fit the schema")))
+}
+
+/// Reports to stderr, since neither this thread nor an engine's may take the GIL.
+async fn next_decodable(reader: &mut Reader) -> Result<Option<Record>, Error> {
+    loop {
+        match reader.next().await {
+            Err(skipped @ Error::Undecodable { .. }) => _ = writeln!(io::stderr(), "tallyfs: {skipped}"),
+            next => return next,
+        }
+    }
 }
 
 struct BatchReceiver {

@@ -3,11 +3,10 @@
 use std::io::{self, BufWriter, Write};
 
 use anyhow::Result;
-use base64::prelude::{BASE64_STANDARD, Engine};
-use client::{Reader, Record};
+use client::{Error, Reader, Record};
 use futures::FutureExt;
 
-use crate::output::Unwritable;
+use crate::output::{Unwritable, say};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
@@ -47,6 +46,7 @@ pub struct Printer {
     format: Format,
     /// Say of each frame what kind it is.
     kinds: bool,
+    json_line: Vec<u8>,
 }
 
 impl Printer {
@@ -56,7 +56,7 @@ impl Printer {
 
     pub fn with_buffer(bytes: usize, format: Format, kinds: bool) -> Self {
         let stdout = CountingStdout { written_bytes: 0 };
-        Self { stdout: BufWriter::with_capacity(bytes, stdout), format, kinds }
+        Self { stdout: BufWriter::with_capacity(bytes, stdout), format, kinds, json_line: Vec::new() }
     }
 
     /// Prints the reader's next record, or says that there is none. Nothing is held back while it waits.
@@ -70,6 +70,11 @@ impl Printer {
                 reader.next().await
             }
         };
+        if let Err(skipped @ Error::Undecodable { .. }) = next {
+            self.flush()?;
+            say!("warning: {skipped}");
+            return Ok(true);
+        }
         let Some(record) = next? else { return Ok(false) };
         self.print(&record).map_err(Unwritable)?;
         Ok(true)
@@ -90,7 +95,7 @@ impl Printer {
     }
 
     pub fn print(&mut self, record: &Record) -> io::Result<()> {
-        let Record { offset, writer, sequence, data, kind, .. } = record;
+        let Record { offset, data, kind, .. } = record;
         let kind = self.kinds.then_some(kind.name());
         let out = &mut self.stdout;
         match self.format {
@@ -101,9 +106,9 @@ impl Printer {
                 out.write_all(b"\n")
             }
             Format::Json => {
-                write!(out, r#"{{"offset":{offset},"writer":"{writer}","seq":{sequence},"#)?;
-                kind.map_or(Ok(()), |kind| write!(out, r#""kind":"{kind}","#))?;
-                writeln!(out, r#""data":"{}"}}"#, BASE64_STANDARD.encode(data))
+                self.json_line.clear();
+                record.write_json(self.kinds, &mut self.json_line);
+                out.write_all(&self.json_line)
             }
         }
     }

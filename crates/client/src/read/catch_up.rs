@@ -13,15 +13,16 @@ use protocol::frame::{Header, Kind};
 use protocol::messages::amendments::{Amendment, AmendmentKind};
 use protocol::{Offset, Sequence, Version, WriterId};
 
-use super::decode::Frame;
 use super::dedup::RecordBatch;
 use super::dedup::sequence_set::SequenceSet;
+use super::frame::{Frame, pop_records};
 use super::lease_stream::{LeaseStream, Stretch};
 use super::offset_set::OffsetSet;
 use super::plan::Finality;
 use super::source_file::SourceFile;
+use super::unpack::{Delivery, push_delivery};
 use super::visibility::ReadMode;
-use super::{Cursor, ReadOptions, Record, RecordKind};
+use super::{Cursor, ReadOptions, RecordKind};
 use crate::Error;
 
 /// The offsets that these amendments have filled since the cursor's readers passed them.
@@ -112,10 +113,11 @@ enum Verdict {
 impl Search {
     fn observe(&mut self, header: &Header) {
         if let Some(passed) = self.writers.get_mut(&header.writer).filter(|_| header.kind != Kind::Pad) {
+            let last = last_sequence(header);
             if header.sequence <= passed.last_unread {
-                passed.copies.insert(header.sequence);
+                passed.copies.insert(header.sequence, last.min(passed.last_unread));
             }
-            passed.newest = passed.newest.max(Some(header.sequence));
+            passed.newest = passed.newest.max(Some(last));
         }
     }
 
@@ -142,6 +144,10 @@ impl Search {
             Verdict::Due
         }
     }
+}
+
+fn last_sequence(header: &Header) -> Sequence {
+    Sequence(header.next_sequence().0 - 1)
 }
 
 pub struct CatchUp {
@@ -198,31 +204,33 @@ impl CatchUp {
         }
         if self.unjudged.is_empty() {
             let Some(Stretch { frames, .. }) = self.scan.next().await? else { return Ok(None) };
-            self.unjudged = frames.into_iter().filter(|frame| self.is_unread(frame)).collect();
+            self.unjudged = self.unread_in(frames).collect();
         }
-        let (mut records, mut resent) = (Vec::new(), Vec::new());
+        let mut deliveries = Vec::new();
         while let Some(frame) = self.unjudged.front() {
             let is_wanted = match self.is_wanted(frame) {
-                Err(_) if !records.is_empty() => break,
+                Err(_) if !deliveries.is_empty() => break,
                 is_wanted => is_wanted?,
             };
-            if let Some(frame) = self.unjudged.pop_front().filter(|_| is_wanted) {
+            if let Some(frame) = pop_records(&mut self.unjudged, 1).filter(|_| is_wanted) {
                 runtime::cover("a reader catches up with a record that was put back");
                 // Like a resend, it may follow later records of its writer, if repeats are allowed.
-                resent.push(frame.offset);
-                records.push(Record::new(frame, RecordKind::Record));
+                push_delivery(&mut deliveries, Delivery { frame, kind: RecordKind::Record, is_resent: true });
             }
         }
         // So the cursor keeps the last offset that was returned, as it does for an open lease.
         let finality = Finality::Committed { lease_start: self.reopened.offsets.start };
         let end = self.cursor.position();
-        Ok(Some(RecordBatch { records, resent, lease: None, start: end.head, end, finality }))
+        Ok(Some(RecordBatch { deliveries, lease: None, start: end.head, end, finality }))
     }
 
-    fn is_unread(&self, frame: &Frame) -> bool {
-        frame.header.kind != Kind::Pad && self.reopened.unread.contains(frame.offset)
+    fn unread_in(&self, frames: Vec<Frame>) -> impl Iterator<Item = Frame> {
+        let unread = self.reopened.unread.ranges();
+        let records = frames.into_iter().filter(|frame| frame.header.kind != Kind::Pad);
+        records.flat_map(|frame| unread.iter().filter_map(move |range| frame.clone().within(range.clone())))
     }
 
+    /// Judges the frame's first record.
     fn is_wanted(&self, frame: &Frame) -> Result<bool, Error> {
         // Such a reader is resumed from the last offset that it gave, so its offsets must rise.
         let keeps_offset_order = self.options.offset_order || !self.options.hold_back_for.is_zero();
@@ -278,14 +286,18 @@ impl CatchUp {
         let mut scan =
             LeaseStream::new(&self.source, ReadMode::Snapshot, first_sent, self.reopened.unread.end());
         while let Some(Stretch { frames, .. }) = scan.next().await? {
-            for frame in frames.iter().filter(|frame| self.is_unread(frame)) {
+            for frame in self.unread_in(frames) {
                 let Header { writer, sequence, kind, .. } = frame.header;
                 if let Kind::Resent { look_back_to } = kind {
                     first_sent = first_sent.min(look_back_to);
                 } else if self.cursor.recent_writers.was_delivered(writer, sequence).is_some() {
                     continue;
                 }
-                let passed = Passed { last_unread: sequence, copies: SequenceSet::default(), newest: None };
+                let passed = Passed {
+                    last_unread: last_sequence(&frame.header),
+                    copies: SequenceSet::default(),
+                    newest: None,
+                };
                 search.writers.insert(writer, passed);
             }
         }

@@ -1,6 +1,6 @@
 //! The cursor: a reader's position, which can be saved and resumed from.
 //!
-//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-rAMENDED][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`.
+//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-rAMENDED][-pINDEX…][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`.
 //! The first two numbers are decimal, and the rest are hexadecimal.
 
 use std::str::FromStr;
@@ -39,6 +39,9 @@ pub struct Cursor {
     /// release can read it.
     #[serde(default)]
     pub(super) amended: Version,
+    /// That of the head. The text has the indices of all the places, and only if one of them is within a pack.
+    #[serde(default)]
+    pub(super) index_in_pack: u32,
 }
 
 /// Where the first of a cursor's readers began. The two offsets differ only on a wide file.
@@ -87,11 +90,13 @@ impl Cursor {
             leases,
             recent_writers: RecentWriters::default(),
             amended: Version(0),
+            index_in_pack: head.index_in_pack,
         }
     }
 
     pub(super) fn position(&self) -> Position {
-        let head = Place { offset: self.offset, is_boundary: self.is_boundary };
+        let head =
+            Place { offset: self.offset, is_boundary: self.is_boundary, index_in_pack: self.index_in_pack };
         Position { head, leases: self.leases.clone(), version: self.version }
     }
 
@@ -102,6 +107,13 @@ impl Cursor {
         };
         let version = self.version.map_or(0, |version| u64::from(version.0) + 1);
         [self.cluster.0, version].into_iter().chain(self.leases.iter().flat_map(numbers))
+    }
+
+    /// The numbers of the field that begins with `p`.
+    fn pack_indices(&self) -> Vec<u32> {
+        let indices =
+            || iter::once(self.index_in_pack).chain(self.leases.iter().map(|lease| lease.next.index_in_pack));
+        if indices().any(|index| index > 0) { indices().collect() } else { Vec::new() }
     }
 
     /// The origin and the provisional deliveries, as the numbers that follow that field.
@@ -121,6 +133,9 @@ impl Cursor {
             // These are four bytes, so they can't pass for another field's.
             bytes.extend(self.amended.0.to_le_bytes());
         }
+        for index in self.pack_indices() {
+            bytes.extend(iter::once(b'p').chain(index.to_le_bytes()));
+        }
         format!("{:08x}", protocol::frame::crc(&bytes))
     }
 }
@@ -133,6 +148,9 @@ impl fmt::Display for Cursor {
         }
         if self.amended > Version(0) {
             write!(f, "-r{:x}", self.amended.0)?;
+        }
+        for (nth, index) in self.pack_indices().into_iter().enumerate() {
+            write!(f, "{}{index:x}", if nth == 0 { "-p" } else { "." })?;
         }
         self.dedup_numbers().try_for_each(|number| write!(f, "-{number:x}"))?;
         for (nth, number) in self.recent_writers.to_numbers().enumerate() {
@@ -163,6 +181,8 @@ struct Fields<'a> {
     place: Vec<u64>,
     /// The field that begins with `r`.
     amended: Vec<u64>,
+    /// The field that begins with `p`.
+    pack_indices: Vec<u64>,
     dedup: Vec<u64>,
     /// The field after those, which alone among them has dots.
     recent_writers: Vec<u64>,
@@ -181,6 +201,7 @@ impl<'a> Fields<'a> {
         };
         let place = tagged('w')?;
         let amended = tagged('r')?;
+        let pack_indices = tagged('p')?;
         let dedup = parse_numbers(iter::from_fn(|| fields.next_if(|field| !field.contains('.'))))?;
         let recent_writers = parse_numbers(fields.next().into_iter().flat_map(|field| field.split('.')))?;
         fields.next().is_none().then_some(Self {
@@ -188,6 +209,7 @@ impl<'a> Fields<'a> {
             offset,
             place,
             amended,
+            pack_indices,
             dedup,
             recent_writers,
             checksum,
@@ -205,6 +227,14 @@ impl<'a> Fields<'a> {
             [version @ 1..=u64::MAX] => Version(version.try_into().ok()?),
             _ => return None,
         };
+        let places = iter::once(&mut cursor.index_in_pack)
+            .chain(cursor.leases.iter_mut().map(|lease| &mut lease.next.index_in_pack));
+        for (index, given) in places.zip(&self.pack_indices) {
+            *index = u32::try_from(*given).ok()?;
+        }
+        if cursor.pack_indices().len() != self.pack_indices.len() {
+            return None;
+        }
         if !self.dedup.is_empty() {
             let (origin, provisional) = self.dedup.split_first_chunk()?;
             let [scanned_from, delivered_from] = origin.map(Offset);
@@ -223,7 +253,7 @@ fn parse_numbers<'a>(fields: impl Iterator<Item = &'a str>) -> Option<Vec<u64>> 
 }
 
 fn parse_lease(&[version, offset, is_boundary, end]: &[u64; 4]) -> Option<LeasePosition> {
-    let next = Place { offset: Offset(offset), is_boundary: is_boundary == 1 };
+    let next = Place { offset: Offset(offset), is_boundary: is_boundary == 1, index_in_pack: 0 };
     let lease = LeasePosition { version: Version(version.try_into().ok()?), next, end: Offset(end) };
     (is_boundary <= 1).then_some(lease)
 }

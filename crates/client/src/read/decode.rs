@@ -5,15 +5,10 @@ use std::mem;
 use std::ops::Range;
 
 use bytes::Bytes;
-use protocol::frame::{BadFrame, Header, Kind, Walked, Walker};
+use protocol::frame::{BadFrame, Kind, Walked, Walker};
 use protocol::{Handle, Offset};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Frame {
-    pub offset: Offset,
-    pub header: Header,
-    pub payload: Bytes,
-}
+use super::frame::Frame;
 
 pub struct FrameDecoder {
     walker: Walker,
@@ -63,7 +58,7 @@ impl FrameDecoder {
                 Cow::Borrowed(payload) => bytes.slice_ref(payload),
                 Cow::Owned(payload) => payload.into(),
             };
-            frames.push(Frame { offset, header, payload });
+            frames.push(Frame::new(offset, header, payload));
         }
         Ok(())
     }

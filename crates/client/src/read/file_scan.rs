@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use protocol::{ConcurrentLease, Offset, Version};
 
-use super::decode::Frame;
+use super::frame::{self, Frame};
 use super::lease_stream::{LeaseStream, StreamOptions, Stretch};
 use super::lease_watch::LeaseWatch;
 use super::locate::{Locator, Scope};
@@ -270,7 +270,7 @@ impl FileScanner {
         }
         // Frames before the reader's start are scanned only to find where the next one starts.
         let wanted_from = self.merge.advance(lease, end);
-        frames.drain(..frames.partition_point(|frame| frame.offset < wanted_from));
+        frame::drop_below(&mut frames, wanted_from);
         FrameBatch { frames, lease, finality, lease_floor }
     }
 }

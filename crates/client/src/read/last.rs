@@ -10,12 +10,13 @@ use super::merge::Order;
 use super::offset_set::OffsetSet;
 use super::position::{Place, Position};
 use super::source_file::SourceFile;
-use crate::{Error, Record};
+use super::unpack::Delivery;
+use crate::Error;
 
 /// A file's last records, as they were when counted. A seal may be finalized, or made again, before they are read.
 #[derive(Clone, Default)]
 pub struct Estimate {
-    pub start: Offset,
+    pub start: Place,
     pub records: u64,
     /// The file has no record before `start`.
     pub is_whole_file: bool,
@@ -28,11 +29,11 @@ pub struct Estimate {
 impl Estimate {
     /// The position before the records, which are the last before `end`.
     pub fn position(&self, end: &Position) -> Position {
-        end.clone().intersection(Position::new(Place::boundary(self.start)))
+        end.clone().intersection(Position::new(self.start))
     }
 
     /// The estimate for a file that has too few records, of which the first is at `start`.
-    fn of_whole_file(self, start: Offset) -> Self {
+    fn of_whole_file(self, start: Place) -> Self {
         Self { start, is_whole_file: true, ..self }
     }
 
@@ -52,43 +53,46 @@ impl SourceFile {
         end: &Position,
         keeps_order: bool,
     ) -> Result<Estimate, Error> {
-        let (mut found, passed) = (Estimate { start: end.head.offset, ..Default::default() }, end.passed());
+        let (mut found, passed) = (Estimate { start: end.head, ..Default::default() }, end.passed());
         // `lowest` is below `found.start` if the lowest record that has been met was counted by its resend.
-        let (mut until, mut lowest) = (end.head.offset, end.head.offset);
+        let (mut until, mut lowest) = (end.head.offset, end.head);
         while found.records < count
             && let Some((from, lease)) = self.chunk_before(passed.end_below(until)).await?
         {
             let to = end.clone().intersection(Position::before(until));
             let scan = FileScanner::new(self, Order::Bounded, Position::new(Place::boundary(from)), Some(to));
             let mut dedup = DedupReader::new(self, scan, None, Default::default(), Default::default());
-            // Each has its offset, its id, and whether it was resent. There are enough to make up for every counted resend,
+            // Each has its place, its id, and whether it was resent. There are enough to make up for every counted resend,
             // which may be met again here, and may then be uncounted.
             let mut last = VecDeque::new();
             let needed = (count - found.records).saturating_add(2 * found.resent.len() as u64);
             loop {
-                let RecordBatch { records, resent, .. } = match dedup.next().await {
+                let RecordBatch { deliveries, .. } = match dedup.next().await {
                     Ok(Some(batch)) => batch,
                     Ok(None) => break,
                     Err(Error::Trimmed { .. }) => return Ok(found.of_whole_file(lowest)),
                     Err(error) => return Err(error),
                 };
-                for Record { offset, writer, sequence, .. } in records {
-                    last.push_back((offset, (writer, sequence), resent.binary_search(&offset).is_ok()));
+                for Delivery { frame, is_resent, .. } in deliveries {
+                    let newest = frame.records().skip(u64::from(frame.len()).saturating_sub(needed) as usize);
+                    last.extend(
+                        newest.map(|(place, sequence)| (place, (frame.header.writer, sequence), is_resent)),
+                    );
+                    last.drain(..(last.len() as u64).saturating_sub(needed) as usize);
                 }
-                last.drain(..(last.len() as u64).saturating_sub(needed) as usize);
             }
             let mut resent = Vec::new();
             while found.records < count
-                && let Some((offset, id, is_resent)) = last.pop_back()
+                && let Some((place, id, is_resent)) = last.pop_back()
             {
-                lowest = offset;
+                lowest = place;
                 if keeps_order {
                     found.uncount_resends_below(id);
                 }
                 if !found.resent.contains(&id) {
                     found.leases.push((from, lease));
                     found.leases.dedup_by_key(|(_, lease)| *lease);
-                    (found.start, found.records) = (offset, found.records + 1);
+                    (found.start, found.records) = (place, found.records + 1);
                     resent.extend(is_resent.then_some(id));
                 }
             }
@@ -103,7 +107,7 @@ impl SourceFile {
         if estimate.is_whole_file {
             return Ok(());
         }
-        self.check_is_newest(estimate.start, &estimate.leases, &end.passed()).await
+        self.check_is_newest(estimate.start.offset, &estimate.leases, &end.passed()).await
     }
 
     /// Fails unless every record below `start` is older than every record from there on, which are in these `leases`.

@@ -22,9 +22,9 @@ use super::last::Estimate;
 use super::merge::Order;
 use super::offset_set::OffsetSet;
 use super::plan::Finality;
-use super::position::Position;
+use super::position::{Place, Position};
 use super::source_file::SourceFile;
-use super::{ReadOptions, Record, RecordKind};
+use super::{ReadOptions, RecordKind};
 use crate::Error;
 
 /// A reader that isn't a follower gives up after this many rehearsals. A file at rest usually needs one.
@@ -57,8 +57,8 @@ struct Rehearsal {
     /// How many records it left out at its start, and whether any of those is provisional.
     skipped: u64,
     skipped_provisional: bool,
-    /// The offset of the first of the others, how many they are, and how many come before the caller's bound.
-    first: Option<Offset>,
+    /// The place of the first of the others, how many they are, and how many come before the caller's bound.
+    first: Option<Place>,
     records: u64,
     within_bound: u64,
     has_provisional: bool,
@@ -127,17 +127,17 @@ impl LastReader {
                 ) => {
                     request.source.check_estimate(estimate, &request.end).await?;
                     let most = if estimate.is_whole_file { estimate.records } else { u64::MAX };
-                    return Ok(request.read_again(estimate, estimate.start, request.count.min(most)));
+                    return Ok(request.read_again(estimate, estimate.start.offset, request.count.min(most)));
                 }
                 rehearsal => rehearsal?,
             };
             let (first, total) =
-                (rehearsal.first.unwrap_or(request.end.head.offset), rehearsal.skipped + rehearsal.records);
+                (rehearsal.first.unwrap_or(request.end.head), rehearsal.skipped + rehearsal.records);
             let surplus = total.saturating_sub(request.count);
             if total < request.count && !estimate.is_whole_file {
-                let (start, keeps_order) = (estimate.start, !request.options.allow_repeats);
+                let (start, keeps_order) = (estimate.start.offset, !request.options.allow_repeats);
                 *estimate = request.source.estimate_last(wanted, &request.end, keeps_order).await?;
-                if estimate.start >= start {
+                if estimate.start.offset >= start {
                     wanted = wanted.saturating_mul(2);
                     *estimate = request.source.estimate_last(wanted, &request.end, keeps_order).await?;
                 }
@@ -147,12 +147,15 @@ impl LastReader {
             } else if rehearsal.skipped_provisional {
                 // The filter takes a skipped record for delivered, and would drop its resend even if a seal cut it.
                 (estimate.start, estimate.is_whole_file, skip) = (first, false, 0);
-            } else if !request.await_seals(&rehearsal, first, began).await? {
+            } else if !request.await_seals(&rehearsal, first.offset, began).await? {
                 if rehearsal.records == request.count {
-                    request.source.check_is_newest(first, &rehearsal.leases, &request.end.passed()).await?;
+                    request
+                        .source
+                        .check_is_newest(first.offset, &rehearsal.leases, &request.end.passed())
+                        .await?;
                 }
                 let Some(kept) = rehearsal.kept else {
-                    return Ok(request.read_again(estimate, first, rehearsal.within_bound));
+                    return Ok(request.read_again(estimate, first.offset, rehearsal.within_bound));
                 };
                 return Ok(request.deliver(dedup, Some(kept), None));
             }
@@ -189,13 +192,14 @@ impl Request {
         let (mut found, mut committed) =
             (Rehearsal { kept, ..Default::default() }, ProvisionalDeliveries::default());
         while let Some(mut batch) = dedup.next().await? {
-            if let (Finality::Committed { lease_start }, Some(last)) = (batch.finality, batch.records.last())
+            if let (Finality::Committed { lease_start }, Some(last)) =
+                (batch.finality, batch.deliveries.last())
             {
-                committed.handle_committed(lease_start, last.offset);
+                committed.handle_committed(lease_start, last.frame.last_offset());
                 dedup.look_backs.last_offsets.lock().clone_from(committed.last_offsets());
             }
             found.add(&mut batch, skip, &within_bound);
-            let is_held = batch.records.last().is_some_and(|record| record.offset >= held_from);
+            let is_held = batch.deliveries.last().is_some_and(|last| last.frame.last_offset() >= held_from);
             found.kept = found.kept.filter(|_| !is_held).and_then(|kept| kept.with(batch, bytes_max));
         }
         Ok(found)
@@ -247,38 +251,42 @@ impl Rehearsal {
     /// Counts a batch's records, and takes from it all that comes before the first that isn't skipped.
     fn add(&mut self, batch: &mut RecordBatch, skip: u64, within_bound: &OffsetSet) {
         let is_provisional = batch.finality == Finality::Provisional;
-        for record in batch.records.iter().filter(|record| record.kind == RecordKind::Record) {
-            if self.skipped < skip {
-                self.skipped += 1;
-                self.skipped_provisional |= is_provisional;
-                continue;
-            }
-            self.first.get_or_insert(record.offset);
-            self.records += 1;
-            self.within_bound += u64::from(within_bound.contains(record.offset));
+        for delivery in batch.deliveries.iter().filter(|it| it.kind == RecordKind::Record) {
+            let skipped = skip.saturating_sub(self.skipped).min(delivery.frame.len().into());
+            self.skipped += skipped;
+            self.skipped_provisional |= is_provisional && skipped > 0;
+            let counted = delivery.frame.clone().within(delivery.frame.offset + skipped..Offset(u64::MAX));
+            let Some(frame) = counted else { continue };
+            self.first.get_or_insert(frame.place());
+            self.records += u64::from(frame.len());
+            self.within_bound += frame.count_in(within_bound);
             self.has_provisional |= is_provisional;
             if let Some(lease) = batch.lease
                 && self.leases.len() < 2
                 && self.leases.iter().all(|(_, known)| *known != lease)
             {
-                self.leases.insert(0, (record.offset, lease));
+                self.leases.insert(0, (frame.offset, lease));
             }
         }
-        batch.records.retain(|record| self.first.is_some_and(|first| first <= record.offset));
+        batch.remove(&OffsetSet::from(Offset(0)..self.first.map_or(Offset(u64::MAX), |first| first.offset)));
     }
 }
 
 impl Kept {
     /// Adds a batch. `None` if there is no room for it.
     fn with(mut self, mut batch: RecordBatch, bytes_max: usize) -> Option<Self> {
-        batch.records.shrink_to_fit();
+        batch.deliveries.shrink_to_fit();
         self.bytes += size_of::<RecordBatch>();
-        self.bytes += batch.records.iter().map(|it| size_of::<Record>() + it.data.len()).sum::<usize>();
+        self.bytes +=
+            batch.deliveries.iter().map(|it| size_of_val(it) + it.frame.payload.len()).sum::<usize>();
         if self.bytes > bytes_max || self.charge.grow_to(self.bytes).is_err() {
             return None;
         }
-        // A record's bytes are a slice of a whole read, which may be mostly duplicates.
-        batch.records.iter_mut().for_each(|record| record.data = Bytes::copy_from_slice(&record.data));
+        // A frame's bytes are a slice of a whole read, which may be mostly duplicates.
+        batch
+            .deliveries
+            .iter_mut()
+            .for_each(|it| it.frame.payload = Bytes::copy_from_slice(&it.frame.payload));
         self.batches.push_back(batch);
         Some(self)
     }
@@ -314,9 +322,9 @@ impl Delivery {
 
 impl Recount {
     fn add(&mut self, batch: &mut RecordBatch) {
-        batch.records.retain(|record| record.offset >= self.first || !self.offsets.contains(record.offset));
-        let counts = |it: &&Record| it.kind == RecordKind::Record && self.offsets.contains(it.offset);
-        self.found += batch.records.iter().filter(counts).count() as u64;
+        batch.remove(&self.offsets.within(Offset(0)..self.first));
+        let records = batch.deliveries.iter().filter(|it| it.kind == RecordKind::Record);
+        self.found += records.map(|it| it.frame.count_in(&self.offsets)).sum::<u64>();
         self.is_complete = self.offsets.without(&batch.end.passed()).is_empty();
     }
 

@@ -6,8 +6,9 @@ use std::ops::Range;
 use protocol::{Offset, Version};
 
 use super::chunk_source::{ChunkSource, Piece};
-use super::decode::{Frame, FrameDecoder};
+use super::decode::FrameDecoder;
 use super::fetch::Preference;
+use super::frame::{self, Frame};
 use super::locate::Locator;
 use super::offset_set::OffsetSet;
 use super::plan::{ExtentEnd, Finality};
@@ -24,7 +25,9 @@ pub struct LeaseStream {
     chunks: ChunkSource,
     /// The stream's position, a frame boundary. All the frames before it have been returned.
     at: Offset,
-    /// Frames that start here or later aren't wanted.
+    /// Where it has stopped, once it has met a record that isn't wanted. That may be within a pack.
+    stopped_at: Option<Place>,
+    /// The records from this offset on aren't wanted.
     until: Offset,
     planned_to: Offset,
     decoder: Option<FrameDecoder>,
@@ -72,6 +75,7 @@ impl LeaseStream {
             chunks: ChunkSource::new(locator.source().client.clone(), preference, options.read_ahead),
             locator,
             at: range.start,
+            stopped_at: None,
             until: range.end,
             planned_to: range.start,
             decoder: None,
@@ -112,7 +116,12 @@ impl LeaseStream {
     /// A stretch that only says where the stream is.
     pub fn empty_stretch(&self) -> Stretch {
         let Self { finality, lease_floor, .. } = *self;
-        Stretch { frames: Vec::new(), end: Place::boundary(self.at), finality, lease_floor }
+        Stretch {
+            frames: Vec::new(),
+            end: self.stopped_at.unwrap_or(Place::boundary(self.at)),
+            finality,
+            lease_floor,
+        }
     }
 
     /// The next frames. `None` is the end. After an error, it can be asked again.
@@ -164,11 +173,14 @@ impl LeaseStream {
             self.at = void.start;
             self.drop_plan();
         }
-        if let Some(unwanted) = frames.iter().position(|frame| frame.offset >= self.until) {
-            self.at = frames[unwanted].offset;
-            frames.truncate(unwanted);
+        if let Some(place) = frame::drop_from(&mut frames, self.until) {
+            self.at = place.offset;
+            self.stopped_at = Some(place);
         }
-        frames.retain(|frame| !self.locator.source().hidden.contains(frame.offset));
+        let hidden = &self.locator.source().hidden;
+        if frames.first().is_some_and(|first| first.offset < hidden.end_below(self.at)) {
+            frames = frames.into_iter().flat_map(|frame| frame.without(hidden)).collect();
+        }
         self.locator.source().retried.substitute_writers(&mut frames);
         Ok(frames)
     }

@@ -8,7 +8,7 @@
 //! 3. [`merge`] decides which lease of a wide file goes next, and keeps the reader's [`position`]. [`file_scan`] runs
 //!    the streams for it.
 //! 4. [`dedup`] drops padding and duplicates.
-//! 5. [`Reader`] gives out the records and the [`cursor`].
+//! 5. [`unpack`] turns each [`frame`] into its records, and [`Reader`] gives out those and the [`cursor`].
 //!
 //! A read of the last records has [`last_reader`] after the fourth stage. [`pipeline`] builds the stages, and puts a
 //! [`catch_up`] before them if a seal has been reopened behind the reader.
@@ -21,7 +21,9 @@ mod decode;
 pub mod dedup;
 mod fetch;
 mod file_scan;
+mod frame;
 mod history;
+mod json;
 mod last;
 mod last_reader;
 mod lease_stream;
@@ -42,11 +44,12 @@ mod source_file;
 mod split;
 #[cfg(test)]
 mod tests;
+mod unpack;
 mod visibility;
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
-use std::{fmt, vec};
 
 use futures::FutureExt;
 use protocol::messages::layout::Layout;
@@ -59,15 +62,18 @@ use self::cursor::Origin;
 use self::dedup::RecordBatch;
 use self::dedup::provisional::ProvisionalDeliveries;
 use self::dedup::recent_writers::RecentWriters;
+use self::dedup::writer_run::WriterRun;
 pub(crate) use self::fetch::ReplicaSelector;
+use self::frame::Frame;
 pub use self::options::{ReadOptions, Start, Stop};
 use self::pipeline::{Pipeline, Query, Step};
 use self::plan::Finality;
 use self::position::{Place, Position};
-pub use self::record::{Record, RecordKind};
+pub use self::record::{Headers, Record, RecordKind};
 pub use self::seal_wait::SealWatch;
 use self::source_file::SourceFile;
 pub use self::split::Split;
+use self::unpack::{Delivery, Unpacker};
 use crate::{Client, Error};
 
 /// Returns a file's records, each once and with its checksum verified. It sees every record that was acknowledged
@@ -81,9 +87,7 @@ use crate::{Client, Error};
 pub struct Reader {
     pipeline: Pipeline,
     /// The rest of the current batch.
-    ready: vec::IntoIter<Record>,
-    /// The offsets of the current batch's records that were resent.
-    ready_resent: Vec<Offset>,
+    ready: Unpacker,
     ready_finality: Finality,
     /// The offset of the current batch's last record that has been returned.
     last_returned: Option<Offset>,
@@ -199,8 +203,7 @@ impl Reader {
         let start = cursor.position();
         let mut reader = Self {
             pipeline: Pipeline::new(source, query, cursor.clone()),
-            ready: Vec::new().into_iter(),
-            ready_resent: Vec::new(),
+            ready: Unpacker::default(),
             ready_finality: Finality::Final,
             last_returned: None,
             last_committed: BTreeMap::new(),
@@ -224,6 +227,9 @@ impl Reader {
     ///
     /// Cancelling this loses nothing, and after an error it can be called again.
     pub async fn next(&mut self) -> Result<Option<Record>, Error> {
+        if let Some(record) = self.next_ready() {
+            return Ok(Some(record));
+        }
         self.peek().await?;
         Ok(self.next_ready())
     }
@@ -231,8 +237,12 @@ impl Reader {
     /// Like [`next`](Self::next), but the record stays the next one, and the cursor stays before it.
     pub async fn peek(&mut self) -> Result<Option<&Record>, Error> {
         loop {
-            if !self.ready.as_slice().is_empty() {
-                return Ok(self.ready.as_slice().first());
+            if self.ready.front().is_some() {
+                if let Err(error) = self.ready.peek() {
+                    self.skip_undecodable();
+                    return Err(error);
+                }
+                return self.ready.peek().map(Some);
             }
             if let Some((lease_start, last)) = self.committed_delivery() {
                 self.provisional_deliveries.handle_committed(lease_start, last);
@@ -243,18 +253,16 @@ impl Reader {
             self.last_returned = None;
             self.prune_provisional_deliveries(self.pipeline.source.client.config().finalize_timeout);
             self.pipeline.last_offsets.lock().clone_from(self.provisional_deliveries.last_offsets());
-            let RecordBatch { records, resent, lease, start, end, finality } =
-                match self.pipeline.next().await? {
-                    Step::Batch(batch) => batch,
-                    Step::End => return Ok(None),
-                    Step::Restart => {
-                        self.pruning = None;
-                        self.pipeline.start(self.cursor());
-                        continue;
-                    }
-                };
-            self.ready = records.into_iter();
-            self.ready_resent = resent;
+            let RecordBatch { deliveries, lease, start, end, finality } = match self.pipeline.next().await? {
+                Step::Batch(batch) => batch,
+                Step::End => return Ok(None),
+                Step::Restart => {
+                    self.pruning = None;
+                    self.pipeline.start(self.cursor());
+                    continue;
+                }
+            };
+            self.ready = Unpacker::new(deliveries);
             self.ready_finality = finality;
             self.ready_lease = lease;
             self.start = start;
@@ -267,29 +275,39 @@ impl Reader {
     /// Returns the next record if it is already buffered, without waiting. `None` is not the end of the file, but it
     /// is a good time for the caller to flush its output.
     pub fn next_ready(&mut self) -> Option<Record> {
-        if self.origin.is_none() {
-            self.origin = Some(self.origin_given(self.ready.as_slice().first()?.offset));
-        }
+        let next = self.ready.front()?;
+        let (origin, is_resent) = (self.origin_after(&next.frame), next.is_resent);
         let record = self.ready.next()?;
-        if let Some((amendment, origin)) = self.pipeline.pending().zip(self.origin.as_mut()) {
-            *origin = origin.lowered_to(amendment.offsets.start);
-        }
+        self.origin = Some(origin);
         if record.kind == RecordKind::Record {
-            let is_provisional = self.ready_finality == Finality::Provisional;
-            self.provisional_deliveries.handle_delivery(
-                &record,
-                is_provisional,
-                self.pipeline.source.chunk_size,
-            );
-            self.last_returned = Some(record.offset);
-            let is_resent = self.ready_resent.binary_search(&record.offset).is_ok();
-            self.recent_writers.handle_delivery(
-                &record,
-                is_resent,
-                self.pipeline.source.client.config().cursor_writers,
-            );
+            self.handle_delivery(WriterRun::one(&record), is_resent);
         }
         Some(record)
+    }
+
+    /// The pack counts as delivered, so that a later copy of it is dropped like any other duplicate.
+    fn skip_undecodable(&mut self) {
+        runtime::cover("a reader skips a pack that can't be decoded");
+        self.origin = self.ready.front().map(|next| self.origin_after(&next.frame));
+        if let Some(Delivery { frame, kind: RecordKind::Record, is_resent }) = self.ready.skip_front() {
+            self.handle_delivery(WriterRun::all(frame.offset, &frame.header), is_resent);
+        }
+    }
+
+    /// The cursor's origin once the next record, which is from `frame`, has been returned.
+    #[inline]
+    fn origin_after(&self, frame: &Frame) -> Origin {
+        let origin = self.origin.unwrap_or_else(|| self.origin_given(frame));
+        self.pipeline.pending().map_or(origin, |amendment| origin.lowered_to(amendment.offsets.start))
+    }
+
+    #[inline]
+    fn handle_delivery(&mut self, delivered: WriterRun, is_resent: bool) {
+        let source = &self.pipeline.source;
+        let is_provisional = self.ready_finality == Finality::Provisional;
+        self.provisional_deliveries.handle_delivery(delivered, is_provisional, source.chunk_size);
+        self.recent_writers.handle_delivery(delivered, is_resent, source.client.config().cursor_writers);
+        self.last_returned = Some(delivered.last_offset);
     }
 
     /// The position after the last record that was returned, to resume from with [`Start::Cursor`]. Save it only once
@@ -327,20 +345,22 @@ impl Reader {
 
     fn position(&self) -> Position {
         let mut position = self.end.clone();
-        if let Some(next) = self.ready.as_slice().first().filter(|_| !self.is_catching_up()) {
-            *position.place_mut(self.ready_lease) = Place::boundary(next.offset);
+        if let Some(next) = self.ready.front().filter(|_| !self.is_catching_up()) {
+            *position.place_mut(self.ready_lease) = next.frame.place();
         }
         position
     }
 
-    /// The cursor's origin, if the first record to be returned is at `first`.
+    /// The cursor's origin, if the first record to be returned is from `frame`.
     ///
     /// What the reader delivers below `scanned_from`, from leases that were open when it started, later counts as before
     /// its start. That is safe: a look-back then trusts a copy only once it is finalized.
-    fn origin_given(&self, first: Offset) -> Origin {
+    fn origin_given(&self, frame: &Frame) -> Origin {
+        let first = frame.offset;
         let delivered_from = self.position().lowest();
         if first >= self.start.offset && first == delivered_from {
-            return Origin::at(first);
+            let scanned_from = if frame.place().index_in_pack == 0 { first } else { frame.end() };
+            return Origin { scanned_from, delivered_from };
         }
         Origin { scanned_from: self.pipeline.source.boundary_at_or_after(self.start), delivered_from }
     }

@@ -5,12 +5,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use protocol::frame::{HEADER_BYTES, MAX_RECORD_BYTES};
 use protocol::{Chunk, ChunkIndex, ChunkSize, Handle, Holder, Lease, Offset, ReplicaSlot, Version};
 
 use super::fetch::ChunkReplicas;
 
-pub const MAX_FRAME_BYTES: u32 = (HEADER_BYTES + MAX_RECORD_BYTES) as u32;
+pub const MAX_FRAME_BYTES: u32 = protocol::frame::MAX_FRAME_BYTES as u32;
 
 /// A range of bytes in one chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]

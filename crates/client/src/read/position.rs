@@ -8,16 +8,24 @@ use super::history::History;
 use super::offset_set::OffsetSet;
 
 /// The offset at which reading goes on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
     pub offset: Offset,
-    /// Whether a frame is known to start at `offset`. If not, `offset` is a number that a user gave.
+    /// Whether a frame or a packed record is known to start at `offset`. If not, `offset` is a number that a user gave.
     pub is_boundary: bool,
+    /// If that is within a pack, how many of the pack's records come before it.
+    #[serde(default)]
+    pub index_in_pack: u32,
 }
 
 impl Place {
     pub fn boundary(offset: Offset) -> Self {
-        Self { offset, is_boundary: true }
+        Self { offset, is_boundary: true, index_in_pack: 0 }
+    }
+
+    /// Where the frame of a boundary starts.
+    pub fn frame_start(self) -> Offset {
+        Offset(self.offset.0.saturating_sub(self.index_in_pack.into()))
     }
 }
 
@@ -58,7 +66,7 @@ impl Position {
 
     /// The position that has passed exactly the offsets below `offset`, as a bound to read up to.
     pub fn before(offset: Offset) -> Self {
-        Self::new(Place { offset, is_boundary: false })
+        Self::new(Place { offset, is_boundary: false, index_in_pack: 0 })
     }
 
     /// Every offset that hasn't been passed is this one or higher.

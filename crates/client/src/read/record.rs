@@ -1,14 +1,16 @@
 //! The record, as a reader returns it.
 
-use protocol::{Offset, Sequence, WriterId};
+use std::fmt;
+use std::time::SystemTime;
 
-use super::decode::Frame;
+use protocol::{Offset, RecordNumber, Sequence, WriterId, pack};
+
 use crate::Bytes;
 
 /// One record of a file, with its checksum verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
-    /// Where it starts in the file. Each writer's offsets rise, with gaps.
+    /// Its place in the file, which says nothing of its size. Each writer's offsets rise, with gaps.
     pub offset: Offset,
     /// The [`Appender`](crate::Appender) that wrote it.
     pub writer: WriterId,
@@ -19,6 +21,15 @@ pub struct Record {
     pub data: Bytes,
     /// Always [`RecordKind::Record`], unless [`ReadOptions::frames`](crate::ReadOptions::frames) is set.
     pub kind: RecordKind,
+    /// Its number in the file. Only a read in the order of numbers gives it.
+    pub number: Option<RecordNumber>,
+    /// When the cluster took it. That of a resent record may be rounded down to a second. A record has none if it was
+    /// appended before the cluster was upgraded to 0.2.
+    pub time: Option<SystemTime>,
+    /// The key that it was appended with.
+    pub key: Option<Bytes>,
+    /// The headers that it was appended with.
+    pub headers: Headers,
 }
 
 /// What sort of frame a [`Record`] came from. A reader returns duplicates and pads only if
@@ -44,8 +55,25 @@ impl RecordKind {
     }
 }
 
-impl Record {
-    pub(super) fn new(Frame { offset, header, payload }: Frame, kind: RecordKind) -> Self {
-        Self { offset, writer: header.writer, sequence: header.sequence, data: payload, kind }
+/// A record's headers: names with values, in the order that they were given. A name may come more than once.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Headers(pub(super) Option<Bytes>);
+
+impl Headers {
+    /// Whether the record has no headers.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// The names and values.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &[u8])> {
+        let encoded = pack::Headers::from_bytes(self.0.as_deref().unwrap_or_default());
+        encoded.iter().map(|(name, value)| (name, value.unwrap_or_default()))
+    }
+}
+
+impl fmt::Debug for Headers {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.iter()).finish()
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use protocol::messages::amendments::{Amendment, RetriedBatch};
 
-use super::decode::Frame;
+use super::frame::Frame;
 
 /// The retried batches of all a file's amendments, in the order of their offsets.
 #[derive(Clone, Default)]

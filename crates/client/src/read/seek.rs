@@ -3,19 +3,25 @@
 use std::ops::Range;
 
 use futures::future::join_all;
-use protocol::frame::Kind;
+use protocol::frame::{HEADER_BYTES, Header, Kind};
 use protocol::messages::layout::{LayoutTail, LeaseList, ListLeases, UnsealedLease};
 use protocol::{ChunkIndex, Offset, Version};
 
 use super::cursor::Origin;
-use super::decode::{Frame, FrameDecoder};
+use super::decode::FrameDecoder;
+use super::fetch::Preference;
+use super::frame::Frame;
 use super::lease_stream::{LeaseStream, Stretch};
 use super::locate::Locator;
 use super::position::{LeasePosition, Place, Position};
 use super::source_file::SourceFile;
+use super::unpack::Unpacker;
 use super::visibility::ReadMode;
-use super::{Cursor, Record, RecordKind};
+use super::{Cursor, Record};
 use crate::{Client, Error};
+
+/// How far before an acknowledged record its pack's header is looked for. Few packs have more records than this.
+const PACK_SEARCH_BYTES: u32 = 4096;
 
 impl SourceFile {
     /// Finds a position that is after every acknowledged record, and before every record that is appended later.
@@ -123,21 +129,31 @@ impl SourceFile {
         Ok(())
     }
 
-    /// Fetches the frame at `offset`, with no retries. It takes any bytes that verify there for a frame.
+    /// Fetches the frame with the record at `offset`, with no retries. It takes any bytes that verify for a frame.
     async fn fetch_at(&self, offset: Offset) -> Result<Option<Frame>, Error> {
         let plan = Locator::new(self.clone(), ReadMode::Snapshot).next(offset, offset + 1).await?;
         let Some(extent) = plan.extents.front().filter(|extent| extent.start() == offset) else {
             return Ok(None);
         };
-        let (bytes, _) = self.client.fetch_frame(&extent.replicas, extent.from).await?;
+        let (replicas, from) = (&extent.replicas, extent.from.saturating_sub(PACK_SEARCH_BYTES));
+        let length = extent.from - from + HEADER_BYTES as u32;
+        let (near, _) =
+            self.client.clone().fetch_bytes(replicas.clone(), from, length, Preference::Listed).await?;
+        let is_header = |position: &u32| {
+            let bytes = near.get((position - from) as usize..).unwrap_or_default();
+            Header::decode_at(bytes, replicas.handle, *position)
+                .is_ok_and(|it| extent.from < position + it.records())
+        };
+        let Some(position) = (from..=extent.from).rev().find(is_header) else { return Ok(None) };
+        let (bytes, _) = self.client.fetch_frame(replicas, position).await?;
         let mut frames = Vec::new();
-        let decoded = FrameDecoder::new(extent.replicas.handle, extent.replicas.start, extent.from)
-            .decode(&bytes, &mut frames);
+        let decoded =
+            FrameDecoder::new(replicas.handle, replicas.start, position).decode(&bytes, &mut frames);
         decoded.expect("the frame has been verified");
         Ok(frames.pop())
     }
 
-    /// Finds the frame at `offset` by scanning from the start of its chunk. Nothing less shows that a frame starts
+    /// Finds the last frame that starts at `offset` or before it, by scanning from the start of its chunk. Nothing less shows that a frame starts
     /// there, since a payload can hold bytes that verify as a frame of any writer.
     async fn walk_to(&self, offset: Offset) -> Result<Option<Frame>, Error> {
         let mut scan = LeaseStream::new(self, ReadMode::Snapshot, self.chunk_start(offset), offset + 1);
@@ -145,7 +161,7 @@ impl SourceFile {
         while let Some(Stretch { mut frames, .. }) = scan.next().await? {
             last = frames.pop().or(last);
         }
-        Ok(last.filter(|frame| frame.offset == offset))
+        Ok(last)
     }
 }
 
@@ -223,5 +239,7 @@ impl Client {
 
 fn record_in(frame: Option<Frame>, offset: Offset) -> Result<Record, Error> {
     let record = frame.filter(|frame| frame.header.kind != Kind::Pad);
-    record.map(|frame| Record::new(frame, RecordKind::Record)).ok_or(Error::NoRecord { offset })
+    Unpacker::first_record(
+        record.and_then(|frame| frame.within(offset..offset + 1)).ok_or(Error::NoRecord { offset })?,
+    )
 }

@@ -154,14 +154,18 @@ impl SourceFile {
 
     /// The place at an offset that a user gave.
     pub fn place_at(&self, offset: Offset) -> Place {
-        Place { offset, is_boundary: self.chunk_start(offset) == offset }
+        Place { offset, is_boundary: self.chunk_start(offset) == offset, index_in_pack: 0 }
     }
 
     pub fn boundary_at_or_after(&self, place: Place) -> Offset {
-        if place.is_boundary { place.offset } else { self.chunk_end(place.offset) }
+        if place.is_boundary && place.index_in_pack == 0 {
+            place.offset
+        } else {
+            self.chunk_end(place.offset)
+        }
     }
 
     pub fn boundary_at_or_before(&self, place: Place) -> Offset {
-        if place.is_boundary { place.offset } else { self.chunk_start(place.offset) }
+        if place.is_boundary { place.frame_start() } else { self.chunk_start(place.offset) }
     }
 }

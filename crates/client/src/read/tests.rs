@@ -8,12 +8,14 @@ use protocol::{
     ChunkIndex, ChunkSize, ClusterId, FileId, Handle, LeaseId, Offset, Sequence, Version, WriterId,
 };
 
+use super::Cursor;
 use super::cursor::Origin;
-use super::decode::{Frame, FrameDecoder};
+use super::decode::FrameDecoder;
 use super::dedup::filter::{Classification, DuplicateFilter};
+use super::dedup::writer_run::WriterRun;
+use super::frame::Frame;
 use super::offset_set::OffsetSet;
 use super::position::{LeasePosition, Place, Position};
-use super::{Cursor, Record, RecordKind};
 
 const CLUSTER: ClusterId = ClusterId(0xc1);
 const HANDLE: Handle =
@@ -25,7 +27,7 @@ fn chunk_of(lengths: &[usize]) -> (Vec<u8>, Vec<Frame>) {
         let payload = Bytes::from(vec![sequence as u8; *length]);
         let header =
             Header::record(WriterId(1), Sequence(sequence), &payload).placed(HANDLE, bytes.len() as u32);
-        frames.push(Frame { offset: Offset(bytes.len() as u64), header, payload: payload.clone() });
+        frames.push(Frame::new(Offset(bytes.len() as u64), header, payload.clone()));
         bytes.extend(header.encode().into_iter().chain(payload));
     }
     (bytes, frames)
@@ -65,9 +67,12 @@ fn one_look_back_serves_more_writers_than_a_reader_usually_remembers() {
 
 #[test]
 fn a_cursor_survives_being_text_but_not_being_edited() {
-    for is_boundary in [true, false] {
-        let cursor =
-            Cursor::new(CLUSTER, FileId(7), Position::new(Place { offset: Offset(4096), is_boundary }));
+    for (is_boundary, index_in_pack) in [(true, 0), (true, 7), (false, 0)] {
+        let cursor = Cursor::new(
+            CLUSTER,
+            FileId(7),
+            Position::new(Place { offset: Offset(4096), is_boundary, index_in_pack }),
+        );
         let text = cursor.to_string();
         assert_eq!(format!("{text}\n").parse(), Ok(cursor));
         for bad in [&text.replace("4096", "4097"), &text[..text.len() - 1], "", "4096"] {
@@ -90,7 +95,11 @@ fn a_cursor_with_no_version_is_its_file_offset_cluster_origin_and_checksum() {
 fn wide_cursor(leases: impl IntoIterator<Item = (u32, Range<u64>)>) -> Cursor {
     let position = |(version, left): (u32, Range<u64>)| LeasePosition {
         version: Version(version),
-        next: Place { offset: Offset(left.start), is_boundary: version % 2 == 0 },
+        next: Place {
+            offset: Offset(left.start),
+            is_boundary: version % 2 == 0,
+            index_in_pack: u32::from(version == 2),
+        },
         end: Offset(left.end),
     };
     let narrow = Cursor::new(CLUSTER, FileId(7), Position::before(Offset(1000)));
@@ -133,10 +142,8 @@ fn a_cursor_stays_short_however_many_writers_it_has_seen() {
         ..Cursor::new(CLUSTER, FileId(7), Position::before(Offset(0)))
     };
     for writer in 0..100_000 {
-        let frame =
-            Frame { offset: Offset(writer), header: header(!writer, 1 << 62, None), payload: Bytes::new() };
         cursor.provisional_deliveries.handle_delivery(
-            &Record::new(frame, RecordKind::Record),
+            WriterRun::all(Offset(writer), &header(!writer, 1 << 62, None)),
             true,
             ChunkSize::DEFAULT,
         );

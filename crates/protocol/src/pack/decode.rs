@@ -26,6 +26,13 @@ pub struct Unpacked {
     times: Option<Times>,
 }
 
+/// A place in an [`Unpacked`], for a caller that can't keep an iterator. The default is before the first record.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Bookmark {
+    position: usize,
+    nth: u32,
+}
+
 /// One record of an [`Unpacked`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PackedRecord<'a> {
@@ -89,9 +96,17 @@ impl Unpacked {
 
     #[inline]
     pub fn records(&self) -> impl ExactSizeIterator<Item = PackedRecord<'_>> {
-        let mut rest = &self.bytes[..];
-        (0..self.records)
-            .map(move |nth| take_record(&mut rest, nth, self.times).expect("the records were checked"))
+        let mut bookmark = Bookmark::default();
+        (0..self.records).map(move |_| self.next_record(&mut bookmark).expect("the records were checked"))
+    }
+
+    /// The record at `bookmark`, which then moves past it. `None` is the end.
+    #[inline]
+    pub fn next_record(&self, bookmark: &mut Bookmark) -> Option<PackedRecord<'_>> {
+        let mut rest = self.bytes.get(bookmark.position..)?;
+        let record = take_record(&mut rest, bookmark.nth, self.times)?;
+        *bookmark = Bookmark { position: self.bytes.len() - rest.len(), nth: bookmark.nth + 1 };
+        Some(record)
     }
 }
 

@@ -16,7 +16,7 @@ use super::lateness::{Lateness, LaterRecords, Provenance, Repeats};
 use super::provisional::ProvisionalDeliveries;
 use super::recent_writers::RecentWriters;
 use super::sequence_set::SequenceSet;
-use crate::Record;
+use super::writer_run::WriterRun;
 use crate::read::offset_set::OffsetSet;
 use crate::read::plan::Finality;
 
@@ -107,10 +107,10 @@ impl WriterHistory {
     }
 
     /// Returns how many extra runs that adds.
-    fn add(&mut self, sequence: Sequence, offset: Offset, is_provisional: bool) -> usize {
+    fn add(&mut self, records: WriterRun, is_provisional: bool) -> usize {
         let before = self.seen.extra_runs();
-        self.seen.insert(sequence);
-        self.last_offset = offset;
+        self.seen.insert(records.first, records.last);
+        self.last_offset = records.last_offset;
         self.is_last_committed = !is_provisional;
         self.seen.extra_runs().saturating_sub(before)
     }
@@ -182,11 +182,12 @@ impl LookBack {
             return;
         }
         let history = self.writers.entry(header.writer).or_default();
-        if self.delivered_from.is_some_and(|from| from <= offset) {
+        let records = WriterRun::all(offset, header);
+        if self.delivered_from.is_some_and(|from| from <= records.last_offset) {
             let provenance = Provenance { lease_floor: self.lease_floor, may_be_cut: false };
-            history.newest_delivered = history.newest_delivered.max(Some((header.sequence, provenance)));
+            history.newest_delivered = history.newest_delivered.max(Some((records.last, provenance)));
         }
-        self.extra_runs += history.add(header.sequence, offset, self.is_provisional);
+        self.extra_runs += history.add(records, self.is_provisional);
         if self.extra_runs > EXTRA_RUNS_MAX {
             self.writers.retain(|writer, _| *writer == self.resender);
             self.extra_runs = 0;
@@ -271,7 +272,11 @@ impl DuplicateFilter {
     }
 
     /// Classifies the next record. If it is a first copy or a duplicate, the filter then counts it as seen.
+    ///
+    /// A pack that wasn't resent is classified whole. A resent one must be shown a record at a time, since a reader may have
+    /// started or stopped within its first copy.
     pub fn classify(&mut self, offset: Offset, header: &Header) -> Classification {
+        assert!(header.kind == Kind::Record || header.records() <= 1, "resent records are classified singly");
         let history = self.writers.entry(header.writer).or_default();
         let uncovered_to = self.uncovered.end_below(offset);
         let covered_from = history.extend_coverage(uncovered_to);
@@ -305,10 +310,11 @@ impl DuplicateFilter {
             // Only a record's first send isn't marked as resent, so an unmarked frame is always a first copy.
             _ => Classification::First,
         };
+        let records = WriterRun::all(offset, header);
         if classification == Classification::First {
-            history.newest_delivered = history.newest_delivered.max(Some((header.sequence, self.provenance)));
+            history.newest_delivered = history.newest_delivered.max(Some((records.last, self.provenance)));
         }
-        self.extra_runs += history.add(header.sequence, offset, self.is_provisional);
+        self.extra_runs += history.add(records, self.is_provisional);
         self.credit_bytes = LOOK_BACK_CREDIT_BYTES.min(self.credit_bytes + header.frame_bytes() as i64);
         if self.extra_runs > EXTRA_RUNS_MAX {
             self.evict_all();
@@ -335,11 +341,21 @@ impl DuplicateFilter {
         self.repeats == Repeats::Allowed || !(later.has_any() || is_forgotten)
     }
 
-    /// Notes a record that was delivered. Evicting a writer relies on a look-back to find its records again, so
+    /// Notes that a frame's records were delivered. Evicting a writer relies on a look-back to find its records again, so
     /// provisional records, which may be truncated before then, are remembered separately.
-    pub fn handle_delivery(&mut self, record: &Record, is_provisional: bool, chunk_size: ChunkSize) {
-        self.delivered_from = Some(self.delivered_from.map_or(record.offset, |from| from.min(record.offset)));
-        self.provisional_deliveries.handle_delivery(record, is_provisional, chunk_size);
+    pub fn handle_delivery(
+        &mut self,
+        offset: Offset,
+        header: &Header,
+        is_provisional: bool,
+        chunk_size: ChunkSize,
+    ) {
+        self.delivered_from = Some(self.delivered_from.map_or(offset, |from| from.min(offset)));
+        self.provisional_deliveries.handle_delivery(
+            WriterRun::all(offset, header),
+            is_provisional,
+            chunk_size,
+        );
     }
 
     /// Starts a look-back over `range`, for a record that `resender` has resent.

@@ -14,6 +14,7 @@ use super::filter::{DuplicateFilter, LookBack};
 use super::first_lease::FirstLease;
 use super::memory::TableCharge;
 use crate::Error;
+use crate::read::frame;
 use crate::read::lease_stream::{LeaseStream, Stretch};
 use crate::read::offset_set::OffsetSet;
 use crate::read::plan::Finality;
@@ -27,7 +28,7 @@ const EMPTY_LOOK_BACKS_MAX: usize = 8;
 
 /// A resent record that the filter can't classify yet.
 pub struct Resend<'a> {
-    pub offset: Offset,
+    pub place: Place,
     pub writer: WriterId,
     /// Its lease, if that is concurrent.
     pub lease: Option<Version>,
@@ -64,6 +65,8 @@ pub struct LookBacks {
     /// The leases that the latest resends were first sent to, newest first. Many writers come from each.
     first_leases: VecDeque<FirstLease>,
     empty_count: usize,
+    /// The places within packs at which look-backs have ended, and so at which later ones may begin.
+    ends_in_packs: BTreeMap<Offset, Place>,
 }
 
 impl LookBacks {
@@ -78,6 +81,7 @@ impl LookBacks {
             limits: BTreeMap::new(),
             first_leases: VecDeque::new(),
             empty_count: 0,
+            ends_in_packs: BTreeMap::new(),
         }
     }
 
@@ -133,6 +137,9 @@ impl LookBacks {
             Err(error) => return Err(error),
         };
         let wanted = found.wanted().clone();
+        if resend.place.index_in_pack > 0 && wanted.end() == resend.place.offset {
+            self.ends_in_packs.insert(resend.place.offset, resend.place);
+        }
         found.holes.expect_to_reach(&wanted);
         found.holes.expect_frames_at(&self.last_offsets.lock());
         // Whoever read up to this reader's start may have come before a seal was reopened, or after it.
@@ -184,7 +191,7 @@ impl LookBacks {
         // A job's splits all come from one history, so none has had what an earlier history lost.
         if resend.version >= Some(Version(LOST_VERSIONS_MIN)) && self.delivered_mode != ReadMode::OtherSplits
         {
-            let lost = Box::pin(self.source.lost_stretches(start, resend.offset)).await?;
+            let lost = Box::pin(self.source.lost_stretches(start, resend.place.offset)).await?;
             lost.into_iter().for_each(|stretch| found.holes.observe(stretch, true));
         }
         Ok(Some(found))
@@ -207,7 +214,7 @@ impl LookBacks {
         resend: &Resend<'_>,
         left_out: &[Version],
     ) -> Result<Option<Offset>, Error> {
-        let (start, at) = (self.boundary_before(wanted), resend.offset);
+        let (start, at) = (self.boundary_before(wanted), resend.place.offset);
         let limit = self.source.client.config().look_back_bytes_max;
         if self.source.allows_repeats && !self.source.stores_at_most(start..at, left_out, limit).await? {
             tracing::warn!(%at, limit, "a record was first sent too far back to look; it may be a repeat");
@@ -279,22 +286,23 @@ impl LookBacks {
     ) -> Result<(), Error> {
         let source = &self.source;
         let known = self.start.places().find(|place| place.offset == range.start);
+        let known = known.or(self.ends_in_packs.get(&range.start).copied());
         let from = source.boundary_at_or_before(known.unwrap_or(Place::boundary(range.start)));
         let mut scan = LeaseStream::new(source, mode, from, range.end);
         loop {
             match scan.next().await {
-                Ok(Some(Stretch { frames, finality, lease_floor, .. })) => {
+                Ok(Some(Stretch { mut frames, finality, lease_floor, .. })) => {
                     found.lease_floor = lease_floor;
                     found.is_provisional = finality == Finality::Provisional;
-                    let wanted = frames.iter().filter(|frame| frame.offset >= range.start);
-                    wanted.for_each(|frame| found.observe(frame.offset, &frame.header));
                     if let (Some(first), Some(last)) = (frames.first(), frames.last()) {
                         let end = match last.header.kind {
                             Kind::Pad => source.chunk_end(last.offset),
-                            _ => last.offset + last.header.frame_bytes() as u64,
+                            _ => last.end(),
                         };
                         found.holes.confirm(first.offset..end);
                     }
+                    frame::drop_below(&mut frames, range.start);
+                    frames.iter().for_each(|frame| found.observe(frame.offset, &frame.header));
                     charge.cover(found.writers(), frames.len())?;
                 }
                 Ok(None) => {

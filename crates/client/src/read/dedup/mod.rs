@@ -14,11 +14,12 @@ pub(crate) mod memory;
 pub(super) mod provisional;
 pub(super) mod recent_writers;
 pub(super) mod sequence_set;
+pub(super) mod writer_run;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use protocol::frame::{Header, Kind};
-use protocol::{Offset, Sequence, Version, WriterId};
+use protocol::{Sequence, Version, WriterId};
 
 use self::filter::{Classification, DuplicateFilter};
 use self::lateness::Repeats;
@@ -27,13 +28,15 @@ use self::memory::TableCharge;
 use self::provisional::ProvisionalDeliveries;
 use self::recent_writers::RecentWriters;
 use super::cursor::Origin;
-use super::decode::Frame;
 use super::file_scan::{FileScanner, FrameBatch};
+use super::frame::{Frame, pop_records};
 use super::merge::Order;
+use super::offset_set::OffsetSet;
 use super::plan::Finality;
 use super::position::{Place, Position};
 use super::source_file::SourceFile;
-use super::{ReadOptions, Record, RecordKind};
+use super::unpack::{Delivery, push_delivery};
+use super::{ReadOptions, RecordKind};
 use crate::Error;
 
 /// If look-backs find many writers, the filter may grow to this many times `Config::remembered_writers`.
@@ -41,15 +44,23 @@ const WRITERS_GROWTH_FACTOR_MAX: usize = 16;
 
 /// Some deduplicated records of one lease, and the position after them.
 pub struct RecordBatch {
-    pub records: Vec<Record>,
-    /// The offsets of the records that their writers had resent.
-    pub resent: Vec<Offset>,
+    pub deliveries: Vec<Delivery>,
     /// The concurrent lease that the records are from, or `None` for the head.
     pub lease: Option<Version>,
     /// Where the head was when the read began.
     pub start: Place,
     pub end: Position,
     pub finality: Finality,
+}
+
+impl RecordBatch {
+    /// Leaves out the records at these offsets.
+    pub fn remove(&mut self, offsets: &OffsetSet) {
+        let parts = |Delivery { frame, kind, is_resent }| {
+            frame.without(offsets).map(move |frame| Delivery { frame, kind, is_resent })
+        };
+        self.deliveries = self.deliveries.drain(..).flat_map(parts).collect();
+    }
 }
 
 /// Reads frames from a [`FileScanner`] through a [`DuplicateFilter`], and runs the look-backs that the filter asks
@@ -141,16 +152,18 @@ impl DedupReader {
             self.filter.begin_batch(lease_floor, finality, self.scan.holes_end());
         }
         self.filter_charge.cover(self.filter.writers(), self.unclassified.len())?;
-        let (mut records, mut resent) = (Vec::with_capacity(self.unclassified.len()), Vec::new());
-        while let Some(Frame { offset, header, .. }) = self.unclassified.front() {
+        let mut deliveries = Vec::with_capacity(self.unclassified.len());
+        while let Some(frame) = self.unclassified.front() {
             if self.filter.repeats() == Repeats::Implied
                 && (self.filter.has_evicted() || self.scan.has_passed_void())
             {
                 self.filter.set_repeats(Repeats::Forbidden);
                 self.look_backs.forbid_repeats();
             }
+            let is_resent = matches!(frame.header.kind, Kind::Resent { .. });
+            let count = if is_resent || !self.counted_resends.is_empty() { 1 } else { frame.len() };
+            let (offset, header) = (&frame.offset, &frame.share_of_header(count));
             let id = (header.writer, header.sequence);
-            let is_resent = matches!(header.kind, Kind::Resent { .. });
             let kind = match header.kind {
                 Kind::Pad => RecordKind::Pad,
                 _ if self.counted_resends.contains(&id)
@@ -165,7 +178,7 @@ impl DedupReader {
                         Classification::First => RecordKind::Record,
                         Classification::Duplicate => RecordKind::Duplicate,
                         // What is ready goes out first, since a look-back can be slow, or fail.
-                        _ if !records.is_empty() => break,
+                        _ if !deliveries.is_empty() => break,
                         // Its look-back may have skipped a provisional chunk, whose seal decides. Once the filter has
                         // forgotten what it found, repeats are forbidden, and the next look-back waits for that seal.
                         Classification::Late if self.filter.repeats() == Repeats::Implied => {
@@ -180,8 +193,13 @@ impl DedupReader {
                         Classification::LookBack(range) => {
                             let (lease, overlaps) = (self.lease, self.scan.overlaps_of(self.lease));
                             let version = lease.or(self.scan.position().version);
-                            let resend =
-                                Resend { offset: *offset, writer: header.writer, lease, overlaps, version };
+                            let resend = Resend {
+                                place: frame.place(),
+                                writer: header.writer,
+                                lease,
+                                overlaps,
+                                version,
+                            };
                             self.look_backs
                                 .run(&mut self.filter, &mut self.filter_charge, range, resend)
                                 .await?;
@@ -191,27 +209,30 @@ impl DedupReader {
                 }
             };
             self.counted_resends.remove(&id);
-            let frame = self.unclassified.pop_front().expect("it was just classified");
+            let frame = pop_records(&mut self.unclassified, count).expect("it was just classified");
+            if kind == RecordKind::Record {
+                let is_provisional = self.finality == Finality::Provisional;
+                self.filter.handle_delivery(
+                    frame.offset,
+                    &frame.header,
+                    is_provisional,
+                    self.source.chunk_size,
+                );
+            }
             if self.keeps_all_frames || kind == RecordKind::Record {
-                resent.extend(is_resent.then_some(frame.offset));
-                let record = Record::new(frame, kind);
-                if kind == RecordKind::Record {
-                    let is_provisional = self.finality == Finality::Provisional;
-                    self.filter.handle_delivery(&record, is_provisional, self.source.chunk_size);
-                }
-                records.push(record);
+                push_delivery(&mut deliveries, Delivery { frame, kind, is_resent });
             }
         }
-        Ok(Some(RecordBatch { records, resent, ..self.empty_batch() }))
+        Ok(Some(RecordBatch { deliveries, ..self.empty_batch() }))
     }
 
     /// A batch that only says where the reader is.
     pub fn empty_batch(&self) -> RecordBatch {
         let (start, mut end) = (self.look_backs.start.head, self.scan.position().clone());
         if let Some(frame) = self.unclassified.front() {
-            *end.place_mut(self.lease) = Place::boundary(frame.offset);
+            *end.place_mut(self.lease) = frame.place();
         }
         let Self { lease, finality, .. } = *self;
-        RecordBatch { records: Vec::new(), resent: Vec::new(), lease, start, end, finality }
+        RecordBatch { deliveries: Vec::new(), lease, start, end, finality }
     }
 }

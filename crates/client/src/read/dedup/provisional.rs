@@ -13,27 +13,18 @@ use protocol::messages::layout::Layout;
 use protocol::{Chunk, ChunkSize, Offset, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
-use crate::Record;
+use super::writer_run::WriterRun;
 
 /// Above this many runs, those that were delivered longest ago are evicted. A cursor has to fit in a URL.
 const RUNS_MAX: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProvisionalDeliveries {
-    runs: BTreeSet<Run>,
+    runs: BTreeSet<WriterRun>,
     /// The last offset of the deliveries that no run lists: of the evicted runs in each chunk, and of each lease that was
     /// read while it was open. A seal keeps a prefix, so while a frame is still there, a look-back finds those records.
     /// Once it isn't, nobody can say which records they were.
     last_offsets: BTreeSet<Offset>,
-}
-
-/// Some consecutive records of one writer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Run {
-    writer: WriterId,
-    first: Sequence,
-    last: Sequence,
-    last_offset: Offset,
 }
 
 impl ProvisionalDeliveries {
@@ -55,31 +46,31 @@ impl ProvisionalDeliveries {
     }
 
     /// The writer's last run that starts at or below `sequence`.
-    fn run_from(&self, writer: WriterId, sequence: Sequence) -> Option<Run> {
-        let bound = Run { writer, first: sequence, last: Sequence(u64::MAX), last_offset: Offset(u64::MAX) };
+    fn run_from(&self, writer: WriterId, sequence: Sequence) -> Option<WriterRun> {
+        let bound =
+            WriterRun { writer, first: sequence, last: Sequence(u64::MAX), last_offset: Offset(u64::MAX) };
         let below = self.runs.range((Bound::Unbounded, Bound::Included(bound))).next_back();
         below.filter(|run| run.writer == writer).copied()
     }
 
-    pub fn handle_delivery(&mut self, record: &Record, is_provisional: bool, chunk_size: ChunkSize) {
-        let &Record { writer, sequence, offset, .. } = record;
+    pub fn handle_delivery(&mut self, new: WriterRun, is_provisional: bool, chunk_size: ChunkSize) {
         if !is_provisional {
-            // This record is finalized, and any earlier one that could be resent has a copy before it (S8).
-            while let Some(run) = self.run_from(writer, sequence).filter(|run| run.last < sequence) {
+            // The last record is finalized, and any earlier one that could be resent has a copy before it (S8).
+            while let Some(run) = self.run_from(new.writer, new.last).filter(|run| run.last < new.last) {
                 self.runs.remove(&run);
             }
             return;
         }
         let continued =
-            self.run_from(writer, sequence).filter(|run| run.last.0.checked_add(1) == Some(sequence.0));
+            self.run_from(new.writer, new.first).filter(|run| run.last.0.checked_add(1) == Some(new.first.0));
         if let Some(run) = &continued {
             self.runs.remove(run);
         }
         if self.runs.len() >= RUNS_MAX {
             self.evict_half(chunk_size);
         }
-        let first = continued.map_or(sequence, |run| run.first);
-        self.runs.insert(Run { writer, first, last: sequence, last_offset: offset });
+        let first = continued.map_or(new.first, |run| run.first);
+        self.runs.insert(WriterRun { first, ..new });
     }
 
     /// Notes that records were delivered from an open lease, which starts at `lease_start`, up to the frame at `last`.
@@ -124,7 +115,7 @@ impl ProvisionalDeliveries {
         let Some((count, numbers)) = numbers.split_first() else { return Some(Self::default()) };
         let (last_offsets, numbers) = numbers.split_at_checked(usize::try_from(*count).ok()?)?;
         let (runs, []) = numbers.as_chunks() else { return None };
-        let run = |&[writer, first, last, offset]: &[u64; 4]| Run {
+        let run = |&[writer, first, last, offset]: &[u64; 4]| WriterRun {
             writer: WriterId(writer),
             first: Sequence(first),
             last: Sequence(last),

@@ -5,7 +5,7 @@
 use protocol::{Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
-use crate::Record;
+use super::writer_run::WriterRun;
 
 /// No cursor lists more writers than this, since it has to fit in a URL.
 const WRITERS_MAX: usize = 1024;
@@ -45,16 +45,16 @@ impl RecentWriters {
         }
     }
 
-    /// Notes a delivered record, and keeps at most `limit` writers.
-    pub fn handle_delivery(&mut self, record: &Record, is_resent: bool, limit: usize) {
-        let &Record { writer, sequence, .. } = record;
+    /// Notes delivered records, and keeps at most `limit` writers.
+    pub fn handle_delivery(&mut self, delivered: WriterRun, is_resent: bool, limit: usize) {
+        let WriterRun { writer, first, last, .. } = delivered;
         let known = self.runs.iter().rposition(|run| run.writer == writer).map(|at| self.runs.remove(at));
         let run = match known {
-            Some(run) if sequence <= run.last => run,
-            Some(run) if sequence.0 - 1 == run.last.0 => Run { last: sequence, ..run },
+            Some(run) if last <= run.last => run,
+            Some(run) if first <= run.last + 1 => Run { last, ..run },
             // If repeats were allowed, a later record of this forgotten writer may have been delivered.
             None if is_resent && !self.is_complete => return,
-            _ => Run { writer, first: sequence, last: sequence },
+            _ => Run { writer, first, last },
         };
         self.runs.push(run);
         let excess = self.runs.len().saturating_sub(limit.min(WRITERS_MAX));

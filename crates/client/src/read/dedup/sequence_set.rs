@@ -18,10 +18,10 @@ impl SequenceSet {
         self.0.get(self.0.partition_point(|run| run.1 < number)).is_some_and(|run| run.0 <= number)
     }
 
-    pub fn insert(&mut self, Sequence(number): Sequence) {
+    pub fn insert(&mut self, Sequence(first): Sequence, Sequence(last): Sequence) {
         match self.0.last_mut() {
-            Some((_, last)) if last.checked_add(1) == Some(number) => *last = number,
-            _ => self.insert_run((number, number)),
+            Some((_, highest)) if highest.checked_add(1) == Some(first) => *highest = last,
+            _ => self.insert_run((first, last)),
         }
     }
 

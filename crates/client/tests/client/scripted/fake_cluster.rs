@@ -99,13 +99,20 @@ impl FakeCluster {
 
     /// Like [`add_chunk`](Self::add_chunk), for any writers and payloads.
     pub fn add_frames(&self, index: u32, frames: impl FnOnce(Handle) -> Vec<(WriterId, u64, Kind, Vec<u8>)>) {
+        let frame = |(writer, sequence, kind, payload): (_, _, _, Vec<u8>)| {
+            (Header { kind, ..Header::record(writer, Sequence(sequence), &payload) }, payload)
+        };
+        self.add_framed(index, |handle| frames(handle).into_iter().map(frame).collect());
+    }
+
+    /// Like [`add_chunk`](Self::add_chunk), for any headers.
+    pub fn add_framed(&self, index: u32, frames: impl FnOnce(Handle) -> Vec<(Header, Vec<u8>)>) {
         let mut script = self.script();
         script.layout.version.0 += 1;
         let version = script.layout.version;
         let handle = LeaseId { file: FILE, version }.handle(ChunkIndex(index));
         let (mut bytes, mut digest) = (Vec::new(), ChunkDigest::default());
-        for (writer, sequence, kind, payload) in frames(handle) {
-            let header = Header { kind, ..Header::record(writer, Sequence(sequence), &payload) };
+        for (header, payload) in frames(handle) {
             let header = header.placed(handle, digest.length);
             digest.add(&header);
             bytes.extend(header.encode().into_iter().chain(payload));

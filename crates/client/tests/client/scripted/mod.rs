@@ -9,6 +9,7 @@ mod lost_ends;
 mod lost_history;
 mod model;
 mod order;
+mod packs;
 mod recent_writers;
 mod repeats;
 mod wide;

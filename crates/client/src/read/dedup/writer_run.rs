@@ -1,0 +1,33 @@
+//! The unit in which a reader keeps track of what it has seen and delivered.
+
+use protocol::frame::Header;
+use protocol::{Offset, Sequence, WriterId};
+use serde::{Deserialize, Serialize};
+
+use crate::Record;
+
+/// Some consecutive records of one writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WriterRun {
+    pub writer: WriterId,
+    pub first: Sequence,
+    pub last: Sequence,
+    pub last_offset: Offset,
+}
+
+impl WriterRun {
+    pub fn one(&Record { writer, sequence, offset, .. }: &Record) -> Self {
+        Self { writer, first: sequence, last: sequence, last_offset: offset }
+    }
+
+    /// All the records of a frame.
+    pub fn all(offset: Offset, header: &Header) -> Self {
+        let others = u64::from(header.records().saturating_sub(1));
+        Self {
+            writer: header.writer,
+            first: header.sequence,
+            last: header.sequence + others,
+            last_offset: offset + others,
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Turning the frames that are to be delivered into records.
+//!
+//! A pack is decompressed only when its first record is asked for. So a reader holds one unpacked pack at a time, however
+//! well the file compresses, and never unpacks a duplicate or anything that a look-back reads.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use protocol::pack::{self, BadPack, Bookmark, Unpacked};
+
+use super::frame::Frame;
+use super::record::{Headers, Record, RecordKind};
+use crate::Error;
+
+/// Some records of one frame, which a reader is to return.
+pub struct Delivery {
+    pub frame: Frame,
+    pub kind: RecordKind,
+    /// They may follow later records of their writer, if repeats are allowed.
+    pub is_resent: bool,
+}
+
+/// Adds a delivery to a list, as part of the last one if it continues that, so that their pack is unpacked once.
+pub fn push_delivery(deliveries: &mut Vec<Delivery>, new: Delivery) {
+    match deliveries.last_mut() {
+        // Frames are further apart than that, since each has a header.
+        Some(last) if last.frame.offsets().end == new.frame.offset && last.kind == new.kind => {
+            last.frame.header = last.frame.header_of_first(last.frame.len() + new.frame.len());
+        }
+        _ => deliveries.push(new),
+    }
+}
+
+#[derive(Default)]
+pub struct Unpacker {
+    /// What has yet to be returned.
+    deliveries: VecDeque<Delivery>,
+    /// The pack of the first of those, once it has been opened, and how far it has been read.
+    pack: Option<Result<(Unpacked, Bookmark), BadPack>>,
+    /// The first record, if it has been peeked at.
+    peeked: Option<Record>,
+}
+
+impl Unpacker {
+    pub fn new(deliveries: Vec<Delivery>) -> Self {
+        Self { deliveries: deliveries.into(), pack: None, peeked: None }
+    }
+
+    /// The first wanted record of a frame.
+    pub fn first_record(frame: Frame) -> Result<Record, Error> {
+        Self::new(vec![Delivery { frame, kind: RecordKind::Record, is_resent: false }]).read_record()
+    }
+
+    /// The delivery that begins with the next record.
+    #[inline]
+    pub fn front(&self) -> Option<&Delivery> {
+        self.deliveries.front()
+    }
+
+    /// The next record, which there must be. It fails in the same way until [`skip_front`](Self::skip_front) is called.
+    pub fn peek(&mut self) -> Result<&Record, Error> {
+        let record = self.peeked.take().map_or_else(|| self.read_record(), Ok)?;
+        Ok(self.peeked.insert(record))
+    }
+
+    /// The next record, unless there is none or it can't be decoded.
+    #[inline]
+    pub fn next(&mut self) -> Option<Record> {
+        let is_last = self.front()?.frame.len() == 1;
+        let record = self.peeked.take().or_else(|| self.read_record().ok())?;
+        if is_last {
+            self.skip_front();
+        } else {
+            self.deliveries[0].frame.advance(1);
+        }
+        Some(record)
+    }
+
+    #[inline]
+    pub fn skip_front(&mut self) -> Option<Delivery> {
+        self.pack = None;
+        self.deliveries.pop_front()
+    }
+
+    #[inline]
+    fn read_record(&mut self) -> Result<Record, Error> {
+        let Delivery { frame, kind, .. } = self.deliveries.front_mut().expect("there is a next record");
+        let mut record = Record {
+            offset: frame.offset,
+            writer: frame.header.writer,
+            sequence: frame.header.sequence,
+            data: Bytes::new(),
+            kind: *kind,
+            number: frame.number,
+            time: (frame.header.stamp_us > 0).then(|| time_at(frame.header.stamp_us)),
+            key: None,
+            headers: Headers::default(),
+        };
+        if frame.header.pack.is_none() {
+            mem::swap(&mut record.data, &mut frame.payload);
+            return Ok(record);
+        }
+        let (unpacked, bookmark) = match self.pack.get_or_insert_with(|| open(frame)) {
+            Ok(opened) => opened,
+            Err(cause) => {
+                let Record { offset, writer, .. } = record;
+                return Err(Error::Undecodable { offset, writer, records: frame.len(), cause: *cause });
+            }
+        };
+        let packed = unpacked.next_record(bookmark).expect("the count was checked");
+        let slice = |part| unpacked.bytes().slice_ref(part);
+        record.data = slice(packed.value.unwrap_or_default());
+        record.key = packed.key.map(slice);
+        record.headers = Headers((!packed.headers.is_empty()).then(|| slice(packed.headers.as_bytes())));
+        if let Some(time_ms) = packed.time_ms.and_then(|time| u64::try_from(time).ok()) {
+            record.time = Some(time_at(time_ms.saturating_mul(1000)));
+        }
+        Ok(record)
+    }
+}
+
+/// The end of the year 9999. A producer may give any time, and RFC 3339 and Python can show no later one.
+const TIME_MAX_US: u64 = 253_402_300_799_000_000;
+
+#[inline]
+fn time_at(micros: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_micros(micros.min(TIME_MAX_US))
+}
+
+/// Unpacks a frame, and finds its first wanted record.
+fn open(frame: &Frame) -> Result<(Unpacked, Bookmark), BadPack> {
+    let unpacked = pack::unpack(frame.stored_pack().expect("it is a pack"), frame.payload.clone())?;
+    let mut bookmark = Bookmark::default();
+    for _ in 0..frame.place().index_in_pack {
+        unpacked.next_record(&mut bookmark);
+    }
+    Ok((unpacked, bookmark))
+}
