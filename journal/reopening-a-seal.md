@@ -34,7 +34,13 @@ A reader's stages run under one list of amendments. Every layout passes through 
 
 At first only a give-up that needed `--acknowledged` was an amendment. An independent check showed that to be wrong: of 20 acknowledged records, `cat` gave 19 and exited 0, because no heartbeat had reported the lost one's commit.
 Reading the later frames' tags would have proved that commit, but not the commit of a lease's last batch, which no frame follows. A disk that lacks the frame proves nothing either, since it may be an old image. So every give-up is now an amendment.
-The cost is a needless `Lost` where the frame was never acknowledged. Readers stop only at a void, so a give-up stops nobody if another disk has the frame, or if it only ends a lease where its old images end.
+The cost is a needless `Lost` where the frame was never acknowledged. A give-up stops nobody if another disk has the frame.
+
+Readers at first stopped only at a void. A lease that ends where its old images end has none, so they passed that loss in silence. A scan now also stops when it passes a given-up offset at which no frame starts.
+Writing a void there would have needed no change to readers, but it would differ from the real disk's next frame, so that disk could no longer reopen the seal. The offset can lie between two splits, and then gets an empty split of its own.
+
+A reader from a bare offset within a reopened range at first trusted the copies before that offset, and so dropped their resent copies. If the range up to the offset had been read before the reopening, nobody got those records.
+It now ignores those copies, as it already did when it began beyond the range. The cost is a repeat, or `OutOfOrder`, when both ranges are read after the reopening.
 
 ## The costs and limits
 

@@ -1669,3 +1669,7 @@ The stories that use `expect_what_is_left` are stricter about the gap, since the
 The stories are unchanged and still run. Each mutant now names an existing test of the rule itself, which fails with it. That no longer shows that the simulator's checkers would notice these two shortcuts.
 
 **An independent check** read this change, and ran neither mutant. It is **looser**, for the reason just given: no story now fails if a lease is sealed short in these ways.
+
+## Two stories that let readers pass a given-up old image
+
+`the_alarm_names_the_old_image_and_the_command_that_seals_without_the_rest` and one more story in `old_images.rs` demanded that a reader get "ab" and no error after the give-up. They now demand "ab" and `Lost` at that very offset, and "ab" with no error when repeats are allowed. Their faults are unchanged.

@@ -52,10 +52,17 @@ impl Catalog {
         let (file, offset) = (handle.lease.file, self.chunk_size().end_of(handle.index, prefix));
         self.tally_give_up(handle.lease, ChunkOrdinal { chunk: handle.index, ordinal: prefix.records });
         self.note_loss(file);
-        let is_same = |it: &Amendment| it.kind == AmendmentKind::GivenUp && it.offsets.start == offset;
+        self.amend_once(file, offset, AmendmentKind::GivenUp);
+        if self.old_images_of(handle.lease).next().is_some() {
+            self.amend_once(file, offset, AmendmentKind::LostEnd);
+        }
+    }
+
+    fn amend_once(&mut self, file: FileId, offset: Offset, kind: AmendmentKind) {
+        let is_same = |it: &Amendment| it.kind == kind && it.offsets.start == offset;
         if self.file(file).is_some_and(|file| !file.amendments.iter().any(is_same)) {
             self.raise_version(file);
-            self.amend(file, offset..Offset(offset.0.saturating_add(1)), AmendmentKind::GivenUp);
+            self.amend(file, offset..Offset(offset.0.saturating_add(1)), kind);
         }
     }
 }

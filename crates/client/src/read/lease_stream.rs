@@ -34,7 +34,7 @@ pub struct LeaseStream {
     finality: Finality,
     has_passed_void: bool,
     stops_at: OffsetSet,
-    /// The void that it has stopped at.
+    /// The void or the gap that it has stopped at.
     lost: Option<Range<Offset>>,
     lease_floor: Offset,
     /// The lease that it last decoded bytes of, and where those frames end.
@@ -47,7 +47,7 @@ pub struct StreamOptions {
     pub read_ahead: ReadAhead,
     /// The stream's first lease has no frame below this.
     pub lease_floor: Offset,
-    /// The stream doesn't pass a void that covers one of these offsets.
+    /// The stream doesn't pass a void that covers one of these offsets, or a lease's lost end at one.
     pub stops_at: OffsetSet,
 }
 
@@ -154,6 +154,7 @@ impl LeaseStream {
     }
 
     async fn step(&mut self) -> Result<Vec<Frame>, Error> {
+        let from = self.at;
         if self.chunks.next_offset().is_none() {
             self.make_plan().await?;
         }
@@ -168,6 +169,7 @@ impl LeaseStream {
         if self.decoder.as_ref().is_none_or(|decoder| !decoder.is_mid_frame()) {
             self.at = self.chunks.next_offset().unwrap_or(self.planned_to).max(self.at);
         }
+        self.lost = self.lost.take().or_else(|| self.lost_end(from, &frames));
         if let Some(void) = self.lost.clone() {
             frames.retain(|frame| frame.offset < void.start);
             self.at = void.start;
@@ -183,6 +185,16 @@ impl LeaseStream {
         }
         self.locator.source().retried.substitute_writers(&mut frames);
         Ok(frames)
+    }
+
+    /// The rest of a chunk that ends where its old images did, if the stream has just passed one. No void marks such a loss,
+    /// and a disk that returns may yet fill it. `frames` are all that the stream has found since `from`.
+    fn lost_end(&self, from: Offset, frames: &[Frame]) -> Option<Range<Offset>> {
+        let source = self.locator.source();
+        let passed = source.lost_ends.within(from..self.at).intersection(&self.stops_at);
+        let mut starts = passed.ranges().iter().map(|range| range.start);
+        let lost = starts.find(|start| !frames.iter().any(|frame| frame.offset == *start))?;
+        Some(lost..source.chunk_end(lost))
     }
 
     async fn make_plan(&mut self) -> Result<(), Error> {

@@ -124,7 +124,8 @@ impl Pipeline {
         let outdated = Arc::new(Notify::new());
         self.source.known_amendment = Some((amendments::last_version(&self.amendments), outdated.clone()));
         self.source.hidden = self.hidden_offsets(&cursor);
-        self.source.given_up = self.given_up_offsets();
+        self.source.given_up = self.stops(AmendmentKind::GivenUp);
+        self.source.lost_ends = self.stops(AmendmentKind::LostEnd);
         self.source.retried = RetriedBatches::new(&self.amendments);
         let batches = match (self.error_of_split(), self.pending()) {
             (Some(error), _) => stream::repeat_with(move || Err(error.clone())).boxed(),
@@ -143,18 +144,20 @@ impl Pipeline {
         }
         let began = cursor.origin.map_or(cursor.offset(), |origin| origin.scanned_from.min(cursor.offset()));
         for Amendment { offsets, kind, .. } in &self.amendments {
-            if let AmendmentKind::Reopened { successors_from, .. } = *kind
-                && (offsets.end < began || successors_from <= began)
-            {
-                hidden.insert(offsets.clone());
+            let AmendmentKind::Reopened { successors_from, .. } = *kind else { continue };
+            let is_beyond = offsets.end < began || successors_from <= began;
+            // A read of the last records has chosen its own start, from the file as it is now.
+            if is_beyond || (offsets.start < began && self.query.last.is_none()) {
+                hidden.insert(offsets.start..offsets.end.min(began));
             }
         }
         hidden
     }
 
-    fn given_up_offsets(&self) -> OffsetSet {
+    /// The offsets of the losses of this kind that the reader is to stop at.
+    fn stops(&self, kind: AmendmentKind) -> OffsetSet {
         let mut offsets = OffsetSet::default();
-        let stops = |it: &&Amendment| it.kind == AmendmentKind::GivenUp && !self.query.options.allow_repeats;
+        let stops = |it: &&Amendment| it.kind == kind && !self.query.options.allow_repeats;
         self.amendments.iter().filter(stops).for_each(|it| offsets.insert(it.offsets.clone()));
         offsets
     }
@@ -170,7 +173,7 @@ impl Pipeline {
                 match kind {
                     AmendmentKind::Reopened { was_committed: true, .. } => Some(Error::Missed { from, to }),
                     AmendmentKind::LostHistory => Some(Error::Lost { from, to }),
-                    AmendmentKind::Reopened { .. } | AmendmentKind::GivenUp => None,
+                    AmendmentKind::Reopened { .. } | AmendmentKind::GivenUp | AmendmentKind::LostEnd => None,
                 }
             },
         )
@@ -190,7 +193,9 @@ impl Pipeline {
             AmendmentKind::LostHistory if !options.allow_repeats && cursor.offset <= offsets.end => {
                 stream::repeat_with(move || Err(Error::Lost { from: offsets.start, to: offsets.end })).boxed()
             }
-            AmendmentKind::LostHistory | AmendmentKind::GivenUp => stream::repeat_with(|| Ok(None)).boxed(),
+            AmendmentKind::LostHistory | AmendmentKind::GivenUp | AmendmentKind::LostEnd => {
+                stream::repeat_with(|| Ok(None)).boxed()
+            }
         }
     }
 

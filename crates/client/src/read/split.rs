@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::namespace::Opened;
 use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, Version};
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,7 @@ pub struct Split {
     pub file: FileId,
     /// The cluster's chunk size.
     pub chunk_size: ChunkSize,
-    /// Where the range starts, which is always the start of a chunk.
+    /// Where the range starts, which is the start of a chunk unless the range is empty and only stands for a loss.
     pub from: Offset,
     /// Where the range ends. A record at this offset is not in it.
     pub to: Offset,
@@ -65,10 +66,12 @@ impl Client {
             Locator::new(self.source(opened.clone(), self.config().timeout), ReadMode::Snapshot);
         let mut splitter = Splitter::new(opened.clone(), target_bytes);
         let (mut at, finalize_deadline) = (Offset(0), runtime::now() + self.config().finalize_timeout);
+        let mut start = Offset(0);
         loop {
             let mut plan = match locator.next(at, Offset(u64::MAX)).await {
                 Ok(plan) => plan,
-                Err(Error::Trimmed { start }) => {
+                Err(Error::Trimmed { start: trimmed_to }) => {
+                    start = trimmed_to;
                     (splitter, at) = (Splitter::new(opened.clone(), target_bytes), start);
                     continue;
                 }
@@ -87,6 +90,12 @@ impl Client {
             }
             plan.extents.iter().for_each(|extent| splitter.add(extent));
             if plan.is_last {
+                if *opened.amended > Version(0) {
+                    let amendments = locator.source().list_amendments().await?;
+                    let given_up = amendments.iter().filter(|it| it.kind == AmendmentKind::LostEnd);
+                    let offsets = given_up.map(|it| it.offsets.start);
+                    offsets.filter(|it| (start..plan.end).contains(it)).for_each(|it| splitter.cover(it));
+                }
                 return Ok(splitter.splits);
             }
             splitter.marks.extend(mark);
@@ -154,6 +163,32 @@ impl Splitter {
         }
     }
 
+    fn bare_split(&self, offsets: Range<Offset>) -> Split {
+        let Opened { cluster, file, chunk_size, .. } = self.opened;
+        Split {
+            cluster,
+            file,
+            chunk_size,
+            from: offsets.start,
+            to: offsets.end,
+            origin: offsets.start,
+            bytes: 0,
+            servers: Vec::new(),
+            allow_repeats: false,
+            marks: Vec::new(),
+            open_before: Vec::new(),
+            amended: *self.opened.amended,
+        }
+    }
+
+    /// Sees that some split reports the loss at `offset`, which may lie between the chunks that the splits have.
+    fn cover(&mut self, offset: Offset) {
+        let index = self.splits.partition_point(|split| split.to <= offset);
+        if self.splits.get(index).is_none_or(|next| offset < next.from) {
+            self.splits.insert(index, self.bare_split(offset..offset + 1));
+        }
+    }
+
     fn add(&mut self, extent: &Extent) {
         let (from, bytes) = (extent.start(), u64::from(extent.to - extent.from));
         let origin = self.splits.first().map_or(from, |first| first.from);
@@ -164,22 +199,11 @@ impl Splitter {
                 last.marks.append(&mut self.marks);
             }
             _ => {
-                let Opened { cluster, file, chunk_size, .. } = self.opened;
                 let servers = extent.replicas.holders.iter().map(|holder| holder.addr.clone()).collect();
-                self.splits.push(Split {
-                    cluster,
-                    file,
-                    chunk_size,
-                    from,
-                    to: from + bytes,
-                    origin,
-                    bytes,
-                    servers,
-                    allow_repeats: false,
-                    marks: Vec::new(),
-                    open_before: self.open.clone(),
-                    amended: *self.opened.amended,
-                });
+                let open_before = self.open.clone();
+                let split =
+                    Split { origin, bytes, servers, open_before, ..self.bare_split(from..from + bytes) };
+                self.splits.push(split);
             }
         }
         if let Finality::Committed { lease_start } = extent.finality {

@@ -55,6 +55,9 @@ pub enum AmendmentKind {
     GivenUp,
     /// An operator accepted the loss of a history that may have had records here (S19).
     LostHistory,
+    /// The [`GivenUp`](Self::GivenUp) at these offsets concerned a lease that had old images. If that lease ends here, it may
+    /// have lost any number of records, though no void says so.
+    LostEnd,
 }
 
 /// The version of the last of a file's amendments, or 0 if it has none.

@@ -95,7 +95,39 @@ fn the_alarm_names_the_old_image_and_the_command_that_seals_without_the_rest() {
         let alarms = client.call(&Status).await.unwrap().alarms;
         assert!(alarms.iter().any(|alarm| alarm.contains(&words)), "{alarms:?}");
         give_up_as_the_alarm_says(&client).await;
-        expect_a_healthy_file(&client, "ab").await;
+        expect_what_is_left(&client, "ab").await;
+    });
+}
+
+#[test]
+fn every_reader_is_told_of_what_was_given_up_on_after_an_old_image() {
+    use client::{Error, ReadOptions, Start};
+
+    use crate::hidden_losses::reopened_seals::{drain, following};
+
+    tell(async |cluster, client| {
+        append_after_images(cluster, &client, KNOWN_AGE).await.go_back(cluster, 1, wipe).await;
+        let mut follower = client.reader(PATH, following()).await.unwrap();
+        assert_eq!(drain(&mut follower).await, ("ab".to_owned(), None));
+        let cursor = Start::Cursor(follower.cursor());
+        give_up_as_the_alarm_says(&client).await;
+        append(cluster, &client, "z").await;
+
+        let (from, to) = (protocol::Offset(2 * FRAME_BYTES as u64), protocol::Offset(CHUNK_BYTES.into()));
+        let lost = Some(Error::Lost { from, to });
+        assert_eq!(drain(&mut follower).await, (String::new(), lost.clone()));
+        let split = &client.splits(PATH, 1).await.unwrap()[1];
+        assert_eq!(drain(&mut client.read_split(split).await.unwrap()).await, (String::new(), lost.clone()));
+        for (from, letters, error) in
+            [(Start::Beginning, "ab", lost.clone()), (cursor, "", lost), (Start::Offset(to), "z", None)]
+        {
+            let options = ReadOptions { from, ..Default::default() };
+            assert_eq!(
+                drain(&mut client.reader(PATH, options).await.unwrap()).await,
+                (letters.to_owned(), error)
+            );
+        }
+        assert_eq!(read_past_losses(&client).await, ("abz".to_owned(), None));
     });
 }
 
@@ -170,7 +202,7 @@ fn old_images_do_not_cut_a_sealed_chunk_that_has_lost_its_only_holder() {
         }
         sleep(60 * SECOND).await;
         give_up_as_the_alarm_says(&client).await;
-        expect_a_healthy_file(&client, "ab").await;
+        expect_what_is_left(&client, "ab").await;
     });
 }
 

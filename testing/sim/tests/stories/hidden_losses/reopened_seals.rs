@@ -409,6 +409,42 @@ fn adjacent_ranges_of_offsets_lose_no_record_to_a_reopening() {
     });
 }
 
+/// The two ranges meet where "c", "d" and "e" will be put back, and the first is read before that.
+#[test]
+fn a_range_that_begins_among_the_records_that_come_back_gets_their_resent_copies_or_an_error() {
+    tell(async |cluster, client| {
+        let late = cut_with_letters_in_flight(cluster, &client, "cde", true).await;
+        let (at_e, after_e) = (Offset(CHUNK_BYTES.into()), Offset(CHUNK_BYTES.into()) + FRAME_BYTES as u64);
+        let to = Some(client::Stop::Offset(after_e));
+        expect(&client, ReadOptions { to, ..Default::default() }, "ab").await;
+        late.mount().await;
+
+        let from = |offset| ReadOptions { from: Start::Offset(offset), ..Default::default() };
+        expect(&client, from(after_e), "cde").await;
+        for (offset, in_place) in [(Offset(2500), "de"), (Offset(3000), "de"), (at_e, "e")] {
+            let mut reader = client.reader(PATH, from(offset)).await.unwrap();
+            let (letters, error) = drain(&mut reader).await;
+            assert!(
+                letters == in_place && matches!(error, Some(Error::OutOfOrder { .. })),
+                "{letters} {error:?}"
+            );
+            expect(
+                &client,
+                ReadOptions { allow_repeats: true, ..from(offset) },
+                &"cdecde"[3 - in_place.len()..][..3],
+            )
+            .await;
+        }
+        let mut job = String::new();
+        for split in client.splits(PATH, 1).await.unwrap() {
+            let (letters, error) = drain(&mut client.read_split(&split).await.unwrap()).await;
+            assert_eq!(error, None);
+            job += &letters;
+        }
+        assert_eq!(job, "abcde");
+    });
+}
+
 #[test]
 fn a_trim_to_a_cursor_keeps_what_was_put_back_behind_it() {
     tell(async |cluster, client| {
