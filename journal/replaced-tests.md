@@ -1673,3 +1673,19 @@ The stories are unchanged and still run. Each mutant now names an existing test 
 ## Two stories that let readers pass a given-up old image
 
 `the_alarm_names_the_old_image_and_the_command_that_seals_without_the_rest` and one more story in `old_images.rs` demanded that a reader get "ab" and no error after the give-up. They now demand "ab" and `Lost` at that very offset, and "ab" with no error when repeats are allowed. Their faults are unchanged.
+
+## Tests that met packs and compression
+
+Writers now pack and compress by default, so repeated bytes no longer fill anything, and a record no longer takes 48 bytes and its own length from its offset on.
+
+| Tests | Change |
+|---|---|
+| Scripted stories, the client's and the coordinator's simulated clusters, and the fuzzers' cluster | Their clients have `pack_bytes: 0`, so they send the same frames at the same times as before |
+| Rust's `e2e` and `testing/interop` | Many fill chunks with text, which can't be made incompressible. Their harnesses set `TALLYFS_COMPRESSION=none`, and their library writers turn compression off. Records are still packed |
+| The lab's `scale` and `tenants`, the black box's probes, and two tests of Python | Repeated bytes became random ones of the same length |
+| The black box's run | Four writers in five now send random bytes, and the fifth still sends hexadecimal digits, so that compressed packs meet its faults. Its rule that no record crosses a chunk's end now uses the least that the record can be compressed to |
+| Random seeds | Seven in eight pack, with random lingers, keys and headers. Most payloads became incompressible |
+| `testing/checker` | `Framing::Plain` is the old rule. Under `Framing::Packed`, two records may lie within one frame only if they are one writer's, and their offsets differ exactly as their sequences do. The lab and `bench` still demand all but 12 bytes of each random payload, though of a pack only its last record's. The simulator demands one byte, since its wiretap and its reading of the disks hold each record to its exact place |
+| Three refusals of a large record, in `bad_input.rs`, `test_gateway.py` and `test_false_successes.py` | The record is now over 1 MiB. With small chunks, a record between the cluster's limit and 1 MiB is still refused, but only after its file has been created |
+
+Nobody independent has checked these yet.

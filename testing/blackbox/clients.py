@@ -12,14 +12,23 @@ import threading
 import time
 from subprocess import DEVNULL, PIPE
 
+from judge import is_compressible
+
 FILES = ["/q/hot", "/q/warm", "/q/cold"]
 MAX_RECORD = 256 * 1024
 now = time.monotonic
 
 
+def noise(seed, size):
+    """Bytes that can't be compressed, with no line break among them."""
+    return hashlib.shake_128(seed).digest(size).replace(b"\n", b"n").replace(b"\r", b"r")
+
+
 def payload(name, size):
     """A record that names itself, so that any copy of it can be verified alone."""
     head = f"{name} {size} ".encode()
+    if not is_compressible(name):
+        return head + noise(head, size - len(head))
     return head + hashlib.shake_128(head).hexdigest(size // 2).encode()[:size - len(head)]
 
 
@@ -28,7 +37,7 @@ def parse(line):
     frame = json.loads(line)
     data = base64.b64decode(frame.get("data") or "")
     try:
-        name, size, _ = data.decode().split(" ")
+        name, size, _ = data.decode("latin-1").split(" ", 2)
         name = name if len(data) == int(size) and data == payload(name, len(data)) else None
     except ValueError:
         name = None

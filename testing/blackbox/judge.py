@@ -6,6 +6,17 @@ from collections import Counter, defaultdict
 FRAME_HEADER = 48
 
 
+def is_compressible(name):
+    """One writer in five sends hexadecimal digits, which shrink by half at best. The others send random bytes."""
+    return name.split(".")[0].endswith(("0", "5"))
+
+
+def least_stored(name, length):
+    """The least that a record can take in a frame. Its head, which gives its name and size, may be compressed away."""
+    random_bytes = length - len(f"{name} {length} ")
+    return random_bytes // 2 if is_compressible(name) else random_bytes
+
+
 def by_type(history):
     events = defaultdict(list)
     for event in history:
@@ -55,7 +66,7 @@ class File:
         for offset, name, length, kind in final["frames"]:
             if kind == "pad":
                 continue
-            if name not in self.sends or offset % size + FRAME_HEADER + length > size:
+            if name not in self.sends or offset % size + FRAME_HEADER + least_stored(name, length) > size:
                 yield "whole", f"{self.path}: the frame at {offset} is torn, foreign or across chunks"
             if (kind == "duplicate") != (name in seen):
                 yield "once", f"{self.path}: {name} at {offset} is wrongly marked {kind}"

@@ -17,11 +17,11 @@ from contextlib import suppress
 from pathlib import Path
 from subprocess import PIPE, Popen
 
-from clients import MAX_RECORD
+from clients import MAX_RECORD, noise
 from cluster import Cluster, enter_own_network, wait_until
 
 CHUNK = 1 << 20
-LINES = b"".join(b"%06d%s\n" % (n, b"x" * 9994) for n in range(500))
+LINES = b"".join(b"%06d%s\n" % (n, noise(b"%d" % n, 9994)) for n in range(500))
 failures = []
 
 

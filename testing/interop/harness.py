@@ -15,6 +15,8 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
+# Tests fill chunks and disks with repeated text, which has to take its full size. Their records are still packed.
+os.environ["TALLYFS_COMPRESSION"] = "none"
 BINARY = os.environ.get("TALLYFS_BINARY", str(ROOT / "target/debug/tallyfs"))
 TIMEOUT = 120  # Only a failing test waits this long.
 

@@ -20,6 +20,11 @@ def partitions():
     return ["--partitions"]
 
 
+@pytest.fixture(autouse=True)
+def default_compression(monkeypatch):
+    monkeypatch.delenv("TALLYFS_COMPRESSION")
+
+
 @pytest.mark.parametrize("probe", PROBES, ids=lambda probe: probe.__name__)
 def test_a_claim_of_the_documents_holds(probe):
     flags = ["--only", probe.__name__, *(partitions() if probe is remove_again else [])]

@@ -88,7 +88,7 @@ def test_a_body_larger_than_a_chunk_keeps_its_order(cluster, path):
         (400, b"a", "text/plain", {"Tallyfs-Producer": ""}),
         (400, b"a", "text/plain", numbered(-1)),
         (415, b"a", "text/plain", {"Content-Encoding": "br"}),
-        pytest.param(413, bytes(LIMIT + 1), "application/octet-stream", {}, id="large record"),
+        pytest.param(413, bytes((1 << 20) + 1), "application/octet-stream", {}, id="large record"),
         pytest.param(413, b"a\n" * (33 << 20), "text/plain", {}, id="large body"),
         pytest.param(413, iter([b"a\n" * (1 << 20)] * 40), "text/plain", {}, id="large chunked body"),
         pytest.param(413, gzip.compress(b"a\n" * (1 << 20)) * 2000, "text/plain", GZIP, id="bomb"),

@@ -113,7 +113,7 @@ def test_mv_drops_no_records_without_consent(cluster, fs, path):
     for name, count in [("small", 1), ("large", 5000)]:
         with fs.appender(f"{path}/{name}") as out:
             for _ in range(count):
-                out.append(bytes(1000))
+                out.append(os.urandom(1000))
     fs.mv(f"{path}/small", f"{path}/short/small")
     with pytest.raises(tallyfs.Invalid, match="allow_drop=True"):
         fs.mv(f"{path}/large", f"{path}/short/large")
@@ -134,7 +134,7 @@ def failed_over():
     """A file of the numbers below 30,000, in which a failover has left some twice."""
     with Cluster.start(servers=5) as cluster:
         fs, path = tallyfs.connect(cluster.addrs, timeout=TIMEOUT), "/numbers"
-        with fs.appender(path) as out:
+        with fs.appender(path, compression="none") as out:
             for number in range(10_000):
                 out.append(b"%0100d" % number)
             out.flush()

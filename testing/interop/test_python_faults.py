@@ -57,7 +57,7 @@ def write(out, name, is_over):
     """Appends numbered records in bursts, and gives each one's offset or the class of its failure."""
     outcomes, numbers = {}, itertools.count()
     while not is_over.wait(0.02):
-        records = [(b"%d %d " % (name, next(numbers))).ljust(random.choice([20, 20, 5000])) for _ in range(5)]
+        records = [(b"%d %d " % (name, next(numbers)) + random.randbytes(5000).replace(b"\n", b" "))[: random.choice([20, 20, 5000])] for _ in range(5)]
         for record, ack in [(record, out.append(record)) for record in records]:
             try:
                 outcomes[record] = ack.result(TIMEOUT)

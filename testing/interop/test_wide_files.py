@@ -22,7 +22,7 @@ class WideFile:
         cluster.run("width", path, "--min", "2", "--max", "2")
         writers = {}
         while not writers or max(writers) - min(writers) < 2**19:
-            writer = self.fs.appender(path)
+            writer = self.fs.appender(path, compression="none")
             writers[writer.append(b"first").result()] = writer
         self.low, self.high, self.first = writers[min(writers)], writers[max(writers)], [b"first"] * len(writers)
 

@@ -31,6 +31,9 @@ pub struct Config {
     /// A connection that brings no replies for this long is replaced, even though its server answers pings.
     pub silence_timeout: Duration,
 
+    /// A pack is full once its records take this much before compression. With 0, records are neither packed nor
+    /// compressed, and each is sent at once.
+    pub pack_bytes: usize,
     /// The most bytes that may be in flight to one lease, so that it can't crowd others out of a shared connection.
     pub wire_bytes: usize,
     /// The most bytes that one append request carries, unless a single record is larger.
@@ -90,6 +93,7 @@ impl Default for Config {
             ping_delay: Duration::from_millis(250),
             ping_interval: Duration::from_secs(1),
             silence_timeout: Duration::from_secs(8),
+            pack_bytes: 256 << 10,
             wire_bytes: 4 << 20,
             batch_bytes: 512 << 10,
             eager_requests: 16,

@@ -89,6 +89,7 @@ pub use protocol::messages::housekeeping::TrashEntry;
 pub use protocol::messages::namespace::{Entry, FileInfo, Opened};
 pub use protocol::messages::numbers::FileNumbers;
 pub use protocol::messages::width::{Bucket, WidthInfo, WidthLimits};
+pub use protocol::pack::{Compression, NewRecord};
 pub use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, RecordNumber, Sequence, Token, WriterId};
 pub use rpc::Credentials;
 // For the model checker and the fuzzer, which run the real filter.

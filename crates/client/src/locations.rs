@@ -1,7 +1,7 @@
 //! Where a file's chunks are, for operators and tools.
 
 use futures::future::join_all;
-use protocol::frame::{HEADER_BYTES, MAX_RECORD_BYTES};
+use protocol::frame::{HEADER_BYTES, MAX_PAYLOAD_BYTES};
 use protocol::messages::data::{CommitMark, Read, Tail};
 use protocol::messages::layout::{LayoutTail, Locate};
 use protocol::{
@@ -155,7 +155,7 @@ impl Client {
     /// Finds the length of a full chunk that isn't recorded yet, by reading its end. A chunk is padded because a
     /// record didn't fit, so it ends within one record of the chunk size (S7).
     async fn measure_finished(&self, lease: &Lease, index: ChunkIndex, chunk_size: ChunkSize) -> Option<u32> {
-        let length = chunk_size.bytes().min((MAX_RECORD_BYTES + 2 * HEADER_BYTES) as u32);
+        let length = chunk_size.bytes().min((MAX_PAYLOAD_BYTES + 2 * HEADER_BYTES) as u32);
         let (replica, position) = (lease.primary(), chunk_size.bytes() - length);
         let read = Read {
             disk: replica.disk,

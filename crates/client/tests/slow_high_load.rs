@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use sim_runtime::DiskLatency;
-use tallyfs_client::Client;
+use tallyfs_client::{Client, Config};
 
 use crate::cluster::{Cluster, FILE, SECOND, Shape, addr, with_shape};
 
@@ -71,7 +71,9 @@ async fn offer(
         disk.set_latency(DiskLatency { sync: SYNC_TIME..=SYNC_TIME, ..DiskLatency::default() });
     }
     let open = async |writer| {
-        let client = Client::connect(cluster.coordinators.iter().map(addr)).await.unwrap();
+        let client =
+            Client::new(cluster.coordinators.iter().map(addr), Config { pack_bytes: 0, ..Config::default() });
+        client.reach().await.unwrap();
         client.appender(&path_of(&load, writer)).await.unwrap()
     };
     let appenders = join_all((0..load.writers).map(open)).await;

@@ -1,21 +1,23 @@
 //! `POST /v1/files/PATH`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::{Body, HttpBody};
-use axum::extract::State;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use client::{Ack, Appender, Error, NumberedOutcome, Offset};
-use protocol::Fingerprint;
+use client::{Ack, Appender, Error, NewRecord, NumberedOutcome, Offset};
 use protocol::frame::MAX_RECORD_BYTES;
+use protocol::{FilePath, Fingerprint};
 use serde::{Deserialize, Serialize};
 
 use crate::Shared;
-use crate::batch::{self, Batch};
+use crate::batch::{self, Batch, Framing};
 use crate::failure::Failure;
 use crate::label::Label;
 use crate::quota::Claim;
@@ -24,7 +26,7 @@ use crate::server::ConnectionPermit;
 use crate::session::{Admitted, Session};
 use crate::shipper;
 
-/// How many of a request's records may be without an outcome, and what the client spends on each of those.
+/// How many of a request's records may be without an outcome, and what the client spends on each. A pack counts as one.
 const WINDOW_RECORDS: usize = 16_384;
 const OUTSTANDING_RECORD_BYTES: usize = 256;
 
@@ -37,6 +39,39 @@ pub struct Options {
     create: Option<bool>,
     #[serde(default)]
     oversized: Oversized,
+    key: Option<String>,
+    /// A JSON object whose values are text.
+    headers: Option<String>,
+}
+
+/// The key and the headers that every record of a batch gets.
+struct Attributes {
+    key: Option<String>,
+    headers: Vec<(String, Bytes)>,
+}
+
+impl Attributes {
+    fn of(options: &Options) -> Result<Self, Failure> {
+        let headers: BTreeMap<String, String> =
+            serde_json::from_str(options.headers.as_deref().unwrap_or("{}")).map_err(|error| {
+                Failure::bad(format!(r#"headers must be like {{"name": "value"}}: {error}"#))
+            })?;
+        let headers = headers.into_iter().map(|(name, value)| (name, value.into())).collect();
+        Ok(Self { key: options.key.clone(), headers })
+    }
+
+    fn on<'a>(&'a self, value: &'a [u8]) -> NewRecord<'a> {
+        NewRecord { key: self.key.as_deref().map(str::as_bytes), headers: &self.headers, value }
+    }
+
+    /// A batch with neither keeps the digest that every release gives it.
+    fn add_to(&self, digest: Fingerprint) -> Fingerprint {
+        if self.on(&[]).is_plain() {
+            return digest;
+        }
+        let text = serde_json::to_vec(&(&self.key, &self.headers)).expect("numbers and text are valid JSON");
+        Fingerprint::of_parts([digest.as_bytes(), &text[..]])
+    }
 }
 
 /// What a record that is too large does to its batch.
@@ -56,26 +91,52 @@ pub struct Skipped {
     pub oversized: u64,
 }
 
-pub async fn handle(
+/// The file that a request appends to, and how its body divides into records.
+pub struct Destination {
+    pub path: FilePath,
+    pub framing: Framing,
+}
+
+impl FromRequestParts<Arc<Shared>> for Destination {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Failure> {
+        let Target(path) = Target::from_request_parts(parts, shared).await?;
+        Ok(Self { path, framing: batch::framing(&parts.headers) })
+    }
+}
+
+pub async fn handle<D: Into<Destination>>(
     State(shared): State<Arc<Shared>>,
-    Target(path): Target,
+    destination: D,
     Admitted { session, deadline, request_claim }: Admitted,
     Extension(connection): Extension<ConnectionPermit>,
     Parameters(options): Parameters<Options>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Failure> {
+    let Destination { path, framing } = destination.into();
     batch::check_length_is_known(&headers)?;
     let label = Label::of(&headers)?;
-    let mut batch = receive(&shared, &session, &headers, body, deadline).await?;
+    let attributes = Attributes::of(&options)?;
+    let mut batch = receive(&shared, &session, &headers, framing, body, deadline).await?;
     batch.claim.grow(batch.records.len().min(WINDOW_RECORDS) * OUTSTANDING_RECORD_BYTES)?;
     // This is before the file is made, so that a refusal leaves no empty file. Only tiny chunks make the limit lower.
     check_sizes(&batch.records, MAX_RECORD_BYTES, options.oversized)?;
     let bucket = shipper::bucket(label.as_ref(), connection.peer);
-    let opening = shared.sessions.appender(&session, &path, options.create.unwrap_or(true), bucket);
+    let opening = shared.sessions.appender(
+        &session,
+        &path,
+        options.create.unwrap_or(true),
+        bucket,
+        shared.config.compression,
+    );
     let (appender, opened) = deadline.run("asking the coordinators for the file", opening).await?;
     let limit = appender.max_record_bytes();
     check_sizes(&batch.records, limit, options.oversized)?;
+    if let Some(longest) = batch.records.iter().filter(|it| it.len() <= limit).max_by_key(|it| it.len()) {
+        appender.check(attributes.on(longest)).await?;
+    }
 
     // In a task of its own, which outlives a shipper that hangs up and a deadline that passes. The records that it
     // has queued stay in memory until each has its outcome, and the claim has to last as long.
@@ -84,8 +145,10 @@ pub async fn handle(
         let Batch { records, blank_lines, claim } = batch;
         let digest = label.as_ref().and_then(|label| label.digest(opened.lost_through, &records));
         let appended = match label.as_ref().zip(digest) {
-            Some((label, digest)) => append_numbered(&appender, label, digest, records, deadline).await,
-            None => append_all(&appender, records, deadline)
+            Some((label, digest)) => {
+                append_numbered(&appender, label, digest, records, &attributes, deadline).await
+            }
+            None => append_all(&appender, records, &attributes, deadline)
                 .await
                 .map(|offsets| (offsets, false))
                 .map_err(partly_appended),
@@ -103,7 +166,10 @@ pub async fn handle(
         if oversized > 0 {
             tracing::warn!(%path, oversized, "left oversized records out of a batch");
         }
-        Ok(reply(&offsets, skipped, limit, is_repeat, [claim, request_claim]))
+        Ok(match framing {
+            Framing::Otlp(encoding) => encoding.reply(oversized, limit),
+            _ => reply(&offsets, skipped, limit, is_repeat, [claim, request_claim]),
+        })
     });
     match runtime::timeout_at(deadline.at, work).await {
         Ok(done) => done.unwrap_or_else(|stopped| Err(Failure::unavailable(stopped))),
@@ -115,6 +181,7 @@ async fn receive(
     shared: &Shared,
     session: &Session,
     headers: &HeaderMap,
+    framing: Framing,
     body: Body,
     deadline: Deadline,
 ) -> Result<Batch, Failure> {
@@ -123,7 +190,7 @@ async fn receive(
         return Err(batch::body_too_large(limit));
     }
     let mut body = body.into_data_stream();
-    deadline.run("receiving the body", Batch::receive(shared, session, headers, &mut body)).await
+    deadline.run("receiving the body", Batch::receive(shared, session, headers, framing, &mut body)).await
 }
 
 fn check_sizes(records: &[Bytes], limit: usize, policy: Oversized) -> Result<(), Failure> {
@@ -143,59 +210,110 @@ async fn append_numbered(
     label: &Label,
     digest: Fingerprint,
     mut records: Vec<Bytes>,
+    attributes: &Attributes,
     deadline: Deadline,
 ) -> Result<(Offsets, bool), Failure> {
-    let fits = |record: &Bytes| record.len() <= appender.max_record_bytes();
-    let fitting: Vec<bool> = records.iter().map(fits).collect();
-    records.retain(fits);
-    let outcome = appender.append_numbered(&label.producer, label.epoch, digest, &records, deadline.at).await;
-    let NumberedOutcome { offsets, is_repeat } = outcome.map_err(|cause| match cause {
+    let lengths: Vec<usize> = records.iter().map(Bytes::len).collect();
+    records.retain(|record| record.len() <= appender.chunk_size().max_record_bytes());
+    let (like, digest) = (attributes.on(&[]), attributes.add_to(digest));
+    let outcome = appender
+        .append_numbered_like(like, &label.producer, label.epoch, digest, &records, deadline.at)
+        .await;
+    let NumberedOutcome { offsets, record_bytes_max, is_repeat } = outcome.map_err(|cause| match cause {
         Error::BadEpoch(_) => cause.into(),
         _ if runtime::now() < deadline.at => partly_appended(cause.into()),
         _ => partly_appended(deadline.missed(format_args!("appending: {cause}"))),
     })?;
     drop(records);
     let mut offsets = offsets.into_iter();
-    Ok((fitting.into_iter().map(|fits| if fits { offsets.next() } else { None }).collect(), is_repeat))
+    Ok((
+        lengths
+            .into_iter()
+            .map(|bytes| if bytes <= record_bytes_max { offsets.next() } else { None })
+            .collect(),
+        is_repeat,
+    ))
 }
 
 /// It queues no more after a failure or the deadline, and returns once every record that it did queue has its outcome.
 async fn append_all(
     appender: &Appender,
     records: Vec<Bytes>,
+    attributes: &Attributes,
     deadline: Deadline,
 ) -> Result<Offsets, Failure> {
-    let mut offsets = vec![None; records.len()];
-    let mut fitting =
-        records.into_iter().enumerate().filter(|(_, it)| it.len() <= appender.max_record_bytes());
-    let (mut window, mut failure) = (VecDeque::<(usize, Ack)>::new(), None);
-    loop {
-        let may_queue = failure.is_none() && window.len() < WINDOW_RECORDS;
-        let next = if may_queue { fitting.next() } else { None };
-        let step = if let Some((index, record)) = next {
-            queue(appender, record, deadline).await.map(|ack| window.push_back((index, ack)))
-        } else if let Some((index, ack)) = window.pop_front() {
-            ack.await
-                .map(|offset| offsets[index] = Some(offset))
-                .map_err(|error| explain(error.cause().clone(), deadline))
-        } else {
-            return failure.map_or(Ok(offsets), Err);
-        };
-        failure = failure.or(step.err());
+    let mut window = Window { offsets: vec![None; records.len()], runs: VecDeque::new(), failure: None };
+    let limit = appender.max_record_bytes();
+    for (index, value) in records.iter().enumerate().filter(|(_, it)| it.len() <= limit) {
+        match queue(appender, attributes.on(value), value, deadline).await {
+            Ok(ack) => window.push(index, ack, deadline).await,
+            Err(failure) => window.failure = Some(failure),
+        }
+        if window.failure.is_some() {
+            break;
+        }
+    }
+    window.shrink_to(0, deadline).await;
+    window.failure.map_or(Ok(window.offsets), Err)
+}
+
+/// The outcomes of one batch's records.
+struct Window {
+    offsets: Offsets,
+    /// The records that have no outcome yet: runs of indices that are each in one pack, with the ack of the first.
+    runs: VecDeque<(Range<usize>, Ack)>,
+    failure: Option<Failure>,
+}
+
+impl Window {
+    async fn push(&mut self, index: usize, ack: Ack, deadline: Deadline) {
+        match self.runs.back_mut() {
+            Some((run, first)) if run.end == index && first.is_packed_with(&ack) => run.end += 1,
+            _ => {
+                self.runs.push_back((index..index + 1, ack));
+                self.shrink_to(WINDOW_RECORDS - 1, deadline).await;
+                tokio::task::consume_budget().await;
+            }
+        }
+    }
+
+    async fn shrink_to(&mut self, runs: usize, deadline: Deadline) {
+        while self.runs.len() > runs
+            && let Some((run, ack)) = self.runs.pop_front()
+        {
+            match ack.await {
+                Ok(first) => {
+                    (0..).zip(&mut self.offsets[run]).for_each(|(nth, offset)| *offset = Some(first + nth))
+                }
+                Err(error) => {
+                    _ = self.failure.get_or_insert_with(|| explain(error.cause().clone(), deadline))
+                }
+            }
+        }
     }
 }
 
 /// Requests share an appender, and a record that times out fails it for them all. So a record isn't queued so near to its
 /// deadline that it could time out in a healthy cluster.
-async fn queue(appender: &Appender, record: Bytes, deadline: Deadline) -> Result<Ack, Failure> {
+async fn queue(
+    appender: &Appender,
+    record: NewRecord<'_>,
+    value: &Bytes,
+    deadline: Deadline,
+) -> Result<Ack, Failure> {
     let last_chance = deadline.nearly_due();
-    if runtime::now() < last_chance
-        && let Ok(reserved) = runtime::timeout_at(last_chance, appender.reserve(record)).await
-    {
-        let queued = reserved.and_then(|reservation| appender.submit(reservation, Some(deadline.at)));
-        return queued.map_err(|cause| explain(cause, deadline));
+    if runtime::now() >= last_chance {
+        return Err(overdue(appender, deadline));
     }
-    Err(overdue(appender, deadline))
+    let reserved = match appender.try_reserve(record) {
+        Some(reservation) => Ok(reservation),
+        None => Box::pin(runtime::timeout_at(last_chance, appender.reserve(record)))
+            .await
+            .map_err(|_| overdue(appender, deadline))?,
+    };
+    let queued =
+        reserved.and_then(|reservation| appender.submit(reservation, record, Some(value), Some(deadline.at)));
+    queued.map_err(|cause| explain(cause, deadline))
 }
 
 /// An appender gives up for a transient cause only when a record times out.

@@ -6,20 +6,21 @@ use axum::body::BodyDataStream;
 use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use client::{Line, LineSplitter};
-use flate2::bufread::MultiGzDecoder;
+use flate2::bufread::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
 use futures::StreamExt;
 use protocol::frame::MAX_RECORD_BYTES;
 
-use crate::Shared;
 use crate::failure::Failure;
-use crate::json;
 use crate::quota::Claim;
 use crate::session::Session;
+use crate::{Shared, json, otlp};
 
 /// A record's place in the list, its offset, and that offset as text.
 const RECORD_OVERHEAD_BYTES: usize = 64;
 /// A larger or compressed body is taken apart on a thread of its own.
 const QUICK_BYTES: usize = 256 << 10;
+/// HTTP allows zstd a window of 8 MiB (RFC 9659).
+const ZSTD_WINDOW_LOG_MAX: u32 = 23;
 
 pub struct Batch {
     pub records: Vec<Bytes>,
@@ -29,11 +30,19 @@ pub struct Batch {
 }
 
 #[derive(Clone, Copy)]
-enum Framing {
+pub enum Framing {
     Lines,
     /// An array is a record an element, and anything else a record a value.
     Json,
     Whole,
+    Otlp(otlp::Encoding),
+}
+
+#[derive(Clone, Copy)]
+enum Coding {
+    Gzip,
+    Deflate,
+    Zstd,
 }
 
 impl Batch {
@@ -41,19 +50,21 @@ impl Batch {
         shared: &Shared,
         session: &Session,
         headers: &HeaderMap,
+        framing: Framing,
         body: &mut BodyDataStream,
     ) -> Result<Self, Failure> {
-        let (framing, gzipped, limit) = (framing(headers), is_gzipped(headers)?, shared.config.body_bytes);
+        let (coding, limit) = (content_coding(headers)?, shared.config.body_bytes);
         let (mut claim, mut sent) = (shared.memory.claim(session.owner, 0)?, Vec::new());
         while let Some(piece) = body.next().await {
             let piece =
                 piece.map_err(|error| Failure::unavailable(format!("the body broke off: {error}")))?;
             extend(&mut claim, &mut sent, &piece, limit)?;
         }
-        let is_quick = !gzipped && sent.len() <= QUICK_BYTES;
+        let is_quick = coding.is_none() && sent.len() <= QUICK_BYTES;
         let unpack = move || {
-            let body = if gzipped { decompress(&sent, &mut claim, limit)? } else { sent };
-            Self { records: Vec::new(), blank_lines: 0, claim }.split(&body.into(), framing)
+            let body =
+                if let Some(coding) = coding { decompress(coding, &sent, &mut claim, limit)? } else { sent };
+            Self { records: Vec::new(), blank_lines: 0, claim }.split(&body.into(), framing, limit)
         };
         if is_quick {
             return unpack();
@@ -67,7 +78,7 @@ impl Batch {
         .await
     }
 
-    fn split(mut self, body: &Bytes, framing: Framing) -> Result<Self, Failure> {
+    fn split(mut self, body: &Bytes, framing: Framing, limit: usize) -> Result<Self, Failure> {
         match framing {
             Framing::Lines => {
                 let (mut splitter, mut rest) = (LineSplitter::new(MAX_RECORD_BYTES), body.clone());
@@ -77,6 +88,17 @@ impl Batch {
                         Line::Blank => self.blank_lines += 1,
                     }
                 }
+            }
+            Framing::Otlp(encoding) => {
+                let mut total_bytes = 0;
+                encoding.split(body, |record| {
+                    total_bytes += record.len();
+                    if total_bytes > limit {
+                        return Err(body_too_large(limit));
+                    }
+                    self.claim.grow(record.len())?;
+                    self.push(Bytes::copy_from_slice(record))
+                })?;
             }
             _ if body.is_empty() => return Err(client::Error::EmptyRecord.into()),
             Framing::Json => json::split(body, |record| self.push(body.slice_ref(record)))?,
@@ -117,9 +139,13 @@ pub fn body_too_large(limit: usize) -> Failure {
     ))
 }
 
-fn framing(headers: &HeaderMap) -> Framing {
+pub fn media_type(headers: &HeaderMap) -> String {
     let given = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
-    match given.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
+    given.split(';').next().unwrap_or_default().trim().to_ascii_lowercase()
+}
+
+pub fn framing(headers: &HeaderMap) -> Framing {
+    match media_type(headers).as_str() {
         "text/plain"
         | "application/x-ndjson"
         | "application/ndjson"
@@ -145,13 +171,18 @@ pub fn check_length_is_known(headers: &HeaderMap) -> Result<(), Failure> {
     }
 }
 
-fn is_gzipped(headers: &HeaderMap) -> Result<bool, Failure> {
+fn content_coding(headers: &HeaderMap) -> Result<Option<Coding>, Failure> {
     let mut codings = codings(headers, header::CONTENT_ENCODING);
     codings.retain(|coding| coding != b"identity");
     match codings.as_slice() {
-        [] => Ok(false),
-        [only] if only == b"gzip" || only == b"x-gzip" => Ok(true),
-        _ => Err(Failure::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "the only Content-Encoding is gzip")),
+        [] => Ok(None),
+        [only] if only == b"gzip" || only == b"x-gzip" => Ok(Some(Coding::Gzip)),
+        [only] if only == b"deflate" => Ok(Some(Coding::Deflate)),
+        [only] if only == b"zstd" => Ok(Some(Coding::Zstd)),
+        _ => Err(Failure::new(
+            StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            "the Content-Encoding must be one of gzip, deflate and zstd",
+        )),
     }
 }
 
@@ -165,13 +196,37 @@ fn codings(headers: &HeaderMap, name: header::HeaderName) -> Vec<Vec<u8>> {
         .collect()
 }
 
-fn decompress(sent: &[u8], claim: &mut Claim, limit: usize) -> Result<Vec<u8>, Failure> {
-    let (mut decoder, mut body, mut piece) = (MultiGzDecoder::new(sent), Vec::new(), [0; 32 << 10]);
+fn decompress(coding: Coding, sent: &[u8], claim: &mut Claim, limit: usize) -> Result<Vec<u8>, Failure> {
+    let mut rest = sent;
+    let (name, mut decoder) = decoder(coding, &mut rest).map_err(Failure::unavailable)?;
+    let (mut body, mut piece) = (Vec::new(), [0; 32 << 10]);
     loop {
         match decoder.read(&mut piece) {
-            Ok(0) => return Ok(body),
+            Ok(0) => break,
             Ok(length) => extend(claim, &mut body, &piece[..length], limit)?,
-            Err(error) => return Err(Failure::bad(format!("the body isn't whole gzip: {error}"))),
+            Err(error) => return Err(Failure::bad(format!("the body isn't whole {name}: {error}"))),
         }
     }
+    drop(decoder);
+    if !rest.is_empty() {
+        return Err(Failure::bad(format!("the body goes on after the end of its {name}")));
+    }
+    Ok(body)
+}
+
+/// The coding's name, and a decoder that takes its bytes off the front of `sent`.
+fn decoder<'a>(coding: Coding, sent: &'a mut &[u8]) -> std::io::Result<(&'static str, Box<dyn Read + 'a>)> {
+    // HTTP's deflate has zlib's header, but some clients leave that out.
+    let has_zlib_header =
+        matches!(**sent, [a, b, ..] if a & 0x0f == 8 && u16::from_be_bytes([a, b]).is_multiple_of(31));
+    Ok(match coding {
+        Coding::Gzip => ("gzip", Box::new(MultiGzDecoder::new(sent))),
+        Coding::Deflate if has_zlib_header => ("deflate", Box::new(ZlibDecoder::new(sent))),
+        Coding::Deflate => ("deflate", Box::new(DeflateDecoder::new(sent))),
+        Coding::Zstd => {
+            let mut decoder = zstd::Decoder::with_buffer(sent)?;
+            decoder.window_log_max(ZSTD_WINDOW_LOG_MAX)?;
+            ("zstd", Box::new(decoder))
+        }
+    })
 }

@@ -11,6 +11,7 @@ mod json;
 mod label;
 mod list;
 mod metrics;
+mod otlp;
 mod producers;
 mod quota;
 mod read;
@@ -61,6 +62,8 @@ pub struct Config {
     pub body_bytes: usize,
     /// What all appends under way, and readers' tables of writers, may hold between them.
     pub memory_bytes: usize,
+    /// How the records that it appends are stored.
+    pub compression: client::Compression,
     /// Reads and tails at once. Each holds as much as the client reads ahead.
     pub reads: u32,
     pub connections: rpc::Limits,
@@ -79,6 +82,7 @@ impl Default for Config {
         Self {
             body_bytes: 64 << 20,
             memory_bytes: 512 << 20,
+            compression: client::Compression::default(),
             reads: 256,
             connections: rpc::Limits { clients: 8192, ..rpc::Limits::default() },
             unpackers: 4,
@@ -137,7 +141,9 @@ fn routes(shared: Arc<Shared>) -> Router {
     let is_encrypted = shared.certificate.is_some();
     let routes = Router::new()
         .route("/v1/files/", get(list::handle))
-        .route("/v1/files/{*path}", get(read_or_list).post(append::handle))
+        .route("/v1/files/{*path}", get(read_or_list).post(append::handle::<append::Destination>))
+        .route("/v1/logs", post(append::handle::<otlp::Export>))
+        .route("/v1/otlp/{*path}", post(append::handle::<otlp::Export>))
         .route_layer(from_fn_with_state(shared.clone(), metrics::count))
         .route("/v1/producers/{*name}", post(producers::handle))
         .route("/metrics", get(metrics::handle))

@@ -130,6 +130,7 @@ impl Sessions {
         path: &FilePath,
         create: bool,
         bucket: Bucket,
+        compression: client::Compression,
     ) -> Result<(Arc<Appender>, Opened), Error> {
         // One that has closed, because a record failed or the file was removed for a while, is replaced.
         let is_open = |appender: &Arc<Appender>| !appender.is_closed();
@@ -139,7 +140,7 @@ impl Sessions {
         if let Some(appender) = kept.filter(is_open) {
             return Ok((appender, opened));
         }
-        let options = AppendOptions { create, bucket: Some(bucket), ..AppendOptions::default() };
+        let options = AppendOptions { create, bucket: Some(bucket), compression, ..AppendOptions::default() };
         let new = Arc::new(client.appender_with(path.as_str(), options).await?);
         let file = new.file();
         if file != opened.file {

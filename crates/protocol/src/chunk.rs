@@ -5,8 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES};
-use crate::level::Since;
+use crate::frame::{HEADER_BYTES, Header, Kind, LEVEL_0_RECORD_BYTES, MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES};
+use crate::level::{Feature, Level, Since};
 use crate::{Addr, ChunkIndex, DiskId, FileId, LeaseId, Offset, Version};
 
 /// The most bytes that a chunk holds. Fixed for the life of a cluster.
@@ -35,9 +35,18 @@ impl ChunkSize {
         self.0
     }
 
-    /// The largest record that fits in a chunk along with a pad.
+    /// The largest record: 1 MiB, or a quarter of the chunk if that is less, but no less than level 0 takes.
     pub fn max_record_bytes(self) -> usize {
-        MAX_RECORD_BYTES.min(self.0 as usize - 2 * HEADER_BYTES)
+        (self.0 as usize / 4).clamp(LEVEL_0_RECORD_BYTES, MAX_RECORD_BYTES).min(self.max_payload_bytes())
+    }
+
+    /// The largest record that a cluster at this level takes.
+    pub fn max_record_bytes_at(self, level: Level) -> usize {
+        self.max_record_bytes().min(if level.has(Feature::Packs) {
+            MAX_RECORD_BYTES
+        } else {
+            LEVEL_0_RECORD_BYTES
+        })
     }
 
     /// The largest payload that fits in a chunk along with a pad.

@@ -13,11 +13,11 @@ pub use crate::walker::{Walked, Walker};
 use crate::{ChunkDigest, ChunkSize, Handle, Incarnation, LeaseId, Offset, Secret, Sequence, WriterId};
 
 pub const HEADER_BYTES: usize = 48;
-pub const MAX_RECORD_BYTES: usize = 256 << 10;
+pub const MAX_RECORD_BYTES: usize = 1 << 20;
 /// The longest record that level 0 takes.
 pub const LEVEL_0_RECORD_BYTES: usize = 256 << 10;
 /// A payload has room for the longest record, and 64 KiB more for its key, its headers and their encoding.
-pub const MAX_PAYLOAD_BYTES: usize = (1 << 20) + (64 << 10);
+pub const MAX_PAYLOAD_BYTES: usize = MAX_RECORD_BYTES + (64 << 10);
 pub const MAX_FRAME_BYTES: usize = HEADER_BYTES + MAX_PAYLOAD_BYTES;
 pub const MAX_PACK_RECORDS: u32 = 1 << (COUNT_BITS + MORE_COUNT_BITS);
 /// A pack's first sequence number is below this, since the top byte of that field has other uses.

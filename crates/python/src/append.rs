@@ -5,17 +5,17 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::Poll;
 
-use client::{AppendError, AppendOptions, Bytes, Error, FileId, Offset};
+use client::{AppendError, AppendOptions, Bytes, Error, FileId, Offset, Reservation};
 use pyo3::exceptions::{PyKeyboardInterrupt, PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyMemoryView, PyString};
+use pyo3::types::{PyBytes, PyMapping, PyMemoryView, PyString};
 
 use crate::errors::{raise, raise_outcome, seconds};
 use crate::exit;
 use crate::process::{ProcessLocal, ProcessRuntime, lock};
 use crate::receipt::{CallSite, Receipt};
 use crate::session::Session;
-use crate::writer::{Outcome, Writer};
+use crate::writer::{Outcome, OwnedRecord, Writer};
 
 /// One writer of one file. Threads may share it. After a fork, the child's copy is a new writer.
 #[pyclass(frozen, module = "tallyfs")]
@@ -56,6 +56,20 @@ impl Appender {
         } else {
             Ok(())
         }
+    }
+
+    fn reserve(
+        &self,
+        py: Python<'_>,
+        writer: &Writer,
+        record: &OwnedRecord,
+    ) -> PyResult<Result<Reservation, Error>> {
+        let mut reserving = pin!(writer.appender.reserve(record.borrowed()));
+        // Another thread may close the appender while this one waits for room, and its flush wouldn't cover this record.
+        writer.runtime.poll_until(py, None, |context| match self.check_open() {
+            Ok(()) => reserving.as_mut().poll(context).map(Ok),
+            Err(closed) => Poll::Ready(Err(closed)),
+        })?
     }
 
     /// This process's writer, which is opened anew in a forked child. A child that went on with its parent's writer
@@ -100,19 +114,24 @@ impl Drop for Appender {
 #[pymethods]
 impl Appender {
     /// Queues a record, waiting only while the queue is full. If this raises, the record was not queued.
-    fn append(&self, py: Python<'_>, data: &Bound<'_, PyAny>) -> PyResult<Ack> {
+    #[pyo3(signature = (data, *, key=None, headers=None))]
+    fn append(
+        &self,
+        py: Python<'_>,
+        data: &Bound<'_, PyAny>,
+        key: Option<&Bound<'_, PyAny>>,
+        headers: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Ack> {
         let site = CallSite::enter(py)?;
-        let data = payload(data)?;
+        let record = OwnedRecord {
+            key: key.map(payload).transpose()?,
+            headers: headers.map(header_list).transpose()?.unwrap_or_default(),
+            value: payload(data)?,
+        };
         let writer = self.writer(py)?;
-        let mut reserving = pin!(writer.appender.reserve(data.clone()));
-        // Another thread may close the appender while this one waits for room, and its flush wouldn't cover this record.
-        let reserved = writer.runtime.poll_until(py, None, |context| match self.check_open() {
-            Ok(()) => reserving.as_mut().poll(context).map(Ok),
-            Err(closed) => Poll::Ready(Err(closed)),
-        })??;
-        let outcome = reserved.and_then(|reservation| match site {
-            Some(_) => writer.hold(reservation, data),
-            None => writer.queue(reservation),
+        let outcome = self.reserve(py, &writer, &record)?.and_then(|reservation| match site {
+            Some(_) => writer.hold(reservation, record),
+            None => writer.queue(reservation, &record),
         });
         let outcome = outcome.map_err(|error| {
             if writer.appender.closing_cause().as_ref() == Some(&error) {
@@ -175,6 +194,18 @@ fn payload(data: &Bound<'_, PyAny>) -> PyResult<Bytes> {
     } else {
         payload(&PyMemoryView::from(data)?.call_method0("tobytes")?)
     }
+}
+
+/// From a mapping, or from pairs of a name and a value.
+fn header_list(headers: &Bound<'_, PyAny>) -> PyResult<Vec<(String, Bytes)>> {
+    if let Ok(mapping) = headers.cast::<PyMapping>() {
+        return header_list(mapping.items()?.as_any());
+    }
+    let header = |pair: PyResult<Bound<'_, PyAny>>| {
+        let (name, value): (Bound<'_, PyAny>, Bound<'_, PyAny>) = pair?.extract()?;
+        Ok((name.extract()?, if value.is_none() { Bytes::new() } else { payload(&value)? }))
+    };
+    headers.try_iter()?.map(header).collect()
 }
 
 /// The outcome of one append. Dropping it doesn't stop the append.

@@ -88,11 +88,20 @@ impl Session {
         path: String,
         create: bool,
         producer: Option<&str>,
+        linger: Option<f64>,
+        compression: &str,
     ) -> PyResult<Appender> {
+        let linger = linger.map(seconds).transpose()?;
+        let compression = compression.parse().map_err(|bad: &str| raise(Error::Invalid(bad.to_owned())))?;
         let defaults = AppendOptions::default();
         let give_up_after = this.get().timeout.unwrap_or(defaults.give_up_after);
         let bucket = producer.map(|name| Bucket::of(name.as_bytes()));
-        Appender::open(py, this, path, AppendOptions { create, give_up_after, bucket, ..defaults })
+        Appender::open(
+            py,
+            this,
+            path,
+            AppendOptions { create, give_up_after, bucket, linger, compression, ..defaults },
+        )
     }
 
     fn read(&self, py: Python<'_>, path: &str, arguments: ReadArguments) -> PyResult<Reader> {

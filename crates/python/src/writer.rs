@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use client::{AppendError, Bytes, Error, Offset, Reservation};
+use client::{AppendError, Bytes, Error, NewRecord, Offset, Reservation};
 use tokio::time::Instant;
 
 use crate::process::{ProcessRuntime, lock};
@@ -34,9 +34,27 @@ struct State {
     late_refusal: Option<AppendError>,
 }
 
+/// A record that has been copied out of Python.
+#[derive(PartialEq)]
+pub struct OwnedRecord {
+    pub key: Option<Bytes>,
+    pub headers: Vec<(String, Bytes)>,
+    pub value: Bytes,
+}
+
+impl OwnedRecord {
+    pub fn borrowed(&self) -> NewRecord<'_> {
+        NewRecord { key: self.key.as_deref(), headers: &self.headers, value: &self.value }
+    }
+
+    fn submit(&self, appender: &client::Appender, reservation: Reservation) -> Result<client::Ack, Error> {
+        appender.submit(reservation, self.borrowed(), Some(&self.value), None)
+    }
+}
+
 /// The main thread's latest record.
 struct Latest {
-    data: Bytes,
+    record: OwnedRecord,
     outcome: Outcome,
     /// `None` once the record has been released.
     held: Option<Reservation>,
@@ -82,27 +100,27 @@ impl Writer {
     }
 
     /// Queues a record of a thread that can't be interrupted.
-    pub fn queue(&self, reservation: Reservation) -> Result<Outcome, Error> {
+    pub fn queue(&self, reservation: Reservation, record: &OwnedRecord) -> Result<Outcome, Error> {
         self.release();
         let _entered = self.runtime.enter();
-        Ok(Outcome::new(Stage::Queued(self.appender.submit(reservation, None)?)))
+        Ok(Outcome::new(Stage::Queued(record.submit(&self.appender, reservation)?)))
     }
 
     /// Holds a record of the main thread, until it is released or withdrawn.
-    pub fn hold(self: &Arc<Self>, reservation: Reservation, data: Bytes) -> Result<Outcome, Error> {
+    pub fn hold(self: &Arc<Self>, reservation: Reservation, record: OwnedRecord) -> Result<Outcome, Error> {
         if let Some(cause) = self.appender.closing_cause() {
             return Err(cause);
         }
         let mut state = lock(&self.state);
         self.release_in(&mut state);
         // The program was told that the orphan wasn't queued, so an equal record that comes next takes its place.
-        if let Some(orphan) = state.latest.as_mut().filter(|it| it.is_orphan && it.data == data) {
+        if let Some(orphan) = state.latest.as_mut().filter(|it| it.is_orphan && it.record == record) {
             orphan.is_orphan = false;
             return Ok(orphan.outcome.clone());
         }
         let outcome = Outcome::new(Stage::Held);
         state.latest = Some(Latest {
-            data,
+            record,
             outcome: outcome.clone(),
             held: Some(reservation),
             release_at: Instant::now() + HOLD_TIMEOUT,
@@ -123,7 +141,7 @@ impl Writer {
         let Some(latest) = &mut state.latest else { return };
         let Some(reservation) = latest.held.take() else { return };
         let _entered = self.runtime.enter();
-        *lock(&latest.outcome.0) = match self.appender.submit(reservation, None) {
+        *lock(&latest.outcome.0) = match latest.record.submit(&self.appender, reservation) {
             Ok(ack) => Stage::Queued(ack),
             Err(cause) => Stage::Done(Err(state.late_refusal.insert(AppendError::Refused(cause)).clone())),
         };

@@ -70,12 +70,15 @@ class FileSystem:
     def __repr__(self) -> str:
         return f"<tallyfs.FileSystem at {','.join(self._settings[0])}>"
 
-    def appender(self, path: str, *, create: bool = True, producer: str | None = None) -> Appender:
+    def appender(self, path: str, *, create: bool = True, producer: str | None = None, linger: float | None = None, compression: str = "zstd") -> Appender:
         """A new writer of a file. Leaving its `with` block waits until every record is acknowledged, or raises.
 
         Appenders with the same `producer` name stay in order with each other, even on a wide file.
+
+        Records are packed together and compressed, unless `compression` is "none". A pack waits 20 ms for more records,
+        but not once anybody asks for a result. A `linger`, in seconds, holds it until it is full or flushed.
         """
-        return self._session.appender(path, create, producer)
+        return self._session.appender(path, create, producer, linger, compression)
 
     def read(
         self,

@@ -9,7 +9,7 @@ use client::{Bytes, Client, ReadOptions};
 async fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [coordinator, job, path, records, bytes] = &arguments[..] else { bail!("give five arguments") };
-    let (records, record) = (records.parse::<usize>()?, Bytes::from(vec![b'x'; bytes.parse()?]));
+    let (records, record) = (records.parse::<usize>()?, Bytes::from(load::incompressible(bytes.parse()?)));
     let client = Client::connect([coordinator.as_str().into()]).await?;
     let start = runtime::now();
     if job == "read" {

@@ -8,7 +8,6 @@ use protocol::Offset;
 use protocol::messages::width::Bucket;
 use rustc_hash::FxHashMap;
 
-use crate::history::frame_end;
 use crate::segments::{self, Segment};
 use crate::{Anomaly, AppendId, Delivery, History, RecordsByOffset, Report, Time};
 
@@ -119,7 +118,7 @@ impl Checker {
         for (index, &ack) in self.acks.iter().enumerate() {
             self.history.check_not_refused(ack.id, ack.offset, report);
             let Some(&next) = self.acks.get(index + 1) else { break };
-            if self.end_of(ack) > next.offset {
+            if self.end_of(ack) > next.offset && !self.history.may_share_a_pack(ack, next) {
                 let (ack, next) = (self.describe(ack), self.describe(next));
                 report(Anomaly::Overlap, format_args!("in file {file}, {ack}, runs into {next}"));
             }
@@ -273,7 +272,7 @@ impl Checker {
 
     #[inline]
     pub(crate) fn end_of(&self, ack: Ack) -> Offset {
-        frame_end(ack.offset, self.history.append(ack.id).bytes)
+        self.history.frame_end(ack.offset, self.history.append(ack.id).bytes)
     }
 
     /// Whether a trim may have taken an earlier copy of this record.

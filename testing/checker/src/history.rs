@@ -8,6 +8,8 @@ use protocol::frame::HEADER_BYTES;
 use protocol::messages::width::Bucket;
 use protocol::{ChunkSize, ConcurrentLease, FileId, Offset, Version, WriterId};
 
+use crate::Ack;
+
 /// Seconds, from any origin that the whole history shares.
 pub type Time = f64;
 
@@ -20,11 +22,23 @@ pub struct AppendId {
     pub sequence: u32,
 }
 
+/// What the writers may have done to their records, which says how much of the file each must take up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Framing {
+    /// Each record has a frame of its own, uncompressed. This is the strictest.
+    #[default]
+    Plain,
+    /// One writer's records may share a pack, where they have consecutive offsets. Compression can take away at most this
+    /// many bytes of each.
+    Packed { compressible_bytes: u32 },
+}
+
 /// Every append to one file.
 #[derive(Clone)]
 pub struct History {
     pub file: FileId,
     pub writers: Vec<WriterHistory>,
+    pub framing: Framing,
     /// Acknowledgements of a record's other copies. A client hears one at most, but the simulator also records those
     /// that were lost on the way.
     pub(crate) further_acks: BTreeMap<(Offset, AppendId), Time>,
@@ -159,7 +173,13 @@ impl WriterHistory {
 
 impl History {
     pub fn new(file: FileId) -> Self {
-        Self { file, writers: Vec::new(), further_acks: BTreeMap::new(), concurrent_leases: BTreeMap::new() }
+        Self {
+            file,
+            writers: Vec::new(),
+            framing: Framing::default(),
+            further_acks: BTreeMap::new(),
+            concurrent_leases: BTreeMap::new(),
+        }
     }
 
     /// Records one of the file's concurrent leases. Repeating one is harmless. Any lease that isn't recorded is taken
@@ -207,6 +227,31 @@ impl History {
         self.times(id).map_or(Time::NEG_INFINITY, |times| times.sent)
     }
 
+    /// The lowest offset at which the frame of a record with this much payload can end.
+    #[inline]
+    pub(crate) fn frame_end(&self, offset: Offset, payload_bytes: u32) -> Offset {
+        let stored_bytes = match self.framing {
+            Framing::Plain => payload_bytes,
+            Framing::Packed { compressible_bytes } => payload_bytes.saturating_sub(compressible_bytes).max(1),
+        };
+        offset + (HEADER_BYTES as u64 + u64::from(stored_bytes))
+    }
+
+    /// Whether `later` is where a pack that has `earlier` would put it: an offset further for each append between them.
+    #[inline]
+    pub(crate) fn may_share_a_pack(&self, earlier: Ack, later: Ack) -> bool {
+        let is_candidate = self.framing != Framing::Plain
+            && earlier.id.writer == later.id.writer
+            && earlier.id.sequence < later.id.sequence
+            && later.offset <= earlier.offset + u64::from(later.id.sequence - earlier.id.sequence);
+        is_candidate && {
+            let appends = &self.writers[earlier.id.writer as usize].appends;
+            let between = &appends[earlier.id.sequence as usize..later.id.sequence as usize];
+            // A sequence that was skipped has no bytes, and takes no offset.
+            earlier.offset + between.iter().filter(|append| append.bytes > 0).count() as u64 == later.offset
+        }
+    }
+
     pub(crate) fn has_times(&self) -> bool {
         self.writers.iter().any(|writer| !writer.times.is_empty())
     }
@@ -245,10 +290,4 @@ impl Read {
         shows_duplicates: false,
         in_offset_order: false,
     };
-}
-
-/// Where the frame of a record with this much payload ends.
-#[inline]
-pub(crate) fn frame_end(offset: Offset, payload_bytes: u32) -> Offset {
-    offset + (HEADER_BYTES as u64 + u64::from(payload_bytes))
 }

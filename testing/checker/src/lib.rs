@@ -20,6 +20,6 @@ mod sequence_set;
 
 pub use anomaly::{Anomaly, Report};
 pub use append_rules::{Ack, Checker, Exemptions};
-pub use history::{AppendId, Delivery, History, Payload, Read, ReadStart, Time, WriterHistory};
+pub use history::{AppendId, Delivery, Framing, History, Payload, Read, ReadStart, Time, WriterHistory};
 pub use read_rules::ReadCheck;
 pub use record_rules::RecordsByOffset;

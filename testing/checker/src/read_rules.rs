@@ -9,7 +9,6 @@ use std::fmt::{self, Arguments};
 use protocol::Offset;
 use rustc_hash::FxHashMap;
 
-use crate::history::frame_end;
 use crate::segments::Segment;
 use crate::sequence_set::SequenceSet;
 use crate::{Ack, Anomaly, AppendId, Checker, Delivery, Read, ReadStart, Report, Time};
@@ -44,6 +43,8 @@ struct Position {
     /// Where the furthest record so far ended.
     reached: Offset,
     first_delivered: Option<Offset>,
+    /// The latest record, whose pack may have more.
+    last_delivered: Option<Ack>,
     /// The reader has been checked for having finished the segments that precede this one.
     is_begun: bool,
 }
@@ -54,6 +55,7 @@ impl<'a> ReadCheck<'a> {
             next_ack: segment.acks.start,
             reached: Offset(0),
             first_delivered: None,
+            last_delivered: None,
             is_begun: false,
         };
         let mut check = Self {
@@ -169,7 +171,10 @@ impl<'a> ReadCheck<'a> {
         let (checker, offset) = (self.checker, delivery.offset);
         let index = checker.segment_at(offset);
         let reached = if self.read.in_offset_order { self.reached } else { self.positions[index].reached };
-        if offset < reached {
+        let (history, delivered) = (checker.history(), id.map(|id| Ack { offset, id }));
+        let follows_in_pack = |earlier| delivered.is_some_and(|it| history.may_share_a_pack(earlier, it));
+        let previous = std::mem::replace(&mut self.positions[index].last_delivered, delivered);
+        if offset < reached && !previous.is_some_and(follows_in_pack) {
             let what = format_args!("went back from offset {reached} to {offset}");
             self.report(report, Anomaly::Reordered, what);
         }
@@ -180,7 +185,7 @@ impl<'a> ReadCheck<'a> {
                 format_args!("went beyond its range, to offset {offset}"),
             );
         }
-        let reached = reached.max(frame_end(offset, delivery.bytes));
+        let reached = reached.max(history.frame_end(offset, delivery.bytes));
         self.reached = self.reached.max(reached);
         self.positions[index].reached = reached;
         self.positions[index].first_delivered.get_or_insert(offset);
@@ -188,10 +193,11 @@ impl<'a> ReadCheck<'a> {
             self.begin(index, offset, report);
         }
         let mut is_acked_copy = false;
-        while let Some(ack) = self.take_ack_below(index, reached) {
+        let is_later_in_pack = |ack| delivered.is_some_and(|it| history.may_share_a_pack(it, ack));
+        while let Some(ack) = self.take_ack_if(index, |ack| ack.offset < reached && !is_later_in_pack(ack)) {
             if ack.offset == offset && id.is_none_or(|id| id == ack.id) {
                 is_acked_copy = true;
-            } else if checker.end_of(ack) > offset {
+            } else if checker.end_of(ack) > offset && !follows_in_pack(ack) {
                 let what = format_args!("got other bytes at offset {offset} than {}", checker.describe(ack));
                 self.report(report, Anomaly::Disagreement, what);
             } else {
@@ -215,7 +221,7 @@ impl<'a> ReadCheck<'a> {
             if !self.read.in_offset_order && !checker.segments[lower].precedes(segment) {
                 continue;
             }
-            while let Some(ack) = self.take_ack_below(lower, offset) {
+            while let Some(ack) = self.take_ack_if(lower, |ack| ack.offset < offset) {
                 self.positions[lower].reached = checker.end_of(ack);
                 self.pass(ack, offset, report);
             }
@@ -223,12 +229,12 @@ impl<'a> ReadCheck<'a> {
         }
     }
 
-    /// Moves past a segment's next acknowledgement, if that is below `limit`.
+    /// Moves past a segment's next acknowledgement, if the reader has reached it.
     #[inline]
-    fn take_ack_below(&mut self, index: usize, limit: Offset) -> Option<Ack> {
+    fn take_ack_if(&mut self, index: usize, is_reached: impl Fn(Ack) -> bool) -> Option<Ack> {
         let position = &mut self.positions[index];
         let ahead = &self.checker.acks()[position.next_ack..self.checker.segments[index].acks.end];
-        let ack = *ahead.first().filter(|ack| ack.offset < limit)?;
+        let ack = *ahead.first().filter(|ack| is_reached(**ack))?;
         position.next_ack += 1;
         Some(ack)
     }

@@ -62,7 +62,7 @@ pub async fn init_cluster(coordinator: Addr, chunk_bytes: u32, servers: usize) -
     while coordinator::init(std::slice::from_ref(&coordinator), settings.clone(), None).await.is_err() {
         runtime::sleep(POLL_INTERVAL).await;
     }
-    let client = Client::new([coordinator], client::Config::default());
+    let client = Client::new([coordinator], client::Config { pack_bytes: 0, ..client::Config::default() });
     while !client.call(&Status).await.is_ok_and(|status| status.servers_up == servers) {
         runtime::sleep(POLL_INTERVAL).await;
     }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use checker::{AppendId, Delivery, Payload, Read, RecordsByOffset, Time, WriterHistory};
 use protocol::frame::Header;
 use protocol::messages::width::Bucket;
+use protocol::pack::NewRecord;
 use protocol::{FileId, Offset, Sequence, WriterId};
 
 #[derive(Default)]
@@ -37,6 +38,8 @@ struct SentRecord {
     file: FileId,
     id: AppendId,
     data: Bytes,
+    key: Option<Bytes>,
+    headers: Vec<(String, Bytes)>,
 }
 
 #[derive(Clone)]
@@ -65,6 +68,14 @@ impl From<&Header> for RecordId {
     }
 }
 
+impl RecordId {
+    /// Each record of the frame at `offset`, with its own offset.
+    pub fn all_in(header: &Header, offset: Offset) -> impl Iterator<Item = (Offset, Self)> {
+        (0..u64::from(header.records()))
+            .map(move |nth| (offset + nth, Self { writer: header.writer, sequence: header.sequence + nth }))
+    }
+}
+
 impl fmt::Display for RecordId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "record {} of writer {}", self.sequence, self.writer)
@@ -80,7 +91,7 @@ impl History {
         })
     }
 
-    pub fn send(&mut self, file: FileId, record: RecordId, data: Bytes, now: Duration) -> AppendId {
+    pub fn send(&mut self, file: FileId, record: RecordId, sent: NewRecord<'_>, now: Duration) -> AppendId {
         let bucket = self.buckets.get(&record.writer).copied();
         let FileHistory { appends, writers, .. } = self.file(file);
         let writer = match writers.get(&record.writer) {
@@ -92,8 +103,11 @@ impl History {
         };
         appends.writers[writer as usize].bucket = bucket;
         writers.insert(record.writer, (writer, record.sequence));
-        let id = appends.send(writer, data.len() as u32, now.as_secs_f64());
-        let reused = self.sent.insert(record, SentRecord { file, id, data });
+        let id = appends.send(writer, sent.value.len() as u32, now.as_secs_f64());
+        let data = Bytes::copy_from_slice(sent.value);
+        let key = sent.key.map(Bytes::copy_from_slice);
+        let reused =
+            self.sent.insert(record, SentRecord { file, id, data, key, headers: sent.headers.to_vec() });
         assert!(reused.is_none(), "{record} was appended twice (S8)");
         id
     }

@@ -44,6 +44,7 @@ pub struct Settings {
 
 impl Settings {
     /// Six servers and three coordinators as they are shipped, with one file and no workload, for a script.
+    /// Each record has a frame of its own and is sent at once, so that the script knows where and when it lands.
     pub fn plain(chunk_bytes: u32) -> Self {
         let chunk_size = ChunkSize::try_from(chunk_bytes).expect("it is a chunk size");
         Self {
@@ -55,7 +56,7 @@ impl Settings {
             cluster: coordinator::Settings { chunk_size, ..coordinator::Settings::default() },
             coordinator: coordinator::Config::default(),
             chunkserver: chunkserver::Config::default(),
-            client: client::Config::default(),
+            client: client::Config { pack_bytes: 0, ..client::Config::default() },
             network: Conditions::default(),
             disk: DiskLatency::default(),
             writers_per_client: 0,
@@ -236,6 +237,10 @@ impl ConfigRandomizer<'_> {
         self.vary_ms(&mut config.ping_delay, 150, 1500);
         self.vary_ms(&mut config.ping_interval, 300, 3000);
         self.vary_ms(&mut config.silence_timeout, 1000, 8000);
+        if !self.0.one_in(8) {
+            config.pack_bytes = client::Config::default().pack_bytes;
+            self.vary(&mut config.pack_bytes, 1, chunk_bytes);
+        }
         self.vary(&mut config.wire_bytes, 1, 4 * chunk_bytes);
         self.vary(&mut config.batch_bytes, 1, chunk_bytes);
         self.vary(&mut config.eager_requests, 1, 4);

@@ -1,10 +1,10 @@
 //! Choosing each frame of a verbatim copy from the target's own replica or from the source's (S12).
 
 use protocol::Handle;
-use protocol::frame::{FrameKey, HEADER_BYTES, Header, Kind, MAX_RECORD_BYTES};
+use protocol::frame::{FrameKey, HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES};
 
 /// How much of each replica a choice needs to see, unless the replica ends first.
-pub const LOOKAHEAD_BYTES: usize = HEADER_BYTES + MAX_RECORD_BYTES;
+pub const LOOKAHEAD_BYTES: usize = HEADER_BYTES + MAX_PAYLOAD_BYTES;
 
 /// What the copy's next bytes are, and how many.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,7 +62,7 @@ impl FrameMerge {
 
     /// Passes over the bytes before the next header that has the primary's tag, or over as many as can be searched.
     fn by_tag(&mut self, own: &[u8], source: &[u8]) -> Choice {
-        let searched = own.len().max(source.len()).min(MAX_RECORD_BYTES);
+        let searched = own.len().max(source.len()).min(MAX_PAYLOAD_BYTES);
         let find =
             |bytes: &[u8]| Some(1 + self.key.find_frame(bytes.get(1..)?, self.handle, self.position + 1)?);
         let next = [own, source].into_iter().filter_map(find).min().filter(|next| *next <= searched);
@@ -180,14 +180,14 @@ mod tests {
     /// The forged frame lies just where the first search ends, or the real one near there.
     #[test]
     fn a_search_goes_on_through_the_longest_frames() {
-        for first in [MAX_RECORD_BYTES - 1, MAX_RECORD_BYTES, MAX_RECORD_BYTES + 1, LOOKAHEAD_BYTES] {
+        for first in [MAX_PAYLOAD_BYTES - 1, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES + 1, LOOKAHEAD_BYTES] {
             let mut own = chunk(&[first, 100]);
             own[9] ^= 1;
             assert_eq!(choices(&own, &[]).pop(), Some(Own(100)));
         }
-        let mut own = chunk(&[100, MAX_RECORD_BYTES - 100 + HEADER_BYTES + 1, 100]);
+        let mut own = chunk(&[100, MAX_PAYLOAD_BYTES - 100 + HEADER_BYTES + 1, 100]);
         own[..200].fill(0);
-        assert_eq!(choices(&own, &[]), [Neither(MAX_RECORD_BYTES), Neither(HEADER_BYTES + 1), Own(100)]);
+        assert_eq!(choices(&own, &[]), [Neither(MAX_PAYLOAD_BYTES), Neither(HEADER_BYTES + 1), Own(100)]);
     }
 
     #[test]

@@ -1,29 +1,54 @@
 //! Acknowledgements: delivering each record's outcome to the application, and completing flushes.
 
 use std::collections::VecDeque;
+use std::fmt;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use futures::future::{BoxFuture, Either, Shared};
 use protocol::{Offset, Sequence};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 
 use super::writer::Outcome;
 use crate::{AppendError, Error};
 
+/// A frame's offset, or why it has none.
+pub type FrameOutcome = Result<Offset, AppendError>;
+/// The outcome of a pack, which all its records share.
+pub type SharedOutcome = Shared<BoxFuture<'static, FrameOutcome>>;
+
 /// The outcome of one append. It resolves to the record's offset once the record is synced on three disks, or to an
 /// [`AppendError`]. Dropping it doesn't stop the append.
-#[derive(Debug)]
+///
+/// Awaiting it sends the record without waiting for others to pack it with, unless the appender has a
+/// [linger](crate::AppendOptions::linger).
 pub struct Ack {
-    pub(super) sequence: Sequence,
-    pub(super) outcome: oneshot::Receiver<Result<Offset, AppendError>>,
+    sequence: Sequence,
+    /// The sequence number of its frame's first record.
+    first: Sequence,
+    outcome: Either<oneshot::Receiver<FrameOutcome>, SharedOutcome>,
 }
 
 impl Ack {
+    pub(super) fn alone(sequence: Sequence, outcome: oneshot::Receiver<FrameOutcome>) -> Self {
+        Self { sequence, first: sequence, outcome: Either::Left(outcome) }
+    }
+
+    pub(super) fn in_pack(sequence: Sequence, first: Sequence, outcome: SharedOutcome) -> Self {
+        Self { sequence, first, outcome: Either::Right(outcome) }
+    }
+
     /// The record's number among its writer's, from 0. Readers see it as
     /// [`Record::sequence`](crate::Record::sequence).
     pub fn sequence(&self) -> Sequence {
         self.sequence
+    }
+
+    /// Whether two records of one appender are in one pack. They then succeed or fail together, and their offsets differ as
+    /// their sequence numbers do, so a program needs to keep only the first one's `Ack`.
+    pub fn is_packed_with(&self, other: &Self) -> bool {
+        self.first == other.first
     }
 }
 
@@ -31,8 +56,24 @@ impl Future for Ack {
     type Output = Result<Offset, AppendError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        Pin::new(&mut self.outcome).poll(context).map(|outcome| outcome.unwrap_or_else(|_| Err(stopped())))
+        let outcome = match &mut self.outcome {
+            Either::Left(own) => Pin::new(own).poll(context).map(or_stopped),
+            Either::Right(shared) => Pin::new(shared).poll(context),
+        };
+        outcome.map_ok(|frame| frame + (self.sequence.0 - self.first.0))
     }
+}
+
+impl fmt::Debug for Ack {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Ack").field("sequence", &self.sequence).finish()
+    }
+}
+
+pub fn or_stopped<T>(
+    received: Result<Result<T, AppendError>, oneshot::error::RecvError>,
+) -> Result<T, AppendError> {
+    received.unwrap_or_else(|_| Err(stopped()))
 }
 
 /// The outcome of a record whose [`AckSender`] was dropped, which happens only at a panic or when the runtime shuts down.
@@ -42,10 +83,10 @@ pub fn stopped() -> AppendError {
     ))
 }
 
-/// The sending half of an [`Ack`].
+/// The sending half of the [`Ack`]s of one frame.
 pub struct AckSender {
-    pub outcome: oneshot::Sender<Result<Offset, AppendError>>,
-    /// The permits that the record holds of its appender's limit on outstanding bytes.
+    pub outcome: oneshot::Sender<FrameOutcome>,
+    /// The permits that its records hold of their appender's limit on outstanding bytes.
     pub room: u32,
 }
 
@@ -54,8 +95,9 @@ pub struct PendingAcks {
     room: Arc<Semaphore>,
     /// Permits of completed records that have yet to be returned to `room`.
     freed: usize,
-    completed: u64,
-    /// Waiting flushes, each with the number of records that must be completed first.
+    /// How many frames have their outcome.
+    completed: watch::Sender<u64>,
+    /// Waiting flushes, each with the number of frames that must be completed first.
     flushes: VecDeque<(u64, oneshot::Sender<Result<(), AppendError>>)>,
     /// The worst failure so far. `Unknown` is worse than `Refused`. It is never cleared, since the flush that reported it
     /// may have been cancelled, or have been another task's.
@@ -63,11 +105,11 @@ pub struct PendingAcks {
 }
 
 impl PendingAcks {
-    pub fn new(room: Arc<Semaphore>) -> Self {
-        Self { room, freed: 0, completed: 0, flushes: VecDeque::new(), failure: None }
+    pub fn new(room: Arc<Semaphore>, completed: watch::Sender<u64>) -> Self {
+        Self { room, freed: 0, completed, flushes: VecDeque::new(), failure: None }
     }
 
-    /// Gives a record its outcome. Any outcome but an acknowledgement needs a `cause`.
+    /// Gives a frame its outcome. Any outcome but an acknowledgement needs a `cause`.
     pub fn complete(&mut self, ack: AckSender, outcome: Outcome, cause: Option<&Error>) {
         let cause = || cause.expect("a failure has a cause").clone();
         let outcome = match outcome {
@@ -82,7 +124,10 @@ impl PendingAcks {
             self.failure = Some(error.clone());
             self.room.close();
         }
-        self.completed += 1;
+        self.completed.send_if_modified(|completed| {
+            *completed += 1;
+            self.completed.receiver_count() > 0
+        });
         self.freed += ack.room as usize;
         let _ = ack.outcome.send(outcome);
         self.finish_flushes();
@@ -99,16 +144,17 @@ impl PendingAcks {
         self.room.add_permits(std::mem::take(&mut self.freed));
     }
 
-    pub fn flush(&mut self, records: u64) -> oneshot::Receiver<Result<(), AppendError>> {
+    pub fn flush(&mut self, frames: u64) -> oneshot::Receiver<Result<(), AppendError>> {
         let (done, flushed) = oneshot::channel();
         self.flushes.retain(|(_, done)| !done.is_closed());
-        self.flushes.push_back((records, done));
+        self.flushes.push_back((frames, done));
         self.finish_flushes();
         flushed
     }
 
     fn finish_flushes(&mut self) {
-        while let Some((_, done)) = self.flushes.pop_front_if(|(records, _)| *records <= self.completed) {
+        let completed = *self.completed.borrow();
+        while let Some((_, done)) = self.flushes.pop_front_if(|(frames, _)| *frames <= completed) {
             let _ = done.send(self.failure.clone().map_or(Ok(()), Err));
         }
     }

@@ -8,22 +8,20 @@ use std::mem;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use protocol::frame::crc;
 use protocol::messages::batches::FirstRecord;
 use protocol::messages::data::Appended;
 use protocol::messages::layout::LeaseOffer;
 use protocol::messages::namespace::Opened;
-use protocol::{ChunkSize, FileId, Offset, Sequence, Version, WriterId};
+use protocol::{ChunkSize, FileId, Offset, Version, WriterId};
 use rpc::CallError;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 
-use super::Appender;
-use super::acks::{self, Ack, AckSender, PendingAcks};
+use super::acks::{self, AckSender, FrameOutcome, PendingAcks};
 use super::flood::Flood;
+use super::framing::Frame;
 use super::lease_sender::{LeaseSender, SentRequest, no_primary};
 use super::numbered::Numbering;
 use super::offers::OfferPicker;
@@ -114,57 +112,59 @@ impl FileSender {
         sender
     }
 
+    /// Has `push` queue a frame, unless its writer takes no more. `new_acks` is called for a writer's first.
     pub fn append(
         self: &Arc<Self>,
-        appender: &Appender,
-        payload: Bytes,
-        deadlines: Deadlines,
-        ack: AckSender,
-    ) -> Result<Sequence, Error> {
-        let (checksum, now) = (crc(&payload), runtime::now());
+        id: WriterId,
+        new_acks: impl FnOnce() -> PendingAcks,
+        push: impl FnOnce(&mut Writer<AckSender>),
+    ) -> Result<(), Error> {
+        let now = runtime::now();
         let mut state = self.state.lock();
         if let Some((cause, _)) = &state.fatal_error {
             return Err(cause.clone());
         }
-        let version = match state.lease_of.get(&appender.sent_writer) {
+        let version = match state.lease_of.get(&id) {
             Some(version) => *version,
             None => {
-                let writer = Writer::new(appender.sent_writer, self.chunk_size);
-                let entry = WriterEntry::new(writer, PendingAcks::new(appender.room.clone()));
-                self.add_writer(&mut state, appender.sent_writer, entry, now)
+                let writer = Writer::new(id, self.chunk_size);
+                let entry = WriterEntry::new(writer, new_acks());
+                self.add_writer(&mut state, id, entry, now)
             }
         };
         let lease = state.lease_mut(version);
         lease.expect_records(now);
-        let sequence = lease.queue.update(appender.sent_writer, self.client.config(), |entry| {
-            entry.acks.refusal().map_or_else(|| Ok(entry.writer.push(payload, checksum, deadlines, ack)), Err)
+        let pushed = lease.queue.update(id, self.client.config(), |entry| {
+            entry.acks.refusal().map_or(Ok(&mut entry.writer), Err).map(push)
         });
         self.send(lease, now);
-        sequence.expect("a writer's entry outlives its appender")
+        pushed.expect("a writer's entry outlives its appender")
     }
 
-    /// Queues the records of a claim, all at once, so that they are one request (S23).
+    /// Queues the frames of a claim, all at once, so that they are one request (S23).
     pub fn append_claimed(
         self: &Arc<Self>,
         first: FirstRecord,
         look_back_to: Offset,
-        records: &[Bytes],
+        frames: &[Frame],
         deadlines: Deadlines,
-    ) -> Result<(Attached<'_>, Vec<Ack>), Error> {
+    ) -> Result<(Attached<'_>, Vec<oneshot::Receiver<FrameOutcome>>), Error> {
         let mut writer = Writer::for_claim(first, look_back_to, self.chunk_size);
-        let push = |payload: &Bytes| {
+        let push = |frame: &Frame| {
             let (sender, outcome) = oneshot::channel();
             let ack = AckSender { outcome: sender, room: 0 };
-            Ack { sequence: writer.push(payload.clone(), crc(payload), deadlines, ack), outcome }
+            writer.push(frame.clone(), deadlines, ack);
+            outcome
         };
-        let acks = records.iter().map(push).collect();
+        let acks = frames.iter().map(push).collect();
         // Not the writer's id, which an earlier attempt may have requests in flight under.
         let (key, now) = (WriterId(runtime::random()), runtime::now());
         let mut state = self.state.lock();
         if let Some((cause, _)) = &state.fatal_error {
             return Err(cause.clone());
         }
-        let entry = WriterEntry::new(writer, PendingAcks::new(Arc::new(Semaphore::new(0))));
+        let entry =
+            WriterEntry::new(writer, PendingAcks::new(Arc::new(Semaphore::new(0)), watch::Sender::new(0)));
         let version = self.add_writer(&mut state, key, entry, now);
         self.send(state.lease_mut(version), now);
         Ok((Attached { sender: self, key }, acks))

@@ -1,5 +1,6 @@
 //! The append path.
 //!
+//! [`packer`] collects an appender's records into frames, by the rules of [`framing`].
 //! [`writer`] is the state machine for one writer's records, [`queue`] gives the writers on a lease their turns, and
 //! [`route`] is what the client knows of that lease. [`lease_sender`] drives the three and sends the requests, [`acks`]
 //! gives the application its outcomes, and [`supervisor`] handles timeouts and failover. [`flood`] moves a busy lease
@@ -9,9 +10,11 @@
 mod acks;
 mod file_sender;
 mod flood;
+mod framing;
 mod lease_sender;
 mod numbered;
 mod offers;
+mod packer;
 mod primary_check;
 mod queue;
 mod route;
@@ -26,24 +29,30 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coordinator_client::Purpose;
+use protocol::frame::{MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES};
+use protocol::level::{Feature, Level};
 use protocol::messages::members::FindLeader;
 use protocol::messages::namespace::Opened;
 use protocol::messages::tokens::GetWriterId;
+use protocol::pack::{Compression, NewRecord};
 use protocol::{Access, ChunkSize, FileId, Rights, WriterId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub use self::acks::Ack;
-use self::acks::AckSender;
 use self::file_sender::FileSender;
 pub(crate) use self::file_sender::FileSenders;
 pub use self::numbered::NumberedOutcome;
+use self::packer::{Admitted, Packer};
 pub(crate) use self::primary_check::PrimaryCheck;
-use self::writer::Deadlines;
 use crate::{AppendError, Bucket, Client, Error};
 
 /// What a record counts for against [`AppendOptions::max_outstanding_bytes`] beyond its payload, so that the number
 /// of tiny records is bounded too.
 const RECORD_OVERHEAD_BYTES: usize = 256;
+const PACKED_RECORD_OVERHEAD_BYTES: usize = 16;
+
+/// The longest that a pack may be held open.
+const LINGER_MAX: Duration = Duration::from_secs(3600);
 
 /// The settings of one [`Appender`], for [`Client::appender_with`].
 #[derive(Clone, Debug)]
@@ -60,6 +69,17 @@ pub struct AppendOptions {
     /// every record of its bucket that was acknowledged before it was appended, even on a wide file. With the default,
     /// `None`, the appender goes wherever there is most room.
     pub bucket: Option<Bucket>,
+    /// How long a record waits for others to be packed and compressed with, up to an hour. A pack goes sooner if it is full,
+    /// or at a [`flush`](Appender::flush). With the default, `None`, it waits for [`DEFAULT_LINGER`](Self::DEFAULT_LINGER),
+    /// and only while nobody awaits its [`Ack`].
+    pub linger: Option<Duration>,
+    /// By default, packs are compressed with zstd wherever that saves a tenth.
+    pub compression: Compression,
+}
+
+impl AppendOptions {
+    /// How long a record that nobody awaits is held for others: 20 ms.
+    pub const DEFAULT_LINGER: Duration = Duration::from_millis(20);
 }
 
 impl Default for AppendOptions {
@@ -69,6 +89,8 @@ impl Default for AppendOptions {
             give_up_after: protocol::messages::layout::DEFAULT_RETRY_TIME,
             max_outstanding_bytes: 16 << 20,
             bucket: None,
+            linger: None,
+            compression: Compression::default(),
         }
     }
 }
@@ -82,26 +104,20 @@ impl Default for AppendOptions {
 /// not in the order of their acknowledgements, even if one was dropped before the other was opened. Use one appender,
 /// or one [bucket](AppendOptions::bucket), for records whose order matters.
 ///
-/// It batches, retries and fails over by itself. It is bound to the file, not to its name, and so follows a rename.
+/// It packs, compresses, retries and fails over by itself. It is bound to the file, not to its name, and so follows a rename.
 /// Records that are outstanding when it is dropped are still sent, but call [`flush`](Self::flush) before the program
 /// exits.
 pub struct Appender {
     sender: Arc<FileSender>,
-    /// The writer id that it sends in requests.
-    sent_writer: WriterId,
-    /// The writer id that the primary stores. Under a token, it is derived from `sent_writer` and the token.
+    packer: Arc<Packer>,
+    /// The writer id that the primary stores. Under a token, it is derived from the packer's and the token.
     writer: WriterId,
-    give_up_after: Duration,
-    room: Arc<Semaphore>,
     room_bytes: usize,
 }
 
 /// A valid record that has room in its appender's queue, and is yet to be [submitted](Appender::submit). Dropping it frees
 /// the room.
-pub struct Reservation {
-    data: Bytes,
-    permit: OwnedSemaphorePermit,
-}
+pub struct Reservation(OwnedSemaphorePermit);
 
 impl Client {
     /// Opens a file for appending, and creates it if it is missing.
@@ -111,6 +127,9 @@ impl Client {
 
     /// Opens a file for appending, with the given options. Each call makes a new writer, with an id of its own.
     pub async fn appender_with(&self, path: &str, options: AppendOptions) -> Result<Appender, Error> {
+        if options.linger.is_some_and(|linger| linger > LINGER_MAX) {
+            return Err(Error::Invalid("a linger can be at most an hour".to_owned()));
+        }
         let opened = self.open_for_appending(path, &options).await?;
         let writer = WriterId(runtime::random());
         let preparing =
@@ -120,15 +139,9 @@ impl Client {
         let stored_writer = prepared.and(stored_writer)?;
         self.declare_retry_time(opened.file, options.give_up_after).await?;
         let room_bytes = options.max_outstanding_bytes.clamp(1, Semaphore::MAX_PERMITS);
-        let room = Arc::new(Semaphore::new(room_bytes));
-        Ok(Appender {
-            sender: FileSender::get(self, &opened, options.bucket),
-            sent_writer: writer,
-            writer: stored_writer,
-            give_up_after: options.give_up_after,
-            room,
-            room_bytes,
-        })
+        let sender = FileSender::get(self, &opened, options.bucket);
+        let packer = Arc::new(Packer::new(sender.clone(), writer, room_bytes, &options));
+        Ok(Appender { sender, packer, writer: stored_writer, room_bytes })
     }
 
     /// Coordinators that restart without one of their members elect no leader for longer than a call's timeout, and a
@@ -162,59 +175,118 @@ impl Appender {
     /// [`Error::EmptyRecord`] or [`Error::RecordTooLarge`] for a bad length, and the reason for closing once the
     /// appender [is closed](Self::is_closed).
     pub async fn append(&self, data: impl Into<Bytes>) -> Result<Ack, Error> {
-        self.submit(self.reserve(data.into()).await?, None)
+        let data = data.into();
+        let record = NewRecord::of(&data);
+        self.submit(self.reserve(record).await?, record, Some(&data), None)
+    }
+
+    /// Like [`append`](Self::append), for a record that is borrowed, and may have a key and headers. It is copied straight
+    /// into its pack, so this is also the fastest way to append small records.
+    ///
+    /// # Errors
+    ///
+    /// Also [`Error::Invalid`] if a header's name is empty, or if the key and headers take over 64 KiB in a pack.
+    pub async fn append_record(&self, record: NewRecord<'_>) -> Result<Ack, Error> {
+        self.submit(self.reserve(record).await?, record, None, None)
     }
 
     /// The first half of [`append`](Self::append), which checks the record and waits for room.
     #[doc(hidden)]
-    pub async fn reserve(&self, data: Bytes) -> Result<Reservation, Error> {
-        Error::check_record(data.len(), self.max_record_bytes())?;
-        let room = self.room_bytes.min(data.len() + RECORD_OVERHEAD_BYTES) as u32;
-        let acquired = self.room.clone().acquire_many_owned(room).await;
-        let permit = acquired.map_err(|_| self.sender.closing_cause(self.sent_writer))?;
-        Ok(Reservation { data, permit })
+    pub async fn reserve(&self, record: NewRecord<'_>) -> Result<Reservation, Error> {
+        match self.try_reserve(record) {
+            Some(reservation) => Ok(reservation),
+            None => Box::pin(self.wait_for_room(record)).await,
+        }
     }
 
-    /// The second half, which queues the record. A `deadline` replaces `give_up_after` for this record. Outcomes come in
-    /// order, so it counts only once the earlier records are acknowledged.
+    /// `None` if [`reserve`](Self::reserve) would wait or fail.
     #[doc(hidden)]
-    pub fn submit(&self, reservation: Reservation, deadline: Option<runtime::Instant>) -> Result<Ack, Error> {
-        let Reservation { data, permit } = reservation;
-        assert!(Arc::ptr_eq(permit.semaphore(), &self.room), "the reservation is another appender's");
-        let deadline = deadline.unwrap_or_else(|| runtime::now() + self.give_up_after);
-        let (outcome_sender, outcome) = oneshot::channel();
-        let ack = AckSender { outcome: outcome_sender, room: permit.num_permits() as u32 };
-        let sequence = self.sender.append(self, data, Deadlines::at(deadline), ack)?;
-        permit.forget();
-        Ok(Ack { sequence, outcome })
+    pub fn try_reserve(&self, record: NewRecord<'_>) -> Option<Reservation> {
+        check_record(&record, self.chunk_size(), self.level()).ok()?;
+        self.packer.room.clone().try_acquire_many_owned(self.room_for(&record)).ok().map(Reservation)
     }
 
-    /// Waits for the outcome of every record queued so far.
+    /// Fails if the cluster doesn't take such a record.
+    #[doc(hidden)]
+    pub async fn check(&self, record: NewRecord<'_>) -> Result<(), Error> {
+        check_record(&record, self.chunk_size(), Level::NEWEST)?;
+        if check_record(&record, self.chunk_size(), self.level()).is_err() {
+            let client = &self.sender.client;
+            client.shared.coordinators.learn_level(client.config().connect_timeout).await;
+            check_record(&record, self.chunk_size(), self.level())?;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_room(&self, record: NewRecord<'_>) -> Result<Reservation, Error> {
+        self.check(record).await?;
+        let room = self.room_for(&record);
+        self.packer.close_if_holding_over(self.room_bytes - room as usize);
+        let acquired = self.packer.room.clone().acquire_many_owned(room).await;
+        acquired.map(Reservation).map_err(|_| self.sender.closing_cause(self.packer.writer))
+    }
+
+    fn room_for(&self, record: &NewRecord<'_>) -> u32 {
+        let overhead =
+            if self.packer.framing().packs() { PACKED_RECORD_OVERHEAD_BYTES } else { RECORD_OVERHEAD_BYTES };
+        self.room_bytes.min(record.appended_bytes() + overhead) as u32
+    }
+
+    fn level(&self) -> Level {
+        self.sender.client.shared.identity.level()
+    }
+
+    /// The second half, which queues the record that was reserved for. Giving its value as `shared_value` too may save a
+    /// copy. A `deadline` replaces `give_up_after` for this record and its pack. Outcomes come in order, so it counts only
+    /// once the earlier records are acknowledged.
+    #[doc(hidden)]
+    pub fn submit(
+        &self,
+        Reservation(permit): Reservation,
+        record: NewRecord<'_>,
+        shared_value: Option<&Bytes>,
+        deadline: Option<runtime::Instant>,
+    ) -> Result<Ack, Error> {
+        assert!(Arc::ptr_eq(permit.semaphore(), &self.packer.room), "the reservation is another appender's");
+        let ack = self.packer.push(Admitted {
+            record,
+            shared_value,
+            room: permit.num_permits() as u32,
+            deadline,
+        })?;
+        permit.forget();
+        Ok(ack)
+    }
+
+    /// Sends every record queued so far, and waits for their outcomes.
     ///
     /// # Errors
     ///
     /// Fails if any of this appender's records has, and with [`AppendError::Unknown`] if any of those may be in the
     /// file. So once a flush has failed, every later one does.
     pub async fn flush(&self) -> Result<(), AppendError> {
-        let Some(flushed) = self.sender.flush(self.sent_writer) else { return Ok(()) };
-        flushed.await.unwrap_or_else(|_| Err(acks::stopped()))
+        let late_refusal = self.packer.close_now();
+        if let Some(flushed) = self.sender.flush(self.packer.writer) {
+            acks::or_stopped(flushed.await)?;
+        }
+        late_refusal.map_or(Ok(()), Err)
     }
 
     /// Whether one of the appender's records has failed, or it has learned that its file was removed or that its token no
     /// longer allows appending. It then takes no more records, even if the cause passes, so that no record follows a gap.
     /// A new appender starts afresh.
     pub fn is_closed(&self) -> bool {
-        self.room.is_closed() || self.sender.has_fatal_error()
+        self.packer.room.is_closed() || self.sender.has_fatal_error()
     }
 
     /// The error that [`append`](Self::append) gives, if the appender [is closed](Self::is_closed).
     pub fn closing_cause(&self) -> Option<Error> {
-        self.is_closed().then(|| self.sender.closing_cause(self.sent_writer))
+        self.is_closed().then(|| self.sender.closing_cause(self.packer.writer))
     }
 
     /// The error that an outstanding record would fail with if it timed out now.
     pub fn timeout_cause(&self) -> Error {
-        self.sender.timeout_cause(self.sent_writer)
+        self.sender.timeout_cause(self.packer.writer)
     }
 
     /// The id that readers see on this appender's records, as [`Record::writer`](crate::Record::writer).
@@ -232,16 +304,39 @@ impl Appender {
         self.sender.chunk_size
     }
 
-    /// The length of the longest record that [`append`](Self::append) takes: 256 KiB, unless chunks are too small for
-    /// that.
+    /// The length of the longest record that [`append`](Self::append) takes: 1 MiB, unless chunks are too small for
+    /// that. It is 256 KiB until the cluster's upgrade is finalized.
     pub fn max_record_bytes(&self) -> usize {
-        self.sender.chunk_size.max_record_bytes()
+        self.sender.chunk_size.max_record_bytes_at(self.level())
     }
+}
+
+#[inline]
+fn check_record(record: &NewRecord<'_>, chunk_size: ChunkSize, level: Level) -> Result<(), Error> {
+    let bytes = record.value.len();
+    Error::check_record(bytes, chunk_size.max_record_bytes())?;
+    if !record.is_plain() {
+        if record.headers.iter().any(|(name, _)| name.is_empty()) {
+            return Err(Error::Invalid("a header's name can't be empty".to_owned()));
+        }
+        // A pack's payload has one byte besides its records.
+        let added = 1 + record.packed_bytes_max() - bytes;
+        let limit = (MAX_PAYLOAD_BYTES - MAX_RECORD_BYTES).min(chunk_size.max_payload_bytes() - bytes);
+        if added > limit {
+            return Err(Error::Invalid(format!(
+                "the record's key and headers take {added} bytes, which is over the limit of {limit}"
+            )));
+        }
+    }
+    if !record.is_plain() || bytes > chunk_size.max_record_bytes_at(level) {
+        level.require(Feature::Packs)?;
+    }
+    Ok(())
 }
 
 impl Drop for Appender {
     fn drop(&mut self) {
-        self.sender.detach(self.sent_writer);
+        self.packer.detach();
     }
 }
 

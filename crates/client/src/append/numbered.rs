@@ -3,25 +3,32 @@
 //! A batch goes in parts, each of which is one request, and so is taken whole or not at all. The coordinators say which
 //! writer and sequence numbers a part has, so a second process's copy of it is an ordinary resend.
 
+use std::borrow::Cow;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use protocol::frame::HEADER_BYTES;
-use protocol::level::Added;
+use protocol::level::{Added, Level};
 use protocol::messages::batches::{
     BatchId, Claim, ClaimBatch, FinishBatch, FirstRecord, Placement, RETRY_WINDOW,
 };
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 use protocol::messages::producers::{ProducerEpoch, RegisterProducer};
+use protocol::pack::{Compression, NewRecord};
 use protocol::{ChunkSize, Fingerprint, Nonce, Offset, Sequence, WriterId};
 use runtime::Instant;
+use tokio::sync::oneshot;
 
+use super::acks::{self, FrameOutcome};
+use super::framing::{Frame, Framing};
 use super::writer::{self, Deadlines};
-use super::{Ack, Appender};
+use super::{Appender, check_record};
 use crate::{AppendError, Client, Error};
 
+/// Every sender of a part must make the same packs, so this is no setting.
+const PACK_BYTES: usize = 256 << 10;
 const IDLE_WRITERS_MAX: usize = 16;
 /// How long the coordinators get to note a part's outcome. If they don't, a retry sends it again, and readers drop it.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,10 +48,25 @@ pub struct Numbering {
 /// The outcome of [`Appender::append_numbered`].
 #[derive(Debug)]
 pub struct NumberedOutcome {
-    /// One for each record.
+    /// One for each record that is within `record_bytes_max`.
     pub offsets: Vec<Offset>,
+    /// A batch that was first sent before the cluster's upgrade was finalized keeps the limit of that time.
+    pub record_bytes_max: usize,
     /// All of the batch was known to be stored, so nothing was sent.
     pub is_repeat: bool,
+}
+
+/// What the coordinators say of one part.
+struct Claimed {
+    batch: BatchId,
+    proposed: FirstRecord,
+    first: FirstRecord,
+    state: PartState,
+}
+
+enum PartState {
+    ToSend { look_back_to: Offset, substitute: Option<WriterId> },
+    Stored(Placement),
 }
 
 impl Numbering {
@@ -59,9 +81,13 @@ impl Numbering {
         })
     }
 
-    fn take_writer(&self) -> FirstRecord {
-        let new = || FirstRecord { writer: WriterId(runtime::random()), sequence: Sequence(0) };
-        self.idle_writers.lock().pop().unwrap_or_else(new)
+    fn take_writer(&self, is_packed: bool) -> FirstRecord {
+        let new = || FirstRecord {
+            writer: WriterId(runtime::random()),
+            sequence: Sequence(0),
+            is_packed: is_packed.into(),
+        };
+        self.idle_writers.lock().pop().filter(|idle| *idle.is_packed == is_packed).unwrap_or_else(new)
     }
 
     fn give_back_writer(&self, next: FirstRecord) {
@@ -102,11 +128,29 @@ impl Appender {
         &self,
         producer: &[u8],
         epoch: Option<ProducerEpoch>,
-        mut digest: Fingerprint,
-        mut records: &[Bytes],
+        digest: Fingerprint,
+        records: &[Bytes],
         deadline: Instant,
     ) -> Result<NumberedOutcome, Error> {
-        records.iter().try_for_each(|record| Error::check_record(record.len(), self.max_record_bytes()))?;
+        self.append_numbered_like(NewRecord::default(), producer, epoch, digest, records, deadline).await
+    }
+
+    /// The same, where every record gets the key and headers of `like`. The digest must cover those too.
+    #[doc(hidden)]
+    pub async fn append_numbered_like(
+        &self,
+        like: NewRecord<'_>,
+        producer: &[u8],
+        epoch: Option<ProducerEpoch>,
+        mut digest: Fingerprint,
+        records: &[Bytes],
+        deadline: Instant,
+    ) -> Result<NumberedOutcome, Error> {
+        let record_bytes_max = self.chunk_size().max_record_bytes();
+        let level = if like.is_plain() { Level::NEWEST } else { self.level() };
+        records
+            .iter()
+            .try_for_each(|value| check_record(&NewRecord { value, ..like }, self.chunk_size(), level))?;
         let name = Fingerprint::of(producer);
         if let Some(epoch) = epoch {
             digest = Fingerprint::of_parts([digest.as_bytes(), &epoch.0.to_le_bytes()[..]]);
@@ -115,46 +159,76 @@ impl Appender {
         let mut producer = epoch.map(|epoch| (name, epoch));
         let turn = self.sender.numbering.turn_of(name);
         let _turn = runtime::timeout_at(deadline, turn.lock()).await.map_err(|_| self.timeout_cause())?;
-        let (mut offsets, mut is_repeat) = (Vec::with_capacity(records.len()), !records.is_empty());
-        while !records.is_empty() {
-            let part;
-            (part, records) = records.split_at(part_length(records, self.chunk_size()));
-            let (first, outcome) = self
-                .append_part(BatchId { file: self.file(), digest }, producer.take(), part, deadline)
-                .await?;
+        let mut outcome = NumberedOutcome {
+            offsets: Vec::with_capacity(records.len()),
+            record_bytes_max,
+            is_repeat: !records.is_empty(),
+        };
+        let mut records = Cow::from(records);
+        while outcome.offsets.len() < records.len() {
+            let claimed =
+                self.claim(BatchId { file: self.file(), digest }, producer.take(), deadline).await?;
+            let first = claimed.first;
+            if outcome.offsets.is_empty() && !*first.is_packed {
+                outcome.record_bytes_max = self.chunk_size().max_record_bytes_at(Level::OLDEST);
+                records.to_mut().retain(|record| record.len() <= outcome.record_bytes_max);
+            }
+            let rest = &records[outcome.offsets.len()..];
+            let part =
+                rest.get(..part_length(rest, like, self.chunk_size())).ok_or_else(|| bad_claim("limits"))?;
+            outcome.is_repeat &= matches!(claimed.state, PartState::Stored(_));
+            outcome.offsets.extend(self.append_part(claimed, part, like, deadline).await?);
             // A part's id depends on the last one's claim. So if one is appended anew, so are the rest, and they follow it.
             let claim = [first.writer.0, first.sequence.0, part.len() as u64].map(u64::to_le_bytes);
             digest = Fingerprint::of_parts([digest.as_bytes(), claim.as_flattened()]);
-            offsets.extend(outcome.offsets);
-            is_repeat &= outcome.is_repeat;
         }
-        Ok(NumberedOutcome { offsets, is_repeat })
+        Ok(outcome)
     }
 
-    async fn append_part(
+    async fn claim(
         &self,
         batch: BatchId,
         producer: Option<(Fingerprint, ProducerEpoch)>,
-        records: &[Bytes],
         deadline: Instant,
-    ) -> Result<(FirstRecord, NumberedOutcome), Error> {
+    ) -> Result<Claimed, Error> {
         let client = &self.sender.client;
         let bucket = self.sender.bucket.expect("only a bucket keeps a numbered batch's senders in order");
         // From here on another process may send under this writer, so it is used again only on the coordinators' word.
-        let proposed = self.sender.numbering.take_writer();
+        let proposed =
+            self.sender.numbering.take_writer(self.packer.framing().compression() == Compression::Zstd);
         let request = ClaimBatch { batch, bucket, proposed, producer: producer.into() };
         let claim = runtime::timeout_at(deadline, client.call(&request)).await;
         let late =
             || Error::Unavailable("the coordinators didn't give the batch a writer in time".to_owned());
-        let (first, look_back_to, substitute) =
-            match claim.ok().filter(|_| runtime::now() < deadline).ok_or_else(late)?? {
-                Claim::Send { first, look_back_to, substitute } => (first, look_back_to, *substitute),
-                Claim::BadEpoch(_, bad) => return Err(Error::BadEpoch(bad)),
-                Claim::Stored { first, placement } => {
-                    let offsets = offsets_in(&placement, records).ok_or_else(|| bad_claim("offsets"))?;
-                    return Ok((first, NumberedOutcome { offsets, is_repeat: true }));
-                }
-            };
+        let (first, state) = match claim.ok().filter(|_| runtime::now() < deadline).ok_or_else(late)?? {
+            Claim::Send { first, look_back_to, substitute } => {
+                (first, PartState::ToSend { look_back_to, substitute: *substitute })
+            }
+            Claim::Stored { first, placement } => (first, PartState::Stored(placement)),
+            Claim::BadEpoch(_, bad) => return Err(Error::BadEpoch(bad)),
+        };
+        Ok(Claimed { batch, proposed, first, state })
+    }
+
+    /// Gives the offset of each record.
+    async fn append_part(
+        &self,
+        claimed: Claimed,
+        records: &[Bytes],
+        like: NewRecord<'_>,
+        deadline: Instant,
+    ) -> Result<Vec<Offset>, Error> {
+        let Claimed { batch, proposed, first, state } = claimed;
+        let client = &self.sender.client;
+        let pack_bytes = if *first.is_packed { PACK_BYTES } else { 0 };
+        let frames = Framing::new(pack_bytes, Compression::Zstd, self.chunk_size()).frames(records, like);
+        let (look_back_to, substitute) = match state {
+            PartState::ToSend { look_back_to, substitute } => (look_back_to, substitute),
+            PartState::Stored(placement) => {
+                let offsets = offsets_in(&placement, &frames).ok_or_else(|| bad_claim("offsets"))?;
+                return Ok(record_offsets(&frames, &offsets));
+            }
+        };
         let next = first.sequence.0.checked_add(records.len() as u64).filter(|next| *next < u64::MAX / 2);
         let next = FirstRecord { sequence: Sequence(next.ok_or_else(|| bad_claim("numbers"))?), ..first };
         if first != proposed {
@@ -170,13 +244,13 @@ impl Appender {
                 .unwrap_or(false)
         };
         let sent_as = FirstRecord { writer: substitute.unwrap_or(first.writer), ..first };
-        let (_writer, acks) = self.sender.append_claimed(sent_as, look_back_to, records, deadlines)?;
+        let (_writer, acks) = self.sender.append_claimed(sent_as, look_back_to, &frames, deadlines)?;
         match offsets_of(acks).await {
             Ok(offsets) => {
                 if finish(Some(placement_of(&offsets, self.chunk_size()))).await && first == proposed {
                     self.sender.numbering.give_back_writer(next);
                 }
-                Ok((first, NumberedOutcome { offsets, is_repeat: false }))
+                Ok(record_offsets(&frames, &offsets))
             }
             Err(AppendError::Refused(cause)) => {
                 finish(None).await;
@@ -192,20 +266,27 @@ fn bad_claim(what: &str) -> Error {
     Error::Unavailable(format!("the coordinators have {what} for this batch that don't fit its records"))
 }
 
-/// The records of one request all have the same outcome.
-async fn offsets_of(acks: Vec<Ack>) -> Result<Vec<Offset>, AppendError> {
+/// The frames of one request all have the same outcome.
+async fn offsets_of(acks: Vec<oneshot::Receiver<FrameOutcome>>) -> Result<Vec<Offset>, AppendError> {
     let mut offsets = Vec::with_capacity(acks.len());
     for ack in acks {
-        offsets.push(ack.await?);
+        offsets.push(acks::or_stopped(ack.await)?);
     }
     Ok(offsets)
 }
 
+fn record_offsets(frames: &[Frame], offsets: &[Offset]) -> Vec<Offset> {
+    let of_frame =
+        |(frame, &offset): (&Frame, &Offset)| (0..frame.records()).map(move |nth| offset + u64::from(nth));
+    frames.iter().zip(offsets).flat_map(of_frame).collect()
+}
+
 /// How many of the records go in the next request. Every process must divide a batch in the same way.
-fn part_length(records: &[Bytes], chunk_size: ChunkSize) -> usize {
+fn part_length(records: &[Bytes], like: NewRecord<'_>, chunk_size: ChunkSize) -> usize {
     let mut bytes = 0;
-    let fits = |record: &&Bytes| {
-        bytes += HEADER_BYTES + record.len();
+    let fits = |value: &&Bytes| {
+        bytes += HEADER_BYTES
+            + if like.is_plain() { value.len() } else { 1 + NewRecord { value, ..like }.packed_bytes_max() };
         bytes <= writer::request_bytes_max(chunk_size)
     };
     records.iter().take(MAX_OUTSTANDING_RECORDS as usize).take_while(fits).count().max(1)
@@ -216,16 +297,16 @@ fn placement_of(offsets: &[Offset], chunk_size: ChunkSize) -> Placement {
     runs.map(|run| run[0]..=run[run.len() - 1]).collect()
 }
 
-/// The inverse of [`placement_of`]. `None` if the records can't be placed so.
-fn offsets_in(placement: &Placement, records: &[Bytes]) -> Option<Vec<Offset>> {
-    let (mut offsets, mut records) = (Vec::with_capacity(records.len()), records.iter());
+/// The inverse of [`placement_of`]. `None` if the frames can't be placed so.
+fn offsets_in(placement: &Placement, frames: &[Frame]) -> Option<Vec<Offset>> {
+    let (mut offsets, mut frames) = (Vec::with_capacity(frames.len()), frames.iter());
     for run in placement {
         let mut at = run.start().0;
         while at <= run.end().0 {
             offsets.push(Offset(at));
-            at = at.checked_add((HEADER_BYTES + records.next()?.len()) as u64)?;
+            at = at.checked_add(frames.next()?.bytes() as u64)?;
         }
         offsets.last().filter(|last| *last == run.end())?;
     }
-    records.next().is_none().then_some(offsets)
+    frames.next().is_none().then_some(offsets)
 }

@@ -12,9 +12,10 @@ use protocol::{
 };
 use runtime::Instant;
 
+use super::framing::Frame;
 use super::offers::OfferPicker;
 use super::route::Route;
-use super::writer::{KnownCommitMark, Outcome, Reply, RequestId, Writer};
+use super::writer::{Deadlines, KnownCommitMark, Outcome, Reply, RequestId, Writer};
 use crate::Config;
 
 fn at(milliseconds: u64) -> Instant {
@@ -49,7 +50,11 @@ impl Harness {
     fn push(&mut self, count: u64) {
         for _ in 0..count {
             let sequence = self.writer.outstanding().end;
-            self.writer.push(Bytes::from_static(b"data"), 0, super::Deadlines::at(at(sequence)), sequence);
+            self.writer.push(
+                Frame::new(None, Bytes::from_static(b"data")),
+                Deadlines::at(at(sequence)),
+                sequence,
+            );
         }
     }
 

@@ -1,25 +1,29 @@
 //! The state machine for one writer's records: which are outstanding, what to send next, and what each reply means
-//! (S8, S9). It does no IO.
+//! (S8, S9). It does no IO. The records of a pack are sent, resent and answered together, so here a pack counts as one record.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use protocol::frame::{HEADER_BYTES, Header, Kind};
+use protocol::frame::{Header, Kind};
 use protocol::messages::batches::FirstRecord;
-use protocol::messages::data::{MAX_APPEND_BYTES, MAX_OUTSTANDING_RECORDS};
+use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 use protocol::{ChunkSize, Offset, Sequence, WriterId};
 use runtime::Instant;
 
+use super::framing::Frame;
 use crate::Config;
 
 /// How many records an idle writer keeps room for.
 const IDLE_QUEUE_RECORDS: usize = 16;
 
-/// The limit on one request. A primary takes a request whole or not at all, so one that spanned many chunks might fit in
-/// no lease.
+/// Every release takes this much, and divides numbered batches by it (S23).
+const REQUEST_BYTES_MAX: usize = 1 << 20;
+
+/// The limit on one request, unless a single frame is larger. A primary takes a request whole or not at all, so one that
+/// spanned many chunks might fit in no lease.
 pub fn request_bytes_max(chunk_size: ChunkSize) -> usize {
-    MAX_APPEND_BYTES.min(chunk_size.bytes() as usize)
+    REQUEST_BYTES_MAX.min(chunk_size.bytes() as usize)
 }
 
 /// One writer's queue of outstanding records. Each record carries a `T`, which comes back with its [`Outcome`].
@@ -29,10 +33,11 @@ pub struct Writer<T> {
     request_bytes_max: usize,
     /// Set if other processes may send these records too. They then go in one request, as resends with this bound (S23).
     shared_look_back_to: Option<Offset>,
-    /// The outstanding records, with consecutive sequence numbers from `oldest` on.
+    /// The outstanding records, which have consecutive places in the queue from `oldest` on.
     records: VecDeque<OutstandingRecord<T>>,
     oldest: u64,
     next_to_send: u64,
+    next_sequence: Sequence,
     unsent_bytes: usize,
     /// The requests in flight, with consecutive ids from `first_request_id` on. All are under one lease.
     inflight: VecDeque<InflightRequest>,
@@ -61,8 +66,8 @@ impl Deadlines {
 }
 
 struct OutstandingRecord<T> {
-    payload: Bytes,
-    payload_checksum: u32,
+    frame: Frame,
+    sequence: Sequence,
     deadlines: Deadlines,
     /// The commit mark of the lease that it was first sent to, as known then. No copy of it can be before that
     /// (S9, W6). A send that was refused doesn't count.
@@ -74,13 +79,13 @@ struct OutstandingRecord<T> {
 
 impl<T> OutstandingRecord<T> {
     fn frame_bytes(&self) -> usize {
-        HEADER_BYTES + self.payload.len()
+        self.frame.bytes()
     }
 }
 
 /// A request that has been sent. It keeps its reply until all earlier requests have theirs.
 struct InflightRequest {
-    sequences: Range<u64>,
+    places: Range<u64>,
     bytes: usize,
     reply: Option<Reply>,
 }
@@ -121,8 +126,8 @@ pub struct Batch<'a, T> {
     pub oldest_outstanding: Sequence,
     pub bytes: usize,
     writer: &'a Writer<T>,
-    sequences: Range<u64>,
-    /// The first sequence number that is being sent for the first time. Earlier records are marked as resent.
+    places: Range<u64>,
+    /// The first place that is being sent for the first time. Earlier records are marked as resent.
     first_new: u64,
 }
 
@@ -132,23 +137,24 @@ impl<T> Batch<'_, T> {
     }
 
     pub fn frames(&self) -> impl Iterator<Item = (Header, &Bytes)> {
-        self.sequences.clone().map(|sequence| {
-            let record = &self.writer.records[(sequence - self.writer.oldest) as usize];
+        self.places.clone().map(|place| {
+            let record = &self.writer.records[(place - self.writer.oldest) as usize];
             let kind = match record.look_back_to {
-                Some(look_back_to) if sequence < self.first_new => Kind::Resent { look_back_to },
+                Some(look_back_to) if place < self.first_new => Kind::Resent { look_back_to },
                 _ => Kind::Record,
             };
             let kind =
                 self.writer.shared_look_back_to.map_or(kind, |look_back_to| Kind::Resent { look_back_to });
             let header = Header {
                 kind,
-                payload_bytes: record.payload.len() as u32,
+                payload_bytes: record.frame.payload.len() as u32,
+                pack: record.frame.pack,
                 writer: self.writer.id,
-                sequence: Sequence(sequence),
-                payload_checksum: record.payload_checksum,
+                sequence: record.sequence,
+                payload_checksum: record.frame.payload_checksum,
                 ..Header::PAD
             };
-            (header, &record.payload)
+            (header, &record.frame.payload)
         })
     }
 }
@@ -162,6 +168,7 @@ impl<T> Writer<T> {
             records: VecDeque::new(),
             oldest: 0,
             next_to_send: 0,
+            next_sequence: Sequence(0),
             unsent_bytes: 0,
             inflight: VecDeque::new(),
             first_request_id: 0,
@@ -175,13 +182,12 @@ impl<T> Writer<T> {
     pub fn for_claim(first: FirstRecord, look_back_to: Offset, chunk_size: ChunkSize) -> Self {
         Self {
             shared_look_back_to: Some(look_back_to),
-            oldest: first.sequence.0,
-            next_to_send: first.sequence.0,
+            next_sequence: first.sequence,
             ..Self::new(first.writer, chunk_size)
         }
     }
 
-    /// The records that have no outcome yet.
+    /// The places of the records that have no outcome yet.
     pub fn outstanding(&self) -> Range<u64> {
         self.oldest..self.oldest + self.records.len() as u64
     }
@@ -196,23 +202,17 @@ impl<T> Writer<T> {
         self.oldest < self.next_to_send
     }
 
-    pub fn push(&mut self, payload: Bytes, payload_checksum: u32, deadlines: Deadlines, ack: T) -> Sequence {
+    pub fn push(&mut self, frame: Frame, deadlines: Deadlines, ack: T) {
         assert!(!self.has_given_up, "no record may follow one that its writer gave up on (S8)");
-        let sequence = Sequence(self.outstanding().end);
-        let record = OutstandingRecord {
-            payload,
-            payload_checksum,
-            deadlines,
-            look_back_to: None,
-            may_be_stored: false,
-            ack,
-        };
+        let sequence = self.next_sequence;
+        self.next_sequence = sequence + u64::from(frame.records());
+        let record =
+            OutstandingRecord { frame, sequence, deadlines, look_back_to: None, may_be_stored: false, ack };
         self.unsent_bytes += record.frame_bytes();
         self.records.push_back(record);
-        sequence
     }
 
-    /// Whether a batch should be sent now. There is no linger timer: records accumulate into larger batches only
+    /// Whether a batch should be sent now. Records accumulate into larger batches only
     /// while earlier requests are in flight.
     pub fn wants_to_send(&self, config: &Config) -> bool {
         let should_send =
@@ -243,10 +243,10 @@ impl<T> Writer<T> {
         self.unsent_bytes -= bytes;
         self.wire_bytes += bytes;
         let request_id = RequestId(self.first_request_id + self.inflight.len() as u64);
-        let sequences = first..self.next_to_send;
-        self.inflight.push_back(InflightRequest { sequences: sequences.clone(), bytes, reply: None });
-        let oldest_outstanding = Sequence(self.oldest);
-        Some(Batch { request_id, oldest_outstanding, bytes, writer: self, sequences, first_new })
+        let places = first..self.next_to_send;
+        self.inflight.push_back(InflightRequest { places: places.clone(), bytes, reply: None });
+        let oldest_outstanding = self.records[0].sequence;
+        Some(Batch { request_id, oldest_outstanding, bytes, writer: self, places, first_new })
     }
 
     /// Whether the reply to this request still matters. It doesn't once [`Self::resend_outstanding`] has abandoned
@@ -266,7 +266,7 @@ impl<T> Writer<T> {
         let Some(index) = request_id.0.checked_sub(self.first_request_id) else { return };
         let request = &mut self.inflight[index as usize];
         let reply = match reply {
-            Reply::Stored(offsets) if offsets.len() != request.sequences.clone().count() => Reply::InDoubt,
+            Reply::Stored(offsets) if offsets.len() != request.places.clone().count() => Reply::InDoubt,
             reply => reply,
         };
         self.has_failed_request |= !matches!(reply, Reply::Stored(_));
@@ -275,13 +275,13 @@ impl<T> Writer<T> {
         while let Some(request) = self.inflight.pop_front_if(|request| request.reply.is_some()) {
             self.first_request_id += 1;
             match request.reply {
-                Some(Reply::Stored(offsets)) if request.sequences.start <= self.oldest => {
-                    for offset in offsets.into_iter().skip((self.oldest - request.sequences.start) as usize) {
+                Some(Reply::Stored(offsets)) if request.places.start <= self.oldest => {
+                    for offset in offsets.into_iter().skip((self.oldest - request.places.start) as usize) {
                         complete(self.pop().ack, Outcome::Acknowledged(offset));
                     }
                 }
                 Some(Reply::Refused) => {}
-                _ => self.mark_may_be_stored(request.sequences),
+                _ => self.mark_may_be_stored(request.places),
             }
         }
         if self.has_failed_request && self.inflight.is_empty() {
@@ -295,7 +295,7 @@ impl<T> Writer<T> {
         while let Some(request) = self.inflight.pop_front() {
             self.first_request_id += 1;
             if request.reply != Some(Reply::Refused) {
-                self.mark_may_be_stored(request.sequences);
+                self.mark_may_be_stored(request.places);
             }
         }
         // A record whose every send was refused has no copy. It goes as a first send, which costs readers no look-back.
@@ -320,7 +320,7 @@ impl<T> Writer<T> {
         }
         self.has_given_up = true;
         while !self.records.is_empty() {
-            let request = self.inflight.iter().find(|request| request.sequences.contains(&self.oldest));
+            let request = self.inflight.iter().find(|request| request.places.contains(&self.oldest));
             let is_inflight = request.is_some_and(|request| request.reply != Some(Reply::Refused));
             let record = self.pop();
             complete(
@@ -347,9 +347,9 @@ impl<T> Writer<T> {
         record
     }
 
-    fn mark_may_be_stored(&mut self, sequences: Range<u64>) {
-        let index = |sequence: u64| sequence.saturating_sub(self.oldest) as usize;
-        for record in self.records.range_mut(index(sequences.start)..index(sequences.end)) {
+    fn mark_may_be_stored(&mut self, places: Range<u64>) {
+        let index = |place: u64| place.saturating_sub(self.oldest) as usize;
+        for record in self.records.range_mut(index(places.start)..index(places.end)) {
             record.may_be_stored = true;
         }
     }

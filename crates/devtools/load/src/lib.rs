@@ -26,7 +26,7 @@ pub use arrivals::{Arrival, Arrivals, Rate, spread};
 pub use crowd::{Crowd, Offer, Workload};
 pub use followers::Followers;
 pub use layouts::{concurrent_leases, layouts};
-pub use payloads::{Label, MIN_PAYLOAD_BYTES, Payloads};
+pub use payloads::{Label, MAX_PAYLOAD_BYTES, MIN_PAYLOAD_BYTES, Payloads, incompressible};
 pub use popularity::Zipf;
 pub use producer::{Attempt, Observer, Outcome, Pace, Producer, Record, Retry, Route};
 pub use read_back::ReadBack;

@@ -3,15 +3,23 @@
 use std::fmt;
 
 use bytes::{Buf, BufMut, Bytes};
+use checker::Framing;
 use rand::Rng as _;
 use serde::{Deserialize, Serialize};
 
 /// Room for the length, the producer and the sequence number.
 pub const MIN_PAYLOAD_BYTES: usize = 12;
-pub(crate) const MAX_PAYLOAD_BYTES: usize = 256 << 10;
+pub const MAX_PAYLOAD_BYTES: usize = 256 << 10;
 
 /// Larger than any compressor's window, and than a core's caches.
 const POOL_BYTES: usize = 64 << 20;
+
+/// Bytes that no writer can compress, for filling a chunk or a disk. One length always gives the same ones.
+pub fn incompressible(bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    crate::rng(0, &[]).fill_bytes(&mut noise);
+    noise
+}
 
 /// Which record of which producer a payload is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,6 +66,11 @@ impl Payloads {
         }
         let label = Label { producer: payload.get_u32(), sequence: payload.get_u32() };
         (payload == self.body(label, bytes)).then_some(label)
+    }
+
+    /// What a writer can make of these payloads.
+    pub fn framing(&self) -> Framing {
+        Framing::Packed { compressible_bytes: MIN_PAYLOAD_BYTES as u32 }
     }
 
     fn body(&self, label: Label, bytes: usize) -> &[u8] {

@@ -88,7 +88,7 @@ pub(crate) async fn run(
     let mut total = ReadBack::default();
     let mut files = Vec::new();
     // The indexing comes first, so that it isn't timed as reading.
-    for (file, found) in try_join_all(index_files(writers, &readers)).await? {
+    for (file, found) in try_join_all(index_files(writers, payloads, &readers)).await? {
         files.push(file);
         total.add(&found);
     }
@@ -115,7 +115,11 @@ pub(crate) async fn run(
 }
 
 /// Starts a task for each file, hottest first, which indexes its appends and checks them.
-fn index_files(writers: &[Writer], clients: &[Client]) -> Vec<Task<Result<(FileCheck, ReadBack), Error>>> {
+fn index_files(
+    writers: &[Writer],
+    payloads: &Payloads,
+    clients: &[Client],
+) -> Vec<Task<Result<(FileCheck, ReadBack), Error>>> {
     let mut by_file = BTreeMap::<_, Vec<u32>>::new();
     for (producer, writer) in (0..).zip(writers) {
         by_file.entry((writer.rank, writer.path.clone())).or_default().push(producer);
@@ -124,6 +128,7 @@ fn index_files(writers: &[Writer], clients: &[Client]) -> Vec<Task<Result<(FileC
         let client = clients[rank % clients.len()].clone();
         // Only descriptions use the id, and a read-back keeps none.
         let mut history = History::new(FileId(rank as u64));
+        history.framing = payloads.framing();
         history.writers.extend(producers.iter().map(|&it| writers[it as usize].sent.lock().take_history()));
         Task::spawn(async move {
             let Opened { file, chunk_size, .. } = client.open(&path, false).await?;

@@ -31,6 +31,8 @@ pub struct BatchId {
 pub struct FirstRecord {
     pub writer: WriterId,
     pub sequence: Sequence,
+    /// Whether the records go in compressed packs. Every sender must frame them as the first did, even across a finalizing.
+    pub is_packed: Since<1, bool>,
 }
 
 /// Asks what to send a batch as. It gets `proposed`, unless it has been claimed within [`RETRY_WINDOW`].
@@ -58,7 +60,7 @@ pub enum Claim {
     BadEpoch(Added<1>, BadEpoch),
 }
 
-/// The offsets of a batch's first and last records in each chunk. One request's records have no others between them.
+/// The offsets of a batch's first and last frames in each chunk. One request's frames have no others between them.
 pub type Placement = Vec<RangeInclusive<Offset>>;
 
 /// Says what became of a claimed batch. The reply is whether nobody else was told to send it, so that its writer may go on

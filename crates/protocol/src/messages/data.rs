@@ -16,9 +16,9 @@ requests! {
 }
 
 /// The most that an [`Append`] may carry.
-pub const MAX_APPEND_BYTES: usize = 1 << 20;
+pub const MAX_APPEND_BYTES: usize = crate::frame::MAX_FRAME_BYTES;
 
-/// The most records that a writer may have sent and not yet heard about.
+/// The most records that a writer may have sent and not yet heard about. A pack counts as one.
 pub const MAX_OUTSTANDING_RECORDS: u64 = 1 << 14;
 
 /// The most that a [`Read`] may ask for.
@@ -45,6 +45,7 @@ pub struct Append {
 /// Every record of the request is synced on three disks (S5).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Appended {
+    /// One for each frame.
     pub offsets: Vec<Offset>,
     /// A frame boundary. Whatever is first sent from now on will land at or after it (S9).
     pub commit: Offset,

@@ -1,5 +1,7 @@
 //! Making a pack.
 
+use std::str::FromStr;
+
 use bytes::{BufMut, Bytes};
 
 use super::{Times, WITH_TIMES, WITHOUT_TIMES, compression};
@@ -13,6 +15,18 @@ pub enum Compression {
     Zstd,
     /// Never.
     None,
+}
+
+impl FromStr for Compression {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        match name {
+            "zstd" => Ok(Self::Zstd),
+            "none" => Ok(Self::None),
+            _ => Err(r#"the compression is "zstd" or "none""#),
+        }
+    }
 }
 
 /// A record that is to be appended.

@@ -20,6 +20,9 @@ pub struct Gateway {
     /// What all appends under way may hold, before more get 429 [default: 512MiB]
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     memory: Option<u64>,
+    /// How appended records are stored: "zstd", or "none"
+    #[arg(long, value_name = "CODEC", default_value = "zstd", env = "TALLYFS_COMPRESSION")]
+    compression: client::Compression,
     /// Reads and tails at once, before more get 429 [default: 256]
     #[arg(long, value_name = "N")]
     max_reads: Option<NonZero<u32>>,
@@ -38,6 +41,7 @@ impl Gateway {
         let config = Config {
             body_bytes: self.max_body.map_or(usual.body_bytes, |bytes| bytes as usize),
             memory_bytes: self.memory.map_or(usual.memory_bytes, |bytes| bytes as usize),
+            compression: self.compression,
             reads: self.max_reads.map_or(usual.reads, NonZero::get),
             connections: node::connection_limits(usual.connections, self.max_connections),
             timeout: global.cluster.timeout().unwrap_or(usual.timeout),

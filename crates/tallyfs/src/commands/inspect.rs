@@ -3,6 +3,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use protocol::frame::{Header, Kind};
+use protocol::pack::unpack;
 use serde_json::{Value, json};
 use store::{DiskInspection, Inspection, ReplicaInspection, ReplicaLayout};
 
@@ -115,6 +116,7 @@ async fn print_frames(path: &Path, layout: Option<ReplicaLayout>, json: bool) ->
     printed
 }
 
+/// A pack gets a line for each of its records.
 fn print_frame(path: &Path, position: u32, header: &Header, payload: &[u8], json: bool) -> Result<()> {
     let kind = match header.kind {
         Kind::Record => "record",
@@ -122,15 +124,25 @@ fn print_frame(path: &Path, position: u32, header: &Header, payload: &[u8], json
         Kind::Pad => "pad",
         Kind::Void => "void",
     };
-    let (writer, sequence) = (header.writer.to_string(), header.sequence);
-    if json {
-        let (path, data) = (path.to_string_lossy(), BASE64_STANDARD.encode(payload));
-        return output::json(&json!({
-            "path": path, "position": position, "kind": kind, "writer": writer, "seq": sequence, "data": data,
-        }));
+    let writer = header.writer.to_string();
+    let print = |nth: u32, kind: &str, payload: &[u8]| {
+        let (position, sequence) = (position + nth, header.sequence + u64::from(nth));
+        if json {
+            let (path, data) = (path.to_string_lossy(), BASE64_STANDARD.encode(payload));
+            return output::json(&json!({
+                "path": path, "position": position, "kind": kind, "writer": writer, "seq": sequence, "data": data,
+            }));
+        }
+        let preview = payload[..payload.len().min(PREVIEW_BYTES)].escape_ascii();
+        show!("{position:10}  {kind:6}  {writer}  {sequence:10}  {:6}  {preview}", payload.len())
+    };
+    match header.pack.map(|pack| unpack(pack, payload.to_vec().into())) {
+        None => print(0, kind, payload),
+        Some(Ok(pack)) => (0..)
+            .zip(pack.records())
+            .try_for_each(|(nth, record)| print(nth, kind, record.value.unwrap_or_default())),
+        Some(Err(_)) => print(0, "undecodable", payload),
     }
-    let preview = payload[..payload.len().min(PREVIEW_BYTES)].escape_ascii();
-    show!("{position:10}  {kind:6}  {writer}  {sequence:10}  {:6}  {preview}", payload.len())
 }
 
 fn disk_to_json(disk: &DiskInspection) -> Value {

@@ -11,7 +11,7 @@ use protocol::messages::admin::{ClusterStatus, Reason, Status};
 use protocol::messages::heartbeat::Cause;
 
 use crate::freezes::FreezeWatch;
-use crate::harness::{Cluster, TIMEOUT, tallyfs};
+use crate::harness::{Cluster, TIMEOUT, tallyfs, uncompressed};
 use crate::replicas;
 use crate::trial::{MB, Trial, acknowledged};
 
@@ -165,7 +165,7 @@ async fn three_thousand_writers_share_300_files_of_64_mib_chunks() {
 async fn a_reader_that_starts_after_an_acknowledgement_sees_that_record() {
     let cluster = Cluster::small();
     let writers = (0..8_u8).map(async |writer| {
-        let appender = cluster.client().appender("/fresh").await.unwrap();
+        let appender = cluster.client().appender_with("/fresh", uncompressed()).await.unwrap();
         for round in 0..40 {
             let data = [writer, round].repeat(1 + usize::from(round) * 2000);
             let offset = appender.append(data.clone()).await.unwrap().await.unwrap();

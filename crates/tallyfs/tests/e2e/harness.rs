@@ -41,6 +41,8 @@ pub fn tallyfs(arguments: &str) -> Invocation {
 pub fn program(path: impl AsRef<Path>, arguments: &str) -> Invocation {
     let mut command = Command::new(path.as_ref());
     command.args(arguments.split_whitespace()).env_remove("TALLYFS_CLUSTER");
+    // Tests fill chunks with repeated text, which has to take its full size. Their records are still packed.
+    command.env("TALLYFS_COMPRESSION", "none");
     command.env_remove("TALLYFS_TOKEN").env_remove("TALLYFS_TOKEN_FILE").env_remove("TALLYFS_CREDENTIALS");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     Invocation(command)
@@ -291,4 +293,9 @@ pub fn is_healthy(addr: &str) -> bool {
         io::read_to_string(socket)
     };
     ask().is_ok_and(|answer| answer.ends_with("\r\n\r\nok\n"))
+}
+
+/// For a test that fills chunks with repeated bytes, which have to take their full size.
+pub fn uncompressed() -> client::AppendOptions {
+    client::AppendOptions { compression: client::Compression::None, ..Default::default() }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use client::{Client, ReadOptions};
 use local::{Role, Shape};
 
-use crate::harness::{Cluster, TIMEOUT, eventually, is_healthy};
+use crate::harness::{Cluster, TIMEOUT, eventually, is_healthy, uncompressed};
 
 const PATH: &str = "/queue";
 const RECORDS_PER_ROUND: u32 = 200;
@@ -36,7 +36,8 @@ async fn a_flush_waits_for_records_whose_acks_were_dropped_and_a_cancelled_next_
     let mut cluster = Cluster::new(Shape { servers: 4, chunk_bytes: 1 << 20, ..Shape::default() });
     let (client, roles) = (cluster.client(), Vec::from_iter(cluster.plan().nodes.iter().map(|it| it.role)));
     let victims = Vec::from_iter((0..roles.len()).filter(|&nth| roles[nth] != Role::Gateway));
-    let (appender, count) = (client.appender(PATH).await.unwrap(), victims.len() as u32 * RECORDS_PER_ROUND);
+    let (appender, count) =
+        (client.appender_with(PATH, uncompressed()).await.unwrap(), victims.len() as u32 * RECORDS_PER_ROUND);
     let appending = async {
         for (&victim, first) in victims.iter().zip((0..).step_by(RECORDS_PER_ROUND as usize)) {
             cluster.pause(victim);

@@ -6,7 +6,7 @@ use protocol::messages::width::{SetWidth, WidthLimits};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, uncompressed};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -31,7 +31,7 @@ impl WideFile {
             let mut writers = Vec::<(Offset, Appender)>::new();
             // Each writer draws its lease at random.
             while writers.last().is_none_or(|last| last.0.0.abs_diff(writers[0].0.0) < CHUNK_BYTES / 2) {
-                let writer = client.appender("/f").await.unwrap();
+                let writer = client.appender_with("/f", uncompressed()).await.unwrap();
                 writers.push((writer.append("first").await.unwrap().await.unwrap(), writer));
             }
             writers

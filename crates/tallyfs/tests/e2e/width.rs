@@ -9,7 +9,7 @@ use local::Shape;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::harness::{Cluster, Ended, eventually};
+use crate::harness::{Cluster, Ended, eventually, uncompressed};
 use crate::replicas;
 
 const FILE: &str = "/logs/web";
@@ -34,7 +34,9 @@ impl Wide {
         cluster.tallyfs("mkdir /logs").run().ok();
         cluster.tallyfs(&format!("width /logs --min {WIDTH}")).run().ok();
         let (tokio, client) = (Runtime::new().unwrap(), cluster.client());
-        let writers = (0..WRITERS).map(|_| tokio.block_on(client.appender(FILE)).unwrap()).collect();
+        let writers = (0..WRITERS)
+            .map(|_| tokio.block_on(client.appender_with(FILE, uncompressed())).unwrap())
+            .collect();
         let mut wide = Self { cluster, tokio, writers, rounds: 0 };
         wide.append(1);
         wide

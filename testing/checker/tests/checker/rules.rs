@@ -7,7 +7,8 @@ use protocol::frame::HEADER_BYTES;
 use protocol::{FileId, Offset, WriterId};
 use tallyfs_checker::Anomaly::{self, *};
 use tallyfs_checker::{
-    Ack, AppendId, Checker, Delivery, History, Payload, Read, ReadCheck, ReadStart, Report, WriterHistory,
+    Ack, AppendId, Checker, Delivery, Framing, History, Payload, Read, ReadCheck, ReadStart, Report,
+    WriterHistory,
 };
 
 /// Makes each frame 1,000 bytes.
@@ -323,4 +324,50 @@ fn a_trim_excuses_no_repeat_and_no_disorder_in_a_reader() {
     checker.exemptions.look_backs.insert(id(0), Offset(1000));
     assert_eq!(read(&checker, FROM_THE_END, &late), [Reordered]);
     assert_eq!(store(&mut checker, &late), [Reordered]);
+}
+
+/// Two packs, of three records and of two.
+const PACKED: [(u32, u64); 5] = [(0, 0), (1, 1), (2, 2), (3, 3000), (4, 3001)];
+
+fn packed(compressible_bytes: u32, acks: &[(u32, u64)]) -> Checker {
+    let mut history = history(acks);
+    history.framing = Framing::Packed { compressible_bytes };
+    Checker::new(history, 0.0)
+}
+
+#[test]
+fn only_consecutive_records_of_one_writer_may_lie_within_one_frame() {
+    let check = |checker: Checker| anomalies(|report| checker.check_appends(report));
+    assert_eq!(check(packed(0, &PACKED)), []);
+    assert_eq!(check(packed(0, &[(0, 0), (2, 2)])), []);
+    assert_eq!(check(checker(&PACKED)), [Overlap]);
+    for second in [(1, 0), (1, 2), (2, 1), (1, 999)] {
+        assert_eq!(check(packed(0, &[(0, 0), second])), [Overlap], "{second:?}");
+    }
+    assert_eq!(check(packed(u32::MAX, &[(0, 0), (1, 48)])), [Overlap]);
+    assert_eq!(check(packed(u32::MAX, &[(0, 0), (1, 49)])), []);
+
+    let mut history = packed(u32::MAX, &[(0, 0)]).into_history();
+    let other = history.add_writer(WriterHistory::new(WriterId(2)));
+    let [_, second] = [0.0; 2].map(|at| history.send(other, BYTES, at));
+    history.acknowledge(second, Offset(1), 1.0);
+    assert_eq!(check(Checker::new(history, 0.0)), [Overlap]);
+}
+
+#[test]
+fn a_read_of_packs_is_judged_record_by_record() {
+    let checker = packed(0, &PACKED);
+    assert_eq!(read(&checker, Read::FINAL, &PACKED), []);
+    assert_eq!(read(&checker, from(2), &PACKED[2..]), []);
+    assert_eq!(read(&checker, from(1), &PACKED[2..]), [Skipped]);
+    assert_eq!(read(&checker, from(2), &PACKED[1..]), [Reordered]);
+    for nth in 0..PACKED.len() {
+        let without = [&PACKED[..nth], &PACKED[nth + 1..]].concat();
+        assert_eq!(read(&checker, Read::FINAL, &without), [if nth == 4 { FalseEnd } else { Skipped }]);
+        let twice = [&PACKED[..=nth], &PACKED[nth..]].concat();
+        assert!(read(&checker, Read::FINAL, &twice).contains(&Repeated));
+        let mut moved = PACKED;
+        moved[nth].1 += 1;
+        assert!(read(&checker, Read::FINAL, &moved).contains(&Disagreement), "{moved:?}");
+    }
 }

@@ -12,10 +12,11 @@ pub mod catalog;
 mod frames;
 mod gateway;
 pub mod messages;
+mod packs;
 mod raft_storage;
 mod reader;
 mod requests;
 mod store;
 mod text;
 
-targets!(catalog, frames, gateway, messages, raft_storage, reader, requests, store, text);
+targets!(catalog, frames, gateway, messages, packs, raft_storage, reader, requests, store, text);

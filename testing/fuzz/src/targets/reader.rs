@@ -103,6 +103,7 @@ pub fn run(input: &[u8]) {
 
 /// Gives the number of records, all of which are acknowledged.
 async fn write(cluster: &Cluster, input: &mut Input<'_>) -> usize {
+    // This one packs and compresses its records, and the cluster's own client doesn't.
     let other = Client::new([cluster::addr(&cluster.coordinator)], client::Config::default());
     let appenders = [cluster.client.appender(FILE).await.unwrap(), other.appender(FILE).await.unwrap()];
     let mut appended = 0;

@@ -105,7 +105,8 @@ impl AppendTable {
                 event => table.enter(at, &event, source, &mut builders),
             });
         }
-        let index = |(file, FileBuilder { history, records, .. })| {
+        let index = |(file, FileBuilder { mut history, records, .. })| {
+            history.framing = checker::Framing::Packed { compressible_bytes: load::MIN_PAYLOAD_BYTES as u32 };
             (file, FileAppends { checker: Checker::new(history, skew_s), records })
         };
         table.files = builders.into_par_iter().map(index).collect();

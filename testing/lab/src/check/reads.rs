@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use checker::{Delivery, Payload, Read, ReadCheck, ReadStart};
-use protocol::frame::{HEADER_BYTES, MAX_RECORD_BYTES};
+use protocol::frame::HEADER_BYTES;
 use protocol::{FileId, Offset};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -221,7 +221,7 @@ impl<'a> Replay<'a> {
 /// A gap that some record wouldn't fit in is padding. A larger one follows a hand-over, and costs only the pad's
 /// own frame, since the rest of a chunk is never written.
 fn padded(read: &mut OpenRead, gap_bytes: u32) {
-    let too_small = gap_bytes as usize <= MAX_RECORD_BYTES + 2 * HEADER_BYTES;
+    let too_small = gap_bytes as usize <= load::MAX_PAYLOAD_BYTES + 2 * HEADER_BYTES;
     let bytes = if too_small { gap_bytes } else { HEADER_BYTES as u32 };
     read.pads.extend(read.last_record.map(|record| Overhead { record, bytes }));
 }

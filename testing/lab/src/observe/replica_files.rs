@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use load::Payloads;
 use protocol::frame::{HEADER_BYTES, Header, Kind};
+use protocol::pack::unpack;
 use protocol::{Handle, Version};
 use rand::seq::IndexedRandom;
 use rustix::fs::Advice;
@@ -75,7 +76,20 @@ pub fn intact_frames(bytes: &[u8], handle: Handle, payloads: &Payloads) -> Vec<S
         let Some(payload) = bytes.get(position + HEADER_BYTES..position + header.frame_bytes()) else {
             break;
         };
-        frames.extend(payloads.verify(payload).map(|label| StoredFrame { position: position as u32, label }));
+        match header.pack.map(|pack| unpack(pack, payload.to_vec().into())) {
+            None => frames.extend(
+                payloads.verify(payload).map(|label| StoredFrame { position: position as u32, label }),
+            ),
+            Some(Ok(pack)) if header.verify_payload(&bytes[position..]).is_ok() => {
+                let labels = pack.records().map(|record| payloads.verify(record.value?));
+                frames.extend(
+                    (position as u32..)
+                        .zip(labels)
+                        .filter_map(|(position, label)| Some(StoredFrame { position, label: label? })),
+                );
+            }
+            Some(_) => {}
+        }
         position += header.frame_bytes();
     }
     frames

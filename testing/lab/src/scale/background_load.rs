@@ -54,11 +54,14 @@ impl BackgroundLoad {
         let recorder = LatencyRecorder::default();
         for path in paths {
             let (appender, recorder) = (Arc::new(client.appender(path).await?), recorder.clone());
-            appender.append(vec![0; 1024]).await?.await?;
+            appender.append(load::incompressible(1024)).await?.await?;
             self.add(50.0, move || {
                 let (appender, recorder) = (appender.clone(), recorder.clone());
                 async move {
-                    recorder.time(async { Ok(appender.append(vec![0; 1024]).await?.await?) }).await.map(drop)
+                    recorder
+                        .time(async { Ok(appender.append(load::incompressible(1024)).await?.await?) })
+                        .await
+                        .map(drop)
                 }
             });
         }

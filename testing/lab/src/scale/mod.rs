@@ -121,5 +121,5 @@ async fn until(since: Instant, what: &str, holds: impl AsyncFn() -> Result<bool>
 
 /// Appends one record, and returns once it is acknowledged.
 async fn append_one(client: &Client, path: &str, bytes: usize) -> Result<protocol::Offset> {
-    Ok(client.appender(path).await?.append(vec![7; bytes]).await?.await?)
+    Ok(client.appender(path).await?.append(load::incompressible(bytes)).await?.await?)
 }

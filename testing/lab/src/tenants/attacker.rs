@@ -92,7 +92,7 @@ impl Attacker {
         let path = format!("{directory}/data");
         let appender = client.appender(&path).await?;
         for _ in 0..MAX_READ_BYTES.div_ceil(200_000) {
-            appender.append(vec![7; 200_000]).await?.await?;
+            appender.append(load::incompressible(200_000)).await?.await?;
         }
         let file = client.open(&path, false).await?.file;
         let lease = crate::scale::next_lease(&client, file, Version(0)).await?;

@@ -96,7 +96,7 @@ impl Bystander {
 }
 
 fn record() -> Vec<u8> {
-    vec![7; 1000]
+    load::incompressible(1000)
 }
 
 pub async fn append_one(client: Client, path: String) -> Result<()> {

@@ -269,7 +269,11 @@ fn new_claim(it: &Sender) -> ClaimBatch {
     ClaimBatch {
         batch: BatchId { file: data_file(it), digest: protocol::Fingerprint::of(&number.to_le_bytes()) },
         bucket: client::Bucket::of(b"key"),
-        proposed: FirstRecord { writer: WriterId(number), sequence: protocol::Sequence(0) },
+        proposed: FirstRecord {
+            writer: WriterId(number),
+            sequence: protocol::Sequence(0),
+            is_packed: false.into(),
+        },
         producer: None.into(),
     }
 }

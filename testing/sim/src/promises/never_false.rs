@@ -3,7 +3,7 @@
 //! Nor falsely refused: a record that its writer was told isn't in the file never turns up there. That is
 //! one of the rules that [`read_once`](super::read_once) applies.
 
-use protocol::frame::{Header, Kind};
+use protocol::frame::{Codec, Header, Kind};
 use protocol::{FileId, LeaseId, Offset};
 
 use super::frames;
@@ -24,7 +24,9 @@ pub(crate) fn on_acknowledgement(
     let chunk = wire_state.chunks.entry(lease.handle(cluster.chunk_size().index_of(offset))).or_default();
     let taken = frames(chunk.bytes.get(position..).unwrap_or_default()).next();
     require!(
-        taken.is_some_and(|(taken, bytes)| (RecordId::from(&taken), bytes) == (record, payload)),
+        taken
+            .is_some_and(|(taken, bytes)| (RecordId::from(&taken), taken.pack, bytes)
+                == (record, header.pack, payload)),
         "{record} is acknowledged at {offset} of lease {lease}, where no secondary has synced it",
     );
     chunk.acknowledged_bytes = chunk.acknowledged_bytes.max(position + header.frame_bytes());
@@ -44,16 +46,24 @@ pub(crate) fn on_acknowledgement(
         "{record} is acknowledged at {offset}, though it was sent after file {} was trimmed to {start:?}",
         lease.file
     );
-    file.acknowledged.insert(offset, record);
-    if let Kind::Resent { look_back_to } = header.kind {
-        file.look_backs.insert(record, look_back_to);
-    }
     file.advance(cluster.world.now(), lease.version, offset + header.frame_bytes() as u64);
 
     let mut history = cluster.history.borrow_mut();
-    // A hostile client's own files aren't in the history. Any other unknown record fails when it is read.
-    if let Some(id) = history.id_of(lease.file, record) {
-        history.file(lease.file).appends.acknowledge(id, offset, cluster.world.now().as_secs_f64());
+    for (offset, record) in RecordId::all_in(&header, offset) {
+        file.acknowledged.insert(offset, record);
+        if let Kind::Resent { look_back_to } = header.kind {
+            file.look_backs.insert(record, look_back_to);
+        }
+        // A hostile client's own files aren't in the history. Any other unknown record fails when it is read.
+        if let Some(id) = history.id_of(lease.file, record) {
+            history.file(lease.file).appends.acknowledge(id, offset, cluster.world.now().as_secs_f64());
+        }
+    }
+    if header.records() > 1 && header.kind != Kind::Record {
+        runtime::cover("a resent pack is acknowledged");
+    }
+    if header.pack.is_some_and(|pack| pack.codec != Codec::None) {
+        runtime::cover("a compressed pack is acknowledged");
     }
 }
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Arguments;
 
-use checker::{Anomaly, Checker, Delivery, Exemptions, Payload, ReadCheck};
+use checker::{Anomaly, Checker, Delivery, Exemptions, Framing, Payload, ReadCheck};
 use client::Record;
 use protocol::messages::amendments::Amendment;
 use protocol::{FileId, Offset};
@@ -76,6 +76,10 @@ pub(crate) fn at_the_end(cluster: &Cluster, file: FileId, contents: &Contents) {
     let mut appends = cluster.history.borrow_mut().file(file).appends.clone();
     for lease in cluster.wire_state.borrow_mut().file(file).concurrent.values() {
         appends.add_concurrent_lease(lease, cluster.chunk_size());
+    }
+    if cluster.settings.client.pack_bytes > 0 {
+        // The wiretap and the disks show each frame's true size, and `saved_on_three` holds every record to its place there.
+        appends.framing = Framing::Packed { compressible_bytes: u32::MAX };
     }
     let mut checker = Checker::new(appends, 0.0);
     checker.exemptions = exemptions(cluster, file, contents);

@@ -8,6 +8,7 @@ use protocol::{Chunk, ChunkDigest, FileId, Handle, Holder, LeaseId, Offset};
 
 use super::{Contents, frames};
 use crate::durable_state::with_replica_on;
+use crate::history::RecordId;
 use crate::{Cluster, StoredReplica};
 
 /// Were the power cut everywhere as the acknowledgement leaves, three servers would still have the records.
@@ -57,22 +58,22 @@ pub(crate) fn read_from_disks(cluster: &Cluster, chunks: &[Chunk]) -> Result<Con
         let (file, mut follows_void) = (chunk.handle.lease.file, false);
         for (header, _) in frames(&read_replicas(cluster, chunk).map_err(|why| format!("{why}: {chunk:?}"))?)
         {
+            contents.extend(RecordId::all_in(&header, offset));
             match header.kind {
-                Kind::Record => _ = contents.insert(offset, (&header).into()),
                 Kind::Resent { look_back_to } => {
-                    let record = (&header).into();
-                    contents.insert(offset, record);
-                    cluster.wire_state.borrow_mut().file(file).note_stored_resend(
-                        offset,
-                        record,
-                        look_back_to,
-                    );
+                    for (offset, record) in RecordId::all_in(&header, offset) {
+                        cluster.wire_state.borrow_mut().file(file).note_stored_resend(
+                            offset,
+                            record,
+                            look_back_to,
+                        );
+                    }
                 }
                 Kind::Void => require!(
                     follows_void || cluster.wire_state.borrow_mut().file(file).given_up.contains(&offset),
                     "file {file} has a void at offset {offset}, where no operator gave up on a frame"
                 ),
-                Kind::Pad => {}
+                Kind::Record | Kind::Pad => {}
             }
             follows_void = header.kind == Kind::Void;
             offset = offset + header.frame_bytes() as u64;

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::{AppendError, AppendOptions, Appender, Bucket, Client, Error};
+use client::{Ack, AppendError, AppendOptions, Appender, Bucket, Client, Compression, Error, NewRecord};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::{FileId, Offset, Sequence, WriterId};
@@ -24,6 +24,10 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
             give_up_after: random.time(Duration::from_millis(100)..=Duration::from_secs(60)),
             max_outstanding_bytes: random.spread(256..=1 << 20),
             bucket,
+            linger: random
+                .one_in(4)
+                .then(|| random.time(Duration::from_micros(1)..=Duration::from_millis(500))),
+            compression: if random.one_in(4) { Compression::None } else { Compression::Zstd },
         };
         match client.appender_with(&cluster.any_file().path, options).await {
             Ok(appender) => {
@@ -49,16 +53,36 @@ async fn write_bursts(cluster: &Cluster, appender: &Appender, bursts: usize) {
         }
         for _ in 0..random.spread(1..=cluster.settings.burst_records) {
             let data = payload(cluster, random.spread(1..=cluster.settings.record_bytes));
-            outcomes.extend(cluster.append(appender, data).await);
+            let (key, headers) = key_and_headers(cluster);
+            let record = NewRecord { key: key.as_deref(), headers: &headers, value: &data };
+            // A key may not fit beside a record that fills its chunk, and none is taken at level 0.
+            let record = if appender.try_reserve(record).is_some() { record } else { NewRecord::of(&data) };
+            outcomes
+                .extend(appender.append_record(record).await.map(|ack| cluster.track(appender, record, ack)));
         }
     }
     outcomes.count().await;
 }
 
+/// Most can't be compressed, so that they fill chunks and disks.
 fn payload(cluster: &Cluster, bytes: usize) -> Bytes {
+    let random = cluster.random();
     // Zeros look like a write that never reached the disk.
-    let word = if cluster.random().one_in(10) { 0 } else { cluster.random().number() };
-    word.to_le_bytes().into_iter().cycle().take(bytes).collect()
+    let word = if random.one_in(10) { 0 } else { random.number() };
+    let multiplier: u64 = if random.one_in(5) { 0 } else { 0x9E37_79B9_7F4A_7C15 };
+    let words =
+        std::iter::successors(Some(word), |last| Some(word ^ last.wrapping_mul(multiplier).rotate_left(29)));
+    words.flat_map(u64::to_le_bytes).take(bytes).collect()
+}
+
+fn key_and_headers(cluster: &Cluster) -> (Option<Bytes>, Vec<(String, Bytes)>) {
+    let random = cluster.random();
+    if cluster.settings.client.pack_bytes == 0 || !random.one_in(4) {
+        return (None, Vec::new());
+    }
+    let field = || payload(cluster, random.below(12));
+    let headers = (0..random.below(3)).map(|_| ((*random.pick(&["a", "trace"])).to_owned(), field()));
+    (random.one_in(2).then(field), headers.collect())
 }
 
 impl Cluster {
@@ -66,7 +90,7 @@ impl Cluster {
     pub fn note_append(&self, file: FileId, writer: WriterId, sequence: Sequence, data: Bytes) {
         let (record, mut history) = (RecordId { writer, sequence }, self.history.borrow_mut());
         if history.id_of(file, record).is_none() {
-            history.send(file, record, data, self.world.now());
+            history.send(file, record, NewRecord::of(&data), self.world.now());
         }
     }
 
@@ -77,10 +101,20 @@ impl Cluster {
         data: Bytes,
     ) -> Result<impl Future<Output = Result<Offset, AppendError>> + use<'a>, Error> {
         let ack = appender.append(data.clone()).await?;
+        Ok(self.track(appender, NewRecord::of(&data), ack))
+    }
+
+    /// The same for a record that has just been queued.
+    pub fn track<'a>(
+        &'a self,
+        appender: &Appender,
+        sent: NewRecord<'_>,
+        ack: Ack,
+    ) -> impl Future<Output = Result<Offset, AppendError>> + use<'a> {
         let (file, record) =
             (appender.file(), RecordId { writer: appender.writer(), sequence: ack.sequence() });
-        let id = self.history.borrow_mut().send(file, record, data, self.world.now());
-        Ok(async move {
+        let id = self.history.borrow_mut().send(file, record, sent, self.world.now());
+        async move {
             let outcome = ack.await;
             tracing::trace!(%file, ?outcome, "{record}");
             match outcome {
@@ -95,6 +129,6 @@ impl Cluster {
                 Err(AppendError::Unknown(_)) => runtime::cover("an append's outcome is unknown"),
             }
             outcome
-        })
+        }
     }
 }

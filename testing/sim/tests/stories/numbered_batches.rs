@@ -383,7 +383,11 @@ fn a_flood_of_claims_is_paced_and_has_no_batch_forgotten_or_kept_waiting() {
                     while claims.get() < 3 * UNPACED_BATCHES {
                         let number: u64 = runtime::random();
                         let batch = BatchId { file, digest: Fingerprint::of(&number.to_le_bytes()) };
-                        let proposed = FirstRecord { writer: WriterId(number), sequence: Sequence(0) };
+                        let proposed = FirstRecord {
+                            writer: WriterId(number),
+                            sequence: Sequence(0),
+                            is_packed: false.into(),
+                        };
                         let claim = client
                             .call(&ClaimBatch {
                                 batch,

@@ -286,7 +286,8 @@ fn a_replica_that_is_given_up_on_is_kept_whole_and_its_readable_frames_still_cou
         let [frame] = awaited_frames(&client).await.try_into().unwrap();
         // It has no offsets, so only the file's count of losses can put it in doubt.
         let batch = BatchId { file: lease.id.file, digest: Fingerprint::of(b"") };
-        let first = |writer| FirstRecord { writer: WriterId(writer), sequence: Sequence(0) };
+        let first =
+            |writer| FirstRecord { writer: WriterId(writer), sequence: Sequence(0), is_packed: false.into() };
         let is_stored = async |writer| {
             let claim =
                 ClaimBatch { batch, bucket: Bucket::of(b""), proposed: first(writer), producer: None.into() };

@@ -109,7 +109,8 @@ impl FakeCluster {
         };
         serve("coordinator");
         let primaries = (1..=LEASES_MAX).map(|lease| (lease, serve(&format!("s{lease}")))).collect();
-        let client = Client::new([Addr::from("coordinator:1")], Config::default());
+        let client =
+            Client::new([Addr::from("coordinator:1")], Config { pack_bytes: 0, ..Config::default() });
         Self { client, network: world.network().clone(), primaries, script }
     }
 
@@ -127,8 +128,11 @@ impl FakeCluster {
 
     /// Appenders that each have a client of their own.
     pub async fn separate_appenders(&self, count: usize) -> Vec<Appender> {
-        let open =
-            async |_| Client::new([Addr::from("coordinator:1")], Config::default()).appender("/file").await;
+        let open = async |_| {
+            Client::new([Addr::from("coordinator:1")], Config { pack_bytes: 0, ..Config::default() })
+                .appender("/file")
+                .await
+        };
         futures::future::try_join_all((0..count).map(open)).await.unwrap()
     }
 

@@ -102,7 +102,11 @@ fn consume_while_a_writer_is_cut_off(seconds: u32, short_lived_writers: usize) {
         let others = Vec::from_iter(cluster.servers.iter().chain(&cluster.coordinators).cloned());
         let (world, own) = (cluster.world.clone(), far.clone());
         let cut_off = far.spawn(async move {
-            let client = Client::connect(["c0:1".into(), "c1:1".into(), "c2:1".into()]).await.unwrap();
+            let client = Client::new(
+                ["c0:1".into(), "c1:1".into(), "c2:1".into()],
+                Config { pack_bytes: 0, ..Config::default() },
+            );
+            client.reach().await.unwrap();
             let options = AppendOptions { give_up_after: FOREVER, ..Default::default() };
             let appender = client.appender_with(FILE, options).await.unwrap();
             append(&appender, 1).await;

@@ -87,7 +87,9 @@ impl Cluster {
             coordinator::Settings { chunk_size: chunk_bytes.try_into().unwrap(), ..Default::default() };
         coordinator::init(&members, settings, None).await.unwrap();
 
-        let client = Client::connect(members).await.unwrap();
+        // Each record has a frame of its own and is sent at once, so that a test knows where and when it lands.
+        let client = Client::new(members, tallyfs_client::Config { pack_bytes: 0, ..Default::default() });
+        client.reach().await.unwrap();
         let cluster = Self { racks, here: world.machine("here"), world, coordinators, servers, client };
         cluster.servers.iter().for_each(|server| cluster.start_server(server));
         runtime::sleep(3 * SECOND).await;

@@ -19,7 +19,7 @@ struct Attempts {
 }
 
 fn first(writer: u64) -> FirstRecord {
-    FirstRecord { writer: WriterId(writer), sequence: Sequence(7) }
+    FirstRecord { writer: WriterId(writer), sequence: Sequence(7), is_packed: false.into() }
 }
 
 fn send_as(writer: u64, look_back_to: u64) -> Claim {

@@ -126,7 +126,11 @@ fn the_window_covers_the_longest_retry_time_that_was_declared_up_to_an_hour() {
 fn the_window_covers_the_retries_of_numbered_batches() {
     let claim = |log: &mut Log, file| {
         let batch = BatchId { file, digest: protocol::Fingerprint::of(b"batch") };
-        let proposed = FirstRecord { writer: protocol::WriterId(1), sequence: protocol::Sequence(0) };
+        let proposed = FirstRecord {
+            writer: protocol::WriterId(1),
+            sequence: protocol::Sequence(0),
+            is_packed: false.into(),
+        };
         let bucket = Bucket::all().next().unwrap();
         log.apply(Command::ClaimBatch(ClaimBatch { batch, bucket, proposed, producer: Default::default() }))
             .unwrap();

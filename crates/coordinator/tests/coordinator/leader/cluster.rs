@@ -88,7 +88,8 @@ impl Cluster {
             while tallyfs_coordinator::init(&addrs, settings.clone(), None).await.is_err() {
                 runtime::sleep(Duration::from_millis(100)).await;
             }
-            let client = Client::connect(addrs).await.unwrap();
+            let client = Client::new(addrs, client::Config { pack_bytes: 0, ..client::Config::default() });
+            client.reach().await.unwrap();
             while client.call(&Status).await.unwrap().servers_up < expected {
                 runtime::sleep(Duration::from_millis(100)).await;
             }

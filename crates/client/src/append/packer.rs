@@ -1,0 +1,247 @@
+//! An appender's open pack, and when it closes: once it is full, once it has lingered, or once somebody waits for it.
+//!
+//! Adding a record to it takes no allocation, clock or other task. All of that is spent once for each frame.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use protocol::level::Feature;
+use protocol::pack::NewRecord;
+use protocol::{Sequence, WriterId};
+use runtime::Instant;
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
+
+use super::AppendOptions;
+use super::acks::{self, Ack, AckSender, FrameOutcome, PendingAcks, SharedOutcome};
+use super::file_sender::FileSender;
+use super::framing::{Frame, Framing, OpenFrame};
+use super::writer::Deadlines;
+use crate::{AppendError, Error};
+
+pub struct Packer {
+    pub sender: Arc<FileSender>,
+    /// The writer id that it sends in requests.
+    pub writer: WriterId,
+    /// The bytes that may yet be queued. It is closed when the appender is.
+    pub room: Arc<Semaphore>,
+    /// How many of its frames have their outcome.
+    completed_frames: watch::Sender<u64>,
+    framing: Framing,
+    linger: Option<Duration>,
+    give_up_after: Duration,
+    wake_timer: Notify,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    open: Option<OpenPack>,
+    next_sequence: u64,
+    closed_frames: u64,
+    has_timer: bool,
+    /// The appender has been dropped.
+    is_detached: bool,
+    /// Why the sender refused a pack whose records had been taken.
+    late_refusal: Option<AppendError>,
+}
+
+struct OpenPack {
+    frame: OpenFrame,
+    first: Sequence,
+    close_at: Instant,
+    /// The earliest that any of its records was given.
+    deadline: Option<Instant>,
+    ack: AckSender,
+    outcome: SharedOutcome,
+}
+
+/// A checked record that has room in the queue.
+pub struct Admitted<'a> {
+    pub record: NewRecord<'a>,
+    pub shared_value: Option<&'a Bytes>,
+    pub room: u32,
+    pub deadline: Option<Instant>,
+}
+
+impl Packer {
+    pub fn new(
+        sender: Arc<FileSender>,
+        writer: WriterId,
+        room_bytes: usize,
+        options: &AppendOptions,
+    ) -> Self {
+        Self {
+            framing: Framing::new(sender.client.config().pack_bytes, options.compression, sender.chunk_size),
+            sender,
+            writer,
+            room: Arc::new(Semaphore::new(room_bytes)),
+            completed_frames: watch::Sender::new(0),
+            linger: options.linger,
+            give_up_after: options.give_up_after,
+            wake_timer: Notify::new(),
+            state: Mutex::default(),
+        }
+    }
+
+    pub fn framing(&self) -> Framing {
+        if self.sender.client.shared.identity.level().has(Feature::Packs) {
+            self.framing
+        } else {
+            Framing::PLAIN
+        }
+    }
+
+    pub fn push(self: &Arc<Self>, admitted: Admitted<'_>) -> Result<Ack, Error> {
+        let state = &mut *self.state.lock();
+        if self.room.is_closed() {
+            return Err(self.sender.closing_cause(self.writer));
+        }
+        let sequence = Sequence(state.next_sequence);
+        let ack = if let Some(open) = &mut state.open
+            && open.frame.try_push(&admitted.record)
+        {
+            open.ack.room += admitted.room;
+            open.deadline = open.deadline.into_iter().chain(admitted.deadline).min();
+            let ack = Ack::in_pack(sequence, open.first, open.outcome.clone());
+            if open.frame.is_full() {
+                self.close(state);
+            }
+            ack
+        } else {
+            self.close(state);
+            self.open(state, sequence, admitted)?
+        };
+        state.next_sequence += 1;
+        Ok(ack)
+    }
+
+    fn open(
+        self: &Arc<Self>,
+        state: &mut State,
+        first: Sequence,
+        admitted: Admitted<'_>,
+    ) -> Result<Ack, Error> {
+        let Admitted { record, shared_value, room, deadline } = admitted;
+        let frame = OpenFrame::new(self.framing(), &record, shared_value);
+        let (sender, receiver) = oneshot::channel();
+        let ack = AckSender { outcome: sender, room };
+        if frame.is_full() {
+            self.send(state, frame.finish(), deadline, &mut Some(ack))?;
+            return Ok(Ack::alone(first, receiver));
+        }
+        if self.sender.has_fatal_error() {
+            return Err(self.sender.closing_cause(self.writer));
+        }
+        let outcome = outcome_of(Arc::downgrade(self), state.closed_frames, receiver).boxed().shared();
+        let close_at = runtime::now() + self.linger.unwrap_or(AppendOptions::DEFAULT_LINGER);
+        state.open = Some(OpenPack { frame, first, close_at, deadline, ack, outcome: outcome.clone() });
+        if !std::mem::replace(&mut state.has_timer, true) {
+            runtime::spawn(self.clone().close_when_due());
+        }
+        Ok(Ack::in_pack(first, first, outcome))
+    }
+
+    /// Sends the open pack, if there is one. Gives the failure of any pack that the sender never took.
+    pub fn close_now(&self) -> Option<AppendError> {
+        let state = &mut *self.state.lock();
+        self.close(state);
+        state.late_refusal.clone()
+    }
+
+    /// Sends the open pack if it holds more than this much room, so that nobody waits for room on a timer.
+    pub fn close_if_holding_over(&self, room: usize) {
+        let state = &mut *self.state.lock();
+        if state.open.as_ref().is_some_and(|open| open.ack.room as usize > room) {
+            self.close(state);
+        }
+    }
+
+    fn close(&self, state: &mut State) {
+        let Some(OpenPack { frame, deadline, ack, .. }) = state.open.take() else { return };
+        let mut ack = Some(ack);
+        let Err(cause) = self.send(state, frame.finish(), deadline, &mut ack) else { return };
+        self.room.close();
+        let cause = if let Error::AppenderFailed(earlier) = cause { *earlier } else { cause };
+        let refusal = state.late_refusal.insert(AppendError::Refused(cause));
+        let _ = ack.expect("a refused frame's sender isn't taken").outcome.send(Err(refusal.clone()));
+    }
+
+    fn send(
+        &self,
+        state: &mut State,
+        frame: Frame,
+        deadline: Option<Instant>,
+        ack: &mut Option<AckSender>,
+    ) -> Result<(), Error> {
+        let deadlines = Deadlines::at(deadline.unwrap_or_else(|| runtime::now() + self.give_up_after));
+        let new_acks = || PendingAcks::new(self.room.clone(), self.completed_frames.clone());
+        self.sender.append(self.writer, new_acks, |writer| {
+            writer.push(frame, deadlines, ack.take().expect("a frame is sent once"));
+        })?;
+        state.closed_frames += 1;
+        Ok(())
+    }
+
+    /// One timer serves pack after pack, and ends when it finds none open.
+    async fn close_when_due(self: Arc<Self>) {
+        while let Some(close_at) = self.close_if_due() {
+            let _ = runtime::timeout_at(close_at, self.wake_timer.notified()).await;
+        }
+    }
+
+    fn close_if_due(&self) -> Option<Instant> {
+        let state = &mut *self.state.lock();
+        if let Some(open) =
+            state.open.as_ref().filter(|open| runtime::now() < open.close_at && !state.is_detached)
+        {
+            return Some(open.close_at);
+        }
+        self.close(state);
+        state.has_timer = false;
+        if state.is_detached {
+            self.sender.detach(self.writer);
+        }
+        None
+    }
+
+    /// An appender may be dropped outside its runtime, so its last pack is left for the timer to send.
+    pub fn detach(&self) {
+        let mut state = self.state.lock();
+        state.is_detached = true;
+        self.wake_timer.notify_one();
+        if state.open.is_none() {
+            self.sender.detach(self.writer);
+        }
+    }
+}
+
+/// The outcome of a packer's `nth` frame. This first runs when somebody awaits one of that frame's records.
+///
+/// It then closes the pack as soon as the writer would send it. Behind [`eager_requests`](crate::Config::eager_requests)
+/// unanswered frames it would only wait in the queue, so it goes on filling until one of them is answered.
+async fn outcome_of(
+    packer: Weak<Packer>,
+    nth: u64,
+    mut outcome: oneshot::Receiver<FrameOutcome>,
+) -> FrameOutcome {
+    if let Some(packer) = packer.upgrade().filter(|packer| packer.linger.is_none()) {
+        let eager_frames = packer.sender.client.config().eager_requests.max(1) as u64;
+        let may_send = |completed: &u64| nth < completed.saturating_add(eager_frames);
+        if !may_send(&packer.completed_frames.borrow()) {
+            let mut completed = packer.completed_frames.subscribe();
+            tokio::select! {
+                biased;
+                outcome = &mut outcome => return acks::or_stopped(outcome),
+                _ = completed.wait_for(may_send) => {}
+            }
+        }
+        let state = &mut *packer.state.lock();
+        if state.closed_frames == nth {
+            packer.close(state);
+        }
+    }
+    acks::or_stopped(outcome.await)
+}

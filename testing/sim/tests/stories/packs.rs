@@ -1,0 +1,195 @@
+//! When a writer closes a pack, and what becomes of packed records when things fail.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{AppendError, AppendOptions, Appender, Bucket, Bytes, Client, Error, NewRecord, Offset, ReadOptions};
+use futures::future::join_all;
+use protocol::Fingerprint;
+use protocol::level::Level;
+use runtime::{now, sleep};
+use tallyfs_sim::{Cluster, Settings, Stop};
+
+const PATH: &str = "/queues/0";
+const SECOND: Duration = Duration::from_secs(1);
+const LINGER: Duration = AppendOptions::DEFAULT_LINGER;
+
+fn tell(level: Level, story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
+    sim_runtime::run(0, move |world| async move {
+        let mut settings = Settings::plain(4 << 20);
+        settings.cluster.level = level.into();
+        settings.client = client::Config::default();
+        settings.disk.sync = SECOND / 1000..=SECOND / 1000;
+        let cluster = Cluster::start(&world, settings).await;
+        let operator = cluster.operator.clone();
+        operator.run(async move { story(&cluster, cluster.operator_client()).await }).await
+    })
+}
+
+/// Queues all of the records before it awaits any.
+async fn append_all(cluster: &Cluster, appender: &Appender, records: &[Bytes]) -> Vec<Offset> {
+    let mut outcomes = Vec::new();
+    for record in records {
+        outcomes.push(cluster.append(appender, record.clone()).await.unwrap());
+    }
+    join_all(outcomes).await.into_iter().map(Result::unwrap).collect()
+}
+
+async fn read(client: &Client) -> Vec<(Offset, Bytes)> {
+    let (mut reader, mut records) = (client.reader(PATH, ReadOptions::default()).await.unwrap(), Vec::new());
+    while let Some(record) = reader.next().await.unwrap() {
+        records.push((record.offset, record.data));
+    }
+    records
+}
+
+fn lines(count: usize) -> Vec<Bytes> {
+    (0..count).map(|nth| format!("GET /products/{nth} HTTP/1.1 200 Mozilla/5.0 (X11; Linux x86_64)").into()).collect()
+}
+
+fn noise(bytes: usize) -> Bytes {
+    std::iter::repeat_with(runtime::random).flat_map(u64::to_le_bytes).take(bytes).collect()
+}
+
+fn are_in_one_pack(offsets: &[Offset]) -> bool {
+    offsets.windows(2).all(|pair| pair[0] + 1 == pair[1])
+}
+
+#[test]
+fn a_record_waits_for_others_only_while_nobody_waits_for_it() {
+    tell(Level::NEWEST, async |cluster, client| {
+        let options = AppendOptions { max_outstanding_bytes: 1000, ..AppendOptions::default() };
+        let appender = client.appender_with(PATH, options).await.unwrap();
+        append_all(cluster, &appender, &lines(1)).await;
+        // The last of these has to wait for room, too.
+        for count in [1, 5, 30] {
+            let began = now();
+            let offsets = append_all(cluster, &appender, &lines(count)).await;
+            assert!(began.elapsed() < LINGER, "{count} records took {:?}", began.elapsed());
+            assert_eq!(are_in_one_pack(&offsets), count < 30);
+        }
+
+        let first = appender.append("first").await.unwrap();
+        sleep(LINGER / 2).await;
+        let second = appender.append("second").await.unwrap();
+        sleep(LINGER).await;
+        assert!(first.is_packed_with(&second));
+        assert_eq!(read(&client).await.len(), 38);
+    });
+}
+
+#[test]
+fn records_that_are_awaited_share_packs_once_they_would_have_to_queue() {
+    tell(Level::NEWEST, async |cluster, client| {
+        let appender = client.appender(PATH).await.unwrap();
+        append_all(cluster, &appender, &lines(1)).await;
+        let began = now();
+        let offsets = join_all(lines(100).chunks(1).map(|line| append_all(cluster, &appender, line))).await.concat();
+        assert!(began.elapsed() < LINGER);
+        assert!(are_in_one_pack(&offsets[client.config().eager_requests..]));
+    });
+}
+
+#[test]
+fn an_explicit_linger_holds_a_pack_until_it_is_due_or_flushed_or_its_appender_is_dropped() {
+    tell(Level::NEWEST, async |cluster, client| {
+        let options = AppendOptions { linger: Some(5 * SECOND), give_up_after: 2 * SECOND, ..AppendOptions::default() };
+        let (appender, began) = (client.appender_with(PATH, options).await.unwrap(), now());
+        append_all(cluster, &appender, &lines(2)).await;
+        assert!(began.elapsed() >= 5 * SECOND);
+        drop(appender.append("flushed").await.unwrap());
+        appender.flush().await.unwrap();
+        drop(appender.append("left behind").await.unwrap());
+        drop(appender);
+        sleep(LINGER).await;
+        assert_eq!(read(&client).await.len(), 4);
+        assert!(began.elapsed() < 7 * SECOND);
+    });
+}
+
+#[test]
+fn a_pack_that_is_open_when_its_appender_fails_is_refused_and_never_sent() {
+    tell(Level::NEWEST, async |cluster, client| {
+        let options = AppendOptions { linger: Some(20 * SECOND), give_up_after: SECOND, ..AppendOptions::default() };
+        let appender = client.appender_with(PATH, options).await.unwrap();
+        cluster.servers.iter().for_each(|server| server.stop(Stop::Crash));
+        let sent = appender.append(noise(100_000)).await.unwrap();
+        let held = appender.append("held").await.unwrap();
+        assert!(sent.await.is_err());
+        cluster.servers.iter().for_each(|server| server.restart());
+        assert!(matches!(appender.append("late").await, Err(Error::AppenderFailed(_))));
+        assert!(matches!(held.await, Err(AppendError::Refused(_))));
+        assert!(appender.flush().await.is_err());
+        assert_eq!(read(&client).await, []);
+    });
+}
+
+#[test]
+fn packs_and_the_largest_records_are_read_once_and_in_order_through_crashes() {
+    tell(Level::NEWEST, async |cluster, client| {
+        let (appender, mut sent) = (client.appender(PATH).await.unwrap(), lines(1));
+        append_all(cluster, &appender, &sent).await;
+        let refusal = appender.append(noise((1 << 20) + 1)).await.unwrap_err();
+        assert_eq!(refusal, Error::RecordTooLarge { bytes: (1 << 20) + 1, limit: 1 << 20 });
+        for delay_us in [300, 900, 2700] {
+            let records = [lines(1500), vec![noise(1 << 20), vec![7; 1 << 20].into()]].concat();
+            let primary = cluster.replicas(&cluster.recent_lease(appender.file()).unwrap())[0].clone();
+            let crash = async {
+                sleep(Duration::from_micros(delay_us)).await;
+                primary.stop(Stop::Crash);
+            };
+            futures::join!(append_all(cluster, &appender, &records), crash);
+            primary.restart();
+            sent.extend(records);
+        }
+        assert!(read(&client).await.into_iter().map(|(_, data)| data).eq(sent));
+        assert!(cluster.world.coverage().contains_key("a resent pack is acknowledged"));
+    });
+}
+
+#[test]
+fn a_running_writer_begins_to_pack_once_the_upgrade_is_finalized() {
+    tell(Level::OLDEST, async |cluster, client| {
+        let appender = client.appender(PATH).await.unwrap();
+        let (large, keyed) = (noise(300_000), NewRecord { key: Some(b"k"), ..NewRecord::of(b"v") });
+        for record in [keyed, NewRecord::of(&large)] {
+            let refusal = appender.append_record(record).await.unwrap_err();
+            assert!(refusal.to_string().contains("tallyfs upgrade finalize"), "{refusal}");
+        }
+        for _ in 0..70 {
+            assert!(!are_in_one_pack(&append_all(cluster, &appender, &lines(2)).await));
+            sleep(SECOND).await;
+        }
+        cluster.finalize().await.unwrap();
+        let finalized = now();
+        while !are_in_one_pack(&append_all(cluster, &appender, &lines(2)).await) {
+            assert!(finalized.elapsed() < 5 * SECOND);
+        }
+        for record in [keyed, NewRecord::of(&large)] {
+            cluster.track(&appender, record, appender.append_record(record).await.unwrap()).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_numbered_batch_keeps_its_frames_and_its_limit_through_the_finalizing() {
+    tell(Level::OLDEST, async |cluster, client| {
+        let records = [lines(3), vec![noise(300_000)], lines(2000)].concat();
+        let post = async |number: u8| {
+            let options = AppendOptions { bucket: Some(Bucket::of(b"p")), ..AppendOptions::default() };
+            let appender = cluster.operator_client().appender_with(PATH, options).await.unwrap();
+            appender.append_numbered(b"p", None, Fingerprint::of(&[number]), &records, now() + 20 * SECOND).await.unwrap()
+        };
+        let plain = post(0).await;
+        cluster.finalize().await.unwrap();
+        let packed = post(1).await;
+        assert!(!are_in_one_pack(&plain.offsets[..3]) && are_in_one_pack(&packed.offsets[..3]));
+        for (number, first) in [(0, &plain), (1, &packed)] {
+            let again = post(number).await;
+            assert!(again.is_repeat && again.offsets == first.offsets);
+            assert_eq!(again.record_bytes_max, first.record_bytes_max);
+        }
+        let stored = [lines(3), lines(2000), records].concat();
+        assert!(read(&client).await.into_iter().eq([plain.offsets, packed.offsets].concat().into_iter().zip(stored)));
+    });
+}
