@@ -50,7 +50,7 @@ impl Evidence {
     pub async fn gather(inspector: &Inspector, history: &HistoryBundle, share: Share) -> Result<Self> {
         let scenario = Scenario::from_source(&history.source)?;
         let sets = FileNames::of_every_set(&scenario, &history.root);
-        let (client, payloads) = (&inspector.client, &Payloads::new(scenario.seed));
+        let (client, payloads) = (&inspector.client, &Payloads::of(scenario.payload, scenario.seed));
         let chunk_size = client.call(&Status).await?.chunk_size;
         let paths: &BTreeMap<_, _> =
             &inspector.files(&sets, TIMEOUT).await?.into_iter().map(|(path, file)| (file, path)).collect();

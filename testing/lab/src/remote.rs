@@ -47,7 +47,7 @@ pub fn load(
     let retention = RetentionTask {
         client: &client,
         recorder: &recorder,
-        payloads: &Payloads::new(scenario.seed),
+        payloads: &Payloads::of(scenario.payload, scenario.seed),
         clock,
         share,
     };
@@ -103,8 +103,12 @@ pub fn check(paths: &[impl AsRef<Path>], source: EvidenceSource, skew: Duration)
     };
     history_files.extend(histories.iter().flat_map(|history| history.history_files.clone()));
 
-    let mut findings =
-        check::check(&history_files, &scan, if histories.len() == 1 { 0.0 } else { skew.as_secs_f64() });
+    let mut findings = check::check(
+        &history_files,
+        &scan,
+        scenario.payload,
+        if histories.len() == 1 { 0.0 } else { skew.as_secs_f64() },
+    );
     histories
         .iter()
         .flat_map(|history| &history.exits)
@@ -120,7 +124,8 @@ async fn read_cluster(
     root: &str,
 ) -> Result<(Vec<HistoryFile>, ReplicaScan)> {
     let space = Workspace::create(&std::env::temp_dir(), false)?;
-    let (sets, payloads) = (FileNames::of_every_set(scenario, root), Payloads::new(scenario.seed));
+    let (sets, payloads) =
+        (FileNames::of_every_set(scenario, root), Payloads::of(scenario.payload, scenario.seed));
     let origin = runtime::Instant::BOOT
         + runtime::now().since_boot.saturating_sub(Duration::from_secs_f64(scenario.end_s()));
     let listed = evidence::listed_replicas(inspector, &sets).await?;

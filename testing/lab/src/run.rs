@@ -73,7 +73,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report> {
         space,
         await_repair_s: options.await_repair_s,
         tokio: &tokio,
-        payloads: Payloads::new(scenario.seed),
+        payloads: Payloads::of(scenario.payload, scenario.seed),
         over: AtomicBool::new(false),
         replication: ReplicationCheck {
             rig: &rig,
@@ -352,7 +352,7 @@ impl Run<'_> {
         let mut violations = Violations::default();
         failures.iter().for_each(|failure| violations.add(Breach::Exit, failure));
         observed.skipped.iter().for_each(|why| violations.add(Breach::FaultSkipped, why));
-        let mut findings = check::check(&history_files, &scan, 0.0);
+        let mut findings = check::check(&history_files, &scan, scenario.payload, 0.0);
         findings.violations.merge(violations);
         let context = RunContext {
             faults: observed.faults,

@@ -90,7 +90,7 @@ impl Story {
             replicas: BTreeMap::from([((FILE, ChunkIndex(0)), self.replicas)]),
             lacking_in_time: BTreeSet::new(),
         };
-        check::check(&history_files, &scan, self.skew_s).violations.kinds()
+        check::check(&history_files, &scan, load::Content::Random, self.skew_s).violations.kinds()
     }
 }
 

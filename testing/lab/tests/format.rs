@@ -176,7 +176,7 @@ fn measure(
         replicas: BTreeMap::new(),
         lacking_in_time: BTreeSet::new(),
     };
-    let findings = check::check(&[history_file], &scan, 0.0);
+    let findings = check::check(&[history_file], &scan, load::Content::Random, 0.0);
     Measures { scenario: &scenario, findings: &findings, repairs, samples: &Samples::default() }
         .value(&scenario.expects[0])
         .round()
@@ -238,7 +238,7 @@ fn measure_wide(expect: &str, samples: &Samples) -> f64 {
     }
     let (replicas, lacking_in_time) = Default::default();
     let scan = ReplicaScan { chunk_size: ChunkSize::DEFAULT, racks: 2, replicas, lacking_in_time };
-    let findings = check::check(&[HistoryFile::of(&events)], &scan, 0.0);
+    let findings = check::check(&[HistoryFile::of(&events)], &scan, load::Content::Random, 0.0);
     Measures { scenario: &scenario, findings: &findings, repairs: &Repairs::default(), samples }
         .value(&scenario.expects[0])
         .round()

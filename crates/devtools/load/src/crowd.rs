@@ -35,6 +35,7 @@ pub struct Workload {
     pub files: usize,
     pub zipf: f64,
     pub sizes: Sizes,
+    pub content: crate::Content,
     pub seed: u64,
 }
 
@@ -104,7 +105,8 @@ impl Crowd {
     /// Creates the files, and has every writer open its own.
     pub async fn gather(workload: &Workload, new_client: impl Fn() -> Client) -> Result<Self, Error> {
         let Workload { directory, writers: writer_count, sizes, seed, .. } = workload;
-        let (zipf, payloads) = (Zipf::new(workload.files, workload.zipf), Payloads::new(*seed));
+        let (zipf, payloads) =
+            (Zipf::new(workload.files, workload.zipf), Payloads::of(workload.content, *seed));
         let new_writer = |number| {
             let rank = zipf.deal(number, *writer_count);
             let sent =

@@ -7,6 +7,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod access_log;
 mod arrivals;
 mod crowd;
 mod followers;
@@ -26,7 +27,7 @@ pub use arrivals::{Arrival, Arrivals, Rate, spread};
 pub use crowd::{Crowd, Offer, Workload};
 pub use followers::Followers;
 pub use layouts::{concurrent_leases, layouts};
-pub use payloads::{Label, MAX_PAYLOAD_BYTES, MIN_PAYLOAD_BYTES, Payloads, incompressible};
+pub use payloads::{Content, Label, MAX_PAYLOAD_BYTES, MIN_PAYLOAD_BYTES, Payloads, incompressible};
 pub use popularity::Zipf;
 pub use producer::{Attempt, Observer, Outcome, Pace, Producer, Record, Retry, Route};
 pub use read_back::ReadBack;

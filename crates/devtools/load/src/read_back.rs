@@ -128,7 +128,7 @@ fn index_files(
         let client = clients[rank % clients.len()].clone();
         // Only descriptions use the id, and a read-back keeps none.
         let mut history = History::new(FileId(rank as u64));
-        history.framing = payloads.framing();
+        history.framing = payloads.content().framing();
         history.writers.extend(producers.iter().map(|&it| writers[it as usize].sent.lock().take_history()));
         Task::spawn(async move {
             let Opened { file, chunk_size, .. } = client.open(&path, false).await?;

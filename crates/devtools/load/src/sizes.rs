@@ -39,6 +39,14 @@ impl Distribution {
         }
     }
 
+    fn least_kib(self) -> Option<f64> {
+        match self {
+            Self::Lognormal { .. } => None,
+            Self::Uniform { min_kib, .. } | Self::Loguniform { min_kib, .. } => Some(min_kib),
+            Self::Fixed { kib } => Some(kib),
+        }
+    }
+
     fn draw_kib(self, rng: &mut Rng) -> f64 {
         match self {
             Self::Lognormal { median_kib, sigma } => {
@@ -59,7 +67,7 @@ pub struct Weighted {
     pub distribution: Distribution,
 }
 
-/// A mixture of distributions. One from a scenario is clamped to 1–256 KiB.
+/// A mixture of distributions. One from a scenario is clamped to 1–256 KiB, unless it names a smaller size.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<Weighted>", into = "Vec<Weighted>")]
 pub struct Sizes {
@@ -96,7 +104,8 @@ impl TryFrom<Vec<Weighted>> for Sizes {
         if !parts.iter().all(|part| part.distribution.is_sound()) {
             return Err(BadSizes("sizes must be above 0, and a minimum no more than its maximum"));
         }
-        Ok(Self { parts, clamp: 1 << 10..=MAX_PAYLOAD_BYTES })
+        let least_kib = parts.iter().filter_map(|part| part.distribution.least_kib()).fold(1.0, f64::min);
+        Ok(Self { parts, clamp: MIN_PAYLOAD_BYTES.max((least_kib * KIB) as usize)..=MAX_PAYLOAD_BYTES })
     }
 }
 

@@ -1,6 +1,7 @@
 //! The load is what it claims to be.
 
-use tallyfs_load::{Arrival, Arrivals, Label, Payloads, Rate, Sizes, Zipf, rng};
+use protocol::pack::{Compression, NewRecord, PackBuilder};
+use tallyfs_load::{Content, Arrival, Arrivals, Label, Payloads, Rate, Sizes, Zipf, rng};
 
 #[test]
 fn a_payload_with_any_byte_changed_or_cut_off_fails_its_check() {
@@ -27,7 +28,7 @@ fn the_hottest_of_300_files_gets_478_of_3000_writers() {
 #[test]
 fn a_mixture_is_weighted_and_clamped_and_refuses_unknown_keys() {
     let parse = |text: &str| text.parse::<toml::Value>().unwrap().try_into::<Sizes>();
-    let sizes = parse(r#"[{ w = 3, dist = "fixed", kib = 0.5 }, { w = 1, dist = "fixed", kib = 999 }]"#);
+    let sizes = parse(r#"[{ w = 3, dist = "lognormal", median_kib = 0.5, sigma = 0 }, { w = 1, dist = "fixed", kib = 999 }]"#);
     assert!((sizes.unwrap().mean_bytes() / 1024.0 - 64.75).abs() < 0.5);
     assert!(parse(r#"[{ w = 1, dist = "fixed", kib = 1, sigma = 2 }]"#).is_err());
     assert!(parse("[]").is_err());
@@ -55,5 +56,18 @@ fn every_arrival_process_keeps_the_mean_rate_of_each_step() {
         for (count, expected) in counts.into_iter().zip([0.0, 75_000.0, 0.0, 150_000.0]) {
             assert!((count - expected).abs() <= expected * 0.03, "{arrival:?}: {counts:?}");
         }
+    }
+}
+
+#[test]
+fn text_compresses_about_as_well_as_a_real_log_and_random_bytes_do_not() {
+    for (content, ratios) in [(Content::Random, 0.99..1.0), (Content::Text, 6.0..9.0)] {
+        let (payloads, label) = (Payloads::of(content, 1), Label { producer: 7, sequence: 9 });
+        let payload = payloads.make(label, 250_000);
+        assert_eq!(payloads.verify(&payload), Some(label));
+        let mut pack = PackBuilder::default();
+        pack.push(&NewRecord::of(&payload));
+        let ratio = payload.len() as f64 / pack.finish(Compression::Zstd).1.len() as f64;
+        assert!(ratios.contains(&ratio), "{content:?} shrinks {ratio} times");
     }
 }

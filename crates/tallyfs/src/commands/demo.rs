@@ -67,6 +67,7 @@ async fn play(cluster: &mut LocalCluster) -> Result<Story> {
         files: 1,
         zipf: 0.0,
         sizes,
+        content: load::Content::Random,
         seed: 1,
     };
     let crowd = Crowd::gather(&workload, new_client).await?;

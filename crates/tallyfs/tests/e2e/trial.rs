@@ -28,7 +28,16 @@ impl Trial {
         let cluster = Cluster::new(Shape { chunk_bytes: chunk_mib << 20, ..Shape::default() });
         let (directory, sizes) = ("/trial".to_owned(), "loguniform:1024:262144".parse().unwrap());
         let clients = if files == 1 { writers } else { 100 };
-        let workload = Workload { directory, writers, clients, files, zipf: 1.0, sizes, seed: 1 };
+        let workload = Workload {
+            directory,
+            writers,
+            clients,
+            files,
+            zipf: 1.0,
+            sizes,
+            content: load::Content::Random,
+            seed: 1,
+        };
         let crowd = Crowd::gather(&workload, || cluster.client()).await.unwrap();
         Self { cluster, crowd, _turn: turn }
     }

@@ -95,7 +95,12 @@ impl FileBuilder {
 }
 
 impl AppendTable {
-    pub fn from_history_files(history_files: &[HistoryFile], chunk_size: ChunkSize, skew_s: f64) -> Self {
+    pub fn from_history_files(
+        history_files: &[HistoryFile],
+        chunk_size: ChunkSize,
+        content: load::Content,
+        skew_s: f64,
+    ) -> Self {
         let (mut table, mut builders) = (Self::default(), FxHashMap::default());
         for source in history_files {
             source.events().for_each(|(at, event)| match event {
@@ -106,7 +111,7 @@ impl AppendTable {
             });
         }
         let index = |(file, FileBuilder { mut history, records, .. })| {
-            history.framing = checker::Framing::Packed { compressible_bytes: load::MIN_PAYLOAD_BYTES as u32 };
+            history.framing = content.framing();
             (file, FileAppends { checker: Checker::new(history, skew_s), records })
         };
         table.files = builders.into_par_iter().map(index).collect();

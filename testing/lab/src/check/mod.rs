@@ -22,9 +22,14 @@ pub struct Findings {
 }
 
 /// `skew_s` is the most by which two history files can disagree about the time. On one machine it is 0.
-pub fn check(history_files: &[HistoryFile], scan: &ReplicaScan, skew_s: f64) -> Findings {
+pub fn check(
+    history_files: &[HistoryFile],
+    scan: &ReplicaScan,
+    content: load::Content,
+    skew_s: f64,
+) -> Findings {
     let mut violations = Violations::default();
-    let appends = AppendTable::from_history_files(history_files, scan.chunk_size, skew_s);
+    let appends = AppendTable::from_history_files(history_files, scan.chunk_size, content, skew_s);
     for file in appends.files() {
         file.checker.check_appends(&mut violations.reporter());
     }

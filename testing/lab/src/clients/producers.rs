@@ -226,7 +226,7 @@ pub async fn preload(
         (0..count)
             .map(move |file| (names.path(file, 0), records / count + usize::from(file < records % count)))
     });
-    let payloads = &Payloads::new(scenario.seed);
+    let payloads = &Payloads::of(scenario.payload, scenario.seed);
     let first_id = producers_before(scenario, scenario.producers.len());
     let fill = |(index, (path, records)): (usize, (Arc<str>, usize))| async move {
         client.open(&path, true).await.with_context(|| format!("can't create {path}"))?;

@@ -63,7 +63,8 @@ pub fn work(options: &Path) -> Result<()> {
     let scenario = Scenario::from_source(&options.source)?;
     let (shared, recorder) =
         (SharedState::open(&options.shared, &scenario)?, Recorder::create(&options.history_file)?);
-    let (payloads, names) = (Payloads::new(scenario.seed), FileNames::of_every_set(&scenario, &options.root));
+    let (payloads, names) =
+        (Payloads::of(scenario.payload, scenario.seed), FileNames::of_every_set(&scenario, &options.root));
     let rates = producers::rates(&scenario);
     let tokio = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(options.part.threads)

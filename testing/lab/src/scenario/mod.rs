@@ -30,6 +30,8 @@ pub struct Scenario {
     pub about: String,
     #[serde(default)]
     pub seed: u64,
+    #[serde(default)]
+    pub payload: load::Content,
     pub duration_s: f64,
     #[serde(default = "default_settle_s")]
     pub settle_s: f64,

@@ -58,6 +58,9 @@ pub struct Bench {
     /// Record bytes: fixed:N or loguniform:MIN:MAX
     #[arg(long, default_value = "loguniform:1024:262144", value_parser = checked_sizes)]
     sizes: String,
+    /// What records are made of: "random" bytes, or "text" from a made-up web server's log, which compresses
+    #[arg(long, value_name = "KIND", default_value = "random")]
+    payload: load::Content,
     /// In a closed loop, the records that each writer keeps in flight
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = units::count)]
     inflight: usize,
@@ -184,7 +187,16 @@ impl Bench {
     fn workload(&self) -> Result<Workload> {
         let Self { writers, clients, files, zipf, seed, .. } = *self;
         let directory = self.under.join(&format!("{:016x}", runtime::random()))?.to_string();
-        Ok(Workload { directory, writers, clients, files, zipf, sizes: self.sizes.parse()?, seed })
+        Ok(Workload {
+            directory,
+            writers,
+            clients,
+            files,
+            zipf,
+            sizes: self.sizes.parse()?,
+            content: self.payload,
+            seed,
+        })
     }
 
     async fn climb(&self, rig: &Rig) -> Result<Vec<Step>> {

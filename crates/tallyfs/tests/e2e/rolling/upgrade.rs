@@ -222,7 +222,16 @@ fn a_secured_cluster_under_load_rolls_from_the_previous_release_and_back_and_for
 
     let tokio = tokio::runtime::Runtime::new().unwrap();
     let (directory, sizes) = ("/new".to_owned(), "loguniform:1024:262144".parse().unwrap());
-    let workload = Workload { directory, writers: 32, clients: 8, files: 4, zipf: 1.0, sizes, seed: 1 };
+    let workload = Workload {
+        directory,
+        writers: 32,
+        clients: 8,
+        files: 4,
+        zipf: 1.0,
+        sizes,
+        content: load::Content::Random,
+        seed: 1,
+    };
     let (crowd, window) = tokio.block_on(async {
         let crowd = Crowd::gather(&workload, || login.client()).await.unwrap();
         (crowd, Arc::new(Window::starting_now(Duration::ZERO, 10 * TIMEOUT)))
