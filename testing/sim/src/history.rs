@@ -117,6 +117,13 @@ impl History {
         self.sent.get(&record).filter(|sent| sent.file == file).map(|sent| sent.id)
     }
 
+    /// Whether a record that a reader got has the key and the headers that it was sent with.
+    pub fn has_key_and_headers(&self, id: RecordId, got: &client::Record) -> bool {
+        self.sent.get(&id).is_some_and(|sent| {
+            sent.key == got.key && got.headers.iter().eq(sent.headers.iter().map(|(name, value)| (&name[..], &value[..])))
+        })
+    }
+
     /// Compares a record that was found in a file with what was sent. Without `data`, only its id is compared.
     pub fn delivery(&self, file: FileId, offset: Offset, record: RecordId, data: Option<&[u8]>) -> Delivery {
         let sent = self.sent.get(&record).filter(|sent| sent.file == file);

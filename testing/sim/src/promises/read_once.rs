@@ -40,6 +40,10 @@ pub(crate) fn on_delivery(cluster: &Cluster, file: FileId, record: &Record) -> D
     let (offset, record_id) = (record.offset, RecordId { writer: record.writer, sequence: record.sequence });
     let mut history = cluster.history.borrow_mut();
     let delivery = history.delivery(file, offset, record_id, Some(&record.data));
+    require!(
+        delivery.payload == Payload::Unknown || history.has_key_and_headers(record_id, record),
+        "{record_id} came with another key or other headers, at offset {offset} of file {file}"
+    );
     let history = history.file(file);
     if let Some(id) = history.appends.check_delivery(&delivery, &mut fail) {
         history.delivered.check(&history.appends, offset, id, &mut fail);

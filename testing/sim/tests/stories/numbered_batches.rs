@@ -254,7 +254,10 @@ async fn tell(cluster: Rc<Cluster>) {
 
 /// Runs a story on a cluster whose leases move often, and gives how many parts were taken over by a second sender.
 fn play<F: Future<Output = ()> + 'static>(seed: u64, story: fn(Rc<Cluster>) -> F) -> u64 {
-    let mut settings = Settings::plain(16 << 10);
+    play_with(Settings::plain(16 << 10), seed, story)
+}
+
+fn play_with<F: Future<Output = ()> + 'static>(mut settings: Settings, seed: u64, story: fn(Rc<Cluster>) -> F) -> u64 {
     settings.coordinator.unpaced_batches = UNPACED_BATCHES;
     settings.coordinator.rotation_interval = 5 * SECOND;
     sim_runtime::run(seed, move |world| async move {
@@ -331,6 +334,16 @@ fn each_run_of_a_producer_is_read_once_and_fences_the_run_before() {
 #[test]
 fn a_numbered_batch_is_read_once_and_in_order_whichever_gateways_send_it() {
     assert!((8_100_000..8_100_004).map(|seed| play(seed, tell)).sum::<u64>() > 10);
+}
+
+#[test]
+fn every_gateway_makes_the_same_packs_of_a_numbered_batch() {
+    let play_packed = |seed| {
+        let mut settings = Settings::plain(16 << 10);
+        settings.client = client::Config::default();
+        play_with(settings, seed, tell)
+    };
+    assert!((8_100_000..8_100_002).map(play_packed).sum::<u64>() > 0);
 }
 
 #[test]
