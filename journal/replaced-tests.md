@@ -1685,7 +1685,7 @@ Writers now pack and compress by default, so repeated bytes no longer fill anyth
 | The lab's `scale` and `tenants`, the black box's probes, and two tests of Python | Repeated bytes became random ones of the same length |
 | The black box's run | Four writers in five now send random bytes, and the fifth still sends hexadecimal digits, so that compressed packs meet its faults. Its rule that no record crosses a chunk's end now uses the least that the record can be compressed to |
 | Random seeds | Seven in eight pack, with random lingers, keys and headers. Most payloads became incompressible |
-| `testing/checker` | `Framing::Plain` is the old rule. Under `Framing::Packed`, two records may lie within one frame only if they are one writer's, and their offsets differ exactly as their sequences do. The lab and `bench` still demand all but 12 bytes of each random payload, though of a pack only its last record's. The simulator demands one byte, since its wiretap and its reading of the disks hold each record to its exact place |
+| `testing/checker` | `Framing::Plain` is the old rule. Under `Framing::Packed`, two records may lie within one frame only if they are one writer's, and their offsets differ exactly as their sequences do. The lab and `bench` still demand a random payload's whole length, though of a pack only its last record's. The simulator demands one byte, since its wiretap and its reading of the disks hold each record to its exact place |
 | Three refusals of a large record, in `bad_input.rs`, `test_gateway.py` and `test_false_successes.py` | The record is now over 1 MiB. With small chunks, a record between the cluster's limit and 1 MiB is still refused, but only after its file has been created |
 
 Nobody independent has checked these yet.

@@ -13,7 +13,10 @@ import pytest
 import tallyfs
 from harness import TIMEOUT, Cluster
 
-LINES = [b'10.0.%d.%d - - "GET /products/%d HTTP/1.1" 200 "-" "Mozilla/5.0 (X11; Linux x86_64)"' % (n % 3, n % 7, n % 50) for n in range(5000)]
+LINES = [
+    b'10.0.%d.%d - - "GET /products/%d HTTP/1.1" 200 "-" "Mozilla/5.0 (X11; Linux x86_64)"' % (n % 3, n % 7, n % 50)
+    for n in range(5000)
+]
 TEXT = b"\n".join(LINES) + b"\n"
 LARGEST = 1 << 20
 
@@ -179,7 +182,13 @@ def test_logs_in_json_give_the_same_records(cluster, path):
     }
     logs = [log, {"body": {"stringValue": "x" * LARGEST}}]
     body = json.dumps({"resourceLogs": [{"scopeLogs": [{"logRecords": logs, "scope": EXPORTED["scope"]}]}]})
-    refusals = [post(body[:-1]), post('{"a": 1}'), post(b"\n\x05\x12", "application/x-protobuf"), post(body, "text/plain"), post(body, suffix="/v1/traces")]
+    refusals = [
+        post(body[:-1]),
+        post('{"a": 1}'),
+        post(b"\n\x05\x12", "application/x-protobuf"),
+        post(body, "text/plain"),
+        post(body, suffix="/v1/traces"),
+    ]
     assert [reply.status for reply in refusals] == [400, 400, 400, 415, 404]
     reply = post(body)
     assert (reply.status, json.loads(reply.text)["partialSuccess"]["rejectedLogRecords"]) == (200, "1")

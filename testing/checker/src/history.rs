@@ -227,6 +227,14 @@ impl History {
         self.times(id).map_or(Time::NEG_INFINITY, |times| times.sent)
     }
 
+    /// Whether no record that was sent is shorter than this.
+    pub fn all_have_at_least(&self, bytes: u32) -> bool {
+        self.writers
+            .iter()
+            .flat_map(|writer| &writer.appends)
+            .all(|append| !(1..bytes).contains(&append.bytes))
+    }
+
     /// The lowest offset at which the frame of a record with this much payload can end.
     #[inline]
     pub(crate) fn frame_end(&self, offset: Offset, payload_bytes: u32) -> Offset {

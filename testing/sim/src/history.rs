@@ -120,7 +120,8 @@ impl History {
     /// Whether a record that a reader got has the key and the headers that it was sent with.
     pub fn has_key_and_headers(&self, id: RecordId, got: &client::Record) -> bool {
         self.sent.get(&id).is_some_and(|sent| {
-            sent.key == got.key && got.headers.iter().eq(sent.headers.iter().map(|(name, value)| (&name[..], &value[..])))
+            sent.key == got.key
+                && got.headers.iter().eq(sent.headers.iter().map(|(name, value)| (&name[..], &value[..])))
         })
     }
 

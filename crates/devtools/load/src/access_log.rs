@@ -39,7 +39,7 @@ const SYSTEMS: [&str; 4] = [
 ];
 const STATUSES: [u16; 10] = [200, 200, 200, 200, 200, 200, 200, 304, 304, 404];
 
-/// Exactly this many bytes of lines in Apache's combined format.
+/// Exactly this many bytes of lines in Apache's combined format, each with an id for its request.
 pub fn generate(bytes: usize, rng: &mut Rng) -> Vec<u8> {
     let pages = Vec::from_iter((0..PAGES).map(|_| (path(rng), rng.random_range(200..200_000))));
     let agents = Vec::from_iter((0..AGENTS).map(|_| agent(rng)));
@@ -63,8 +63,9 @@ pub fn generate(bytes: usize, rng: &mut Rng) -> Vec<u8> {
             seconds / 60 % 60,
             seconds % 60
         );
+        let request: u64 = rng.random();
         let status = pick(&STATUSES, rng);
-        writeln!(log, r#"{address} - - [{time}] "GET {page} HTTP/1.1" {status} {size} "https://example.com{referrer}" "{agent}""#)
+        writeln!(log, r#"{address} - - [{time}] "GET {page} HTTP/1.1" {status} {size} "https://example.com{referrer}" "{agent}" {request:016x}"#)
             .expect("a vector takes any bytes");
     }
     log.truncate(bytes);

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use bytes::{Buf, BufMut, Bytes};
-use checker::Framing;
+use checker::{Framing, History};
 use rand::Rng as _;
 use serde::{Deserialize, Serialize};
 
@@ -52,8 +52,10 @@ pub enum Content {
 
 impl Content {
     /// What a writer can make of such payloads.
-    pub fn framing(self) -> Framing {
+    pub fn framing(self, history: &History) -> Framing {
         match self {
+            // Only among short records can the labels add up to the tenth that compression has to save.
+            Self::Random if history.all_have_at_least(512) => Framing::Packed { compressible_bytes: 0 },
             Self::Random => Framing::Packed { compressible_bytes: MIN_PAYLOAD_BYTES as u32 },
             Self::Text => Framing::Packed { compressible_bytes: u32::MAX },
         }

@@ -128,8 +128,8 @@ fn index_files(
         let client = clients[rank % clients.len()].clone();
         // Only descriptions use the id, and a read-back keeps none.
         let mut history = History::new(FileId(rank as u64));
-        history.framing = payloads.content().framing();
         history.writers.extend(producers.iter().map(|&it| writers[it as usize].sent.lock().take_history()));
+        history.framing = payloads.content().framing(&history);
         Task::spawn(async move {
             let Opened { file, chunk_size, .. } = client.open(&path, false).await?;
             for lease in crate::concurrent_leases(&client, file).await? {

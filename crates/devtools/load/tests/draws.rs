@@ -1,7 +1,7 @@
 //! The load is what it claims to be.
 
 use protocol::pack::{Compression, NewRecord, PackBuilder};
-use tallyfs_load::{Content, Arrival, Arrivals, Label, Payloads, Rate, Sizes, Zipf, rng};
+use tallyfs_load::{Arrival, Arrivals, Content, Label, Payloads, Rate, Sizes, Zipf, rng};
 
 #[test]
 fn a_payload_with_any_byte_changed_or_cut_off_fails_its_check() {
@@ -28,7 +28,9 @@ fn the_hottest_of_300_files_gets_478_of_3000_writers() {
 #[test]
 fn a_mixture_is_weighted_and_clamped_and_refuses_unknown_keys() {
     let parse = |text: &str| text.parse::<toml::Value>().unwrap().try_into::<Sizes>();
-    let sizes = parse(r#"[{ w = 3, dist = "lognormal", median_kib = 0.5, sigma = 0 }, { w = 1, dist = "fixed", kib = 999 }]"#);
+    let sizes = parse(
+        r#"[{ w = 3, dist = "lognormal", median_kib = 0.5, sigma = 0 }, { w = 1, dist = "fixed", kib = 999 }]"#,
+    );
     assert!((sizes.unwrap().mean_bytes() / 1024.0 - 64.75).abs() < 0.5);
     assert!(parse(r#"[{ w = 1, dist = "fixed", kib = 1, sigma = 2 }]"#).is_err());
     assert!(parse("[]").is_err());

@@ -185,7 +185,9 @@ fn an_offset_is_a_chunk_and_a_position() {
 fn a_chunk_has_room_for_its_largest_record_and_a_pad() {
     assert!(ChunkSize::try_from(255).is_err() && ChunkSize::try_from((1 << 30) + 1).is_err());
     assert_eq!(ChunkSize::try_from(256).unwrap().max_record_bytes(), 256 - 2 * HEADER_BYTES);
-    assert_eq!(ChunkSize::DEFAULT.max_record_bytes(), 256 << 10);
+    assert_eq!(ChunkSize::DEFAULT.max_record_bytes(), 1 << 20);
+    let limit = |chunk_kib: u32| ChunkSize::try_from(chunk_kib << 10).unwrap().max_record_bytes() >> 10;
+    assert_eq!([512, 1024, 2048, 4096].map(limit), [256, 256, 512, 1024]);
 }
 
 proptest! {

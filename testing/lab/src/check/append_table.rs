@@ -111,7 +111,7 @@ impl AppendTable {
             });
         }
         let index = |(file, FileBuilder { mut history, records, .. })| {
-            history.framing = content.framing();
+            history.framing = content.framing(&history);
             (file, FileAppends { checker: Checker::new(history, skew_s), records })
         };
         table.files = builders.into_par_iter().map(index).collect();

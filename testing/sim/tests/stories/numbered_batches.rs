@@ -257,7 +257,11 @@ fn play<F: Future<Output = ()> + 'static>(seed: u64, story: fn(Rc<Cluster>) -> F
     play_with(Settings::plain(16 << 10), seed, story)
 }
 
-fn play_with<F: Future<Output = ()> + 'static>(mut settings: Settings, seed: u64, story: fn(Rc<Cluster>) -> F) -> u64 {
+fn play_with<F: Future<Output = ()> + 'static>(
+    mut settings: Settings,
+    seed: u64,
+    story: fn(Rc<Cluster>) -> F,
+) -> u64 {
     settings.coordinator.unpaced_batches = UNPACED_BATCHES;
     settings.coordinator.rotation_interval = 5 * SECOND;
     sim_runtime::run(seed, move |world| async move {
