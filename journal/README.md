@@ -63,6 +63,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Wire encoding](wire-encoding.md): plain Rust types in place of protobuf, and records framed once.
 - [The frame's header](frame-header.md): 48 bytes, with room for positions, packs and compression.
 - [The table of files](file-table.md): a rush of connections that stalled in the kernel.
+- [A log on another device](a-log-on-another-device.md): an SSD for the logs of spinning disks, and knowing when it is missing or old.
 
 ## The coordinators
 

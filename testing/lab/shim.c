@@ -46,6 +46,8 @@ static struct knobs {
 
 // The node's data directory, and a pattern for the paths whose syncs `skip_syncs` skips, if it isn't to skip all.
 static const char *disk, *skipped_paths;
+// A directory whose files are spared the model of a slow disk.
+static const char *flash;
 static int directory_log = -1;
 
 __attribute__((constructor)) static void attach(void) {
@@ -58,6 +60,7 @@ __attribute__((constructor)) static void attach(void) {
     close(fd);
     if (log && (directory_log = open(log, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)) < 0) abort();
     disk = getenv("TALLYFS_LAB_DISK");
+    flash = getenv("TALLYFS_LAB_FLASH");
     skipped_paths = getenv("TALLYFS_LAB_SKIPPED_PATHS");
     knobs->loaded = 1;
 }
@@ -105,11 +108,14 @@ static char *resolve(int fd, const char *name, char path[PATH_MAX]) {
     return path;
 }
 
-static int is_on_disk(int fd, const char *name) {
+static int is_under(const char *dir, int fd, const char *name) {
     char path[PATH_MAX];
-    size_t length = disk ? strlen(disk) : 0;
-    return disk && !strncmp(resolve(fd, name, path), disk, length) && (!path[length] || path[length] == '/');
+    size_t length = dir ? strlen(dir) : 0;
+    return dir && !strncmp(resolve(fd, name, path), dir, length) && (!path[length] || path[length] == '/');
 }
+
+static int is_on_disk(int fd, const char *name) { return is_under(disk, fd, name); }
+static int is_on_flash(int fd) { return is_under(flash, fd, ""); }
 
 // All zeros if there is no such file.
 static struct stat status_of(int fd, const char *name) {
@@ -372,7 +378,7 @@ static int64_t fetch_absent(struct extent wanted) {
 
 // As in Linux, a miss in a sequential read also fetches what follows, and the reader doesn't wait for that.
 static void charge_read(int fd, int64_t at, int64_t bytes) {
-    if (at < 0 || bytes <= 0 || !is_slow() || knobs->free_reads) return;
+    if (at < 0 || bytes <= 0 || !is_slow() || knobs->free_reads || is_on_flash(fd)) return;
     struct extent wanted = part_of(fd, at, bytes);
     if (fcntl(fd, F_GETFL) & O_DIRECT) return await_request(fetch(wanted));
     int is_sequential = at == 0 || !(pages_in(ABSENT, wanted.inode, at - 1) & 1);
@@ -444,7 +450,7 @@ static int sync_with(int (*real)(int), int fd, int is_of_everything) {
     for (struct extent rest = part_of(fd, 0, 0), run; next_run(&rest, DIRTY, &run); submit(run, 0, 0)) {
         set_state(run, CLEAN);
     }
-    flush();
+    if (!is_on_flash(fd)) flush();
     await_disk(fd, "");
     if (skips_syncs_of(fd)) return 0;
     int result = real(fd);
@@ -472,7 +478,7 @@ static int64_t total_of(const struct iovec *pieces, int count) {
 // Waits for the device if a write is direct or synchronous, and returns the descriptor on which to make it. To skip the
 // sync of such a write, that is a new and ordinary one.
 static int begin_write(int fd, int64_t at, int64_t bytes, int flags) {
-    if (at < 0 || bytes <= 0 || knobs == &idle) return fd;
+    if (at < 0 || bytes <= 0 || knobs == &idle || is_on_flash(fd)) return fd;
     struct extent place = {status_of(fd, "").st_ino, at, at + bytes};
     int mode = fcntl(fd, F_GETFL), is_synced = (mode & O_DSYNC) || (flags & (RWF_DSYNC | RWF_SYNC));
     if (mode < 0) return fd;

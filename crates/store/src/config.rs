@@ -1,11 +1,16 @@
 //! The store's limits and timeouts.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use runtime::disk::Space;
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// A directory on another device, under which the log is kept. A start moves the log if it is somewhere else.
+    pub log_dir: Option<PathBuf>,
+    /// How many disks share that device.
+    pub log_sharer_count: u64,
     /// A segment of the log is closed at this size, or at a hundredth of the disk. The drain holds one in memory.
     pub segment_bytes: u64,
     /// A log that is larger than this is drained even if that holds up appends. A start reads an index for each segment.
@@ -51,8 +56,19 @@ impl Config {
     pub fn shared_by(self, disk_count: usize) -> Self {
         Self {
             segment_bytes: self.segment_bytes / disk_count.min(4) as u64,
+            log_sharer_count: disk_count as u64,
             log_extents: self.log_extents / disk_count,
             cache_bytes: self.cache_bytes / disk_count,
+            ..self
+        }
+    }
+
+    /// The limits for a log on a device of this size. The logs get half of it, which leaves room for their open segments.
+    pub(crate) fn with_log_on(self, space: Space) -> Self {
+        let share_bytes = space.total_bytes / 2 / self.log_sharer_count;
+        Self {
+            log_bytes: self.log_bytes.min(share_bytes),
+            segment_bytes: self.segment_bytes.min(share_bytes / 8),
             ..self
         }
     }
@@ -70,6 +86,8 @@ impl Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
+            log_dir: None,
+            log_sharer_count: 1,
             segment_bytes: 64 << 20,
             log_bytes: 1 << 40,
             log_extents: 4 << 20,

@@ -24,6 +24,8 @@ pub type State = state::State<oneshot::Sender<Turn>>;
 
 pub struct Disk {
     pub dir: PathBuf,
+    /// The directory that has `log/`. It is `dir`, unless the log is on another device.
+    pub log_home: PathBuf,
     pub config: Config,
     state: Mutex<State>,
     /// Wake the procedures that wait for a replica, and the tasks that wait for work.
@@ -40,8 +42,13 @@ pub struct Disk {
     /// Held while the incomplete segments are read again.
     pub reread_backoff: tokio::sync::Mutex<Backoff>,
     pub log_passes: LogPasses,
+    claims: Vec<Claim>,
+}
+
+/// The sole use of a directory.
+pub struct Claim {
     pub held: Arc<dyn HeldDir>,
-    _lock: Arc<dyn File>,
+    pub _lock: Arc<dyn File>,
 }
 
 /// A place in the queue's window, which is given back when this is dropped.
@@ -96,14 +103,15 @@ impl Drop for Pending<'_> {
 impl Disk {
     pub fn new(
         dir: &Path,
+        log_home: PathBuf,
         config: Config,
         state: State,
         lengths: Lengths,
-        held: Arc<dyn HeldDir>,
-        lock: Arc<dyn File>,
+        claims: Vec<Claim>,
     ) -> Self {
         Self {
             dir: dir.to_owned(),
+            log_home,
             config,
             state: Mutex::new(state),
             news: Notify::new(),
@@ -117,9 +125,20 @@ impl Disk {
             saving_identity: tokio::sync::Mutex::default(),
             reread_backoff: Backoff::new(runtime::now()).into(),
             log_passes: LogPasses::default(),
-            held,
-            _lock: lock,
+            claims,
         }
+    }
+
+    pub fn has_separate_log(&self) -> bool {
+        self.log_home != self.dir
+    }
+
+    /// Fails unless the next start would find the directories that are being written to.
+    pub async fn check_in_place(&self) -> io::Result<()> {
+        for claim in &self.claims {
+            claim.held.check_in_place().await?;
+        }
+        Ok(())
     }
 
     /// For a look, or for a change that nobody waits for. It is never held across an `await`.

@@ -26,6 +26,17 @@ pub enum OpenError {
     OldFormat { path: PathBuf, format: u32 },
     #[error("{path} is in disk format {format}, which this program doesn't know; upgrade the program")]
     UnknownFormat { path: PathBuf, format: u32 },
+    #[error(
+        "the log of {dir} isn't in {home}; mount its device and name it with --log-dir, \
+         or if the device is lost, name an empty directory"
+    )]
+    MissingLog { dir: PathBuf, home: PathBuf },
+    #[error("can't keep a disk's log in {dir}: {error}")]
+    LogDir { dir: PathBuf, error: io::Error },
+    #[error(
+        "can't move the log from {from} to {to}, so start the server as before until it has drained: {error}"
+    )]
+    LogMove { from: PathBuf, to: PathBuf, error: io::Error },
     #[error("can't use {dir} as a disk: {error}")]
     Io { dir: PathBuf, error: io::Error },
 }

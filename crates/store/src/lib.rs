@@ -10,7 +10,7 @@
 //! | Formats | `layout`, `identity`, `log` | What the bytes and names on the disk mean |
 //! | Decisions | `state` | All that is known of the disk, and what it does next. No IO, lock or clock |
 //! | The owner | `disk` | Holds that state, and gives each call its turn |
-//! | Procedures | `append`, `read`, `scan`, `lost_frames`, `seal`, `receive`, `quarantine`, `damage_list`, `lengths`, `stamp`, `upkeep`, `recovery` | The calls to the disk, in the order that makes a crash harmless |
+//! | Procedures | `append`, `read`, `scan`, `lost_frames`, `seal`, `receive`, `quarantine`, `damage_list`, `lengths`, `stamp`, `log_home`, `upkeep`, `recovery` | The calls to the disk, in the order that makes a crash harmless |
 //!
 //! Any call may run beside any other, and a caller that stops waiting leaves nothing half done.
 
@@ -25,6 +25,7 @@ mod inspect;
 mod layout;
 mod lengths;
 mod log;
+mod log_home;
 mod lost_frames;
 mod quarantine;
 mod read;
@@ -50,6 +51,7 @@ pub use layout::{
     CHUNKS, INCOMING, LOG, QUARANTINE, ReplicaName, STAMP, SegmentId, identity_path, replica_at, replica_path,
 };
 pub use log::{Extent, Table};
+pub use log_home::{find as log_home, is_pointer as is_log_pointer};
 pub use receive::Incoming;
 pub use recovery::{extents_in_index, extents_in_segment};
 pub use state::{Appended, ReplicaInfo};

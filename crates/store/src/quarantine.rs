@@ -2,7 +2,7 @@
 //! was a mistake (S10, S11, S20).
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -189,7 +189,7 @@ pub async fn give_up(disk: Arc<Disk>, handle: Handle, after: ChunkDigest) -> Res
         // It was waiting only for the log, and its copy won't.
         (length, Vec::new())
     };
-    let kept = lasting_path(&disk, name);
+    let kept = lasting_path(&disk.dir, name);
     if is_rotten && !name.is_whole {
         let mut original = Draft::create(&disk, handle, Class::Repair).await?;
         original.copy_from(handle, 0..length).await?;
@@ -230,7 +230,10 @@ async fn link_unreadable_segments(disk: &Disk, guard: &ReplicaGuard<'_>) -> Resu
         unreadable.map(|segment| (segment.id, segment.path.clone())).collect()
     };
     for (id, path) in segments {
-        disk.write_unsynced(disk::hard_link(&path, &lasting_path(disk, id))).await?;
+        disk.write_unsynced(disk::hard_link(&path, &lasting_path(&disk.log_home, id))).await?;
+        if disk.has_separate_log() {
+            disk.write(disk::sync_dir(&disk.log_home.join(QUARANTINE))).await?;
+        }
     }
     Ok(())
 }
@@ -242,8 +245,8 @@ pub fn expiring_path(disk: &Disk, name: impl std::fmt::Display) -> PathBuf {
 }
 
 /// No sweep takes a file of this name.
-fn lasting_path(disk: &Disk, name: impl std::fmt::Display) -> PathBuf {
-    disk.dir.join(QUARANTINE).join(format!("unreadable_{:08x}_{name}", runtime::random() as u32))
+fn lasting_path(dir: &Path, name: impl std::fmt::Display) -> PathBuf {
+    dir.join(QUARANTINE).join(format!("unreadable_{:08x}_{name}", runtime::random() as u32))
 }
 
 async fn sync_quarantine(disk: &Disk) -> Result<(), StoreError> {

@@ -248,11 +248,13 @@ async fn reread_incomplete_segments(disk: Arc<Disk>) -> Result<(), StoreError> {
         incomplete.map(|it| (it.id, it.path.clone())).collect()
     };
     for (id, _pinned) in incomplete {
-        let read = || disk.watch(Access::Read, recovery::read_segment(&disk.dir, id));
+        let read = || disk.watch(Access::Read, recovery::read_segment(&disk.log_home, id));
         let mut recovered = read().await;
         if let Ok(Recovered { patches, .. }) = &mut recovered
             && !patches.is_empty()
-            && disk.watch(Access::Write, recovery::write_patches(&disk.dir, id, mem::take(patches))).await
+            && disk
+                .watch(Access::Write, recovery::write_patches(&disk.log_home, id, mem::take(patches)))
+                .await
         {
             recovered = read().await;
         }

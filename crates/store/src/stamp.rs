@@ -41,7 +41,7 @@ impl Stamper {
     /// A disk with no sound stamp shows the lowest, and so counts as an old image. But a read error may pass, so this fails
     /// if that is why.
     pub async fn load(dir: &Path, id: DiskId) -> io::Result<Self> {
-        let saved = read(&dir.join(STAMP), id).await?;
+        let saved = read(dir, id).await?;
         let progress = Mutex::new(Progress { saved, wanted: saved, raised_at: None });
         Ok(Self { progress, wanted: Notify::new() })
     }
@@ -67,7 +67,7 @@ impl Stamper {
             self.wanted.notified().await;
             let stamp = self.progress.lock().wanted;
             let began = runtime::now();
-            match runtime::on_disk_thread(write(disk.clone(), stamp, is_name_durable)).await {
+            match runtime::on_disk_thread(save(disk.clone(), stamp, is_name_durable)).await {
                 Ok(()) => {
                     self.progress.lock().saved = stamp;
                     is_name_durable = true;
@@ -82,8 +82,9 @@ impl Stamper {
     }
 }
 
-async fn read(path: &Path, id: DiskId) -> io::Result<Stamp> {
-    let file = match disk::open(path, Mode::ReadDirect).await {
+pub async fn read(dir: &Path, id: DiskId) -> io::Result<Stamp> {
+    let path = dir.join(STAMP);
+    let file = match disk::open(&path, Mode::ReadDirect).await {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Stamp::default()),
         file => file?,
     };
@@ -101,13 +102,22 @@ async fn read(path: &Path, id: DiskId) -> io::Result<Stamp> {
     newest.map_or(otherwise, Ok)
 }
 
-async fn write(disk: Arc<Disk>, stamp: Stamp, is_name_durable: bool) -> io::Result<()> {
-    let mut block = encode(disk.state().identity.disk, stamp);
+/// A separate log is stamped first, so its stamp is lower than the disk's only if it has gone back in time.
+async fn save(disk: Arc<Disk>, stamp: Stamp, is_name_durable: bool) -> io::Result<()> {
+    let id = disk.state().identity.disk;
+    if disk.has_separate_log() {
+        write(&disk.log_home, id, stamp, is_name_durable).await?;
+    }
+    write(&disk.dir, id, stamp, is_name_durable).await
+}
+
+pub async fn write(dir: &Path, id: DiskId, stamp: Stamp, is_name_durable: bool) -> io::Result<()> {
+    let mut block = encode(id, stamp);
     block.resize(BLOCK_BYTES, 0);
-    let file = disk::open(&disk.dir.join(STAMP), Mode::WriteDirect).await?;
+    let file = disk::open(&dir.join(STAMP), Mode::WriteDirect).await?;
     file.write_at(0, vec![Bytes::from(block.repeat(COPIES))]).await?;
     if !is_name_durable {
-        disk::sync_dir(&disk.dir).await?;
+        disk::sync_dir(dir).await?;
     }
     Ok(())
 }

@@ -20,56 +20,81 @@ pub struct StoredReplica<'a> {
     pub name: ReplicaName,
     pub length: usize,
     dir: &'a Path,
+    log_home: PathBuf,
+    log_device: &'a Volume,
     file_bytes: usize,
     extents: Vec<(SegmentId, Extent)>,
 }
 
 impl<'a> StoredReplica<'a> {
-    pub(crate) fn all_on(mounted @ (dir, disk): &'a (PathBuf, Volume)) -> Vec<Self> {
-        let log = DurableLog::read(dir, disk, |_| true);
+    pub(crate) fn all_on(node: &'a Node, mounted @ (dir, disk): &'a (PathBuf, Volume)) -> Vec<Self> {
+        let log = DurableLog::read(node, mounted, |_| true);
         let names = disk.names(dir.join(store::CHUNKS), ReplicaName::parse);
-        names.into_iter().map(|name| Self::new(mounted, name, log.extents(name))).collect()
+        names.into_iter().map(|name| Self::new(mounted, name, &log)).collect()
     }
 
-    pub(crate) fn find_on(mounted @ (dir, disk): &'a (PathBuf, Volume), handle: Handle) -> Option<Self> {
+    pub(crate) fn find_on(
+        node: &'a Node,
+        mounted @ (dir, disk): &'a (PathBuf, Volume),
+        handle: Handle,
+    ) -> Option<Self> {
         let prefix = format!("{handle}.");
         let parse = |name: &str| name.starts_with(&prefix).then(|| ReplicaName::parse(name))?;
         let name = disk.names(dir.join(store::CHUNKS), parse).into_iter().max()?;
-        Some(Self::new(mounted, name, DurableLog::read(dir, disk, |other| other == handle).extents(name)))
+        Some(Self::new(mounted, name, &DurableLog::read(node, mounted, |other| other == handle)))
     }
 
-    fn new((dir, disk): &'a (PathBuf, Volume), name: ReplicaName, extents: &[(SegmentId, Extent)]) -> Self {
+    fn new((dir, disk): &'a (PathBuf, Volume), name: ReplicaName, log: &DurableLog<'a>) -> Self {
         let file_bytes = disk.read(name.path(dir)).map_or(0, |bytes| bytes.len());
-        let (segments, mut extents) = (disk.names(dir.join(store::LOG), SegmentId::parse), extents.to_vec());
+        let (segments, mut extents) =
+            (log.volume.names(log.dir.join(store::LOG), SegmentId::parse), log.extents(name).to_vec());
         extents.retain(|(id, _)| segments.contains(id));
         let ends = extents.iter().map(|(_, extent)| extent.end() as usize);
         let length = ends.filter(|_| name == ReplicaName::first(name.handle)).fold(file_bytes, usize::max);
-        Self { disk, name, length, dir, file_bytes, extents }
+        Self {
+            disk,
+            name,
+            length,
+            dir,
+            log_home: log.dir.clone(),
+            log_device: log.volume,
+            file_bytes,
+            extents,
+        }
     }
 
     pub(crate) fn has_bad_sector(&self) -> bool {
         let is_bad = |(id, extent): &(SegmentId, Extent)| {
-            self.disk.has_bad_sector_in(id.path(self.dir), extent.offsets())
+            self.log_device.has_bad_sector_in(id.path(&self.log_home), extent.offsets())
         };
         self.disk.has_bad_sector(self.name.path(self.dir)) || self.extents.iter().any(is_bad)
+    }
+
+    /// The device that has one of its [places](Self::places).
+    pub(crate) fn device_of(&self, path: &Path) -> &'a Volume {
+        if path.starts_with(self.dir) { self.disk } else { self.log_device }
     }
 
     /// Flips a bit of one of its bytes, which the loss budget isn't told of.
     pub fn rot(&self, position: usize) {
         let places = self.places(position);
-        assert!(!places.is_empty() && places.iter().all(|(path, at)| self.disk.rot(path, *at)));
+        assert!(!places.is_empty() && places.iter().all(|(path, at)| self.device_of(path).rot(path, *at)));
     }
 
     pub fn make_bad_sector(&self, position: usize) {
         let places = self.places(position);
-        assert!(!places.is_empty() && places.iter().all(|(path, at)| self.disk.make_bad_sector(path, *at)));
+        assert!(
+            !places.is_empty()
+                && places.iter().all(|(path, at)| self.device_of(path).make_bad_sector(path, *at))
+        );
     }
 
     /// Where one of its bytes is: in the log, in its file, or around a drain in both.
     pub fn places(&self, position: usize) -> Vec<Place> {
         let in_log = self.extents.iter().filter_map(|(id, extent)| {
             let within = position.checked_sub(extent.position as usize)?;
-            (within < extent.length as usize).then(|| (id.path(self.dir), extent.offset as usize + within))
+            (within < extent.length as usize)
+                .then(|| (id.path(&self.log_home), extent.offset as usize + within))
         });
         in_log.chain((position < self.file_bytes).then(|| (self.name.path(self.dir), position))).collect()
     }
@@ -77,7 +102,7 @@ impl<'a> StoredReplica<'a> {
 
 impl Node {
     pub fn stored_replica(&self, handle: Handle) -> Option<StoredReplica<'_>> {
-        self.disks.iter().find_map(|disk| StoredReplica::find_on(disk, handle))
+        self.disks.iter().find_map(|disk| StoredReplica::find_on(self, disk, handle))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use protocol::{DiskId, Handle, Version};
 use sim_runtime::Volume;
@@ -17,9 +17,9 @@ impl Node {
         is_wanted: impl Fn(Handle) -> bool,
         mut reader: impl FnMut(Handle, Version, &[u8]),
     ) {
-        for (dir, volume) in &self.disks {
+        for mounted @ (dir, volume) in &self.disks {
             let names = volume.durable_names(dir.join(store::CHUNKS), ReplicaName::parse);
-            let log = DurableLog::read(dir, volume, &is_wanted);
+            let log = DurableLog::read(self, mounted, &is_wanted);
             for name in names.into_iter().filter(|name| is_wanted(name.handle)) {
                 let pieces = log.pieces(name);
                 volume.with_durable(name.path(dir), |file| {
@@ -31,12 +31,12 @@ impl Node {
 
     /// Looks at what is durable of one replica.
     pub fn with_replica<T>(&self, handle: Handle, version: Version, look: impl Fn(&[u8]) -> T) -> Option<T> {
-        self.disks.iter().find_map(|disk| with_replica_on(disk, handle, version, &look))
+        self.disks.iter().find_map(|disk| with_replica_on(self, disk, handle, version, &look))
     }
 
     /// How much is durable of a replica, on each disk that has it.
     pub fn lengths(&self, handle: Handle, version: Version) -> impl Iterator<Item = usize> {
-        self.disks.iter().filter_map(move |disk| with_replica_on(disk, handle, version, <[u8]>::len))
+        self.disks.iter().filter_map(move |disk| with_replica_on(self, disk, handle, version, <[u8]>::len))
     }
 
     /// How much is durable of a replica on one particular disk. The server's other disk may have a stale one.
@@ -47,7 +47,20 @@ impl Node {
                 .is_some_and(|it| it != Some(id))
         };
         let mut disks = self.disks.iter().filter(|disk| !is_another(disk));
-        disks.find_map(|disk| with_replica_on(disk, handle, version, <[u8]>::len))
+        disks.find_map(|disk| with_replica_on(self, disk, handle, version, <[u8]>::len))
+    }
+
+    /// The directory that has a disk's `log/`, and the device that it is on.
+    pub(crate) fn log_home<'a>(&'a self, (dir, volume): &'a (PathBuf, Volume)) -> (PathBuf, &'a Volume) {
+        let separate = self.log_device.as_ref().and_then(|device| {
+            let log = dir.join(store::LOG);
+            let pointers =
+                volume.durable_names(&log, |name| store::is_log_pointer(name).then(|| log.join(name)));
+            let home =
+                volume.with_durable(pointers.first()?, |it| String::from_utf8_lossy(it).into_owned())?;
+            Some((home.into(), device))
+        });
+        separate.unwrap_or((dir.clone(), volume))
     }
 
     /// The disk with this identity, and its directory.
@@ -60,33 +73,35 @@ impl Node {
 }
 
 pub(crate) fn with_replica_on<T>(
-    (dir, volume): &(PathBuf, Volume),
+    node: &Node,
+    mounted @ (dir, volume): &(PathBuf, Volume),
     handle: Handle,
     version: Version,
     look: impl Fn(&[u8]) -> T,
 ) -> Option<T> {
     volume.with_durable(store::replica_path(dir, handle, version), &look).or_else(|| {
         let name = ReplicaName { handle, version, is_whole: false };
-        let pieces = DurableLog::read(dir, volume, |other| other == handle).pieces(name);
+        let pieces = DurableLog::read(node, mounted, |other| other == handle).pieces(name);
         volume.with_durable(name.path(dir), |file| look(&overlay(name, file, pieces)))
     })
 }
 
 /// The extents that a start would find in a disk's log.
 pub(crate) struct DurableLog<'a> {
-    dir: &'a Path,
-    volume: &'a Volume,
+    pub dir: PathBuf,
+    pub volume: &'a Volume,
     extents: BTreeMap<Handle, Vec<(SegmentId, Extent)>>,
 }
 
 impl<'a> DurableLog<'a> {
-    pub fn read(dir: &'a Path, volume: &'a Volume, is_wanted: impl Fn(Handle) -> bool) -> Self {
+    pub fn read(node: &'a Node, mounted: &'a (PathBuf, Volume), is_wanted: impl Fn(Handle) -> bool) -> Self {
+        let (dir, volume) = node.log_home(mounted);
         let mut extents = BTreeMap::<_, Vec<_>>::new();
         for id in volume.durable_names(dir.join(store::LOG), SegmentId::parse) {
             let listed = volume
-                .with_durable(id.index_path(dir), |index| store::extents_in_index(id, index))
+                .with_durable(id.index_path(&dir), |index| store::extents_in_index(id, index))
                 .flatten()
-                .or_else(|| volume.with_durable(id.path(dir), |bytes| store::extents_in_segment(id, bytes)));
+                .or_else(|| volume.with_durable(id.path(&dir), |bytes| store::extents_in_segment(id, bytes)));
             for (handle, extent) in listed.into_iter().flatten().filter(|(handle, _)| is_wanted(*handle)) {
                 extents.entry(handle).or_default().push((id, extent));
             }
@@ -108,7 +123,7 @@ impl<'a> DurableLog<'a> {
                 bytes.resize(extent.length as usize, 0);
                 (extent, bytes)
             };
-            self.volume.with_durable(id.path(self.dir), copy).expect("the segment was listed")
+            self.volume.with_durable(id.path(&self.dir), copy).expect("the segment was listed")
         };
         self.extents(name).iter().map(piece).collect()
     }

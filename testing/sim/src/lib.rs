@@ -64,6 +64,7 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
         if seed % 3 == 2 {
             settings.cluster.level = Level::OLDEST.into();
         }
+        settings.has_log_devices = seed % 6 == 1;
         let cluster = Cluster::start(&world, settings).await;
         cluster.keep_checking_levels();
         cluster.keep_checking_numbers();

@@ -206,8 +206,12 @@ impl LivenessPhase<'_> {
         for server in &self.cluster.servers {
             let disks = server.volumes().filter(|disk| !self.cluster.is_out_for_good(server, disk));
             let files: Vec<_> = disks.flat_map(Volume::files).collect();
+            // The log of a disk that has been lost is for an operator to remove.
+            let homes = Vec::from_iter(server.disks.iter().map(|disk| server.log_home(disk).0));
             let is_left_over = |(path, length): &&(PathBuf, usize)| {
-                SegmentId::at(path).is_some() && *length > 0
+                SegmentId::at(path).is_some()
+                    && *length > 0
+                    && homes.iter().any(|home| path.starts_with(home))
                     || path.to_string_lossy().contains(store::INCOMING)
             };
             if let Some((path, _)) = files.iter().find(is_left_over)

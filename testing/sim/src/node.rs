@@ -10,6 +10,7 @@ use protocol::Addr;
 use sim_runtime::{Image, Machine, Volume, World};
 use tokio::sync::Notify;
 
+pub(crate) const LOG_DEVICE: &str = "/ssd";
 const PORT: u16 = 7000;
 const RESTART_DELAY: Duration = Duration::from_millis(300);
 
@@ -36,6 +37,8 @@ pub struct Node {
     pub(crate) role: Role,
     /// Its disks, each with the directory that it is mounted at.
     pub disks: Vec<(PathBuf, Volume)>,
+    /// A further disk, on which the others keep their logs.
+    pub log_device: Option<Volume>,
     /// Asks the program to stop, as `SIGTERM` does.
     pub terminate: Notify,
     program: RefCell<Option<Program>>,
@@ -44,7 +47,7 @@ pub struct Node {
 }
 
 impl Node {
-    pub(crate) fn new(world: &World, name: &str, role: Role, disks: usize) -> Rc<Self> {
+    pub(crate) fn new(world: &World, name: &str, role: Role, disks: usize, has_log_device: bool) -> Rc<Self> {
         let machine = world.machine(name);
         let dirs = (0..disks).map(|disk| PathBuf::from(format!("/disk{disk}")));
         Rc::new(Self {
@@ -52,6 +55,7 @@ impl Node {
             addr: format!("{name}:{PORT}").into(),
             role,
             disks: dirs.map(|dir| (dir.clone(), machine.mount(dir))).collect(),
+            log_device: has_log_device.then(|| machine.mount(LOG_DEVICE)),
             machine,
             terminate: Notify::new(),
             program: RefCell::default(),
@@ -99,7 +103,11 @@ impl Node {
     }
 
     pub fn volumes(&self) -> impl Iterator<Item = &Volume> {
-        self.disks.iter().map(|(_, volume)| volume)
+        self.disks.iter().map(|(_, volume)| volume).chain(&self.log_device)
+    }
+
+    pub(crate) fn any_volume(&self) -> &Volume {
+        self.world.random().pick::<&Volume>(&Vec::from_iter(self.volumes()))
     }
 
     pub fn images(&self) -> Vec<Image> {

@@ -14,6 +14,8 @@ pub(crate) const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
 pub struct Settings {
     pub coordinators: usize,
     pub disks_by_server: Vec<usize>,
+    /// Each server has a further disk, for the logs of the others.
+    pub has_log_devices: bool,
     pub racks: usize,
     pub clients: usize,
     pub files: usize,
@@ -50,6 +52,7 @@ impl Settings {
         Self {
             coordinators: 3,
             disks_by_server: vec![1; 6],
+            has_log_devices: false,
             racks: 3,
             clients: 0,
             files: 1,

@@ -32,11 +32,11 @@ pub async fn prepare_segments(disk: Arc<Disk>) {
 }
 
 async fn prepare_segment(disk: &Disk, id: SegmentId) -> Result<(), StoreError> {
-    let path = id.path(&disk.dir);
+    let path = id.path(&disk.log_home);
     let preparing = async {
         let file = disk::open(&path, Mode::WriteDirect).await?;
         // Without a name, what is written to it would be lost with the power.
-        disk::sync_dir(&disk.dir.join(LOG)).await.map(|()| file)
+        disk::sync_dir(&disk.log_home.join(LOG)).await.map(|()| file)
     };
     let file = match disk.write(preparing).await {
         Ok(file) => file,
@@ -45,7 +45,7 @@ async fn prepare_segment(disk: &Disk, id: SegmentId) -> Result<(), StoreError> {
             return Err(error);
         }
     };
-    let segment = Segment::new(&disk.dir, id, Stage::Open, 0, runtime::now());
+    let segment = Segment::new(&disk.log_home, id, Stage::Open, 0, runtime::now());
     disk.state().log.set_spare(segment, GroupWriter::new(id, file));
     Ok(())
 }
@@ -71,9 +71,9 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
         }
         if let Some(dead) = dead.and_then(|(number, _)| disk.state().log.take_if_dead(number)) {
             remove_leftover(&dead.path).await;
-            remove_leftover(&dead.id.index_path(&disk.dir)).await;
+            remove_leftover(&dead.id.index_path(&disk.log_home)).await;
             // A power cut would bring it back, to be drained again.
-            let _ = disk.write(disk::sync_dir(&disk.dir.join(LOG))).await;
+            let _ = disk.write(disk::sync_dir(&disk.log_home.join(LOG))).await;
             disk.state().is_active = true;
         }
         if let Some((id, _pinned, extents)) = closed {
@@ -88,12 +88,12 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
 }
 
 async fn write_index(disk: &Disk, id: SegmentId, table: Table) -> io::Result<()> {
-    let file = disk::open(&id.index_path(&disk.dir), Mode::Create).await?;
+    let file = disk::open(&id.index_path(&disk.log_home), Mode::Create).await?;
     file.write_at(0, vec![table.encode(id).into()]).await?;
     file.sync().await?;
     // If another index is waiting, its sync of the directory will do for both.
     if disk.state().log.all().any(|it| it.stage == Stage::Closed && it.id != id) {
         return Ok(());
     }
-    disk::sync_dir(&disk.dir.join(LOG)).await
+    disk::sync_dir(&disk.log_home.join(LOG)).await
 }

@@ -12,10 +12,10 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::level::Level;
 use protocol::{DiskId, Handle};
-use runtime::disk::{self, Entry, File, Mode};
+use runtime::disk::{self, Entry, File, HeldDir, Mode};
 
 use super::Recovered;
-use crate::disk::{Disk, State, remove_leftover};
+use crate::disk::{Claim, Disk, State, remove_leftover};
 use crate::identity::Identity;
 use crate::layout::{
     CHUNKS, IDENTITY, INCOMING, LENGTHS, LOCK, LOG, QUARANTINE, RESERVE, ReplicaName, STAMP, SegmentId,
@@ -24,7 +24,7 @@ use crate::lengths::{self, Lengths};
 use crate::log::Patch;
 use crate::state::{Damage, Log, Replicas, Segment, Stage};
 use crate::upkeep::{compact, health};
-use crate::{Config, OpenError, quarantine};
+use crate::{Config, OpenError, log_home, quarantine};
 
 /// What an empty file system holds, what is left of a format that was cut short, and what a server may leave
 /// on a disk that was swapped beneath it.
@@ -55,17 +55,14 @@ pub struct Contents {
     superseded: Vec<ReplicaName>,
 }
 
-pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
+pub async fn open(dir: &Path, mut config: Config) -> Result<Arc<Disk>, OpenError> {
     let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
     check_is_mounted(dir).await.map_err(failed)?;
     disk::create_dir_all(dir).await.map_err(failed)?;
     // A disk that is mounted here later has another identity, and none of our writes may reach it.
     let held = disk::hold_dir(dir).await.map_err(failed)?;
     check_is_formatted_or_empty(dir, &disk::list(dir).await.map_err(failed)?)?;
-    let lock = lock(dir, config.lock_timeout).await.map_err(|error| match error.kind() {
-        io::ErrorKind::WouldBlock => OpenError::Locked(dir.to_owned()),
-        _ => failed(error),
-    })?;
+    let mut claims = vec![claim(dir, held, config.lock_timeout).await?];
     // The last process may have died between a rename and its sync. What we see now must stay.
     disk::sync_dir(dir).await.map_err(failed)?;
     let entries = disk::list(dir).await.map_err(failed)?;
@@ -84,11 +81,20 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
     }
     disk::sync_dir(&dir.join(LENGTHS)).await.map_err(failed)?;
 
+    let home = config.log_dir.as_ref().map_or(dir.to_owned(), |it| log_home::under(it, identity.disk));
+    if home != dir {
+        let failed = |error| OpenError::LogDir { dir: home.clone(), error };
+        log_home::create(&home).await.map_err(failed)?;
+        claims.push(claim(&home, disk::hold_dir(&home).await.map_err(failed)?, config.lock_timeout).await?);
+        config = config.with_log_on(disk::space(&home).await.map_err(failed)?);
+    }
+    let has_lost_log = log_home::settle(dir, identity.disk, &home).await?;
+
     sync_partial_files(dir).await.map_err(failed)?;
 
     let space = disk::space(dir).await.map_err(failed)?;
     let Contents {
-        replicas,
+        mut replicas,
         mut log,
         has_rot,
         lengths,
@@ -98,24 +104,31 @@ pub async fn open(dir: &Path, config: Config) -> Result<Arc<Disk>, OpenError> {
         torn,
         superseded,
         ..
-    } = read_patched_contents(dir).await.map_err(failed)?;
+    } = read_patched_contents(dir, &home).await.map_err(failed)?;
     // An index lacks the appends that were never confirmed. Now that they may be sealed, it must never read again.
     for path in damaged_indexes {
         disk::remove(&path).await.map_err(failed)?;
-        disk::sync_dir(&dir.join(LOG)).await.map_err(failed)?;
+        disk::sync_dir(&home.join(LOG)).await.map_err(failed)?;
     }
+    if has_lost_log {
+        // The scrub that follows would find their holes too, but it takes a day on a large disk.
+        let partial = Vec::from_iter(replicas.all().filter(|it| it.may_be_short()).map(|it| it.name.handle));
+        partial.into_iter().for_each(|handle| _ = replicas.note_damage(handle, Damage::Unreadable));
+    }
+    log.is_separate = home != dir;
     log.segment_bytes = config.segment_bytes_on(space);
     let mut state = State::new(identity, replicas, log, space, &config, runtime::now());
     state.wants_scrub = has_rot;
-    let disk = Arc::new(Disk::new(dir, config, state, lengths, held, lock));
+    let disk = Arc::new(Disk::new(dir, home, config, state, lengths, claims));
     for path in leftovers {
         remove_leftover(&path).await;
     }
     let mut has_reserve = has(RESERVE);
     for copy in compacted_copies {
         // A crash between a compaction's two renames leaves no reserve. Removing the copy would leave its room to another program.
-        has_reserve = has_reserve || compact::make_reserve_of(&disk, copy).await.is_ok();
-        remove_leftover(&copy.path(dir)).await;
+        has_reserve =
+            has_reserve || !disk.has_separate_log() && compact::make_reserve_of(&disk, copy).await.is_ok();
+        remove_leftover(&copy.path(&disk.log_home)).await;
     }
     // A full disk must still open, to be read and deleted from.
     for name in superseded {
@@ -142,10 +155,7 @@ async fn check_is_mounted(dir: &Path) -> io::Result<()> {
     if disk::open(&dir.join(IDENTITY), Mode::Read).await.is_ok() {
         return Ok(());
     }
-    Err(io::Error::other(format!(
-        "nothing is mounted at {}; mount the disk, or take it out of /etc/fstab",
-        mount_point.display()
-    )))
+    Err(log_home::unmounted(&mount_point))
 }
 
 /// The last process may have died before it synced a drain or a cut. A seal is about to rely on what these
@@ -164,10 +174,10 @@ async fn sync_partial_files(dir: &Path) -> io::Result<()> {
     stream::iter(paths).map(sync).buffer_unordered(CONCURRENT_CALLS).try_collect().await
 }
 
-async fn read_patched_contents(dir: &Path) -> io::Result<Contents> {
-    let (mut contents, mut has_changed) = (read_contents(dir).await?, false);
+async fn read_patched_contents(dir: &Path, log_home: &Path) -> io::Result<Contents> {
+    let (mut contents, mut has_changed) = (read_contents(dir, log_home).await?, false);
     for (segment, patches) in contents.patches.drain(..) {
-        has_changed |= super::write_patches(dir, segment, patches).await;
+        has_changed |= super::write_patches(log_home, segment, patches).await;
     }
     // An empty file makes a replica's extents count again, and the bytes that they don't cover are a gap.
     for handle in &contents.missing {
@@ -178,11 +188,11 @@ async fn read_patched_contents(dir: &Path) -> io::Result<Contents> {
         disk::sync_dir(&dir.join(CHUNKS)).await?;
         has_changed = true;
     }
-    if has_changed { read_contents(dir).await } else { Ok(contents) }
+    if has_changed { read_contents(dir, log_home).await } else { Ok(contents) }
 }
 
 /// Lists the replicas' files, and lays the log's extents over them. It changes nothing.
-pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
+pub async fn read_contents(dir: &Path, log_home: &Path) -> io::Result<Contents> {
     let log = Log::new(runtime::now());
     let (lengths, leftovers) = Lengths::load(dir).await?;
     let mut contents = Contents {
@@ -200,7 +210,7 @@ pub async fn read_contents(dir: &Path) -> io::Result<Contents> {
     };
     let file_lengths = contents.find_files(dir).await?;
     contents.missing = contents.lengths.handles().filter(|it| contents.replicas.get(*it).is_none()).collect();
-    let last_lacking_table = contents.find_extents(dir).await?;
+    let last_lacking_table = contents.find_extents(log_home).await?;
     for (name, file_bytes) in file_lengths {
         let replica = contents.replicas.get_mut(name.handle).expect("each file has been entered");
         let began_in =
@@ -317,6 +327,14 @@ fn check_is_formatted_or_empty(dir: &Path, entries: &[Entry]) -> Result<(), Open
     match entries.iter().find(|entry| !is_formatted && !BLANK_NAMES.contains(&entry.name.as_str())) {
         Some(entry) => Err(OpenError::NotOurs { dir: dir.to_owned(), found: entry.name.clone() }),
         None => Ok(()),
+    }
+}
+
+async fn claim(dir: &Path, held: Arc<dyn HeldDir>, timeout: Duration) -> Result<Claim, OpenError> {
+    match lock(dir, timeout).await {
+        Ok(lock) => Ok(Claim { held, _lock: lock }),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(OpenError::Locked(dir.to_owned())),
+        Err(error) => Err(OpenError::Io { dir: dir.to_owned(), error }),
     }
 }
 

@@ -114,6 +114,8 @@ pub struct Log {
     /// Empty, and with a name that is durable, so that no append waits for a new segment.
     spare: Option<GroupWriter>,
     pub segment_bytes: u64,
+    /// It is on another device than the replicas' files.
+    pub is_separate: bool,
     /// Rises when a segment closes or empties, and at each health check. Only then are the segments searched for work.
     pub revision: u64,
     last_number: u32,
@@ -132,6 +134,7 @@ impl Log {
             head: None,
             spare: None,
             segment_bytes: 0,
+            is_separate: false,
             revision: 0,
             last_number: 0,
             removed: BTreeMap::new(),

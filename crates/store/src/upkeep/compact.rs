@@ -47,9 +47,12 @@ pub async fn compact_log(disk: &Arc<Disk>) -> bool {
 async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
     // Saving the identity may shorten the reserve.
     let _saving = disk.saving_identity.lock().await;
-    let reserve_path = disk.dir.join(RESERVE);
-    let Ok(reserve) = disk::open(&reserve_path, Mode::Update).await else { return Ok(None) };
-    let (room_bytes, began) = (reserve.length().await?, runtime::now());
+    let reserve_path = disk.log_home.join(RESERVE);
+    // A log on another device has room of its own, however full the disk is.
+    let mode = if disk.has_separate_log() { Mode::Create } else { Mode::Update };
+    let Ok(reserve) = disk::open(&reserve_path, mode).await else { return Ok(None) };
+    let room_bytes = if disk.has_separate_log() { u64::MAX } else { reserve.length().await? };
+    let began = runtime::now();
     let chosen = disk.state().log.next_to_compact(room_bytes, began).map(|it| (it.id, it.path.clone()));
     let Some((old, old_path)) = chosen else { return Ok(None) };
     let Some(shares) = read_if_replaceable(disk, old).await? else {
@@ -66,15 +69,16 @@ async fn compact_next(disk: &Arc<Disk>) -> io::Result<Option<bool>> {
     write_over(disk, &reserve, copy).await?;
     reserve.set_length(length).await?;
     disk.watch(Access::Write, reserve.sync()).await?;
-    disk::rename(&reserve_path, &new.path(&disk.dir)).await?;
+    disk::rename(&reserve_path, &new.path(&disk.log_home)).await?;
     if let Err(error) = sync_names(disk).await {
-        remove_leftover(&new.path(&disk.dir)).await;
+        remove_leftover(&new.path(&disk.log_home)).await;
         return Err(error);
     }
 
     runtime::cover("a segment is compacted into the reserve");
     // Whoever has pinned the old file expects the segment to stay.
-    let _pinned = disk.change(|state| state.handle_compacted(new, new.path(&disk.dir), length, &extents));
+    let _pinned =
+        disk.change(|state| state.handle_compacted(new, new.path(&disk.log_home), length, &extents));
     old_path.until_unpinned().await;
     make_reserve_of(disk, old).await.map(|()| Some(true))
 }
@@ -98,7 +102,7 @@ async fn write_over(disk: &Arc<Disk>, reserve: &Arc<dyn disk::File>, mut unwritt
 /// The last segment to be compacted became the reserve, with the bytes of its removed replicas.
 async fn overwrite_reserve(disk: &Arc<Disk>) -> io::Result<()> {
     let _saving = disk.saving_identity.lock().await;
-    let reserve = disk::open(&disk.dir.join(RESERVE), Mode::Create).await?;
+    let reserve = disk::open(&disk.log_home.join(RESERVE), Mode::Create).await?;
     write_over(disk, &reserve, vec![0; reserve.length().await? as usize].into()).await
 }
 
@@ -158,19 +162,19 @@ fn lay_out(id: SegmentId, level: Level, shares: BTreeMap<Handle, Share>) -> (Vec
 
 /// Nobody may still be reading the segment.
 pub async fn make_reserve_of(disk: &Disk, id: SegmentId) -> io::Result<()> {
-    let reserve_path = disk.dir.join(RESERVE);
-    disk::rename(&id.path(&disk.dir), &reserve_path).await?;
+    let reserve_path = disk.log_home.join(RESERVE);
+    disk::rename(&id.path(&disk.log_home), &reserve_path).await?;
     if let Err(error) = sync_names(disk).await {
         // A power cut could still make it a segment again, so it must not be overwritten.
         disk::remove(&reserve_path).await?;
         return Err(error);
     }
     disk.state().has_segment_in_reserve = true;
-    remove_leftover(&id.index_path(&disk.dir)).await;
+    remove_leftover(&id.index_path(&disk.log_home)).await;
     Ok(())
 }
 
 async fn sync_names(disk: &Disk) -> io::Result<()> {
-    disk.watch(Access::Write, disk::sync_dir(&disk.dir.join(LOG))).await?;
-    disk.watch(Access::Write, disk::sync_dir(&disk.dir)).await
+    disk.watch(Access::Write, disk::sync_dir(&disk.log_home.join(LOG))).await?;
+    disk.watch(Access::Write, disk::sync_dir(&disk.log_home)).await
 }

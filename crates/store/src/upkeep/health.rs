@@ -11,9 +11,9 @@ use super::compact;
 use crate::disk::{Disk, remove_leftover};
 use crate::error::{is_out_of_space, is_resource_exhaustion};
 use crate::identity::{self, Identity};
-use crate::layout::{CHUNKS, RESERVE, identity_path};
+use crate::layout::{CHUNKS, LOG, RESERVE, identity_path};
 use crate::state::{Access, Liveness, TICK_INTERVAL};
-use crate::{StoreError, lengths, quarantine};
+use crate::{StoreError, lengths, log_home, quarantine};
 
 const IDLE_CHECK_FACTOR: u32 = 5;
 const IDENTITY_ROOM_BYTES: [u64; 4] = [16 << 10, 32 << 10, 64 << 10, u64::MAX];
@@ -60,6 +60,9 @@ async fn ping(disk: &Disk) -> io::Result<()> {
     let file = disk.watch(Access::Read, reading).await?;
     if disk.state().queue.is_taking_appends(runtime::now()) {
         return Ok(());
+    }
+    if disk.has_separate_log() {
+        disk.watch(Access::Write, disk::sync_dir(&disk.log_home.join(LOG))).await?;
     }
     disk.watch(Access::Write, file.sync()).await
 }
@@ -119,7 +122,7 @@ fn needs_probe(disk: &Disk) -> bool {
 /// A disk that has free blocks, and no inode for a replica's length, stays full.
 async fn check(disk: &Arc<Disk>, lacks_inodes: bool) -> io::Result<()> {
     // Files that are open go on taking writes after their directory is gone. This is what notices.
-    disk.held.check_in_place().await?;
+    disk.check_in_place().await?;
     let space = disk::space(&disk.dir.join(CHUNKS)).await?;
     disk.change(|state| {
         state.space = space;
@@ -145,6 +148,9 @@ async fn check(disk: &Arc<Disk>, lacks_inodes: bool) -> io::Result<()> {
         }
     }
     disk.watch_syncs(4, probe(disk)).await?;
+    if disk.has_separate_log() {
+        disk.watch_syncs(2, log_home::probe(&disk.log_home)).await?;
+    }
     // The log isn't freed while lengths can't be recorded, so it mustn't be filled either.
     let is_refusing_writes = disk.state().write_error.is_some();
     if is_refusing_writes && lengths::raise_all(disk).await.is_err() {
@@ -191,7 +197,7 @@ pub async fn change_identity(
     if new != old {
         let saver = disk.clone();
         let saving = runtime::on_disk_thread(async move {
-            saver.held.check_in_place().await?;
+            saver.check_in_place().await?;
             let mut saved = new.save(&saver.dir).await;
             // The drain needs the reserve, so it goes whole only if a few small parts of it weren't enough.
             for bytes in IDENTITY_ROOM_BYTES {

@@ -140,3 +140,17 @@ fn a_full_disk_erases_a_segment_that_compacting_would_not_shorten() {
         assert!(kept.read(&store, LEASED).await.unwrap() == kept.bytes(300));
     });
 }
+
+#[test]
+fn a_full_disk_erases_a_removed_replica_from_a_separate_log() {
+    with_a_machine(async |machine| {
+        let ssd = machine.mount("/ssd");
+        on(&machine, async move |disk| {
+            let store = open_with(Config { log_dir: Some("/ssd".into()), ..busy() }).await;
+            write_and_delete(&ssd, &store, async || fill(&disk, &store).await).await;
+            stay_full(&disk, &store).await;
+            expect_erased_after(0, &ssd, &store).await;
+        })
+        .await;
+    });
+}

@@ -25,6 +25,10 @@ pub struct Chunkserver {
     /// A directory to keep chunks in. Give one for each disk
     #[arg(long)]
     dir: Vec<PathBuf>,
+    /// Keep the disks' logs in this directory, on an SSD that they share, so that no append waits for a spinning disk.
+    /// Each start moves the logs to where it is told to keep them
+    #[arg(long, value_name = "DIR")]
+    log_dir: Option<PathBuf>,
     /// What this server is likely to fail together with. A new server needs one, unless it listens on loopback
     #[arg(long)]
     rack: Option<String>,
@@ -60,6 +64,7 @@ impl Chunkserver {
         let mut config = chunkserver::Config { connections: self.callers.limits(), ..Default::default() };
         config.silence_timeout = self.silence_timeout.unwrap_or(config.silence_timeout);
         config.connection_timeout = self.connection_timeout.unwrap_or(config.connection_timeout);
+        config.store.log_dir = self.log_dir.map(std::path::absolute).transpose()?;
         config.store.log_bytes = self.log_size.unwrap_or(config.store.log_bytes);
         config.store.cache_bytes = self.cache_size.map_or(config.store.cache_bytes, |bytes| bytes as usize);
         config.store.silence_timeout = self.disk_silence_timeout.unwrap_or(config.store.silence_timeout);

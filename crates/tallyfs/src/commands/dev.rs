@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use local::{LocalCluster, Manifest, Plan, Shape, registry};
+use local::{LocalCluster, Manifest, Plan, Role, Shape, registry};
 use protocol::ChunkSize;
 use tokio::task::spawn_blocking;
 
@@ -20,6 +20,9 @@ pub struct Dev {
     /// Where the data and the logs go
     #[arg(long)]
     dir: PathBuf,
+    /// Keep each disk's log of appends in this directory, as `chunkserver --log-dir` does
+    #[arg(long, value_name = "DIR")]
+    log_dir: Option<PathBuf>,
     /// Chunkservers [default: 6]
     #[arg(long, value_name = "N", value_parser = units::count)]
     servers: Option<usize>,
@@ -43,7 +46,13 @@ pub struct Dev {
 impl Dev {
     pub async fn run(self) -> Result<()> {
         let mut stop = signals::stop_requested()?;
-        let plan = Plan::preferring_default_ports(&std::env::current_exe()?, &self.dir, self.shape()?)?;
+        let mut plan = Plan::preferring_default_ports(&std::env::current_exe()?, &self.dir, self.shape()?)?;
+        if let Some(log_dir) = &self.log_dir {
+            let flag = format!("--log-dir={}", std::path::absolute(log_dir)?.display());
+            for server in plan.nodes.iter_mut().filter(|node| node.role == Role::Chunkserver) {
+                server.flags.push(flag.clone());
+            }
+        }
         let Shape { servers, coordinators, .. } = *plan.shape();
         say!("Starting {coordinators} coordinators and {servers} chunkservers in {}", plan.dir.display());
         let _listing = registry::list(&plan.dir);

@@ -150,6 +150,11 @@ impl Rig {
         let network = requirements.namespaces.then(|| Network::new(delays)).transpose()?;
         let mut plan = Plan::new(binary, &space.data.join("cluster"), shape)?;
         for server in &mut plan.nodes[given.coordinators..] {
+            if given.log_on_flash {
+                let flash = plan.dir.join("flash").display().to_string();
+                server.flags.push(format!("--log-dir={flash}"));
+                server.env.push(("TALLYFS_LAB_FLASH".to_owned(), flash));
+            }
             server.flags.extend(given.log_mib.map(|mib| format!("--log-size={mib}MiB")));
             server.flags.extend(given.cache_mib.map(|mib| format!("--cache-size={mib}MiB")));
         }

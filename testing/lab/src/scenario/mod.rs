@@ -96,6 +96,7 @@ pub struct Cluster {
     pub disk_mib_s: Option<f64>,
     pub sync_ms: Option<f64>,
     pub seek_ms: Option<f64>,
+    pub log_on_flash: bool,
     pub log_mib: Option<u64>,
     pub cache_mib: Option<u64>,
     /// Multipliers of `disk_mib_s`, dealt round the servers of each rack.
@@ -120,6 +121,7 @@ impl Default for Cluster {
             disk_mib_s: None,
             sync_ms: None,
             seek_ms: None,
+            log_on_flash: false,
             log_mib: None,
             cache_mib: None,
             disk_speeds: Vec::new(),

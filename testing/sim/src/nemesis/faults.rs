@@ -214,7 +214,7 @@ impl Nemesis {
 
     async fn degrade_disk(&self, fault: Fault, node: &Node, time: Duration) {
         let random = self.random();
-        let (_, disk) = random.pick(&node.disks);
+        let disk = node.any_volume();
         let count = *random.pick(&[1, 1, 3, u64::MAX]);
         match fault {
             Fault::SlowDisk => {
@@ -255,9 +255,8 @@ impl Nemesis {
 
     async fn hang_disk(&self, node: &Node, time: Duration) {
         runtime::cover("a disk hangs");
-        let ((dir, disk), hang) =
-            (self.random().pick(&node.disks), *self.random().pick(&[Hang::Syncs, Hang::AllCalls]));
-        tracing::info!("{hang:?} hang in {} of {}", dir.display(), node.name());
+        let (disk, hang) = (node.any_volume(), *self.random().pick(&[Hang::Syncs, Hang::AllCalls]));
+        tracing::info!("{hang:?} hang in a disk of {}", node.name());
         disk.hang(hang);
         runtime::sleep(time).await;
         disk.end_hang();
@@ -284,9 +283,9 @@ impl Nemesis {
         let (random, disk_images) = (self.random(), self.disk_images.borrow());
         let history = &disk_images[&node.addr];
         let images = &history[history.len() - random.spread(1..=history.len())];
-        let spared = random.below(2 * node.disks.len());
+        let spared = random.below(2 * node.volumes().count());
         for (number, (disk, image)) in node.volumes().zip(images).enumerate() {
-            if number != spared || node.disks.len() == 1 {
+            if number != spared || node.volumes().count() == 1 {
                 tracing::info!("{} loses disk {number}", node.name());
                 if fault == Fault::Wipe || self.cluster.loss_budget.borrow().destroyed.contains(&node.addr) {
                     disk.wipe()
@@ -329,6 +328,7 @@ impl Nemesis {
         if random.one_in(2) {
             runtime::sleep(time).await;
             disk.clear_bad_sectors();
+            node.log_device.iter().for_each(Volume::clear_bad_sectors);
         }
     }
 
@@ -338,9 +338,11 @@ impl Nemesis {
         for _ in 0..random.spread(1..=4) {
             let place = match node.role {
                 Role::Coordinator => self.place_in_a_file(disk, |_| true),
-                _ if random.one_in(4) => self.place_in_the_log(mounted),
-                _ => self.place_in_a_replica(mounted),
+                _ if random.one_in(4) => self.place_in_the_log(node, mounted),
+                _ => self.place_in_a_replica(node, mounted),
             };
+            let is_in_log = place.as_ref().is_some_and(|(path, _)| !path.starts_with(&mounted.0));
+            let disk = if is_in_log { node.log_home(mounted).1 } else { disk };
             let is_tolerated = |place: &Place| match node.role {
                 Role::Coordinator => self.try_lose(Fault::Rot, node),
                 _ => {
@@ -362,8 +364,8 @@ impl Nemesis {
     }
 
     /// The newest chunks are the likeliest.
-    fn place_in_a_replica(&self, mounted: &(PathBuf, Volume)) -> Option<Place> {
-        let mut replicas = StoredReplica::all_on(mounted);
+    fn place_in_a_replica(&self, node: &Node, mounted: &(PathBuf, Volume)) -> Option<Place> {
+        let mut replicas = StoredReplica::all_on(node, mounted);
         replicas.retain(|replica| replica.length > 0);
         replicas.sort_by_key(|replica| replica.name.handle.index);
         let replica = self.one_of_the_last(&replicas)?;
@@ -371,7 +373,8 @@ impl Nemesis {
     }
 
     /// In an index, or else in a segment: most often in one of its last groups, or where the next one would begin.
-    pub(super) fn place_in_the_log(&self, (dir, disk): &(PathBuf, Volume)) -> Option<Place> {
+    pub(super) fn place_in_the_log(&self, node: &Node, mounted: &(PathBuf, Volume)) -> Option<Place> {
+        let (dir, disk) = node.log_home(mounted);
         let (path, anywhere) = self.place_in_a_file(disk, |path| path.starts_with(dir.join(store::LOG)))?;
         let tables =
             SegmentId::at(&path).and_then(|id| disk.with_durable(&path, |it| damage::tables(id, it)));

@@ -38,23 +38,26 @@ impl Nemesis {
         stopped.iter().for_each(|node| node.stop(*random.pick(&[Stop::Crash, Stop::PowerCut])));
         for node in &replicas {
             let Some(replica) = node.stored_replica(handle) else { continue };
-            let (disk, mut places) = (replica.disk, replica.places(position));
+            let mut places = replica.places(position);
             let loss = Loss::Replicas([handle].into());
             if random.one_in(3) && self.cluster.loss_budget.borrow_mut().try_lose(&node.addr, loss) {
-                places.iter().for_each(|place| _ = inflict(Damage::Rot, node, disk, place));
-                disk.evict();
+                for place in &places {
+                    inflict(Damage::Rot, node, replica.device_of(&place.0), place);
+                }
+                node.log_device.iter().chain([replica.disk]).for_each(Volume::evict);
                 continue;
             }
             // With its table or its segment's index, a start doesn't even know that the frame is there.
             for mounted in node.disks.iter().filter(|_| random.one_in(2)) {
                 let in_log: Vec<_> =
-                    (0..random.between(1..=4)).filter_map(|_| self.place_in_the_log(mounted)).collect();
-                if in_log.iter().filter(|it| inflict(Damage::BadSector, node, &mounted.1, it)).count() > 0 {
-                    disks.push(mounted.1.clone());
+                    (0..random.between(1..=4)).filter_map(|_| self.place_in_the_log(node, mounted)).collect();
+                let (_, device) = node.log_home(mounted);
+                if in_log.iter().filter(|it| inflict(Damage::BadSector, node, device, it)).count() > 0 {
+                    disks.push(device.clone());
                 }
             }
-            places.retain(|place| inflict(Damage::BadSector, node, disk, place));
-            disks.extend(places.first().map(|_| disk.clone()));
+            places.retain(|place| inflict(Damage::BadSector, node, replica.device_of(&place.0), place));
+            disks.extend(places.iter().map(|(path, _)| replica.device_of(path).clone()));
         }
         let restarts = stopped.into_iter().map(|node| async {
             self.inject(Fault::Crash, node, self.any_duration().min(self.any_duration())).await;

@@ -186,9 +186,11 @@ fn stored_records(cluster: &Cluster, catalog: &Catalog, handle: Handle) -> Optio
             protocol::frame::verify_all(bytes, handle, &mut digest).is_ok() && digest == row.digest();
         is_intact.then(|| records_in(cluster, handle, bytes))
     };
-    let mut disks = cluster.servers.iter().flat_map(|server| &server.disks);
-    disks
-        .find_map(|disk| crate::durable_state::with_replica_on(disk, handle, row.version, records_if_intact)?)
+    let mut disks =
+        cluster.servers.iter().flat_map(|server| server.disks.iter().map(move |disk| (server, disk)));
+    disks.find_map(|(server, disk)| {
+        crate::durable_state::with_replica_on(server, disk, handle, row.version, records_if_intact)?
+    })
 }
 
 fn records_in(cluster: &Cluster, handle: Handle, bytes: &[u8]) -> Vec<Record> {

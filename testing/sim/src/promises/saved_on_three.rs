@@ -93,8 +93,8 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
     for Holder { addr, disk } in &chunk.holders {
         let server = cluster.node(addr).expect("a holder is a server");
         let mounted = server.disk_named(*disk).ok_or_else(|| format!("{addr} lacks the disk of a holder"))?;
-        let replica =
-            StoredReplica::find_on(mounted, chunk.handle).filter(|it| it.name.version == chunk.version);
+        let replica = StoredReplica::find_on(server, mounted, chunk.handle)
+            .filter(|it| it.name.version == chunk.version);
         let replica = replica.ok_or_else(|| format!("{addr} lacks a replica"))?;
         if replica.has_bad_sector() {
             return Err(format!("the replica on {addr} has a bad sector"));
@@ -105,7 +105,7 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
         if !replica.name.is_whole && !cluster.is_starved_for_good(server) {
             return Err(format!("the replica on {addr} hasn't been drained"));
         }
-        let bytes = with_replica_on(mounted, chunk.handle, chunk.version, <[u8]>::to_vec);
+        let bytes = with_replica_on(server, mounted, chunk.handle, chunk.version, <[u8]>::to_vec);
         let bytes = bytes.ok_or_else(|| format!("the replica on {addr} isn't durable"))?;
         let mut digest = ChunkDigest::default();
         if frame::verify_all(&bytes, chunk.handle, &mut digest).is_err() || digest != chunk.digest {

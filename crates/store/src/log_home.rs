@@ -1,0 +1,236 @@
+//! Keeping a disk's log on another device: finding it, noticing that it is missing or old, and moving it there and back.
+//!
+//! A log's *home* is the directory that has its `log/`. While that isn't the disk's own directory, the disk has a *pointer*
+//! to the home. The pointer's name has a random *session*, which the home has too, and which each start replaces in both.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use protocol::DiskId;
+use runtime::disk::{self, BLOCK_BYTES, Mode};
+
+use crate::layout::{LOG, QUARANTINE, RESERVE, SegmentId};
+use crate::log::LEAD_BYTES;
+use crate::{OpenError, stamp};
+
+/// A pointer is named like a segment of this number. The previous release refuses a disk that has one, and so can't take the
+/// disk for one whose log is empty.
+const POINTER_NUMBER: u32 = u32::MAX - 1;
+const SESSION_PREFIX: &str = "session-";
+const PROBE: &str = "probe";
+const PIECE_BYTES: usize = 4 << 20;
+
+struct Pointer {
+    session: u64,
+    home: PathBuf,
+}
+
+/// Whether a file of this name in a disk's `log/` holds the path of the log's home.
+pub fn is_pointer(name: &str) -> bool {
+    session_in(name).is_some()
+}
+
+fn session_in(name: &str) -> Option<u64> {
+    SegmentId::parse(name).filter(|id| id.number == POINTER_NUMBER).map(|id| id.salt)
+}
+
+fn pointer_path(dir: &Path, session: u64) -> PathBuf {
+    SegmentId { number: POINTER_NUMBER, salt: session }.path(dir)
+}
+
+fn session_name(session: u64) -> String {
+    format!("{SESSION_PREFIX}{session:016x}")
+}
+
+/// A disk's home in the directory that a server's disks share.
+pub fn under(log_dir: &Path, id: DiskId) -> PathBuf {
+    log_dir.join(format!("{:016x}", id.0))
+}
+
+pub async fn create(home: &Path) -> io::Result<()> {
+    if let Some(mount_point) = disk::missing_mount(home).await?
+        && names_in_log(home).await?.is_empty()
+    {
+        return Err(unmounted(&mount_point));
+    }
+    disk::create_dir_all(&home.join(QUARANTINE)).await?;
+    disk::create_dir_all(&home.join(LOG)).await
+}
+
+pub fn unmounted(mount_point: &Path) -> io::Error {
+    let point = mount_point.display();
+    io::Error::other(format!("nothing is mounted at {point}; mount the disk, or take it out of /etc/fstab"))
+}
+
+/// The home of the log of the disk at `dir`. It changes nothing.
+pub async fn find(dir: &Path) -> Result<PathBuf, OpenError> {
+    let failed = |error| OpenError::Io { dir: dir.to_owned(), error };
+    match read_pointer(dir).await.map_err(failed)? {
+        None => Ok(dir.to_owned()),
+        Some(Pointer { home, .. }) if names_in_log(&home).await.map_err(failed)?.is_empty() => {
+            Err(OpenError::MissingLog { dir: dir.to_owned(), home })
+        }
+        Some(pointer) => Ok(pointer.home),
+    }
+}
+
+/// Makes `home` the home of a disk's log, and returns whether the log was missing or old. Such a log is given an erased end,
+/// so that no replica denies a frame which the lost part may have had (S10).
+pub async fn settle(dir: &Path, id: DiskId, home: &Path) -> Result<bool, OpenError> {
+    let failed = |error| OpenError::LogDir { dir: home.to_owned(), error };
+    let pointer = read_pointer(dir).await.map_err(|error| OpenError::Io { dir: dir.to_owned(), error })?;
+    let (mut source, mut is_lost) = (dir, false);
+    if let Some(pointer) = &pointer {
+        // A move that was cut off may have left two, and each leads to the whole log.
+        remove_other_pointers(dir, pointer.session).await.map_err(failed)?;
+        let found = find_session(pointer, dir, home).await.map_err(failed)?;
+        if found.is_none() && home == dir {
+            return Err(OpenError::MissingLog { dir: dir.to_owned(), home: pointer.home.clone() });
+        }
+        source = found.unwrap_or(home);
+        is_lost = found.is_none() || has_older_stamp(source, dir, id).await.map_err(failed)?;
+    }
+    if is_lost {
+        runtime::cover("a separate log is missing or old");
+        tracing::error!(dir = %dir.display(), log = %source.display(), "the disk's log is missing or old, so the replicas that had bytes there will be repaired");
+        add_erased_end(source).await.map_err(failed)?;
+    }
+    if source != home {
+        runtime::cover("a log is moved");
+        tracing::info!(from = %source.display(), to = %home.display(), "moving a disk's log");
+        let copied = copy_log(source, home).await;
+        copied.map_err(|error| OpenError::LogMove { from: source.to_owned(), to: home.to_owned(), error })?;
+    }
+    let committing = async {
+        if home != dir {
+            stamp::write(home, id, stamp::read(dir, id).await?, false).await?;
+            begin_session(dir, pointer.as_ref(), home).await?;
+            clear(dir).await?;
+        } else if let Some(pointer) = &pointer {
+            disk::remove(&pointer_path(dir, pointer.session)).await?;
+            disk::sync_dir(&dir.join(LOG)).await?;
+        }
+        if source != home && source != dir {
+            crate::disk::remove_leftover(&source.join(RESERVE)).await;
+            clear(source).await?;
+        }
+        Ok(is_lost)
+    };
+    committing.await.map_err(failed)
+}
+
+async fn read_pointer(dir: &Path) -> io::Result<Option<Pointer>> {
+    let Some(session) = names_in_log(dir).await?.iter().find_map(|it| session_in(it)) else {
+        return Ok(None);
+    };
+    // The path is needed only if the log isn't where the server is told to keep it.
+    let path = disk::read(&pointer_path(dir, session)).await.ok().flatten().unwrap_or_default();
+    Ok(Some(Pointer { session, home: OsStr::from_bytes(&path).into() }))
+}
+
+/// The home that has the pointer's session. The wanted one comes first, since its device may have a new mount point.
+async fn find_session<'a>(
+    pointer: &'a Pointer,
+    dir: &Path,
+    wanted: &'a Path,
+) -> io::Result<Option<&'a Path>> {
+    for home in [wanted, &pointer.home].into_iter().filter(|home| *home != dir) {
+        if names_in_log(home).await?.contains(&session_name(pointer.session)) {
+            return Ok(Some(home));
+        }
+    }
+    Ok(None)
+}
+
+async fn has_older_stamp(home: &Path, dir: &Path, id: DiskId) -> io::Result<bool> {
+    Ok(stamp::read(home, id).await? < stamp::read(dir, id).await?)
+}
+
+/// The home has both sessions while the pointer changes. From then on, no earlier image of either matches the other.
+async fn begin_session(dir: &Path, old: Option<&Pointer>, home: &Path) -> io::Result<()> {
+    let (session, log) = (runtime::random(), home.join(LOG));
+    disk::open(&log.join(session_name(session)), Mode::Create).await?;
+    disk::sync_dir(&log).await?;
+    let path = pointer_path(dir, session);
+    match old.filter(|old| old.home == home) {
+        // A rename needs no room, and a full disk must still open.
+        Some(old) => disk::rename(&pointer_path(dir, old.session), &path).await?,
+        None => disk::replace(&path, Bytes::copy_from_slice(home.as_os_str().as_bytes())).await?,
+    }
+    remove_other_pointers(dir, session).await?;
+    remove_from_log(home, |name| name.starts_with(SESSION_PREFIX) && name != session_name(session)).await
+}
+
+async fn remove_other_pointers(dir: &Path, session: u64) -> io::Result<()> {
+    remove_from_log(dir, |name| session_in(name).is_some_and(|it| it != session)).await
+}
+
+/// Adds a last segment that has zeros where it should have a table or filler.
+async fn add_erased_end(home: &Path) -> io::Result<()> {
+    let last = names_in_log(home).await?.iter().filter_map(|it| Some(SegmentId::parse(it)?.number)).max();
+    let id = SegmentId { number: last.unwrap_or(0).saturating_add(1), salt: runtime::random() };
+    let file = disk::open(&id.path(home), Mode::Create).await?;
+    file.set_length((LEAD_BYTES + BLOCK_BYTES) as u64).await?;
+    file.sync().await?;
+    disk::sync_dir(&home.join(LOG)).await
+}
+
+async fn copy_log(from: &Path, to: &Path) -> io::Result<()> {
+    // A log that has a session is no unfinished copy. It may belong to a newer image of this disk.
+    let present = names_in_log(to).await?;
+    if present.iter().any(|name| name.starts_with(SESSION_PREFIX)) {
+        for name in present.iter().filter(|name| SegmentId::parse(name).is_some()) {
+            disk::rename(&to.join(LOG).join(name), &to.join(QUARANTINE).join(format!("lost_{name}"))).await?;
+        }
+        disk::sync_dir(&to.join(QUARANTINE)).await?;
+    }
+    clear(to).await?;
+    for name in names_in_log(from).await?.iter().filter(|name| !name.starts_with(SESSION_PREFIX)) {
+        if let Err(error) = copy_file(&from.join(LOG).join(name), &to.join(LOG).join(name)).await {
+            // The other disks need the room.
+            let _ = clear(to).await;
+            return Err(error);
+        }
+    }
+    disk::sync_dir(&to.join(LOG)).await
+}
+
+/// Copies what the drive holds, which after a failed write may not be what the page cache does.
+async fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
+    let (original, copy) = (disk::open(from, Mode::ReadDirect).await?, disk::open(to, Mode::Create).await?);
+    original.sync().await?;
+    for position in (0..original.length().await?).step_by(PIECE_BYTES) {
+        copy.write_at(position, vec![original.read_at(position, PIECE_BYTES).await?]).await?;
+    }
+    copy.sync().await
+}
+
+async fn clear(home: &Path) -> io::Result<()> {
+    remove_from_log(home, |name| !is_pointer(name)).await
+}
+
+async fn remove_from_log(home: &Path, chooses: impl Fn(&str) -> bool) -> io::Result<()> {
+    for name in names_in_log(home).await? {
+        if chooses(&name) {
+            disk::remove(&home.join(LOG).join(name)).await?;
+        }
+    }
+    disk::sync_dir(&home.join(LOG)).await
+}
+
+async fn names_in_log(home: &Path) -> io::Result<Vec<String>> {
+    match disk::list(&home.join(LOG)).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        entries => Ok(entries?.into_iter().filter(|it| !it.is_dir).map(|it| it.name).collect()),
+    }
+}
+
+/// Shows that the log's device takes writes, and has room.
+pub async fn probe(home: &Path) -> io::Result<()> {
+    let path = home.join(LOG).join(PROBE);
+    disk::open(&path, Mode::WriteDirect).await?.write_at(0, vec![vec![0xa5; LEAD_BYTES].into()]).await?;
+    disk::remove(&path).await
+}

@@ -1,0 +1,241 @@
+//! A log on another device than its disk: moving it loses nothing, and losing it makes no replica deny a frame.
+
+use std::path::Path;
+use std::time::Duration;
+
+use protocol::LogIndex;
+use protocol::messages::heartbeat::DiskHealth;
+use sim_runtime::{Hang, Machine, Volume};
+use tallyfs_store::{Config, Inspection, OpenError, SegmentId, StoreError, inspect};
+
+use crate::sample::{LEASED, SEALED, Sample, TestStore, until};
+use crate::simulated::*;
+
+const SSD: &str = "/ssd";
+
+fn chunk(number: u64) -> Sample {
+    Sample::in_file(number + 1, 0, [1000; 5])
+}
+
+fn with_log_in(log_dir: Option<&str>) -> Config {
+    Config { log_dir: log_dir.map(Into::into), segment_bytes: 30_000, ..never_draining() }
+}
+
+async fn open_separate() -> TestStore {
+    open_with(with_log_in(Some(SSD))).await
+}
+
+fn segment_bytes(device: &Volume) -> usize {
+    device.files().iter().filter(|(path, _)| SegmentId::at(path).is_some()).map(|(_, bytes)| bytes).sum()
+}
+
+async fn write_and_cut_power(machine: &Machine, log_dir: Option<&'static str>, index: u64) {
+    on(machine, async move |_| chunk(index).append_each(&open_with(with_log_in(log_dir)).await).await).await;
+    machine.cut_power();
+}
+
+async fn expect_whole(store: &TestStore, sample: Sample) {
+    assert!(sample.read(store, LEASED).await.unwrap() == sample.bytes(5));
+    assert_eq!(store.examine_rest(sample.handle, sample.whole(), u32::MAX).await, Ok(sample.whole()));
+}
+
+async fn expect_no_denial(store: &TestStore, sample: Sample) {
+    let found = store.examine_for_seal(sample.handle, u32::MAX).await.unwrap();
+    assert_ne!(found, sample.whole());
+    store.examine_rest(sample.handle, found, u32::MAX).await.expect_err("it denies a confirmed frame");
+}
+
+#[test]
+fn appends_go_to_the_other_device_and_are_drained_to_the_disk() {
+    with_a_machine(async |machine| {
+        let ssd = machine.mount(SSD);
+        write_and_cut_power(&machine, Some(SSD), 0).await;
+        on(&machine, async move |disk| {
+            assert!(segment_bytes(&ssd) > 5000 && segment_bytes(&disk) < 100);
+            let Ok(Inspection::Disk(found)) = inspect(Path::new(DIR)).await else { panic!("it is a disk") };
+            assert_eq!(found.replicas[0].digest, chunk(0).whole());
+            let store = open_separate().await;
+            store.drain().await.unwrap();
+            until("the log is empty", || segment_bytes(&ssd) == 0).await;
+            assert!(disk.read(whole_path(&chunk(0), LEASED)) == Some(chunk(0).bytes(5)));
+        })
+        .await;
+    });
+}
+
+#[test]
+fn moving_a_log_loses_nothing_wherever_it_is_cut_off() {
+    const PLACES: [Option<&str>; 3] = [None, Some(SSD), Some("/other")];
+    for seed in 0..300 {
+        sim_runtime::run(seed, async |world| {
+            let (machine, random) = (world.machine("a"), world.random());
+            machine.mount(SSD);
+            machine.mount("/other");
+            for index in 0..2 {
+                write_and_cut_power(&machine, *random.pick(&PLACES), index).await;
+                for _ in 0..6 {
+                    let config = with_log_in(*random.pick(&PLACES));
+                    let _start = machine.spawn(TestStore::open(Path::new(DIR), config));
+                    let steps = machine.steps(random.between(1..=200) as u64);
+                    let _ = runtime::timeout(Duration::from_secs(1), steps).await;
+                    stop_and_end_faults(&machine, random.one_in(2));
+                }
+            }
+            let config = with_log_in(*random.pick(&PLACES));
+            on(&machine, async |_| {
+                let store = open_with(config).await;
+                expect_whole(&store, chunk(0)).await;
+                expect_whole(&store, chunk(1)).await;
+            })
+            .await;
+        });
+    }
+}
+
+#[test]
+fn a_log_that_does_not_fit_stays_where_it_is() {
+    with_a_machine(async |machine| {
+        let ssd = machine.mount(SSD);
+        ssd.set_capacity(Some(20_000));
+        write_and_cut_power(&machine, None, 0).await;
+        on(&machine, async move |_| {
+            let refused = TestStore::open(Path::new(DIR), with_log_in(Some(SSD))).await;
+            assert!(matches!(refused, Err(OpenError::LogMove { .. })) && segment_bytes(&ssd) == 0);
+            expect_whole(&open().await, chunk(0)).await;
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_missing_log_leaves_its_replicas_damaged_or_in_doubt_until_it_is_back() {
+    with_a_machine(async |machine| {
+        let ssd = machine.mount(SSD);
+        on(&machine, async |_| {
+            let (store, sealed) = (open_separate().await, chunk(1));
+            chunk(2).copy(&store, SEALED, 5).await.unwrap();
+            chunk(0).append_each(&store).await;
+            sealed.write(&store, 5).await;
+            store.adopt(sealed.handle, SEALED, sealed.whole()).await.unwrap();
+        })
+        .await;
+        machine.cut_power();
+        let image = ssd.image();
+        ssd.wipe();
+        on(&machine, async |_| {
+            let refused = TestStore::open(Path::new(DIR), with_log_in(None)).await;
+            assert!(matches!(refused, Err(OpenError::MissingLog { .. })));
+            inspect(Path::new(DIR)).await.unwrap_err();
+        })
+        .await;
+        for _ in 0..2 {
+            on(&machine, async |_| {
+                let store = open_separate().await;
+                assert!(store.damaged().contains(&chunk(1).handle));
+                expect_no_denial(&store, chunk(0)).await;
+                assert_eq!(store.verify(chunk(2).handle).await, Ok(chunk(2).whole()));
+                let_upkeep_finish().await;
+            })
+            .await;
+            machine.cut_power();
+        }
+        ssd.restore(&image);
+        on(&machine, async |_| {
+            let sample = chunk(0);
+            assert!(sample.read(&*open_separate().await, LEASED).await.unwrap() == sample.bytes(5));
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_log_from_before_the_last_start_denies_nothing() {
+    with_a_machine(async |machine| {
+        let ssd = machine.mount(SSD);
+        write_and_cut_power(&machine, Some(SSD), 0).await;
+        let image = ssd.image();
+        write_and_cut_power(&machine, Some(SSD), 1).await;
+        ssd.restore(&image);
+        on(&machine, async |_| expect_no_denial(&open_separate().await, chunk(1)).await).await;
+    });
+}
+
+#[test]
+fn a_log_from_before_the_last_stamp_denies_nothing() {
+    with_a_machine(async |machine| {
+        let ssd = machine.mount(SSD);
+        let device = ssd.clone();
+        let image = on(&machine, async move |_| {
+            let (store, sample) = (open_separate().await, chunk(0));
+            sample.append(&store, 0).await.unwrap();
+            let image = device.image();
+            sample.queue(&store, 1..5).await.unwrap();
+            store.raise_stamp(LogIndex(7), Duration::ZERO);
+            until("the stamp is saved", || store.details().stamp.index == LogIndex(7)).await;
+            image
+        })
+        .await;
+        machine.cut_power();
+        ssd.restore(&image);
+        on(&machine, async |_| expect_no_denial(&open_separate().await, chunk(0)).await).await;
+    });
+}
+
+#[test]
+fn a_log_that_an_old_image_of_its_disk_has_emptied_denies_nothing() {
+    with_a_machine(async |machine| {
+        let (ssd, disk) = (machine.mount(SSD), machine.disk());
+        write_and_cut_power(&machine, Some(SSD), 0).await;
+        let old = disk.image();
+        write_and_cut_power(&machine, Some(SSD), 1).await;
+        let real = disk.image();
+        disk.restore(&old);
+        on(&machine, async move |_| {
+            let store = open_separate().await;
+            store.delete(chunk(0).handle).await.unwrap();
+            until("the log is empty", || segment_bytes(&ssd) == 0).await;
+        })
+        .await;
+        machine.cut_power();
+        disk.restore(&real);
+        on(&machine, async |_| expect_no_denial(&open_separate().await, chunk(1)).await).await;
+    });
+}
+
+#[test]
+fn a_disk_has_failed_for_as_long_as_its_logs_device_has() {
+    with_a_machine(async |machine| {
+        let ssd = machine.mount(SSD);
+        on(&machine, async move |_| {
+            let store = open_separate().await;
+            let_upkeep_finish().await;
+            ssd.fail_writes(u64::MAX);
+            assert!(matches!(chunk(0).append(&store, 0).await, Err(StoreError::Failed(_))));
+            runtime::sleep(Duration::from_secs(10)).await;
+            assert_eq!(store.report().health, DiskHealth::Failed);
+            ssd.fail_writes(0);
+            until_health_is(&store, DiskHealth::Healthy).await;
+            ssd.hang(Hang::Syncs);
+            until_health_is(&store, DiskHealth::Failed).await;
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_log_stays_within_its_share_of_a_small_device() {
+    sim_runtime::run(0, async |world| {
+        let machine = world.machine("a");
+        let ssd = machine.mount(SSD);
+        ssd.set_capacity(Some(8 << 20));
+        on(&machine, async move |_| {
+            let store =
+                open_with(Config { log_dir: Some(SSD.into()), ..never_draining() }.shared_by(2)).await;
+            for index in 0..24 {
+                Sample::new(index, [50_000; 10]).append_each(&store).await;
+                assert!(ssd.used_bytes() <= 4 << 20);
+            }
+        })
+        .await;
+    });
+}
