@@ -2,7 +2,6 @@
 //! waits for the state to change.
 
 use std::io;
-use std::mem;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -149,11 +148,11 @@ impl Disk {
     /// Changes the state, and wakes those whom the state says that the change concerns.
     pub fn step<T>(&self, step: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state();
-        let had_outcomes = !state.appended.is_empty();
+        let had_outcomes = state.has_outcomes();
         let outcome = step(&mut state);
-        let has_news = mem::take(&mut state.has_news);
+        let has_news = state.take_news();
         let has_work = has_news && !state.is_at_rest();
-        let has_first_outcome = !had_outcomes && !state.appended.is_empty();
+        let has_first_outcome = !had_outcomes && state.has_outcomes();
         drop(state);
         if has_news {
             self.news.notify_waiters();
@@ -170,7 +169,7 @@ impl Disk {
     /// Changes the state, and wakes all who wait for it.
     pub fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         self.step(|state| {
-            state.has_news = true;
+            state.note_news();
             change(state)
         })
     }
@@ -358,11 +357,9 @@ impl Disk {
         let is_full = is_out_of_space(error) && *self.liveness.borrow() != Liveness::Hung;
         let write_error = if is_full { StoreError::Full } else { self.describe(error) };
         if !is_resource_exhaustion(error) {
-            let before = self.change(|state| {
-                state.abort_pending(&write_error, |_| true);
-                state.write_error.replace((write_error.clone(), error.to_string()))
-            });
-            if before.is_none_or(|(before, _)| (before == StoreError::Full) != is_full) {
+            let before =
+                self.change(|state| state.handle_write_error(write_error.clone(), error.to_string()));
+            if before.is_none_or(|before| (before == StoreError::Full) != is_full) {
                 tracing::error!(dir = %self.dir.display(), %error, "the disk takes no writes until a probe succeeds");
             }
         }
@@ -378,7 +375,7 @@ impl Disk {
     pub fn suspect(&self, handle: Handle, error: &io::Error) -> StoreError {
         if !is_resource_exhaustion(error) {
             let mut state = self.state();
-            state.has_read_error = true;
+            state.handle_read_error();
             if state.replicas.note_damage(handle, Damage::Unreadable) {
                 tracing::warn!(dir = %self.dir.display(), %handle, %error, "can't read or drain a replica");
             }

@@ -176,7 +176,7 @@ async fn covers_drained(disk: &Disk) -> bool {
 
 /// Durably keeps a replica's record at or below `length` for as long as it is locked. Only then may it be shortened to that.
 pub async fn lower(disk: &Disk, guard: &ReplicaGuard<'_>, length: u32) -> Result<(), StoreError> {
-    disk.state().shrinking.insert(guard.handle);
+    disk.state().begin_shrinking(guard.handle);
     record(disk, guard.handle, |recorded| recorded.min(length)).await
 }
 

@@ -309,7 +309,8 @@ pub async fn verify_suspects(disk: Arc<Disk>) {
             if state.has_failed() {
                 return None;
             }
-            if let Some(handle) = (!state.has_read_error).then(|| state.replicas.take_unreadable()).flatten()
+            if let Some(handle) =
+                (!state.has_read_error()).then(|| state.replicas.take_unreadable()).flatten()
             {
                 return Some((handle, false));
             }

@@ -60,7 +60,7 @@ pub async fn create_replica_files(disk: Arc<Disk>) {
     let path = |handle| ReplicaName::first(handle).path(&disk.dir);
     loop {
         let poll = |state: &mut State| {
-            let (wanted, unwanted) = (state.files_to_create.clone(), state.take_unwanted_file());
+            let (wanted, unwanted) = (state.files_to_create(), state.take_unwanted_file());
             (!wanted.is_empty() || unwanted.is_some()).then_some((wanted, unwanted))
         };
         let (wanted, unwanted) = disk.until_work(poll).await;

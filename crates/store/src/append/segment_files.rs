@@ -16,7 +16,7 @@ use crate::{StoreError, lengths};
 pub async fn prepare_segments(disk: Arc<Disk>) {
     loop {
         let poll = |state: &mut State| {
-            let is_wanted = !state.log.has_spare() && state.write_error.is_none();
+            let is_wanted = !state.log.has_spare() && state.check_writable().is_ok();
             is_wanted.then(|| state.log.take_number())
         };
         let number = disk.until_work(poll).await;

@@ -2,7 +2,9 @@
 
 mod appends;
 mod backoff;
+mod health;
 mod meter;
+mod news;
 mod queue;
 mod replicas;
 mod segments;
@@ -85,32 +87,32 @@ pub struct State<W> {
     groups: VecDeque<Group>,
     started_group_count: u64,
     /// Outcomes that the store's user has yet to take.
-    pub appended: Vec<Appended>,
+    appended: Vec<Appended>,
 
     /// A replica that grows past this has the file for its lease's next chunk created, so that no append waits for that.
     busy_replica_bytes: u32,
     run_limits: RunLimits,
     /// Replicas whose empty files are to be created, and those whose files are durable and have yet to be used.
-    pub files_to_create: BTreeSet<Handle>,
-    pub unused_files: BTreeSet<Handle>,
+    files_to_create: BTreeSet<Handle>,
+    unused_files: BTreeSet<Handle>,
     /// The replicas that are being adopted, drained, replaced or removed. Appends and reads take no lock.
     pub locked: BTreeSet<Handle>,
     /// Those of them that may be about to lose bytes, so that their recorded lengths mustn't rise.
-    pub shrinking: BTreeSet<Handle>,
+    shrinking: BTreeSet<Handle>,
     /// Those of them whose ends have proved to follow a torn write, each with where it is to be cut.
     due_cuts: BTreeMap<Handle, u32>,
     /// The next health check is to record the replicas' lengths.
     pub has_unrecorded_lengths: bool,
     /// The files of copies that were dropped unfinished.
-    pub abandoned: Vec<PathBuf>,
+    abandoned: Vec<PathBuf>,
     /// Files that another of their chunk has replaced, until their removal is known to be durable.
     pub replaced_files: Vec<ReplicaName>,
 
     pub space: Space,
     /// Why writes are refused: `Full` or `Failed`, with the error of the last write for an operator.
-    pub write_error: Option<(StoreError, String)>,
+    write_error: Option<(StoreError, String)>,
     /// A read failed. That may be one bad sector, so a probe decides whether it is the whole disk.
-    pub has_read_error: bool,
+    has_read_error: bool,
     /// Rot has been found, so the rest of the disk is to be scrubbed.
     pub wants_scrub: bool,
     /// Something was written or removed since the last health check.
@@ -121,7 +123,7 @@ pub struct State<W> {
     /// As of the last sweep of the quarantine.
     pub late_replicas: Vec<protocol::messages::heartbeat::LateReplica>,
     /// A replica has closed, a segment has, or a file is to be created, and whoever waits for that has yet to be woken.
-    pub has_news: bool,
+    has_news: bool,
 }
 
 impl<W> State<W> {
@@ -175,18 +177,6 @@ impl<W> State<W> {
 
     pub fn is_open(&self, handle: Handle) -> bool {
         self.appends.is_open(handle)
-    }
-
-    pub fn check_writable(&self) -> Result<(), StoreError> {
-        self.write_error.as_ref().map_or(Ok(()), |(error, _)| Err(error.clone()))
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.check_writable() == Err(StoreError::Full)
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.write_error.is_some() && !self.is_full()
     }
 
     /// Whether there is no file to create or remove, no segment but the spare, and nothing to verify.
@@ -275,6 +265,19 @@ impl<W> State<W> {
         }
         self.unused_files.contains(&handle)
             || self.replicas.get(handle).is_some_and(|replica| replica.name == ReplicaName::first(handle))
+    }
+
+    pub fn files_to_create(&self) -> BTreeSet<Handle> {
+        self.files_to_create.clone()
+    }
+
+    /// The next health check is to remove the file of a copy that was dropped unfinished.
+    pub fn abandon(&mut self, path: PathBuf) {
+        self.abandoned.push(path);
+    }
+
+    pub fn take_abandoned(&mut self) -> Vec<PathBuf> {
+        std::mem::take(&mut self.abandoned)
     }
 
     /// A file that was created for a lease's next chunk, though the lease has ended before it.
@@ -441,6 +444,12 @@ impl<W> State<W> {
             replica.release_extents_past_end(&mut self.log);
             replica.verified = None;
         }
+    }
+
+    /// Keeps a locked replica's recorded length from rising until it is unlocked.
+    pub fn begin_shrinking(&mut self, handle: Handle) {
+        assert!(self.locked.contains(&handle), "a replica shrinks only under its lock");
+        self.shrinking.insert(handle);
     }
 
     /// A cut that has waited for the lock is made now, unless a seal or a copy has settled the replica's length meanwhile.

@@ -46,7 +46,7 @@ pub async fn ping_periodically(disk: Arc<Disk>) {
     loop {
         runtime::sleep(PING_INTERVAL).await;
         if ping(&disk).await.is_err_and(|error| !is_resource_exhaustion(&error)) {
-            disk.state().has_read_error = true;
+            disk.state().handle_read_error();
         }
     }
 }
@@ -83,7 +83,7 @@ pub async fn monitor_health(disk: Arc<Disk>) {
         runtime::sleep(config.check_interval).await;
         let (_evicted, abandoned) = disk.change(|state| {
             state.tidy_log(config, runtime::now());
-            (state.replicas.trim_cache(config.cache_bytes, runtime::now()), mem::take(&mut state.abandoned))
+            (state.replicas.trim_cache(config.cache_bytes, runtime::now()), state.take_abandoned())
         });
         for path in abandoned {
             remove_leftover(&path).await;
@@ -103,7 +103,7 @@ pub async fn monitor_health(disk: Arc<Disk>) {
         }
         let is_active = mem::take(&mut disk.state().is_active);
         if is_active
-            || needs_probe(&disk)
+            || disk.state().needs_probe()
             || last_check.elapsed() >= config.check_interval * IDLE_CHECK_FACTOR
         {
             last_check = runtime::now();
@@ -112,11 +112,6 @@ pub async fn monitor_health(disk: Arc<Disk>) {
             }
         }
     }
-}
-
-fn needs_probe(disk: &Disk) -> bool {
-    let state = disk.state();
-    state.write_error.is_some() || state.has_read_error
 }
 
 /// A disk that has free blocks, and no inode for a replica's length, stays full.
@@ -128,7 +123,7 @@ async fn check(disk: &Arc<Disk>, lacks_inodes: bool) -> io::Result<()> {
         state.space = space;
         state.log.segment_bytes = disk.config.segment_bytes_on(space);
     });
-    if !needs_probe(disk) {
+    if !disk.state().needs_probe() {
         // No write would find out that this disk is full, and its drain would wait for the reserve for ever.
         if disk.state().log.lacks_room_to_drain(&disk.config, space.free_bytes, runtime::now()) {
             return Err(io::ErrorKind::StorageFull.into());
@@ -152,16 +147,13 @@ async fn check(disk: &Arc<Disk>, lacks_inodes: bool) -> io::Result<()> {
         disk.watch_syncs(2, log_home::probe(&disk.log_home)).await?;
     }
     // The log isn't freed while lengths can't be recorded, so it mustn't be filled either.
-    let is_refusing_writes = disk.state().write_error.is_some();
+    let is_refusing_writes = disk.state().check_writable().is_err();
     if is_refusing_writes && lengths::raise_all(disk).await.is_err() {
         return Ok(());
     }
     if *disk.liveness.borrow() != Liveness::Hung {
-        let write_error = disk.change(|state| {
-            state.has_read_error = false;
-            state.write_error.take()
-        });
-        if write_error.is_some() {
+        let has_recovered = disk.change(|state| state.handle_probe_passed());
+        if has_recovered {
             runtime::cover("a disk recovered");
             tracing::info!(dir = %disk.dir.display(), "the disk takes writes again");
             disk.liveness.send_modify(|_| {});
