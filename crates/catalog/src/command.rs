@@ -232,6 +232,7 @@ impl Catalog {
         let authorised = proposal.token.map_or(Ok(()), |token| self.check_not_ended(token));
         let answer = authorised.and_then(|()| self.execute(proposal.command, previous));
         self.caller = None;
+        self.note_time_of_day();
         self.follow_changed_files();
         self.number_changed_files();
         self.index_changed_grants();

@@ -40,6 +40,7 @@ mod servers;
 mod snapshot;
 mod suspensions;
 pub mod tallies;
+mod times;
 mod tokens;
 mod uptime;
 mod width;
@@ -179,6 +180,7 @@ struct Head {
     refused_clones: BTreeMap<protocol::Addr, (Incarnation, DiskId)>,
     /// The latest disks to have moved, oldest first, each with the silent process that it was taken from.
     displaced: Since<1, VecDeque<(DiskId, Incarnation)>>,
+    clock_differences: Since<1, times::ClockDifferences>,
 }
 
 /// Derived from the rest, and so not in a snapshot.

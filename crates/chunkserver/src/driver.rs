@@ -21,6 +21,7 @@ use crate::Config;
 use crate::credits::Credit;
 use crate::links::Links;
 use crate::server::Server;
+use crate::summaries::Summaries;
 
 pub(crate) type Shard = replication::Shard<AppendCall, BatchCall>;
 
@@ -42,6 +43,7 @@ pub(crate) struct BatchCall {
 pub(crate) struct Driver {
     pub disk: DiskId,
     pub store: Store,
+    pub summaries: Summaries,
     shard: Mutex<Shard>,
     has_work: Notify,
 }
@@ -53,7 +55,13 @@ pub(crate) fn now() -> Instant {
 impl Driver {
     pub fn new(store: Store, incarnation: Incarnation, config: &Config) -> Arc<Self> {
         let shard = Shard::new(incarnation, store.disk(), config.replication, config.keepalive_interval);
-        Arc::new(Self { disk: store.disk(), store, shard: Mutex::new(shard), has_work: Notify::new() })
+        Arc::new(Self {
+            disk: store.disk(),
+            store,
+            summaries: Summaries::default(),
+            shard: Mutex::new(shard),
+            has_work: Notify::new(),
+        })
     }
 
     /// Applies an input to the shard, or asks it something.
@@ -75,6 +83,7 @@ impl Driver {
         while let Some(write) = shard.poll_write() {
             match write {
                 Write::Append { handle, position, frames, digest } => {
+                    self.summaries.handle_append(handle, position, &frames, &digest);
                     self.store.append(handle, position, frames, digest)
                 }
                 Write::Close(handle) => {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use protocol::level::Feature;
 use protocol::{Lease, LeaseId, Refusal};
 use replication::Renewal;
 use runtime::Task;
@@ -56,6 +57,11 @@ impl Leases {
             let table = &mut *self.0.write();
             if table.is_closed {
                 return;
+            }
+            // The previous release would take a stamp for damage, so it must no longer be able to open the disk.
+            if let Some(time) = renewal.reply.time_of_day.filter(|_| driver.store.level().has(Feature::Times))
+            {
+                driver.with(|shard| shard.handle_time_of_day(time, renewal.asked, now()));
             }
             let changes = driver.with(|shard| shard.handle_renewal(renewal, now()));
             if changes != Default::default() {

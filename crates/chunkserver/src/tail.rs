@@ -20,19 +20,19 @@ pub(crate) async fn tail(
 ) -> Result<(CommitMark, Bytes), Refusal> {
     let Tail { lease, from, max_bytes, wait } = request;
     let replica = server.leases.get(lease)?;
-    let commit = fresh_commit_mark(&replica, wait.then_some(from)).await?;
+    let mark @ CommitMark(commit, ..) = fresh_commit_mark(&replica, wait.then_some(from)).await?;
     let length = commit.0.saturating_sub(from.0).min(max_bytes.min(MAX_READ_BYTES).into()) as u32;
     let Some(_charge) = (length > 0).then(|| call.try_charge(length as usize)).flatten() else {
-        return Ok((CommitMark(commit), Bytes::new()));
+        return Ok((mark, Bytes::new()));
     };
     let handle = lease.handle(replica.chunk_size.index_of(from));
     let position = replica.chunk_size.position_of(from);
     // The mark is good even if this disk isn't: the reader can fetch the bytes from a secondary.
     let bytes = replica.driver.store.read(handle, lease.version, position, length).await.unwrap_or_default();
-    Ok((CommitMark(commit), bytes))
+    Ok((mark, bytes))
 }
 
-async fn fresh_commit_mark(replica: &Replica, wait_past: Option<Offset>) -> Result<Offset, Refusal> {
+async fn fresh_commit_mark(replica: &Replica, wait_past: Option<Offset>) -> Result<CommitMark, Refusal> {
     let read = replica.driver.with(|shard| shard.begin_read(replica.lease))?;
     let wait = |wait_past| async move {
         loop {

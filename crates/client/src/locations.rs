@@ -131,7 +131,7 @@ impl Client {
         let tail = Tail { lease: lease.id, from, max_bytes: 0, wait: false };
         let (commit, length_error) = match self.call_server(&primary, &tail, std::time::Duration::ZERO).await
         {
-            Ok(CommitMark(commit)) => (commit.max(from), None),
+            Ok(CommitMark(commit, ..)) => (commit.max(from), None),
             Err(error) => (from, Some(error)),
         };
         let location = |index, length, state| Location {

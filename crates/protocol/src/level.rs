@@ -108,6 +108,10 @@ pub enum Feature {
     #[error("record numbers")]
     Numbers,
 
+    /// Primaries stamp frames, and the catalog knows the time of day of its rows (T10).
+    #[error("reads by time")]
+    Times,
+
     /// A disk that was given to its clone goes back to the process that had it.
     #[error("giving a disk back")]
     DisplacedDisks,

@@ -16,6 +16,7 @@ mod path;
 mod principal;
 mod refusal;
 pub mod stats;
+mod time_of_day;
 mod walker;
 pub mod wire;
 
@@ -32,4 +33,5 @@ pub use lease::{ConcurrentLease, Lease, LeaseId, ReplicaSlot};
 pub use path::{BadPath, FilePath, MAX_PATH_BYTES};
 pub use principal::Principal;
 pub use refusal::Refusal;
+pub use time_of_day::TimeOfDay;
 pub use wire::Request;

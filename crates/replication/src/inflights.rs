@@ -14,6 +14,7 @@ use crate::read_barrier::Round;
 pub struct Inflights {
     batches: VecDeque<Inflight>,
     committed: LeasePrefix,
+    committed_records: u64,
 }
 
 #[derive(Debug)]
@@ -27,7 +28,11 @@ struct Inflight {
 
 impl Inflights {
     pub fn new(chunk_size: ChunkSize, first: ChunkIndex) -> Self {
-        Self { batches: VecDeque::new(), committed: LeasePrefix::new(chunk_size, first) }
+        Self {
+            batches: VecDeque::new(),
+            committed: LeasePrefix::new(chunk_size, first),
+            committed_records: 0,
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -37,6 +42,11 @@ impl Inflights {
     /// The offset up to which all three replicas have synced.
     pub fn commit(&self) -> Offset {
         self.committed.end()
+    }
+
+    /// How many of the lease's records are below the commit mark.
+    pub fn committed_records(&self) -> u64 {
+        self.committed_records
     }
 
     /// The chunk that the commit mark is in, and how much of it is committed.
@@ -61,6 +71,7 @@ impl Inflights {
 
         let mut newest = None;
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.is_synced == [true; 3]) {
+            self.committed_records += u64::from(batch.digest.records - self.committed_chunk().1.records);
             self.committed.grow(batch.index, batch.digest);
             newest = Some(batch.round);
         }

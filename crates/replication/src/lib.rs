@@ -12,6 +12,7 @@ pub mod delays;
 pub mod demand;
 pub mod frames;
 pub mod inflights;
+mod leader_clock;
 pub mod lease_reports;
 mod output;
 mod prefix;

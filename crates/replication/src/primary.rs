@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use protocol::frame::FrameKey;
 use protocol::level::Level;
-use protocol::messages::data::Appended;
+use protocol::messages::data::{Appended, CommitMark};
 use protocol::messages::heartbeat::{Assignment, Cause, Close, LeaseReport, Progress, Release};
 use protocol::messages::replication::{Confirm, Replicate};
-use protocol::{ChunkIndex, ChunkSize, Incarnation, Lease, LeaseId, Offset, Refusal};
+use protocol::{ChunkIndex, ChunkSize, Incarnation, Lease, LeaseId, Offset, Refusal, TimeOfDay};
 
 use crate::delays::DelayMeter;
 use crate::demand::{Demand, DemandMeter, Queue};
@@ -80,6 +80,8 @@ struct Unanswered<A> {
     call: A,
     end: Offset,
     offsets: Vec<Offset>,
+    ordinals: Vec<u64>,
+    stamp: TimeOfDay,
     bytes: usize,
     arrived: Instant,
 }
@@ -131,17 +133,19 @@ impl<A> Primary<A> {
         }
         self.last_append = now;
         let Some(writer) = records.headers.first().map(|header| header.writer) else {
-            return out.push(Action::Answer(call, Ok(self.appended(Vec::new()))));
+            return out.push(Action::Answer(call, Ok(self.appended(Vec::new(), Vec::new()))));
         };
         let bytes = records.frames.len();
         match self.sequencer.place(records, pool) {
-            Ok(Placed { offsets, repeats, new_bytes }) => {
+            Ok(Placed { offsets, ordinals, repeats, new_bytes }) => {
                 // Only what is stored counts, or a writer could move others' leases with appends that load no disk.
                 self.demand.handle_append(writer, new_bytes, now);
                 self.unanswered.push_back(Unanswered {
                     call,
                     end: self.sequencer.end(),
                     offsets,
+                    ordinals,
+                    stamp: self.sequencer.stamp(),
                     bytes,
                     arrived,
                 });
@@ -220,16 +224,17 @@ impl<A> Primary<A> {
                 "an acknowledged record is committed"
             );
             self.unanswered_bytes -= append.bytes;
-            out.push(Action::Answer(append.call, Ok(self.appended(append.offsets))));
+            out.push(Action::Answer(append.call, Ok(self.appended(append.offsets, append.ordinals))));
         }
     }
 
-    fn appended(&self, offsets: Vec<Offset>) -> Appended {
+    fn appended(&self, offsets: Vec<Offset>, ordinals: Vec<u64>) -> Appended {
         let commit = self.inflights.commit();
         Appended {
             offsets,
             commit,
             commit_tag: self.frame_key.commit_tag(self.lease, self.replicas[OWN], commit),
+            ordinals: ordinals.into(),
         }
     }
 
@@ -244,7 +249,7 @@ impl<A> Primary<A> {
         read: Read,
         wait_past: Option<Offset>,
         now: Instant,
-    ) -> Poll<Result<Offset, Refusal>> {
+    ) -> Poll<Result<CommitMark, Refusal>> {
         let commit = self.inflights.commit();
         let is_waiting =
             wait_past.is_some_and(|offset| commit <= offset) || !self.barrier.has_passed(read.round);
@@ -253,7 +258,18 @@ impl<A> Primary<A> {
         }
         // Once a hand-over has begun, a successor may have acknowledged more, so this mark is no end of the file (W9).
         let is_deposed = self.stage != Stage::Serving || now >= self.live_until;
-        Poll::Ready(if is_deposed { Err(Refusal::NoLease) } else { Ok(commit) })
+        Poll::Ready(if is_deposed { Err(Refusal::NoLease) } else { Ok(self.commit_mark()) })
+    }
+
+    fn commit_mark(&self) -> CommitMark {
+        let earliest = self.unanswered.front().map_or(self.sequencer.stamp(), |oldest| oldest.stamp);
+        let records = Some(self.inflights.committed_records());
+        CommitMark(self.inflights.commit(), records.into(), earliest.whole_second().into())
+    }
+
+    /// Takes the leader's time of day, if this server may stamp frames with it.
+    pub fn raise_stamp(&mut self, time: Option<TimeOfDay>) {
+        self.sequencer.raise_stamp(time.unwrap_or_default());
     }
 
     pub fn handle_confirm(&mut self, slot: usize, is_confirmed: bool, out: &mut Outputs<A>) {

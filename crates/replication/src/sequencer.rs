@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::BytesMut;
 use protocol::frame::{FrameKey, HEADER_BYTES, Header, Kind};
-use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal};
+use protocol::{ChunkDigest, ChunkIndex, ChunkSize, Lease, LeaseId, Offset, Refusal, TimeOfDay};
 
 use crate::Config;
 use crate::frames::{Batch, Records};
@@ -23,6 +23,8 @@ pub enum Rejection {
 #[derive(Debug)]
 pub struct Placed {
     pub offsets: Vec<Offset>,
+    /// For each frame, how many of the lease's records come before it (T4).
+    pub ordinals: Vec<u64>,
     /// How many of them, from the first, had been taken before.
     pub repeats: usize,
     /// The size of the others' frames.
@@ -37,6 +39,10 @@ pub struct Sequencer {
     limit: ChunkIndex,
     config: Config,
     writers: DedupTable,
+    /// How many records the lease has taken.
+    records: u64,
+    /// What the next frame is stamped with. Zero leaves it unstamped.
+    stamp: TimeOfDay,
     /// The open chunk.
     index: ChunkIndex,
     chunk: ChunkDigest,
@@ -55,6 +61,8 @@ impl Sequencer {
             limit: lease.limit,
             config,
             writers: DedupTable::new(&config),
+            records: 0,
+            stamp: TimeOfDay(0),
             index: lease.first,
             chunk: ChunkDigest::default(),
             uncommitted: VecDeque::new(),
@@ -64,6 +72,15 @@ impl Sequencer {
 
     pub fn raise_limit(&mut self, limit: ChunkIndex) {
         self.limit = self.limit.max(limit);
+    }
+
+    /// T10: stamps never go back within a lease, whatever the clock does.
+    pub fn raise_stamp(&mut self, time: TimeOfDay) {
+        self.stamp = self.stamp.max(time);
+    }
+
+    pub fn stamp(&self) -> TimeOfDay {
+        self.stamp
     }
 
     /// The commit mark is now at the end of `committed`, in the chunk `index`. The next frames' tags will say so (S11).
@@ -95,7 +112,8 @@ impl Sequencer {
         if !self.writers.make_room(pool) {
             return Err(Rejection::WriterTableFull);
         }
-        let mut offsets = self.writers.repeats(oldest_outstanding, &headers).map_err(Rejection::Refused)?;
+        let (mut offsets, mut ordinals) =
+            self.writers.repeats(oldest_outstanding, &headers).map_err(Rejection::Refused)?;
         let (repeated, fresh) = headers.split_at(offsets.len());
         if self.last_chunk_needed_by(fresh) >= self.limit {
             return Err(Rejection::LimitReached);
@@ -110,10 +128,12 @@ impl Sequencer {
                 self.pad();
             }
             offsets.push(self.end());
+            ordinals.push(self.records);
+            self.records += u64::from(record.records());
             self.push(self.without_needless_look_back(*record), frames.split_to(record.frame_bytes()));
         }
-        self.writers.remember(fresh, &offsets[repeated.len()..]);
-        Ok(Placed { offsets, repeats: repeated.len(), new_bytes })
+        self.writers.remember(fresh, &offsets[repeated.len()..], &ordinals[repeated.len()..]);
+        Ok(Placed { offsets, ordinals, repeats: repeated.len(), new_bytes })
     }
 
     /// S9: a lease stores no record twice, so a resend that claims no copy below this lease is a first copy. It is stored
@@ -183,7 +203,7 @@ impl Sequencer {
         let handle = self.lease.handle(index);
         let tag = self.frame_key.tag_with_commit(handle, position, self.uncommitted.len() as u32);
         self.uncommitted.push_back(position);
-        let header = Header { tag, ..header }.placed(handle, position);
+        let header = Header { tag, ..header }.stamped(self.stamp.0, self.chunk_size).placed(handle, position);
         frame[..HEADER_BYTES].copy_from_slice(&header.encode());
         self.chunk.add(&header);
         assert!(index < self.limit, "a primary writes only the chunks that its lease covers");

@@ -7,13 +7,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Poll;
 use std::time::Duration;
 
+use protocol::messages::data::CommitMark;
 use protocol::messages::heartbeat::{Assignment, Cause, HeartbeatReply, LeaseReport, Phase, Progress};
 use protocol::messages::replication::{Confirm, Replicate};
 use protocol::{
-    ChunkSize, DiskId, Handle, Incarnation, Lease, LeaseId, LogIndex, LogPosition, Offset, Refusal,
+    ChunkSize, DiskId, Handle, Incarnation, Lease, LeaseId, LogIndex, LogPosition, Offset, Refusal, TimeOfDay,
 };
 
 use crate::frames::ReceivedBatch;
+use crate::leader_clock::LeaderClock;
 use crate::output::Outputs;
 use crate::primary::{IncomingAppend, Primary, Read};
 use crate::read_barrier::Round;
@@ -31,6 +33,7 @@ pub struct Shard<A, B> {
     config: Config,
     tick_interval: Duration,
     next_tick: Option<Instant>,
+    leader_clock: LeaderClock,
 
     leases: BTreeMap<LeaseId, ActiveLease<A>>,
     /// The log index of the newest heartbeat reply.
@@ -80,6 +83,7 @@ impl<A, B> Shard<A, B> {
             config,
             tick_interval,
             next_tick: None,
+            leader_clock: LeaderClock::default(),
             leases: BTreeMap::new(),
             as_of: LogIndex::default(),
             complete_as_of: None,
@@ -123,6 +127,11 @@ impl<A, B> Shard<A, B> {
             self.primaries().for_each(|primary| primary.extend_life(live_until));
         }
         changes
+    }
+
+    /// Takes the leader's time of day from the reply to a heartbeat that was sent at `asked`. Frames are stamped from then on.
+    pub fn handle_time_of_day(&mut self, time: TimeOfDay, asked: Instant, now: Instant) {
+        self.leader_clock.handle_reading(time, asked, now);
     }
 
     /// S1: a process takes part only in a lease that names its incarnation. Returns whether the lease is new to it.
@@ -201,7 +210,11 @@ impl<A, B> Shard<A, B> {
         if self.primary(lease).is_none() {
             return self.out.push(Action::Answer(append.call, Err(Refusal::NoLease)));
         }
-        self.with_primary(lease, |primary, _, out| primary.handle_append(append, pool, now, out));
+        let time = self.leader_clock.at(now);
+        self.with_primary(lease, |primary, _, out| {
+            primary.raise_stamp(time);
+            primary.handle_append(append, pool, now, out);
+        });
     }
 
     /// S4: a secondary answers a batch that it takes only when [its sync has returned](Self::handle_synced).
@@ -270,8 +283,12 @@ impl<A, B> Shard<A, B> {
         read: Read,
         wait_past: Option<Offset>,
         now: Instant,
-    ) -> Poll<Result<Offset, Refusal>> {
-        let polled = self.with_primary(read.lease, |primary, _, _| primary.poll_read(read, wait_past, now));
+    ) -> Poll<Result<CommitMark, Refusal>> {
+        let time = self.leader_clock.at(now);
+        let polled = self.with_primary(read.lease, |primary, _, _| {
+            primary.raise_stamp(time);
+            primary.poll_read(read, wait_past, now)
+        });
         polled.unwrap_or(Poll::Ready(Err(Refusal::NoLease)))
     }
 

@@ -47,6 +47,7 @@ impl Writer {
 #[derive(Debug)]
 struct Frame {
     offset: Offset,
+    ordinal: u64,
     next_sequence: Sequence,
     records: u32,
     payload_checksum: u32,
@@ -71,12 +72,12 @@ impl DedupTable {
     }
 
     /// Checks that consecutive `records` leave no gap after what was taken from their writer, and gives the
-    /// offsets of those at the front that were taken already.
+    /// offsets and ordinals of those at the front that were taken already.
     pub fn repeats(
         &mut self,
         oldest_outstanding: Sequence,
         records: &[Header],
-    ) -> Result<Vec<Offset>, Refusal> {
+    ) -> Result<(Vec<Offset>, Vec<u64>), Refusal> {
         let writer = self.writers.entry(records[0].writer).or_default();
         if oldest_outstanding > writer.oldest {
             let answered = writer.frames_before(oldest_outstanding);
@@ -97,6 +98,7 @@ impl DedupTable {
             return Err(Refusal::Invalid("the writer has too many records outstanding".to_owned()));
         }
         let mut offsets = Vec::with_capacity(records.len());
+        let mut ordinals = Vec::with_capacity(records.len());
         for (taken, record) in writer.taken.range(skipped..).zip(records) {
             let has_same_sequences =
                 (taken.next_sequence, taken.records) == (record.next_sequence(), record.records());
@@ -107,18 +109,20 @@ impl DedupTable {
                 )));
             }
             offsets.push(taken.offset);
+            ordinals.push(taken.ordinal);
         }
-        Ok(offsets)
+        Ok((offsets, ordinals))
     }
 
     /// Remembers where one writer's consecutive `records` were put.
-    pub fn remember(&mut self, records: &[Header], offsets: &[Offset]) {
+    pub fn remember(&mut self, records: &[Header], offsets: &[Offset], ordinals: &[u64]) {
         let Some(first) = records.first() else { return };
         let writer = self.writers.get_mut(&first.writer).expect("its repeats were looked up first");
         assert_eq!(first.sequence, writer.next_sequence(), "records are taken in order");
-        for (record, &offset) in records.iter().zip(offsets) {
+        for ((record, &offset), &ordinal) in records.iter().zip(offsets).zip(ordinals) {
             writer.taken.push_back(Frame {
                 offset,
+                ordinal,
                 next_sequence: record.next_sequence(),
                 records: record.records(),
                 payload_checksum: record.payload_checksum,

@@ -97,7 +97,7 @@ impl Catalog {
     }
 
     /// Where the lowest lease that overlaps this chunk's starts, or else its own. If that is exclusive, it is `index`.
-    fn start_of_overlap(&self, file: FileId, index: ChunkIndex) -> ChunkIndex {
+    pub(crate) fn start_of_overlap(&self, file: FileId, index: ChunkIndex) -> ChunkIndex {
         let Some(own) = self.concurrent_record_at(file, index).map(|record| &record.lease) else {
             return index;
         };

@@ -137,7 +137,7 @@ impl LeaseSender {
             return;
         }
         let reply = match reply {
-            Ok(Appended { offsets, commit, commit_tag }) => {
+            Ok(Appended { offsets, commit, commit_tag, .. }) => {
                 self.route.handle_commit_mark(TaggedCommit { mark: commit, tag: commit_tag }, now);
                 self.flood.handle_reply(commit, sent.at, self.queue.wire_bytes(), now, config);
                 if !offsets.is_empty() {

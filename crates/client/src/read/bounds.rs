@@ -47,6 +47,7 @@ impl SourceFile {
         match stop {
             Stop::Offset(offset) => self.check_offset(*offset).await.map(|()| Position::before(*offset)),
             Stop::Seek(offset) => Ok(Position::before(*offset)),
+            Stop::Time(time) => self.position_at_time(*time, super::time::Bound::Stop).await,
             Stop::Cursor(cursor) => {
                 self.check_cursor(cursor, path)?;
                 let position = cursor.position();

@@ -8,7 +8,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use protocol::frame::{self, BadFrame, Header};
+use protocol::level::Added;
 use protocol::messages::data::{Ping, Read, ReportDamage};
+use protocol::messages::places::{FindFrame, FoundFrame, Target};
 use protocol::{Addr, Handle, Holder, Incarnation, Offset, Version};
 use rpc::{CallError, Connection};
 use runtime::Instant;
@@ -139,6 +141,28 @@ impl Client {
         self.hedged_read(replicas, position, Preference::Listed, attempt).await
     }
 
+    /// Has a holder search a chunk's first `length` bytes for a frame (T8).
+    pub(super) async fn find_frame(
+        &self,
+        replicas: &ChunkReplicas,
+        length: u32,
+        target: Target,
+    ) -> Result<FoundFrame, Error> {
+        let ChunkReplicas { handle, version, .. } = *replicas;
+        let attempt = |holder: Holder| {
+            let request = FindFrame { added: Added, disk: holder.disk, handle, version, length, target };
+            let (connection, timeout) = (self.shared.reads.get(&holder.addr), self.config().read_timeout);
+            async move {
+                match read_while_alive(&connection, &request, timeout).await {
+                    Ok((found, _)) if found.position <= length => Ok(found),
+                    Ok(_) | Err(CallError::Refused(protocol::Refusal::Corrupt)) => Err(FetchFailure::Damaged),
+                    Err(error) => Err(FetchFailure::Call(error)),
+                }
+            }
+        };
+        self.hedged_read(replicas, 0, Preference::Listed, attempt).await
+    }
+
     async fn read_replica(
         &self,
         replicas: &ChunkReplicas,
@@ -151,7 +175,7 @@ impl Client {
         let (connection, began) = (self.shared.reads.get(&holder.addr), runtime::now());
         self.shared.coordinators.learn_server(&holder.addr);
         let _in_flight = self.shared.replica_selector.begin_read(&holder.addr);
-        let mut bytes = read_while_alive(&connection, &request, self.config().read_timeout)
+        let ((), mut bytes) = read_while_alive(&connection, &request, self.config().read_timeout)
             .await
             .map_err(FetchFailure::Call)?;
         let mut state = self.shared.replica_selector.0.lock();
@@ -297,11 +321,11 @@ impl Client {
 
 /// Waits for a read for as long as its server answers pings, within a limit. The server goes on with a read that has been
 /// given up on, so asking a slow disk again would only make it slower.
-async fn read_while_alive(
+async fn read_while_alive<R: protocol::Request>(
     connection: &Connection,
-    request: &Read,
+    request: &R,
     timeout: Duration,
-) -> Result<Bytes, CallError> {
+) -> Result<(R::Reply, Bytes), CallError> {
     let server_falls_silent = async {
         for _ in 0..PINGS_PER_READ_MAX {
             runtime::sleep(timeout / 2).await;
@@ -315,7 +339,7 @@ async fn read_while_alive(
     };
     tokio::select! {
         biased;
-        reply = connection.send(request, &[]) => Ok(reply?.1),
+        reply = connection.send(request, &[]) => reply,
         error = server_falls_silent => Err(error),
     }
 }

@@ -166,7 +166,7 @@ impl Locator {
         if let Some(lease) = self.open.take() {
             let waits = self.mode == ReadMode::Follow && plan.end == at;
             match self.tail(&lease, &mut plan, waits).await {
-                Ok(()) => self.open = Some(lease),
+                Ok(_) => self.open = Some(lease),
                 Err(error) if plan.end == at => return Err(error),
                 Err(_) => {}
             }
@@ -255,16 +255,21 @@ impl Locator {
     }
 
     pub async fn commit_mark(&mut self, listed: &UnsealedLease) -> Result<Offset, Error> {
+        let recorded = self.source.chunk_size.start_of(listed.lease.unrecorded);
+        Ok(self.ask_commit_mark(listed).await?.0.max(recorded))
+    }
+
+    pub async fn ask_commit_mark(&mut self, listed: &UnsealedLease) -> Result<CommitMark, Error> {
         let UnsealedLease { lease, concurrent, .. } = listed;
         self.concurrent = Vec::from_iter(concurrent.clone());
         let chunk_size = self.source.chunk_size;
         let mut plan = ReadPlan::new(chunk_size, chunk_size.start_of(lease.unrecorded), self.seed);
-        self.tail(lease, &mut plan, false).await.map(|()| plan.end)
+        self.tail(lease, &mut plan, false).await
     }
 
     /// Asks the primary for its commit mark, and extends `plan` up to it. A paused primary never answers, so this
     /// also watches the coordinator for a new lease.
-    async fn tail(&mut self, lease: &Lease, plan: &mut ReadPlan, wait: bool) -> Result<(), Error> {
+    async fn tail(&mut self, lease: &Lease, plan: &mut ReadPlan, wait: bool) -> Result<CommitMark, Error> {
         let client = self.source.client.clone();
         let (config, primary) = (client.config(), lease.primary());
         let request = Tail {
@@ -294,13 +299,13 @@ impl Locator {
                 return Err(Error::Unavailable(format!("the primary, {}, was replaced", primary.addr)));
             }
         };
-        let (CommitMark(commit), inline_bytes): (_, Bytes) =
+        let (mark @ CommitMark(commit, ..), inline_bytes): (_, Bytes) =
             reply.map_err(|error| self.tail_failed(lease, is_unreachable, error))?;
         plan.add_open(lease, commit);
         plan.inline_bytes =
             Some((inline_bytes, primary.holder())).filter(|(bytes, _)| wait && !bytes.is_empty());
         plan.is_last = true;
-        Ok(())
+        Ok(mark)
     }
 
     /// Chooses the route for the next tail read: through the leader if the primary was silent, and otherwise direct.

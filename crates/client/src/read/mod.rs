@@ -44,6 +44,7 @@ mod source_file;
 mod split;
 #[cfg(test)]
 mod tests;
+mod time;
 mod unpack;
 mod visibility;
 
@@ -146,6 +147,7 @@ impl Client {
                 Cursor { origin: options.resumes.then_some(origin), ..cursor_at(Position::new(place)) }
             }
             Start::Seek(offset) => cursor_at(Position::new(source.place_at(offset))),
+            Start::Time(at) => cursor_at(source.position_at_time(at, time::Bound::Start).await?),
             Start::Beginning => {
                 let layout = source.locate(Default::default(), 1).await?;
                 // A follower of a file with nothing to trim yet is owed every record that comes.

@@ -25,6 +25,11 @@ pub enum Start {
     /// Just after the last record that an earlier reader of the same file returned. See
     /// [`Reader::cursor`](crate::Reader::cursor).
     Cursor(Cursor),
+    /// The records that the cluster took at or after this time, as far as they haven't been trimmed. A read that
+    /// [stops](Stop::Time) at the same time gives all the others (T10).
+    ///
+    /// Opening the reader waits until the time is 2 s in the past. A time more than a minute ahead is refused.
+    Time(std::time::SystemTime),
     /// After every record that has been acknowledged when the reader is opened.
     End,
     /// That many records before the end. Where the file was wide, and some of them may be older than a record that is
@@ -39,6 +44,8 @@ pub enum Stop {
     Offset(Offset),
     /// Like [`Offset`](Self::Offset), but never refused: the caller means every lower offset, and no other.
     Seek(Offset),
+    /// Where [`Start::Time`] starts, with the same wait.
+    Time(std::time::SystemTime),
     /// Where the reader that gave this cursor had got to.
     Cursor(Cursor),
 }

@@ -9,6 +9,7 @@ use protocol::messages::layout::{
     DeclareRetryTime, FindResendHorizon, Layout, LayoutTail, LeaseList, ListLeases, Locate, TailViaLeader,
     Watch,
 };
+use protocol::messages::places::{FindTime, TimeCandidates};
 use protocol::{ChunkIndex, Offset, Principal, Refusal, Version};
 use rpc::CallError;
 
@@ -84,6 +85,11 @@ impl Leader {
     pub async fn find_resend_horizon(self: Arc<Self>, request: FindResendHorizon) -> Result<Offset, Refusal> {
         let now = self.clock.uptime();
         self.read(|catalog| catalog.resend_horizon(&request, now))
+    }
+
+    pub async fn find_time(self: Arc<Self>, request: FindTime) -> Result<TimeCandidates, Refusal> {
+        let now = runtime::wall_time().into();
+        self.read(|catalog| catalog.find_time(&request, now))
     }
 
     pub async fn declare_retry_time(self: Arc<Self>, request: DeclareRetryTime) -> Result<(), Refusal> {

@@ -82,7 +82,7 @@ impl Leader {
         let request = Tail { lease, from: grant.commit, max_bytes: 0, wait: false };
         let (primary, timeout) = (&grant.lease.primary().addr, self.config.heartbeat_interval);
         let asking = self.tail_relay.call(primary, request, Self::caller(), timeout);
-        let CommitMark(mark) = runtime::timeout_at(deadline, asking).await.ok()?.ok()?;
+        let CommitMark(mark, ..) = runtime::timeout_at(deadline, asking).await.ok()?.ok()?;
         Some(mark)
     }
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
+use crate::level::Hint;
 use crate::{
     Access, ChunkDigest, DiskId, Handle, Incarnation, LeaseId, Offset, Request, Rights, Sequence, Version,
     WriterId,
@@ -51,6 +52,8 @@ pub struct Appended {
     pub commit: Offset,
     /// The primary's proof of `commit`, which a writer passes on in [`CannotReach`](super::layout::CannotReach).
     pub commit_tag: u64,
+    /// For each frame, how many of the lease's records come before it (T4). It is empty at level 0.
+    pub ordinals: Hint<1, Vec<u64>>,
 }
 
 /// Reads part of a replica that is at exactly `version` (S14). The reply's payload is the raw bytes, for the
@@ -108,7 +111,20 @@ impl Request for Tail {
 
 /// The offset up to which all three replicas have synced. After a pad, it is the start of the next chunk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CommitMark(pub Offset);
+pub struct CommitMark(
+    pub Offset,
+    /// How many of the lease's records are below the mark (T4).
+    pub Hint<1, Option<u64>>,
+    /// No frame of the lease from the mark on has an earlier stamp than this, or ever will (T10).
+    pub Hint<1, crate::TimeOfDay>,
+);
+
+impl From<Offset> for CommitMark {
+    /// A mark as level 0 gives it.
+    fn from(offset: Offset) -> Self {
+        Self(offset, Hint::default(), Hint::default())
+    }
+}
 
 /// Asks for the server's incarnation, to learn whether it is alive and is still the same process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

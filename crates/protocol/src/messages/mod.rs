@@ -82,6 +82,7 @@ pub mod layout;
 pub mod members;
 pub mod namespace;
 pub mod numbers;
+pub mod places;
 pub mod producers;
 pub mod quotas;
 pub mod reach;
@@ -131,6 +132,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     members::visit(visitor);
     namespace::visit(visitor);
     numbers::visit(visitor);
+    places::visit(visitor);
     chunkserver_control::visit(visitor);
     quotas::visit(visitor);
     reach::visit(visitor);

@@ -7,7 +7,7 @@ use tallyfs_protocol::level::Level;
 use tallyfs_protocol::messages::changes::{self, Once};
 use tallyfs_protocol::messages::{
     admin, amendments, batches, chunkserver_control, data, heartbeat, housekeeping, layout, namespace,
-    replication, tokens, width,
+    places, replication, tokens, width,
 };
 use tallyfs_protocol::wire::{
     BadWire, Envelope, Hello, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, decode_message,
@@ -64,9 +64,13 @@ fn a_request_is_laid_out_as_documented() {
 #[test]
 fn a_reply_is_laid_out_as_documented() {
     let reply = |text| decode_message::<Result<data::Appended, Refusal>>(&hex(text));
-    let appended =
-        data::Appended { offsets: vec![Offset(0), Offset(128)], commit: Offset(255), commit_tag: 7 };
-    assert_eq!(reply("00 02 00 8001 ff01 07"), Ok(Ok(appended)));
+    let appended = data::Appended {
+        offsets: vec![Offset(0), Offset(128)],
+        commit: Offset(255),
+        commit_tag: 7,
+        ordinals: vec![0, 3].into(),
+    };
+    assert_eq!(reply("00 02 00 8001 ff01 07 02 00 03"), Ok(Ok(appended)));
     assert_eq!(reply("01 00"), Ok(Err(Refusal::InDoubt)));
     assert_eq!(reply("01 01 02 6e6f"), Ok(Err(Refusal::Invalid("no".to_owned()))));
     assert_eq!(reply("01 0d"), Ok(Err(Refusal::NoLease)));
@@ -135,6 +139,7 @@ proptest! {
             amendments: ListAmendments;
             layout: AwaitLease Locate Watch CannotReach TailViaLeader ListLeases AwaitFence FindResendHorizon AwaitBucketLease DeclareRetryTime;
             batches: ClaimBatch FinishBatch;
+            places: FindTime FindFrame;
             width: GetWidth;
             changes: GetRevision;
             data: Append Read Tail Ping ReportDamage Check;

@@ -44,7 +44,7 @@ async fn start(limits: Limits, secured: bool) -> (Addr, Arc<AtomicUsize>, Task) 
         Ok((bytes, Bytes::from(vec![0; bytes as usize])))
     });
     router.transfer_as(&calls, async |_, _: Tail, _, call: Call| {
-        Ok((CommitMark(Offset(0)), call.try_charge(MIB).map_or(Bytes::new(), |_| vec![0; MIB].into())))
+        Ok((CommitMark::from(Offset(0)), call.try_charge(MIB).map_or(Bytes::new(), |_| vec![0; MIB].into())))
     });
     router.http(async |mut connection| {
         let mut word = [0; 5];

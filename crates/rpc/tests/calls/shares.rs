@@ -65,7 +65,12 @@ impl InOrder<Append> for Service {
     }
 
     fn take(&self, _: Append, _: BytesMut, (): (), responder: Responder<Append>) {
-        responder.reply(Ok(Appended { offsets: Vec::new(), commit: Offset(0), commit_tag: 0 }));
+        responder.reply(Ok(Appended {
+            offsets: Vec::new(),
+            commit: Offset(0),
+            commit_tag: 0,
+            ordinals: Default::default(),
+        }));
     }
 }
 

@@ -27,6 +27,7 @@ use protocol::messages::layout::{
 use protocol::messages::members::{FindLeader, GetMembers};
 use protocol::messages::namespace::{Creation, List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
 use protocol::messages::numbers::{AwaitNumbered, AwaitRuns, ChunkOrdinal, FindNumber, ListRuns};
+use protocol::messages::places::{FindFrame, FindTime, Target};
 use protocol::messages::producers::RegisterProducer;
 use protocol::messages::reach::{Echo, Identify};
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
@@ -119,6 +120,7 @@ pub fn all() -> Result<Vec<Flood>> {
         AwaitNumbered => {
             it.call(AwaitNumbered { added: Default::default(), file: data_file(it), version: Version(0), marks: Vec::new() }).await
         };
+        FindTime => it.call(FindTime { added: Default::default(), file: data_file(it), time: Default::default() }).await;
         FindNumber => {
             let among = vec![ChunkOrdinal::default()..ChunkOrdinal::MAX; 256];
             it.call(FindNumber { added: Default::default(), file: data_file(it), among }).await
@@ -204,6 +206,12 @@ pub fn all() -> Result<Vec<Flood>> {
             let (addr, Check { disk, handle }) = any_replica(it);
             let read = Read { disk, handle, version: handle.lease.version, position: 0, length: MAX_READ_BYTES };
             it.call_server(addr, read, &[]).await
+        };
+        FindFrame => {
+            let (addr, Check { disk, handle }) = any_replica(it);
+            let (version, target) = (handle.lease.version, Target::Ordinal(u32::MAX));
+            let find = FindFrame { added: Default::default(), disk, handle, version, length: u32::MAX, target };
+            it.call_server(addr, find, &[]).await
         };
         Check => {
             let (addr, check) = any_replica(it);

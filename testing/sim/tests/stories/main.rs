@@ -32,6 +32,7 @@ mod shared_addresses;
 mod slow_sources;
 mod stale_leader_hints;
 mod starved_coordinators;
+mod times;
 mod tokens;
 mod traps;
 mod unreadable_frames;

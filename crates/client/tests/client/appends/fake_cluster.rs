@@ -204,7 +204,12 @@ impl Script {
             lease.frames.push(header);
         }
         Ok((
-            Appended { offsets, commit: Offset(start + lease.frames.len() as u64), commit_tag: 0 },
+            Appended {
+                offsets,
+                commit: Offset(start + lease.frames.len() as u64),
+                commit_tag: 0,
+                ordinals: Default::default(),
+            },
             lease.reply_delay,
         ))
     }

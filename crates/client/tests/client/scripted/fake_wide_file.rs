@@ -386,7 +386,7 @@ async fn tail(file: &Mutex<WideFile>, Tail { lease, from, wait, .. }: Tail) -> R
         std::future::pending::<()>().await;
     }
     let gives_mark = lease.is_current() || (lease.stage == Stage::Open && file.lock().has_late_marks);
-    gives_mark.then(|| CommitMark(lease.mark())).ok_or(Refusal::NoLease)
+    gives_mark.then(|| CommitMark::from(lease.mark())).ok_or(Refusal::NoLease)
 }
 
 fn router(file: &Arc<Mutex<WideFile>>) -> Router {

@@ -46,6 +46,7 @@ fn needs(method: u16) -> Needs {
         102 | 106 | 201 | 202 | 204 | 205 | 207 | 301 | 302 | 304 | 305 | 728 => Needs::ReadTarget,
         103 | 200 | 206 | 208 | 220..=222 | 300 | 770 => Needs::AppendTarget,
         230..=233 | 715 => Needs::ReadTarget,
+        240 | 310 => Needs::ReadTarget,
         632 => Needs::Coordinator,
         250..=255 => Needs::ReadTarget,
         256 => Needs::Observer,

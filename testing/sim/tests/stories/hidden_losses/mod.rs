@@ -7,7 +7,7 @@ mod late_disks;
 mod lease_copies;
 mod old_images;
 mod recorded_chunks;
-mod reopened_seals;
+pub mod reopened_seals;
 mod retention;
 pub mod story;
 mod surviving_writers;

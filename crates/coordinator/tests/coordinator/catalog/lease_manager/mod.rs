@@ -146,6 +146,7 @@ impl Leader {
             frame_key: FrameKey::derive(&protocol::Secret::draw(|| 0)),
             members: Vec::new(),
             last_grant: None,
+            time_of_day: Default::default(),
         }
     }
 

@@ -1,0 +1,320 @@
+//! Turning a time into a position in a file (T10).
+//!
+//! The position lies before each lease's first frame that is stamped at or after the time, and before every lease that such
+//! a lease precedes. It is worked out only once no later append or seal can move it. So two reads that meet at a time meet at
+//! the same position, whenever each is made.
+
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use futures::future::join_all;
+use protocol::frame::{HEADER_BYTES, Header};
+use protocol::level::Added;
+use protocol::messages::data::CommitMark;
+use protocol::messages::layout::{Layout, LayoutTail, UnsealedLease};
+use protocol::messages::numbers::ChunkOrdinal;
+use protocol::messages::places::{FindTime, FoundFrame, Target, TimeCandidates};
+use protocol::{ChunkIndex, ConcurrentLease, Offset, TimeOfDay, Version};
+
+use super::locate::Locator;
+use super::plan::{Extent, Finality, ReadPlan};
+use super::position::{LeasePosition, Place, Position};
+use super::source_file::SourceFile;
+use super::visibility::ReadMode;
+use crate::Error;
+
+/// A time is resolved once it is this far in the past. A resent frame's stamp is rounded down by up to a second, and the
+/// other second is for a primary whose clock is behind.
+const SETTLING_DELAY: Duration = Duration::from_secs(2);
+
+/// A time that is further ahead is more likely a mistake than something to wait for.
+const FUTURE_MAX: Duration = Duration::from_secs(60);
+
+const CHUNKS_PER_LAYOUT: u32 = 256;
+
+/// Which end of a read a time is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Bound {
+    Start,
+    Stop,
+}
+
+/// A frame boundary, by its offset and by the record that follows it.
+#[derive(Clone, Copy)]
+pub struct Boundary {
+    offset: Offset,
+    pub record: ChunkOrdinal,
+}
+
+/// Where a time lies in a file.
+pub struct Cut {
+    pub head: Boundary,
+    /// The concurrent leases below the head that go on past the time.
+    pub leases: Vec<(ConcurrentLease, Boundary)>,
+    version: Version,
+}
+
+/// Where a lease's frames from some time on begin.
+enum Later {
+    At(Boundary),
+    /// In this chunk, which has yet to be searched.
+    Within(Extent),
+}
+
+/// A part of a lease that can be searched.
+struct Candidate {
+    extent: Extent,
+    /// The extent is known to end with a pad, whose stamp no frame in it is above.
+    is_padded: bool,
+}
+
+impl SourceFile {
+    pub async fn position_at_time(&self, time: SystemTime, bound: Bound) -> Result<Position, Error> {
+        let Cut { head, leases, version } = self.cut_at_time(time, bound).await?;
+        let leases = leases.into_iter().map(|(lease, next)| LeasePosition {
+            version: lease.version,
+            next: Place::boundary(next.offset),
+            end: self.chunk_size.start_of(lease.chunks.end),
+        });
+        let leases = leases.filter(|lease| !lease.is_finished()).collect();
+        Ok(Position { leases, ..Position::at_version(head.offset, version) })
+    }
+
+    pub async fn cut_at_time(&self, time: SystemTime, bound: Bound) -> Result<Cut, Error> {
+        let request = FindTime { added: Added, file: self.file, time: time.into() };
+        let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
+        loop {
+            let timeout = self.give_up_after.min(self.client.config().timeout);
+            let candidates = self.client.call_within(&request, timeout).await?;
+            let ahead = request.time.since(candidates.now);
+            if ahead > FUTURE_MAX {
+                return Err(Error::Invalid(format!(
+                    "that time is {} in the future, since the cluster's clock says {}; a read can start or stop at \
+                     most a minute from now",
+                    humantime::format_duration(Duration::from_secs(ahead.as_secs())),
+                    humantime::format_rfc3339_seconds(candidates.now.into()),
+                )));
+            }
+            let wait = (request.time + SETTLING_DELAY).since(candidates.now);
+            if !wait.is_zero() {
+                runtime::sleep(wait).await;
+                continue;
+            }
+            match Box::pin(self.find_cut(request.time, bound, candidates)).await {
+                Ok(cut) => return Ok(cut),
+                Err(error) => retries.handle_failure(error).await?,
+            }
+        }
+    }
+
+    async fn find_cut(
+        &self,
+        time: TimeOfDay,
+        bound: Bound,
+        candidates: TimeCandidates,
+    ) -> Result<Cut, Error> {
+        let mut walk =
+            Walk { source: self, time, leases: Vec::new(), version: Version(0), provisional: None };
+        let mut head = Later::At(self.chunk_boundary(ChunkIndex(0)));
+        for chunks in candidates.chunks {
+            head = walk.go_through(chunks).await?;
+        }
+        let (leases, places): (Vec<_>, Vec<_>) = walk.leases.into_iter().unzip();
+        let searches = places.into_iter().chain([head]).map(|later| self.boundary_of(later, time));
+        let mut boundaries = join_all(searches).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let head = boundaries.pop().expect("the head's was searched for");
+
+        // If a second seal cut a record that this read had delivered, the next read would deliver its resent copy.
+        let provisional = candidates.first_provisional.map(|index| self.chunk_size.start_of(index));
+        match provisional.filter(|offset| bound == Bound::Stop && *offset < head.offset) {
+            Some(offset) if !self.allows_repeats => Err(Error::Unfinalized { offset }),
+            _ => {
+                Ok(Cut { head, leases: leases.into_iter().zip(boundaries).collect(), version: walk.version })
+            }
+        }
+    }
+
+    fn chunk_boundary(&self, index: ChunkIndex) -> Boundary {
+        Boundary { offset: self.chunk_size.start_of(index), record: ChunkOrdinal::start_of(index) }
+    }
+
+    async fn boundary_of(&self, later: Later, time: TimeOfDay) -> Result<Boundary, Error> {
+        match later {
+            Later::At(boundary) => Ok(boundary),
+            Later::Within(extent) => Ok(boundary_in(&extent, self.search(&extent, time).await?)),
+        }
+    }
+
+    async fn search(&self, extent: &Extent, time: TimeOfDay) -> Result<FoundFrame, Error> {
+        self.client.find_frame(&extent.replicas, extent.to, Target::Time(time)).await
+    }
+}
+
+fn boundary_in(extent: &Extent, found: FoundFrame) -> Boundary {
+    let record = ChunkOrdinal { chunk: extent.replicas.handle.index, ordinal: found.ordinal };
+    Boundary { offset: extent.replicas.start + u64::from(found.position), record }
+}
+
+/// What some chunks of one lease have shown.
+enum Finding {
+    Later(Later),
+    /// All their frames are earlier. If they end at a commit mark, this is that mark.
+    Earlier(Boundary),
+}
+
+/// Goes through the leases that a time may lie in, in the order of their grants.
+struct Walk<'a> {
+    source: &'a SourceFile,
+    time: TimeOfDay,
+    /// The concurrent leases so far that go on past the time.
+    leases: Vec<(ConcurrentLease, Later)>,
+    version: Version,
+    /// A provisional chunk that has made its lease count as going on past the time.
+    provisional: Option<Offset>,
+}
+
+impl Walk<'_> {
+    /// Gives the place at which the walk has stopped, which is the head's if `chunks` has no end.
+    async fn go_through(&mut self, chunks: Range<ChunkIndex>) -> Result<Later, Error> {
+        let mut at = chunks.start;
+        while at < chunks.end {
+            let layout = self.source.locate(at, CHUNKS_PER_LAYOUT).await?;
+            self.version = self.version.max(layout.version);
+            at = at.max(self.source.chunk_size.index_of(layout.start));
+            let Some((lease, _)) = first_lease(&layout).filter(|(_, first)| *first < chunks.end) else {
+                match layout.next_page().filter(|next| at < *next) {
+                    Some(next) => at = next,
+                    None => break,
+                }
+                continue;
+            };
+            let concurrent = layout.concurrent.iter().find(|it| it.version == lease).cloned();
+            let precedes = |earlier| concurrent.as_ref().is_none_or(|it| it.is_preceded_by(earlier));
+            if self.leases.iter().any(|(earlier, _)| precedes(earlier.version)) {
+                self.check_finalized()?;
+                break;
+            }
+            match (self.search_lease(layout, lease, concurrent.clone(), at).await?, concurrent) {
+                (Finding::Earlier(next), _) => at = next.record.chunk,
+                (Finding::Later(later), Some(lease)) => {
+                    at = lease.chunks.end;
+                    self.leases.push((lease, later));
+                }
+                (Finding::Later(later), None) => {
+                    if let Some(offset) = self.provisional {
+                        let rest =
+                            self.source.locate(self.source.chunk_size.index_of(offset), u32::MAX).await?;
+                        let has_successor = rest.chunks.iter().any(|it| it.handle.lease.version != lease);
+                        if has_successor || !matches!(rest.tail, LayoutTail::End { .. }) {
+                            self.check_finalized()?;
+                        }
+                    }
+                    return Ok(later);
+                }
+            }
+        }
+        Ok(Later::At(self.source.chunk_boundary(at)))
+    }
+
+    /// A frame that a second seal could cut mustn't put other leases after the time, since their stamps may be earlier.
+    fn check_finalized(&self) -> Result<(), Error> {
+        self.provisional.map_or(Ok(()), |offset| Err(Error::Unfinalized { offset }))
+    }
+
+    /// Searches what `layout` has of its first lease, from chunk `at` on.
+    async fn search_lease(
+        &mut self,
+        layout: Layout,
+        lease: Version,
+        concurrent: Option<ConcurrentLease>,
+        at: ChunkIndex,
+    ) -> Result<Finding, Error> {
+        let size = self.source.chunk_size;
+        let mut plan = ReadPlan::new(size, size.start_of(at), runtime::random() as u32);
+        let mut candidates = Vec::new();
+        if !layout.chunks.is_empty() {
+            for chunk in layout.chunks.into_iter().take_while(|chunk| chunk.handle.lease.version == lease) {
+                let is_padded = chunk.digest.padded;
+                plan.add_recorded(chunk);
+                candidates.extend(plan.extents.pop_back().map(|extent| Candidate { extent, is_padded }));
+            }
+            let next = Finding::Earlier(self.source.chunk_boundary(size.index_of(plan.end)));
+            return Ok(self
+                .bisect(&candidates)
+                .await?
+                .filter(|it| matches!(it, Finding::Later(_)))
+                .unwrap_or(next));
+        }
+        let LayoutTail::Open(lease) = layout.tail else { return Err(Error::Unsealed { offset: plan.end }) };
+        let first = self.source.chunk_boundary(lease.unrecorded);
+        let listed = UnsealedLease { lease, is_open: true, is_skipped: false, concurrent };
+        let mut locator = Locator::new(self.source.clone(), ReadMode::Snapshot);
+        locator.handle_version(layout.version);
+        let CommitMark(commit, _, stamped_from) = locator.ask_commit_mark(&listed).await?;
+        plan.skip_to(listed.lease.unrecorded);
+        plan.add_open(&listed.lease, commit);
+        candidates.extend(plan.extents.into_iter().map(|extent| Candidate { extent, is_padded: false }));
+        match self.bisect(&candidates).await?.unwrap_or(Finding::Earlier(first)) {
+            Finding::Earlier(_) if *stamped_from < self.time => {
+                runtime::cover("a time waits for earlier stamps to be committed");
+                Err(Error::Unavailable("records from before that time are still being stored".to_owned()))
+            }
+            Finding::Earlier(mark) => Ok(Finding::Later(Later::At(Boundary { offset: commit, ..mark }))),
+            later => Ok(later),
+        }
+    }
+
+    /// The finding of the first of a lease's chunks that has a later frame, or else that of the last.
+    async fn bisect(&mut self, candidates: &[Candidate]) -> Result<Option<Finding>, Error> {
+        let (mut low, mut high) = (0, candidates.len());
+        let (mut earlier, mut later) = (None, None);
+        while low < high {
+            // Chunks with no stamps count as later, and come before those with, so the first is looked at first.
+            let middle = if low == 0 { 0 } else { low.midpoint(high) };
+            match self.probe(&candidates[middle]).await? {
+                finding @ Finding::Later(_) => {
+                    high = middle;
+                    later = Some(finding);
+                }
+                finding @ Finding::Earlier(_) => {
+                    low = middle + 1;
+                    earlier = Some(finding);
+                }
+            }
+        }
+        let provisional = candidates.get(high).filter(|it| it.extent.finality == Finality::Provisional);
+        self.provisional = self.provisional.or(provisional.map(|it| it.extent.start()));
+        Ok(later.or(earlier))
+    }
+
+    /// Frames that no stamp follows in their chunk have the time of its row, and no candidate's row is from before the time.
+    async fn probe(&self, Candidate { extent, is_padded }: &Candidate) -> Result<Finding, Error> {
+        let (source, index) = (self.source, extent.replicas.handle.index);
+        if !is_padded {
+            let found = source.search(extent, self.time).await?;
+            let boundary = boundary_in(extent, found);
+            return Ok(if found.is_end {
+                Finding::Earlier(boundary)
+            } else {
+                Finding::Later(Later::At(boundary))
+            });
+        }
+        let position = extent.to.saturating_sub(HEADER_BYTES as u32);
+        let (pad, _) = source.client.fetch_frame(&extent.replicas, position).await?;
+        Ok(match TimeOfDay::of(&Header::decode(&pad).expect("the frame has been verified")) {
+            None => Finding::Later(Later::At(source.chunk_boundary(index))),
+            Some(stamp) if stamp < self.time => Finding::Earlier(source.chunk_boundary(index + 1)),
+            Some(_) => Finding::Later(Later::Within(extent.clone())),
+        })
+    }
+}
+
+/// The first lease of which a layout has anything, and that lease's first chunk there.
+fn first_lease(layout: &Layout) -> Option<(Version, ChunkIndex)> {
+    match (layout.chunks.first(), &layout.tail) {
+        (Some(chunk), _) => Some((chunk.handle.lease.version, chunk.handle.index)),
+        (None, LayoutTail::Open(lease)) => Some((lease.id.version, lease.unrecorded)),
+        (None, LayoutTail::Unsealed { lease, indices, .. }) => Some((lease.version, indices.start)),
+        (None, LayoutTail::More | LayoutTail::End { .. }) => None,
+    }
+}

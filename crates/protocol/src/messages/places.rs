@@ -1,0 +1,68 @@
+//! Finding where a time or a record lies in a file: its chunks at the coordinator, and then its frame at a holder (T8, T10).
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::level::Added;
+use crate::{ChunkIndex, DiskId, FileId, Handle, Rights, TimeOfDay, Version};
+
+requests! {
+    240: FindTime => TimeCandidates, |it| File(Rights::READ, it.file), reads 0;
+    310: FindFrame => FoundFrame, |it| File(Rights::READ, it.handle.lease.file), reads SEARCH_READ_BYTES as usize;
+}
+
+/// The most of a replica that a [`FindFrame`] has in memory at once.
+pub const SEARCH_READ_BYTES: u32 = 1 << 20;
+
+/// Asks the leader which of a file's chunks may hold frames from `time` or later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindTime {
+    pub added: Added<1>,
+    pub file: FileId,
+    pub time: TimeOfDay,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeCandidates {
+    /// The leader's time of day.
+    pub now: TimeOfDay,
+    /// In order. Each but the last is the rest of a concurrent lease's range, and the last has no end.
+    pub chunks: Vec<Range<ChunkIndex>>,
+    /// The file's lowest chunk that a second seal could still shorten (S13).
+    pub first_provisional: Option<ChunkIndex>,
+}
+
+/// Asks a holder for a frame of a replica that is at exactly `version` (S14).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindFrame {
+    pub added: Added<1>,
+    pub disk: DiskId,
+    pub handle: Handle,
+    pub version: Version,
+    /// The search ends here or after a pad. It is the chunk's recorded length, or the position of a commit mark, or the chunk
+    /// size if the mark is in a later chunk.
+    pub length: u32,
+    pub target: Target,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    /// The frame with the record that this many records of the chunk come before. If a void comes first, it is that void.
+    Ordinal(u32),
+    /// The first frame that is stamped at or after this time, or the first of the unstamped frames that directly precede it.
+    /// If no stamp is so late, it is the first of the unstamped frames that end the search.
+    Time(TimeOfDay),
+}
+
+/// The frame that a search has found, or else the place where the search ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoundFrame {
+    pub position: u32,
+    /// How many of the chunk's records come before that position.
+    pub ordinal: u32,
+    /// The stamp of the frame that met the target, if one did and it has a stamp.
+    pub stamp: Option<TimeOfDay>,
+    /// No frame was found, and this is where the search ended.
+    pub is_end: bool,
+}
