@@ -161,6 +161,7 @@ impl<'a> de::Deserializer<'a> for &mut Source<'a> {
     type Error = Error;
 
     integers!(deserialize_u16 => visit_u16(u16), deserialize_u32 => visit_u32(u32), deserialize_u64 => visit_u64(u64));
+    integers!(deserialize_i64 => visit_i64(i64));
 
     methods! {
         deserialize_any() |_, _visitor| unimplemented!("nothing draws a {}", type_name::<V::Value>());
@@ -196,7 +197,7 @@ impl<'a> de::Deserializer<'a> for &mut Source<'a> {
         false
     }
 
-    serde::forward_to_deserialize_any!(<V: Visitor<'a>> i8 i16 i32 i64 f32 f64 char identifier ignored_any);
+    serde::forward_to_deserialize_any!(<V: Visitor<'a>> i8 i16 i32 f32 f64 char identifier ignored_any);
 }
 
 /// So many elements, entries or fields to draw, or so many variants to choose from.
