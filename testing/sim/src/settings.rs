@@ -10,6 +10,9 @@ use sim_runtime::{Conditions, DiskLatency, Random};
 /// Longer than any run.
 pub(crate) const NEVER: Duration = Duration::from_secs(24 * 60 * 60);
 
+/// About one seed in 64 has chunks with room for the largest record.
+const LARGE_CHUNK_BYTES: usize = 4 << 20;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub coordinators: usize,
@@ -76,7 +79,10 @@ impl Settings {
 
     pub fn draw(random: &Random) -> Self {
         let randomizer = ConfigRandomizer(random);
-        let chunk_bytes = random.spread(256..=32 << 10);
+        let chunk_bytes = match random.spread(256..=32 << 10) {
+            bytes if bytes.is_multiple_of(64) => LARGE_CHUNK_BYTES,
+            bytes => bytes,
+        };
         let mut settings = Self {
             coordinators: *random.pick(&[3, 3, 5]),
             disks_by_server: (0..random.between(3..=8)).map(|_| *random.pick(&[1, 1, 1, 2])).collect(),
@@ -103,6 +109,11 @@ impl Settings {
         };
         let most_record_bytes = settings.cluster.chunk_size.max_record_bytes();
         settings.record_bytes = (most_record_bytes / *random.pick(&[1, 4, 16, 64])).max(1);
+        if chunk_bytes == LARGE_CHUNK_BYTES {
+            // Only a few of its records are large, and the network must carry one within the timeouts.
+            settings.record_bytes /= 64;
+            settings.network.window_bytes = 1 << 20;
+        }
         settings.cluster.lease_duration = randomizer.time_ms(1500, 5000);
         settings.cluster.repair_delay = randomizer.time_ms(200, 10_000);
         settings.cluster.trash_retention = randomizer.time_ms(200, 10_000);

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use client::{Ack, AppendError, AppendOptions, Appender, Bucket, Client, Compression, Error, NewRecord};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use protocol::frame::LEVEL_0_RECORD_BYTES;
 use protocol::{FileId, Offset, Sequence, WriterId};
 
 use crate::Cluster;
@@ -52,7 +53,7 @@ async fn write_bursts(cluster: &Cluster, appender: &Appender, bursts: usize) {
             }
         }
         for _ in 0..random.spread(1..=cluster.settings.burst_records) {
-            let data = payload(cluster, random.spread(1..=cluster.settings.record_bytes));
+            let data = payload(cluster, record_bytes(cluster, appender));
             let (key, headers) = key_and_headers(cluster);
             let record = NewRecord { key: key.as_deref(), headers: &headers, value: &data };
             // A key may not fit beside a record that fills its chunk, and none is taken at level 0.
@@ -62,6 +63,15 @@ async fn write_bursts(cluster: &Cluster, appender: &Appender, bursts: usize) {
         }
     }
     outcomes.count().await;
+}
+
+fn record_bytes(cluster: &Cluster, appender: &Appender) -> usize {
+    let (random, largest) = (cluster.random(), appender.max_record_bytes());
+    if largest > LEVEL_0_RECORD_BYTES && random.one_in(25) {
+        runtime::cover("a record is larger than level 0 takes");
+        return *random.pick(&[largest, random.spread(LEVEL_0_RECORD_BYTES..=largest)]);
+    }
+    random.spread(1..=cluster.settings.record_bytes)
 }
 
 /// Most can't be compressed, so that they fill chunks and disks.
