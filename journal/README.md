@@ -62,6 +62,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Tails that fall behind](tails-that-fall-behind.md): one connection was the limit, so a follower reads from the least busy replica.
 - [Wire encoding](wire-encoding.md): plain Rust types in place of protobuf, and records framed once.
 - [The frame's header](frame-header.md): 48 bytes, with room for positions, packs and compression.
+- [Packs](packs.md): how large they are, why awaiting an acknowledgement closes one, and what a record costs.
 - [The table of files](file-table.md): a rush of connections that stalled in the kernel.
 - [A log on another device](a-log-on-another-device.md): an SSD for the logs of spinning disks, and knowing when it is missing or old.
 

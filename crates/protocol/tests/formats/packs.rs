@@ -97,6 +97,14 @@ fn only_what_shrinks_by_a_tenth_is_compressed() {
     assert_eq!(pack_of([&b"GET /index.html 200"[..]; 100]).0.codec, Codec::Zstd);
 }
 
+/// Gateways of two releases may both send one numbered batch, and must make the same bytes of it (S23).
+#[test]
+fn a_new_zstd_makes_the_same_packs() {
+    let lines = Vec::from_iter((0..8000).map(|nth| format!("GET /products/{} 200", nth * nth % 977)));
+    let (_, payload) = pack_of(lines.iter().map(String::as_bytes));
+    assert_eq!(tallyfs_protocol::frame::crc(&payload), 1_572_762_266);
+}
+
 #[test]
 fn every_codec_of_kafka_is_read_with_its_producers_times() {
     for (codec, bytes) in in_every_codec(&hex("0e 00 06 00 01 02 78 00   12 00 01 02 00 01 02 02 68 01")) {
