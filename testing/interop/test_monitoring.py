@@ -49,10 +49,12 @@ def test_metrics_count_each_record_once(doomed):
     doomed.run("append", "/counted", input=b"12345\n" * 1000)
     eventually("all are counted", lambda: total(doomed, "tallyfs_append_latency_seconds_count") == 1000)
     assert total(doomed, "tallyfs_append_bytes_total") == 5000
-    eventually("three logs are drained", lambda: total(doomed, "tallyfs_disk_drained_bytes_total") == 3 * 53_000)
+    eventually("the file has its size", lambda: json.loads(doomed.run("stat", "/counted", "--json"))["records"] == 1000)
+    stored = json.loads(doomed.run("stat", "/counted", "--json"))["stored_bytes"]
+    eventually("three logs are drained", lambda: total(doomed, "tallyfs_disk_drained_bytes_total") == 3 * stored)
     eventually("and freed", lambda: total(doomed, "tallyfs_disk_log_bytes") == 0)
     doomed.run("cat", "/counted")
-    assert total(doomed, "tallyfs_disk_read_bytes_total") >= 53_000
+    assert total(doomed, "tallyfs_disk_read_bytes_total") >= stored
     assert total(doomed, "tallyfs_coordinator_leader") == 1
     assert total(doomed, 'tallyfs_servers{state="up"}') == 4
 

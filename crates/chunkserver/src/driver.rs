@@ -29,6 +29,7 @@ pub(crate) type Shard = replication::Shard<AppendCall, BatchCall>;
 pub(crate) struct AppendCall {
     pub responder: Responder<Append>,
     pub file: FileId,
+    pub records: u32,
     pub payload_bytes: u64,
     pub arrived: Instant,
     pub _credit: Credit<LeaseId>,
@@ -153,10 +154,8 @@ impl Driver {
             Action::Connect(lease) => drop(links.insert(lease.id, Links::new(server, self, &lease))),
             Action::Disconnect(lease) => drop(links.remove(&lease)),
             Action::Answer(call, answer) => {
-                if let Some(records) =
-                    answer.as_ref().ok().map(|it| it.offsets.len() as u32).filter(|it| *it > 0)
-                {
-                    server.meter.lock().count(call.file, records, call.payload_bytes, now() - call.arrived);
+                if answer.is_ok() && call.records > 0 {
+                    server.meter.lock().count(call.file, call.records, call.payload_bytes, now() - call.arrived);
                 }
                 call.responder.reply(answer);
             }

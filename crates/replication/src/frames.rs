@@ -52,8 +52,14 @@ impl Records {
         self.headers.iter().any(Header::needs_level_1)
     }
 
+    /// Each record of a pack counts.
+    pub fn count(&self) -> u32 {
+        self.headers.iter().map(Header::records).sum()
+    }
+
+    /// Their size as they were appended.
     pub fn payload_bytes(&self) -> u64 {
-        self.headers.iter().map(|header| u64::from(header.payload_bytes)).sum()
+        self.headers.iter().map(|header| u64::from(header.appended_bytes())).sum()
     }
 }
 
