@@ -604,5 +604,5 @@ def test_the_documented_curl_lines_work(doomed, page):
         if "/v1/producers/" in command:
             epoch = json.loads(ended.stdout)["epoch"]
         if shown is not None:
-            vague = lambda text: re.sub(r'"writer":"\w+"|(?<="epoch":)\d+', "", text).split()
+            vague = lambda text: re.sub(r'"writer":"\w+"|(?<="time":")[^"]+|(?<="epoch":)\d+', "", text).split()
             assert vague(ended.stdout) == vague(shown), command
