@@ -63,7 +63,8 @@ impl InOrder<Append> for Server {
         let pool =
             |entries| Some(Box::new(self.writer_table_pool.try_reserve(sender, entries)?) as Box<dyn Send>);
         let (file, payload_bytes) = (request.lease.file, records.payload_bytes());
-        let call = AppendCall { responder, file, records: records.count(), payload_bytes, arrived, _credit: credit };
+        let call =
+            AppendCall { responder, file, records: records.count(), payload_bytes, arrived, _credit: credit };
         let append = IncomingAppend { call, records, arrived };
         replica.driver.with(|shard| shard.handle_append(request.lease, append, pool, now()));
     }

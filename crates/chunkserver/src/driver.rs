@@ -155,7 +155,12 @@ impl Driver {
             Action::Disconnect(lease) => drop(links.remove(&lease)),
             Action::Answer(call, answer) => {
                 if answer.is_ok() && call.records > 0 {
-                    server.meter.lock().count(call.file, call.records, call.payload_bytes, now() - call.arrived);
+                    server.meter.lock().count(
+                        call.file,
+                        call.records,
+                        call.payload_bytes,
+                        now() - call.arrived,
+                    );
                 }
                 call.responder.reply(answer);
             }
