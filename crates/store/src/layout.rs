@@ -18,6 +18,9 @@ pub(crate) const DAMAGED: &str = "damaged";
 
 /// Begins the name of a copy that isn't whole yet. It lies among the replicas, so one directory sync admits it.
 pub const INCOMING: &str = "incoming-";
+pub(crate) const SUMS: &str = "sums";
+pub(crate) const OLD_SUMS: &str = "before";
+pub(crate) const FREE: &str = "free";
 const PARTIAL: &str = ".partial";
 
 /// The name of a replica's file. Of two names for one chunk, the greater is the newer.
@@ -98,6 +101,21 @@ impl SegmentId {
 
     pub fn index_path(self, dir: &Path) -> PathBuf {
         self.path(dir).with_added_extension("index")
+    }
+
+    /// The checksums of its own sectors.
+    pub(crate) fn sums_path(self, dir: &Path) -> PathBuf {
+        self.path(dir).with_added_extension(SUMS)
+    }
+
+    /// The checksums of what its file held before it was recycled.
+    pub fn old_sums_path(self, dir: &Path) -> PathBuf {
+        self.path(dir).with_added_extension(OLD_SUMS)
+    }
+
+    /// Its file, once it is dead and waits to be recycled.
+    pub(crate) fn free_path(self, dir: &Path) -> PathBuf {
+        self.path(dir).with_added_extension(FREE)
     }
 }
 

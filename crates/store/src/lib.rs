@@ -50,7 +50,7 @@ pub use inspect::{
 pub use layout::{
     CHUNKS, INCOMING, LOG, QUARANTINE, ReplicaName, STAMP, SegmentId, identity_path, replica_at, replica_path,
 };
-pub use log::{Extent, Table};
+pub use log::{Extent, SectorSums, Table};
 pub use log_home::{find as log_home, is_pointer as is_log_pointer};
 pub use receive::Incoming;
 pub use recovery::{extents_in_index, extents_in_segment};

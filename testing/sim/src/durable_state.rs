@@ -98,10 +98,16 @@ impl<'a> DurableLog<'a> {
         let (dir, volume) = node.log_home(mounted);
         let mut extents = BTreeMap::<_, Vec<_>>::new();
         for id in volume.durable_names(dir.join(store::LOG), SegmentId::parse) {
+            let old_sums = volume.with_durable(id.old_sums_path(&dir), store::SectorSums::decode);
+            let extents_in = |segment: &[u8]| {
+                let mut segment = Cow::from(segment);
+                old_sums.iter().for_each(|sums| sums.mask(id, segment.to_mut()));
+                store::extents_in_segment(id, &segment)
+            };
             let listed = volume
                 .with_durable(id.index_path(&dir), |index| store::extents_in_index(id, index))
                 .flatten()
-                .or_else(|| volume.with_durable(id.path(&dir), |bytes| store::extents_in_segment(id, bytes)));
+                .or_else(|| volume.with_durable(id.path(&dir), |bytes| extents_in(bytes)));
             for (handle, extent) in listed.into_iter().flatten().filter(|(handle, _)| is_wanted(*handle)) {
                 extents.entry(handle).or_default().push((id, extent));
             }

@@ -1,22 +1,24 @@
 //! Laying commit groups out in a segment, and writing each so that a start can tell a torn write from damage.
 //!
 //! The write that completes a group goes only over durable filler, and only once the group before it is complete. So a
-//! group is whole if it has no filler in it, and filler follows the last whole one.
+//! group is whole if it has no filler in it, and filler follows the last whole one. In a recycled file, the old sectors
+//! [count as filler](SectorSums).
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::sync::Arc;
+use std::{io, mem};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use protocol::Handle;
 use protocol::level::Level;
-use runtime::disk::{BLOCK_BYTES, File};
+use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 use tokio::sync::oneshot;
 
 use crate::StoreError;
 use crate::disk::Disk;
 use crate::layout::SegmentId;
-use crate::log::{LEAD_BYTES, PARITY_BYTES, Table};
+use crate::log::{LEAD_BYTES, PARITY_BYTES, SectorSums, Table};
 use crate::state::Run;
 
 /// A commit group this short shows that the disk has time to spare.
@@ -40,6 +42,10 @@ pub struct GroupWriter {
     file_bytes: u64,
     /// Where the filler that has been written ends.
     filled_bytes: u64,
+    /// What the file held before, if it is a recycled one.
+    old_sums: Option<Arc<SectorSums>>,
+    /// Of the groups that have been written. `None` if one was at a level that has no recycling.
+    sums: Option<Arc<Mutex<SectorSums>>>,
     /// The table of its last commit group.
     last: Table,
     last_outcome: Option<oneshot::Receiver<Outcome>>,
@@ -47,7 +53,26 @@ pub struct GroupWriter {
 
 impl GroupWriter {
     pub fn new(segment: SegmentId, file: Arc<dyn File>) -> Self {
-        Self { segment, file, file_bytes: 0, filled_bytes: 0, last: Table::default(), last_outcome: None }
+        Self {
+            segment,
+            file,
+            file_bytes: 0,
+            filled_bytes: 0,
+            old_sums: None,
+            sums: Some(Arc::default()),
+            last: Table::default(),
+            last_outcome: None,
+        }
+    }
+
+    /// For a file that has filler for its lead, and otherwise what `old_sums` describe.
+    pub fn over(segment: SegmentId, file: Arc<dyn File>, old_sums: SectorSums) -> Self {
+        Self {
+            file_bytes: old_sums.covered_bytes(),
+            filled_bytes: LEAD_BYTES as u64,
+            old_sums: Some(old_sums.into()),
+            ..Self::new(segment, file)
+        }
     }
 
     pub fn number(&self) -> u32 {
@@ -63,6 +88,35 @@ impl GroupWriter {
         self.last.is_last || u64::from(self.last.end) >= room.limit_bytes
     }
 
+    /// The checksums of a closed segment, if it has this many bytes, and so is worth recycling.
+    pub fn encode_sums(&self, bytes_min: u64) -> Option<Vec<u8>> {
+        let sums = self.sums.as_ref()?.lock();
+        assert_eq!(sums.covered_bytes(), u64::from(self.last.end), "each of its groups has been written");
+        (sums.covered_bytes() >= bytes_min).then(|| sums.encode())
+    }
+
+    /// Leaves no old sector in a closed segment, so that a start has no need of their checksums.
+    pub async fn cut_off_old_end(&mut self) -> io::Result<()> {
+        let end = u64::from(self.last.end);
+        let length = if self.last.is_last { end } else { end + LEAD_BYTES as u64 };
+        if self.filled_bytes < length {
+            self.file.write_at(end, vec![self.segment.filler(LEAD_BYTES)]).await?;
+        }
+        if self.file_bytes > length {
+            runtime::cover("a recycled segment loses its old end");
+            self.file.set_length(length).await?;
+            self.file.sync().await?;
+            self.file_bytes = length;
+        }
+        Ok(())
+    }
+
+    /// Whether all from `offset` to `end` is filler, or old sectors that count as filler.
+    fn has_filler(&self, offset: u64, end: u64) -> bool {
+        let unfilled = self.filled_bytes.max(offset)..end;
+        unfilled.is_empty() || self.old_sums.as_ref().is_some_and(|old| old.are_all_known(unfilled))
+    }
+
     /// Places the next commit group, and decides how it is to be written.
     pub fn lay_out(
         &mut self,
@@ -74,6 +128,10 @@ impl GroupWriter {
         let positions = runs.iter().map(|(handle, it)| (*handle, it.position..it.position + it.length));
         self.last = mem::take(&mut self.last).next(self.number(), positions.collect(), follows_confirmed);
         self.last.level = level;
+        if level == Level::OLDEST {
+            assert!(self.old_sums.is_none(), "a disk's level never falls");
+            self.sums = None;
+        }
         let (offset, end) = (u64::from(self.last.offset), u64::from(self.last.end));
         // The first group has only just taken the spare, so the next spare isn't late.
         self.last.is_last = end >= if offset == 0 { room.usual_bytes } else { room.limit_bytes };
@@ -81,7 +139,7 @@ impl GroupWriter {
         // A group that lies within filler takes one write and not two, and that write changes no metadata.
         // Where a table is torn, a start looks for filler only in the lead. So a longer table needs two writes.
         let is_within_filler =
-            end + LEAD_BYTES as u64 <= self.filled_bytes && self.last.bytes() <= LEAD_BYTES;
+            self.has_filler(offset, end + LEAD_BYTES as u64) && self.last.bytes() <= LEAD_BYTES;
         let filler_bytes = if is_within_filler || self.last.is_last {
             0
         } else if (end - offset) as usize <= SHORT_GROUP_BYTES {
@@ -103,6 +161,8 @@ impl GroupWriter {
             table: self.last.clone(),
             file: self.file.clone(),
             allocate_bytes,
+            old_sums: self.old_sums.clone(),
+            sums: self.sums.clone(),
             frames: runs.into_values().flat_map(|run| run.frames).collect(),
             lacks_lead,
             is_within_filler,
@@ -120,6 +180,8 @@ pub struct GroupWrite {
     file: Arc<dyn File>,
     /// The file is to be lengthened to this first.
     allocate_bytes: Option<u64>,
+    old_sums: Option<Arc<SectorSums>>,
+    sums: Option<Arc<Mutex<SectorSums>>>,
     frames: Vec<Bytes>,
     /// The file is empty, so even the group's own lead has yet to get its filler.
     lacks_lead: bool,
@@ -159,6 +221,8 @@ impl GroupWrite {
             let _ = self.file.allocate(bytes).await;
         }
         let mut pieces = self.table.encode_group(self.segment, mem::take(&mut self.frames));
+        let own_sums = if self.sums.is_some() { SectorSums::of(&pieces) } else { SectorSums::default() };
+        self.strike_alike_sectors(disk, &own_sums).await?;
         if !self.is_within_filler {
             pieces.push(self.segment.filler(self.filler_bytes));
             let rest = split_off(&mut pieces, LEAD_BYTES);
@@ -167,7 +231,28 @@ impl GroupWrite {
             }
         }
         self.wait_for_previous().await?;
+        self.sums.iter().for_each(|sums| sums.lock().extend(&own_sums));
         disk.write(self.file.write_at(offset, pieces)).await
+    }
+
+    /// A sector that the group leaves as it was would make the group seem torn, if it were ever damaged.
+    async fn strike_alike_sectors(&mut self, disk: &Disk, own_sums: &SectorSums) -> Outcome {
+        let Some(old_sums) = &self.old_sums else { return Ok(()) };
+        let places = old_sums.places_to_strike(self.table.offset.into(), own_sums);
+        if places.is_empty() {
+            return Ok(());
+        }
+        runtime::cover("a sector is written over its like");
+        // Otherwise one group's sync could fail for both, and tell only one.
+        self.wait_for_previous().await?;
+        let striking = async {
+            let file = disk::open(&self.segment.old_sums_path(&disk.log_home), Mode::Update).await?;
+            for place in places {
+                file.write_at(place.start as u64, vec![vec![0; place.len()].into()]).await?;
+            }
+            file.sync().await
+        };
+        disk.write(striking).await
     }
 
     async fn wait_for_previous(&mut self) -> Outcome {

@@ -1,6 +1,7 @@
 //! Writing commit groups, and making the files that they need: segments of the log, their indexes, and replicas' names.
 
 mod group_writer;
+mod recycling;
 mod segment_files;
 
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use runtime::disk::{self, Mode};
 
 pub use self::group_writer::{GroupWrite, GroupWriter, Room};
-pub use self::segment_files::{index_and_remove_segments, prepare_segments};
+pub use self::segment_files::{index_and_remove_segments, prepare_segments, remove_unwanted_files};
 use crate::disk::{Disk, State, remove_leftover};
 use crate::layout::ReplicaName;
 use crate::state::{Access, GroupId};

@@ -3,9 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
+use protocol::level::Level;
 use runtime::disk::{self, Mode};
 
-use super::{GroupWriter, submit};
+use super::{GroupWriter, recycling, submit};
 use crate::disk::{Disk, State, remove_leftover};
 use crate::layout::{LOG, SegmentId};
 use crate::log::Table;
@@ -17,10 +18,21 @@ pub async fn prepare_segments(disk: Arc<Disk>) {
     loop {
         let poll = |state: &mut State| {
             let is_wanted = !state.log.has_spare() && state.check_writable().is_ok();
-            is_wanted.then(|| state.log.take_number())
+            is_wanted.then(|| (state.log.take_number(), state.log.free_files.take()))
         };
-        let number = disk.until_work(poll).await;
-        match prepare_segment(&disk, SegmentId { number, salt: runtime::random() }).await {
+        let (number, free) = disk.until_work(poll).await;
+        let id = SegmentId { number, salt: runtime::random() };
+        if let Some(free) = free {
+            if let Some(writer) = recycling::reuse(&disk, free.id, id).await {
+                let mut segment =
+                    Segment::new(&disk.log_home, id, Stage::Open, writer.file_bytes(), runtime::now());
+                segment.old_bytes_due = Some(free.due);
+                disk.state().log.set_spare(segment, writer);
+                submit(&disk);
+            }
+            continue;
+        }
+        match prepare_segment(&disk, id).await {
             Ok(()) => submit(&disk),
             Err(error) => {
                 // With no call pending, the disk would seem neither failed nor silent, and its leases would stay.
@@ -70,13 +82,11 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
             disk.state().has_unrecorded_lengths |= closed.is_some();
         }
         if let Some(dead) = dead.and_then(|(number, _)| disk.state().log.take_if_dead(number)) {
-            remove_leftover(&dead.path).await;
-            remove_leftover(&dead.id.index_path(&disk.log_home)).await;
-            // A power cut would bring it back, to be drained again.
-            let _ = disk.write(disk::sync_dir(&disk.log_home.join(LOG))).await;
+            free_segment(&disk, dead).await;
             disk.state().is_active = true;
         }
         if let Some((id, _pinned, extents)) = closed {
+            recycling::finish(&disk, id).await;
             let writing = write_index(&disk, id, Table { extents, ..Table::default() });
             if let Err(error) = disk.watch_syncs(2, writing).await {
                 // The next start reads the segment itself.
@@ -84,6 +94,43 @@ pub async fn index_and_remove_segments(disk: Arc<Disk>) {
             }
             disk.state().log.get_mut(id.number).stage = Stage::Indexed;
         }
+    }
+}
+
+/// Removes a dead segment's file, or keeps it to be recycled.
+async fn free_segment(disk: &Disk, dead: Segment) {
+    let home = &disk.log_home;
+    let may_have_sums = disk.state().identity.level > Level::OLDEST;
+    let mut kept = disk.state().free_file_for(&dead, &disk.config, runtime::now());
+    if kept.is_none() || disk::rename(&dead.path, &dead.id.free_path(home)).await.is_err() {
+        kept = None;
+        remove_leftover(&dead.path).await;
+        if may_have_sums {
+            remove_leftover(&dead.id.sums_path(home)).await;
+        }
+    }
+    remove_leftover(&dead.id.index_path(home)).await;
+    // A power cut would bring it back, to be drained again.
+    let is_gone = disk.write(disk::sync_dir(&home.join(LOG))).await.is_ok();
+    if is_gone && may_have_sums {
+        remove_leftover(&dead.id.old_sums_path(home)).await;
+    }
+    match kept {
+        Some(free) if is_gone => disk.state().log.free_files.add(free),
+        Some(free) => recycling::remove_free_file(disk, free.id).await,
+        None => {}
+    }
+}
+
+/// Removes the free files that the log has no more use for.
+pub async fn remove_unwanted_files(disk: &Disk) {
+    let unwanted = disk.state().take_unwanted_free_files(&disk.config, runtime::now());
+    for free in &unwanted {
+        recycling::remove_free_file(disk, free.id).await;
+    }
+    if !unwanted.is_empty() {
+        let _ = disk.write(disk::sync_dir(&disk.log_home.join(LOG))).await;
+        disk.state().is_active = true;
     }
 }
 

@@ -4,6 +4,7 @@
 //! and whatever else is wrong with a group is damage, even if it reads as zeros.
 
 use bytes::Bytes;
+use protocol::level::Level;
 use runtime::disk::BLOCK_BYTES;
 
 use crate::layout::SegmentId;
@@ -21,6 +22,13 @@ impl SegmentId {
 
     pub fn filler(self, bytes: usize) -> Bytes {
         self.filler_word().repeat(bytes / WORD_BYTES).into()
+    }
+
+    /// What a group has in place of zeros, so that its sectors are not [all one byte](super::sector_sums). It is also in
+    /// the parity, which a writer can shape, so it mustn't depend on the salt.
+    pub(super) fn pattern(self, level: Level, bytes: usize) -> Bytes {
+        let factor: u64 = if level == Level::OLDEST { 0 } else { 0x9e37_79b9_7f4a_7c15 };
+        factor.wrapping_mul(u64::from(self.number) + 1).to_le_bytes().repeat(bytes / WORD_BYTES).into()
     }
 
     /// Whether there is any filler in these bytes, which begin a sector.

@@ -21,7 +21,6 @@ const FOLLOWS_CONFIRMED: u64 = 1;
 const IS_LAST: u64 = 2;
 /// The top byte of the flags is the level.
 const LEVEL_SHIFT: u32 = 56;
-static PADDING: [u8; BLOCK_BYTES + SECTOR_BYTES] = [0; _];
 
 /// A run of one replica's frames in one segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,8 +122,9 @@ impl Table {
     pub fn encode_group(&self, segment: SegmentId, frames: Vec<Bytes>) -> Vec<Bytes> {
         let ([_, copy], frame_offsets) = (self.places(), self.frame_offsets());
         let table = Bytes::from(self.encode(segment));
-        let padding = |offsets: Range<usize>| Bytes::from_static(&PADDING[..offsets.len()]);
-        let parity = parity_of(frames.iter().map(|it| &it[..])).into();
+        let pattern = segment.pattern(self.level, BLOCK_BYTES);
+        let padding = |offsets: Range<usize>| pattern.slice(BLOCK_BYTES - offsets.len()..);
+        let parity = parity_of(frames.iter().map(|it| &it[..]), &pattern).into();
         let end = [
             parity,
             padding(frame_offsets.end + PARITY_BYTES..copy.start),

@@ -3,7 +3,9 @@
 mod filler;
 mod format;
 pub mod parity;
+mod sector_sums;
 
 pub use filler::LEAD_BYTES;
 pub use format::{CHECKSUM, Extent, SECTOR_BYTES, Table};
 pub use parity::{PARITY_BYTES, Patch};
+pub use sector_sums::SectorSums;

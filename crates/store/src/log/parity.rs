@@ -15,7 +15,7 @@ use crate::layout::SegmentId;
 pub const PARITY_BYTES: usize = BLOCK_BYTES;
 
 /// The parity that is to follow these frames. It covers no table, or a writer could shape it into one that has the salt.
-pub fn parity_of<'a>(frames: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
+pub fn parity_of<'a>(frames: impl IntoIterator<Item = &'a [u8]>, pattern: &[u8]) -> Vec<u8> {
     let (mut parity, mut at) = (vec![u8::MAX; PARITY_BYTES], 0);
     for mut piece in frames {
         while !piece.is_empty() {
@@ -26,6 +26,7 @@ pub fn parity_of<'a>(frames: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
         }
     }
     parity.rotate_left(at);
+    xor(&mut parity, pattern);
     parity
 }
 
@@ -55,12 +56,13 @@ impl Patch {
 
 /// The patch after which all of a group's frames verify. There is one if some don't, and all the damage to the frames and
 /// their parity lies within [`PARITY_BYTES`] that begin at a sector.
-pub fn rebuild(table: &Table, segment: &[u8]) -> Option<Patch> {
+pub fn rebuild(id: SegmentId, table: &Table, segment: &[u8]) -> Option<Patch> {
     let (start, frames) = (table.offset as usize, table.frame_offsets());
     let mut group = segment.get(start..(frames.end + PARITY_BYTES).next_multiple_of(BLOCK_BYTES))?.to_vec();
     let frames = frames.start - start..frames.end - start;
     let bad = first_bad_frame(table, &group, frames.start)?;
-    let mut difference = parity_of([&group[frames.start..frames.end + PARITY_BYTES]]);
+    let mut difference =
+        parity_of([&group[frames.start..frames.end + PARITY_BYTES]], &id.pattern(table.level, PARITY_BYTES));
     difference.rotate_right(frames.end % PARITY_BYTES);
 
     // The parity tells what is wrong, and only the frames' checksums tell where. It begins within the first bad frame.

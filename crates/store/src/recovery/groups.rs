@@ -69,7 +69,7 @@ pub fn extents_in_index(segment: SegmentId, bytes: &[u8]) -> Option<Vec<(Handle,
 
 /// The extents that a start would find in a segment which has no index and no bad sector.
 pub fn extents_in_segment(segment: SegmentId, bytes: &[u8]) -> Vec<(Handle, Extent)> {
-    recover(segment, bytes, &[]).extents
+    recover(segment, bytes, &[], false).extents
 }
 
 /// What has been read of a segment. `bytes` has zeros in place of `bad_sectors`.
@@ -194,7 +194,14 @@ impl Image<'_> {
 
 /// Keeps all that may have been confirmed, rotten or not. Of a torn group it keeps each lease's frames up to the first that
 /// is bad, and nothing of that lease after it. So a bad frame within a replica is always rot, and never its end (S10).
-pub fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[Range<usize>]) -> Recovered {
+///
+/// A recycled segment must have been [masked](crate::log::SectorSums::mask).
+pub fn recover(
+    segment: SegmentId,
+    bytes: &[u8],
+    bad_sectors: &[Range<usize>],
+    is_recycled: bool,
+) -> Recovered {
     let (image, mut recovered) = (Image { segment, bytes, bad_sectors }, Recovered::default());
     let (groups, end) = image.find_groups(&mut recovered);
     let (mut accounted_bytes, mut is_torn, mut torn_leases) = (end, false, BTreeSet::<LeaseId>::new());
@@ -204,7 +211,7 @@ pub fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[Range<usize>]) -
         is_torn = written == Written::Torn;
         recovered.has_rot |= !is_torn && !group.has_first_table;
         if !group.is_confirmed
-            && let Some(patch) = group.table.as_ref().and_then(|table| parity::rebuild(table, bytes))
+            && let Some(patch) = group.table.as_ref().and_then(|table| parity::rebuild(segment, table, bytes))
             && (is_torn || written == Written::Whole && patch.fills_a_blank(segment, bytes))
         {
             recovered.patches.push(patch);
@@ -238,11 +245,16 @@ pub fn recover(segment: SegmentId, bytes: &[u8], bad_sectors: &[Range<usize>]) -
             recovered.extents.extend(kept.into_iter().map(|part| (handle, part)));
         }
     }
+    if is_torn && is_recycled {
+        runtime::cover("a commit group over old sectors was torn");
+    }
     let has_ended = is_torn || groups.last().and_then(|it| it.table.as_ref()).is_some_and(|it| it.is_last);
     let lacks_earlier_table = recovered.lacks_table;
     recovered.lacks_table |= !has_ended && image.may_hide_a_group(end);
     let rest = image.within(accounted_bytes..usize::MAX);
-    let last_written = rest.chunks(SECTOR_BYTES).rposition(|sector| !segment.is_blank(sector));
+    let may_be_old = |sector: &[u8]| is_recycled && sector.iter().all(|byte| *byte == sector[0]);
+    let last_written =
+        rest.chunks(SECTOR_BYTES).rposition(|sector| !segment.is_blank(sector) && !may_be_old(sector));
     recovered.torn = last_written.map(|last| {
         (accounted_bytes, image.within(accounted_bytes..accounted_bytes + (last + 1) * SECTOR_BYTES).to_vec())
     });

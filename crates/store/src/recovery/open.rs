@@ -18,7 +18,8 @@ use super::Recovered;
 use crate::disk::{Claim, Disk, State, remove_leftover};
 use crate::identity::Identity;
 use crate::layout::{
-    CHUNKS, IDENTITY, INCOMING, LENGTHS, LOCK, LOG, QUARANTINE, RESERVE, ReplicaName, STAMP, SegmentId,
+    CHUNKS, FREE, IDENTITY, INCOMING, LENGTHS, LOCK, LOG, OLD_SUMS, QUARANTINE, RESERVE, ReplicaName, STAMP,
+    SUMS, SegmentId,
 };
 use crate::lengths::{self, Lengths};
 use crate::log::Patch;
@@ -261,7 +262,7 @@ impl Contents {
     /// Returns the number of the last segment that lacks a table.
     async fn find_extents(&mut self, dir: &Path) -> io::Result<Option<u32>> {
         let entries = disk::list(&dir.join(LOG)).await?;
-        let mut segments = BTreeMap::new();
+        let (mut segments, mut recycled) = (BTreeMap::new(), Vec::new());
         for entry in &entries {
             if let Some(id) = SegmentId::parse(&entry.name) {
                 if id.number > SEGMENT_NUMBER_MAX {
@@ -273,10 +274,16 @@ impl Contents {
                 } else if segments.insert(id.number, (id, entry.length)).is_some() {
                     return Err(io::Error::other(format!("two segments of the log have the number of {id}")));
                 }
-            } else if let Some(id) = entry.name.strip_suffix(".index").and_then(SegmentId::parse)
-                && segments.get(&id.number).is_none_or(|(segment, _)| *segment != id)
+            } else if let Some((stem, extension)) = entry.name.split_once('.')
+                && let Some(id) = SegmentId::parse(stem)
             {
-                self.leftovers.push(id.index_path(dir));
+                let has_segment = segments.get(&id.number).is_some_and(|(segment, _)| *segment == id);
+                match extension {
+                    OLD_SUMS if has_segment => recycled.push(id),
+                    "index" if has_segment => {}
+                    "index" | OLD_SUMS | SUMS | FREE => self.leftovers.push(dir.join(LOG).join(&entry.name)),
+                    _ => {}
+                }
             }
         }
         let read_index = |(id, bytes)| {
@@ -297,6 +304,7 @@ impl Contents {
             };
             let stage = if recovered.is_incomplete() { Stage::Incomplete } else { complete_stage };
             let mut segment = Segment::new(dir, id, stage, bytes, runtime::now());
+            segment.old_bytes_due = recycled.contains(&id).then(runtime::now);
             segment.doubt = recovered.doubt();
             // An index lists only the extents that were live when it was written.
             segment.has_removed_since = Some(runtime::now());

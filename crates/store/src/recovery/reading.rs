@@ -1,9 +1,10 @@
 //! Reading a segment or its index from the disk, and writing back what parity has rebuilt.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 
-use protocol::Handle;
+use protocol::{DiskId, Handle};
 use runtime::disk::{self, BLOCK_BYTES, File, Mode};
 
 use super::groups::{Recovered, extents_in_index, recover, table_at};
@@ -11,8 +12,9 @@ use crate::error::is_resource_exhaustion;
 use crate::identity::Identity;
 use crate::layout::SegmentId;
 use crate::log::parity::Patch;
-use crate::log::{Extent, Table};
+use crate::log::{Extent, SectorSums, Table};
 use crate::span::read_until_error;
+use crate::stamp;
 
 const PIECE_BYTES: usize = 4 << 20;
 /// After a group this long, the next table is read by itself. Shorter groups are quicker to read through than to skip.
@@ -29,10 +31,36 @@ pub async fn read_segment(dir: &Path, segment: SegmentId) -> io::Result<Recovere
     // The last process may have died in a write. What is found here may be reported, so it has to stay.
     file.sync().await?;
     let length = file.length().await?.min(u32::MAX.into()) as usize;
-    let (mut bytes, mut bad_sectors) = (read_tables(&*file, segment, length).await, Vec::new());
+    let mut bytes = read_tables(&*file, segment, length).await;
+    let bad_sectors = read_rest(dir, segment, &*file, length, &mut bytes).await?;
+    let old = read_old_sums(dir, segment).await?;
+    old.iter().for_each(|old| old.mask(segment, &mut bytes));
+    Ok(recover(segment, &bytes, &bad_sectors, old.is_some()))
+}
+
+/// What a recycled segment's file held before.
+async fn read_old_sums(dir: &Path, segment: SegmentId) -> io::Result<Option<SectorSums>> {
+    let file = match disk::open(&segment.old_sums_path(dir), Mode::ReadDirect).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    let mut bytes = Vec::new();
+    read_rest(dir, segment, &*file, file.length().await?.min(u32::MAX.into()) as usize, &mut bytes).await?;
+    Ok(Some(SectorSums::decode(&bytes)))
+}
+
+/// Extends `bytes` to `length`, with zeros in place of the bad sectors, and returns where those are.
+async fn read_rest(
+    dir: &Path,
+    segment: SegmentId,
+    file: &dyn File,
+    length: usize,
+    bytes: &mut Vec<u8>,
+) -> io::Result<Vec<Range<usize>>> {
+    let mut bad_sectors = Vec::new();
     while bytes.len() < length {
         let end = length.min(bytes.len() + PIECE_BYTES);
-        let (piece, error) = read_until_error(&*file, bytes.len() as u64, end - bytes.len()).await;
+        let (piece, error) = read_until_error(file, bytes.len() as u64, end - bytes.len()).await;
         bytes.extend_from_slice(&piece);
         match error {
             _ if bytes.len() == end => {}
@@ -40,14 +68,22 @@ pub async fn read_segment(dir: &Path, segment: SegmentId) -> io::Result<Recovere
             Some(error) if is_resource_exhaustion(&error) => return Err(error),
             Some(error) => {
                 tracing::warn!(dir = %dir.display(), %segment, offset = bytes.len(), %error, "can't read a part of the log");
-                Identity::load(dir).await.map_err(io::Error::other)?;
+                check_drive_reads(dir).await?;
                 let sector = bytes.len()..(bytes.len() + 1).next_multiple_of(file.sector_bytes());
                 bytes.resize(sector.end, 0);
                 bad_sectors.push(sector);
             }
         }
     }
-    Ok(recover(segment, &bytes, &bad_sectors))
+    Ok(bad_sectors)
+}
+
+/// Reads a file that has two copies of itself. A log on another device has a stamp, and no identity.
+async fn check_drive_reads(dir: &Path) -> io::Result<()> {
+    match Identity::load(dir).await.map_err(io::Error::other)? {
+        Some(_) => Ok(()),
+        None => stamp::read(dir, DiskId(0)).await.map(drop),
+    }
 }
 
 /// Returns whether the segment is worth reading again. If a write fails, the next reading gives its patch again.

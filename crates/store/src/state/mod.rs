@@ -2,6 +2,7 @@
 
 mod appends;
 mod backoff;
+mod free_files;
 mod health;
 mod meter;
 mod news;
@@ -474,6 +475,7 @@ impl<W> State<W> {
             self.replicas.get_mut(handle).into_iter().for_each(|replica| replica.move_extents_to(copy));
         }
         self.log.revision += 1;
+        self.log.free_files.forget(id.number);
         let segment = self.log.get_mut(id.number);
         if extents.iter().all(|(handle, _)| self.replicas.get(*handle).is_some()) {
             segment.has_removed_since = None;
@@ -483,6 +485,7 @@ impl<W> State<W> {
         segment.path = SegmentPath::pin(path);
         segment.stage = Stage::Closed;
         segment.bytes = bytes;
+        segment.old_bytes_due = None;
         segment.removed_bytes = 0;
         segment.path.clone()
     }

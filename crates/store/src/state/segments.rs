@@ -12,6 +12,7 @@ use runtime::Instant;
 
 use super::Backoff;
 use super::appends::Run;
+use super::free_files::FreeFiles;
 use crate::Config;
 use crate::append::{GroupWrite, GroupWriter, Room};
 use crate::layout::SegmentId;
@@ -52,6 +53,10 @@ pub struct Segment {
     pub has_read_error: bool,
     /// Why it was incomplete when it was last read.
     pub doubt: Option<Doubt>,
+    /// Its file is a recycled one and still has old bytes, which have to be gone by then.
+    pub old_bytes_due: Option<Instant>,
+    /// What wrote it, from when it closes until it is indexed, unless a write has failed.
+    pub writer: Option<Box<GroupWriter>>,
     /// After a drain that left something behind, the next waits.
     pub backoff: Backoff,
     groups_in_flight: usize,
@@ -73,9 +78,16 @@ impl Segment {
             closed: now,
             has_read_error: false,
             doubt: None,
+            old_bytes_due: None,
+            writer: None,
             backoff: Backoff::new(now),
             groups_in_flight: 0,
         }
+    }
+
+    /// Its old bytes can't be cut off, so they have to go with the segment.
+    pub fn keep_old_bytes(&mut self, now: Instant) {
+        self.has_removed_since = self.has_removed_since.or(self.old_bytes_due.map(|_| now));
     }
 
     pub fn is_being_written(&self) -> bool {
@@ -113,6 +125,7 @@ pub struct Log {
     head: Option<GroupWriter>,
     /// Empty, and with a name that is durable, so that no append waits for a new segment.
     spare: Option<GroupWriter>,
+    pub free_files: FreeFiles,
     pub segment_bytes: u64,
     /// It is on another device than the replicas' files.
     pub is_separate: bool,
@@ -133,6 +146,7 @@ impl Log {
             segments: BTreeMap::new(),
             head: None,
             spare: None,
+            free_files: FreeFiles::default(),
             segment_bytes: 0,
             is_separate: false,
             revision: 0,
@@ -183,6 +197,8 @@ impl Log {
     pub fn note_read_error(&mut self, path: &PinnedSegment) {
         for segment in self.segments.values_mut().filter(|segment| Arc::ptr_eq(&segment.path, path)) {
             segment.has_read_error = true;
+            // Quarantine may come to have a link to its file.
+            self.free_files.forget(segment.id.number);
         }
     }
 
@@ -255,7 +271,9 @@ impl Log {
 
     pub fn close_head(&mut self, now: Instant) {
         if let Some(head) = self.head.take() {
-            self.close_if_finished(head.number(), now);
+            let number = head.number();
+            self.get_mut(number).writer = Some(head.into());
+            self.close_if_finished(number, now);
         }
     }
 
@@ -285,6 +303,10 @@ impl Log {
     pub fn finish_group(&mut self, number: u32, has_failed: bool, now: Instant) {
         let segment = self.get_mut(number);
         segment.groups_in_flight -= 1;
+        if has_failed {
+            segment.writer = None;
+            segment.keep_old_bytes(now);
+        }
         self.head.take_if(|head| has_failed && head.number() == number);
         self.close_if_finished(number, now);
     }
@@ -299,7 +321,15 @@ impl Log {
         let first_used = self.all().find(|segment| !segment.runs.is_empty()).map(|segment| segment.id.number);
         self.removed.retain(|_, last| first_used.is_some_and(|first| first <= *last));
         let is_idle = self.is_idle(config, now) || is_disk_full;
-        if is_idle || now - self.head_opened >= config.drain_delay {
+        let must_lose_old_bytes = |writer: &GroupWriter| {
+            self.segments[&writer.number()].old_bytes_due.is_some_and(|due| is_idle || due <= now)
+        };
+        let is_head_due = self.head.as_ref().is_some_and(must_lose_old_bytes);
+        if let Some(spare) = self.spare.take_if(|spare| must_lose_old_bytes(spare)) {
+            // It has no extents, so it is dead.
+            self.get_mut(spare.number()).stage = Stage::Indexed;
+        }
+        if is_idle || is_head_due || now - self.head_opened >= config.drain_delay {
             self.close_head(now);
         }
     }

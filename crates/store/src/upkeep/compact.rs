@@ -170,7 +170,9 @@ pub async fn make_reserve_of(disk: &Disk, id: SegmentId) -> io::Result<()> {
         return Err(error);
     }
     disk.state().has_segment_in_reserve = true;
-    remove_leftover(&id.index_path(&disk.log_home)).await;
+    for path in [SegmentId::index_path, SegmentId::sums_path, SegmentId::old_sums_path] {
+        remove_leftover(&path(id, &disk.log_home)).await;
+    }
     Ok(())
 }
 

@@ -13,7 +13,7 @@ use crate::error::{is_out_of_space, is_resource_exhaustion};
 use crate::identity::{self, Identity};
 use crate::layout::{CHUNKS, LOG, RESERVE, identity_path};
 use crate::state::{Access, Liveness, TICK_INTERVAL};
-use crate::{StoreError, lengths, log_home, quarantine};
+use crate::{StoreError, append, lengths, log_home, quarantine};
 
 const IDLE_CHECK_FACTOR: u32 = 5;
 const IDENTITY_ROOM_BYTES: [u64; 4] = [16 << 10, 32 << 10, 64 << 10, u64::MAX];
@@ -88,6 +88,7 @@ pub async fn monitor_health(disk: Arc<Disk>) {
         for path in abandoned {
             remove_leftover(&path).await;
         }
+        append::remove_unwanted_files(&disk).await;
         let has_failed = disk.state().has_failed();
         let lacks_inodes = !has_failed
             && disk.state().has_unrecorded_lengths

@@ -12,6 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join_all, select};
+use protocol::level::Level;
 use runtime::disk::{self, BLOCK_BYTES, Mode};
 use sim_runtime::{Machine, Random, SECTOR_BYTES, Volume, World};
 use tallyfs_store::{Config, LOG, extents_in_segment};
@@ -176,12 +177,12 @@ fn damage(disk: &Volume, random: &Random, is_unreadable: bool) {
     }
 }
 
-async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
+async fn run_with_crashes(world: World, level: Level) -> BTreeSet<&'static str> {
     let (machine, random) = (world.machine("a"), world.random().clone());
     let (disk, known) = (machine.disk(), Rc::<RefCell<Chunks>>::default());
     // A segment is at most a hundredth of its disk.
-    let padding_the_disk = async {
-        drop(open().await);
+    let padding_the_disk = async move {
+        open().await.raise_level(level).await.unwrap();
         let file = disk::open(&Path::new(DIR).join("ballast"), Mode::Create).await.unwrap();
         file.allocate(100 * SEGMENT_BYTES).await.unwrap();
         file.sync().await.unwrap();
@@ -216,8 +217,19 @@ async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
 
 #[test]
 fn every_confirmed_frame_outlasts_power_cuts_a_full_disk_and_one_damaged_sector() {
+    run_seeds(Level::OLDEST);
+}
+
+#[test]
+fn the_same_holds_at_the_newest_level() {
+    run_seeds(Level::NEWEST);
+}
+
+fn run_seeds(level: Level) {
     let seeds = std::env::var("STORE_SEEDS").map_or(500, |seeds| seeds.parse().unwrap());
-    let reached: BTreeSet<_> = (0..seeds).flat_map(|seed| sim_runtime::run(seed, run_with_crashes)).collect();
+    let reached: BTreeSet<_> = (0..seeds)
+        .flat_map(|seed| sim_runtime::run(seed, async move |world| run_with_crashes(world, level).await))
+        .collect();
     for mark in [
         "a commit group was torn",
         "frames of the log are rebuilt from parity",

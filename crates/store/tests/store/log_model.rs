@@ -12,9 +12,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join_all, select};
+use protocol::level::Level;
 use runtime::disk::BLOCK_BYTES;
 use sim_runtime::{Machine, Random, SECTOR_BYTES, World};
-use tallyfs_store::{Config, extents_in_segment};
+use tallyfs_store::{Config, SegmentId, extents_in_segment};
 
 use crate::sample::{Sample, TestStore};
 use crate::simulated::*;
@@ -35,6 +36,59 @@ fn sample(file: usize, bytes_max: usize, random: &Random) -> Sample {
     Sample::of(Sample::in_file(file as u64 + 1, 0, []).handle, (0..FRAMES).map(payload))
 }
 
+/// Appends the same few payloads again and again, and deletes the first chunks, so that later groups are written over
+/// sectors that are all alike, or the same as their own. It raises the disk's level at some point.
+async fn run_recycling_process(model: Model, random: Random) {
+    let config = Config {
+        segment_bytes: random.spread(30_000..=200_000) as u64,
+        drain_delay: *random.pick(&[Duration::from_millis(40), Duration::from_secs(3600)]),
+        erase_delay: *random.pick(&[Duration::from_millis(60), Duration::from_secs(3600)]),
+        transfer_bytes: random.spread(1000..=256_000),
+        check_interval: Duration::from_millis(5),
+        reserve_bytes: 100,
+        ..never_draining()
+    };
+    let Ok(store) = TestStore::open(Path::new(DIR), config).await else { return };
+    let lengths = [4 * random.spread(1..=8000), 4 * random.between(2000..=8000)];
+    let kinds = [random.below(4), random.below(4)];
+    let payload = |_| match (*random.pick(&kinds), *random.pick(&lengths), random.below(251)) {
+        (0, bytes, _) => vec![*random.pick(&[0, 0x55]); bytes],
+        (1, bytes, _) => b"same".repeat(bytes / 4),
+        (_, bytes, seed) => (0..bytes).map(|at| ((at * seed + at / 300) % 251) as u8).collect(),
+    };
+    let appending = async |round: usize| {
+        let handle = Sample::in_file(random.between(1..=1 << 40) as u64, 0, []).handle;
+        let chunk = Rc::new((Sample::of(handle, (0..FRAMES).map(payload)), Cell::new(0)));
+        if round >= 2 {
+            model.borrow_mut().push(chunk.clone());
+        }
+        append_overlapping(&store, &chunk).await;
+        if round < 2 {
+            let _ = store.delete(handle).await;
+        }
+    };
+    let rounds = async {
+        for round in 0..6 {
+            join_all([appending(round), appending(round)]).await;
+        }
+    };
+    let raising = async {
+        runtime::sleep(random.time(Duration::ZERO..=Duration::from_millis(10))).await;
+        store.raise_level(Level::NEWEST).await
+    };
+    let _ = futures::join!(rounds, raising);
+}
+
+async fn append_overlapping(store: &TestStore, (sample, confirmed): &(Sample, Cell<usize>)) {
+    join_all((0..FRAMES).map(async |frame| {
+        runtime::sleep(Duration::from_millis(3 * frame as u64)).await;
+        if sample.append(store, frame).await.is_ok() {
+            confirmed.set(confirmed.get().max(frame + 1));
+        }
+    }))
+    .await;
+}
+
 async fn run_process(model: Model, random: Random) {
     let delay = *random.pick(&[Duration::from_millis(5), Duration::from_secs(3600)]);
     let config = Config {
@@ -51,14 +105,7 @@ async fn run_process(model: Model, random: Random) {
     let appending = async |_| {
         let chunk = Rc::new((sample(model.borrow().len(), bytes_max, &random), Cell::new(0)));
         model.borrow_mut().push(chunk.clone());
-        let (sample, confirmed) = &*chunk;
-        join_all((0..FRAMES).map(async |frame| {
-            runtime::sleep(Duration::from_millis(3 * frame as u64)).await;
-            if sample.append(&store, frame).await.is_ok() {
-                confirmed.set(confirmed.get().max(frame + 1));
-            }
-        }))
-        .await
+        append_overlapping(&store, &chunk).await
     };
     join_all((0..random.between(1..=3)).map(appending)).await;
     runtime::sleep(Duration::from_millis(30)).await;
@@ -67,7 +114,13 @@ async fn run_process(model: Model, random: Random) {
 /// Damages the newest segment, mostly in or just after its last frames.
 async fn damage(machine: &Machine, random: &Random) {
     let disk = machine.disk();
-    let Some(id) = segments(&disk).pop() else { return };
+    // The spare has bytes too, if it is a recycled file.
+    let is_spare = |id: &SegmentId| {
+        let path = id.path(Path::new(DIR));
+        let is_recycled = disk.read(path.with_extension("before")).is_some();
+        is_recycled && extents_in_segment(*id, &disk.read(path).unwrap()).is_empty()
+    };
+    let Some(id) = segments(&disk).into_iter().rfind(|id| !is_spare(id)) else { return };
     let path = id.path(Path::new(DIR));
     let bytes = disk.read(&path).unwrap();
     let Some((_, last)) = extents_in_segment(id, &bytes).pop() else { return };
@@ -117,14 +170,18 @@ async fn check(model: Model, is_damaged: bool) {
     }
 }
 
-async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
+async fn run_with_crashes(world: World, is_recycling: bool) -> BTreeSet<&'static str> {
     let (machine, random, model) = (world.machine("a"), world.random().clone(), Model::default());
     let (disk, damaged_life) = (machine.disk(), random.below(4));
     for life in 0..3 {
-        let _process = machine.spawn(run_process(model.clone(), random.clone()));
+        let (_process, steps) = match is_recycling {
+            false => (machine.spawn(run_process(model.clone(), random.clone())), 20..=400),
+            true => (machine.spawn(run_recycling_process(model.clone(), random.clone())), 400..=1500),
+        };
         for _ in 0..2 {
             let _ =
-                runtime::timeout(Duration::from_secs(1), machine.steps(random.spread(20..=400) as u64)).await;
+                runtime::timeout(Duration::from_secs(1), machine.steps(random.spread(steps.clone()) as u64))
+                    .await;
             match random.below(12) {
                 0 => disk.fail_syncs(1),
                 1 => disk.fail_writes(1),
@@ -149,7 +206,8 @@ async fn run_with_crashes(world: World) -> BTreeSet<&'static str> {
 #[test]
 fn no_confirmed_frame_is_denied_and_no_power_cut_needs_an_operator() {
     let seeds = std::env::var("STORE_SEEDS").map_or(500, |seeds| seeds.parse().unwrap());
-    let run = |seed: u64| sim_runtime::run(8_400_000 + seed, run_with_crashes);
+    let run =
+        |seed: u64| sim_runtime::run(8_400_000 + seed, async |world| run_with_crashes(world, false).await);
     let reached: BTreeSet<_> = (0..seeds).flat_map(run).collect();
     for mark in [
         "a commit group was torn",
@@ -157,6 +215,24 @@ fn no_confirmed_frame_is_denied_and_no_power_cut_needs_an_operator() {
         "a commit group waits for the one before it",
         "frames of the log are rebuilt from parity",
         "a replica waits for an unreadable part of the log",
+        "a seal meets a rotten frame",
+    ] {
+        assert!(reached.contains(mark), "no seed reached {mark:?}");
+    }
+}
+
+#[test]
+fn the_same_holds_while_the_level_rises_and_segments_are_recycled() {
+    let seeds = std::env::var("STORE_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
+    let run =
+        |seed: u64| sim_runtime::run(8_500_000 + seed, async |world| run_with_crashes(world, true).await);
+    let reached: BTreeSet<_> = (0..seeds).flat_map(run).collect();
+    for mark in [
+        "a commit group over old sectors was torn",
+        "a sector is written over its like",
+        "a commit group waits for the one before it",
+        "a recycled segment loses its old end",
+        "frames of the log are rebuilt from parity",
         "a seal meets a rotten frame",
     ] {
         assert!(reached.contains(mark), "no seed reached {mark:?}");

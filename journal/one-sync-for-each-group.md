@@ -1,0 +1,46 @@
+# One sync for each group
+
+## The problem
+
+Since [L33](bug-L33-two-damages-in-the-last-group.md), a group of over 20 KiB has taken two durable writes, both to new blocks. On a modelled spinning disk the second costs a rotation, which is [H60](bug-H60-a-second-sync-beside-scans.md).
+On a virtual SSD, fio made 1,067 MB/s of durable 1 MiB writes to new blocks, and 1,981 over old ones.
+
+One unordered write can leave any of its sectors unwritten. So it is safe only if a start can recognize what was there before, and if damage can't look like that. A new block reads as zeros, and so can damage.
+No format gives a *new* file one sync, unless the file is written twice. The only free filler is a dead segment.
+
+## The options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| One write over zeros | None | Unsafe. The log's model rejects it at once |
+| Both writes at once | None | Unsafe. The lead can land without the body |
+| Fill each new file in advance | Twice the device's bytes | Rejected |
+| Recycle, and end every sector with a stamp of its salt and place | 1.6% of the log. Every read has to copy to strip the stamps, and records no longer lie whole on the disk | Prototyped. It took a burst from 870 to 1,258 MB/s, and the p99 of 20 MB/s on spinning disks from about 190 ms to 71 to 96 |
+| Recycle, and keep each old sector's checksum in a side file | 0.8% of the log, and a CRC over each byte | **Chosen** |
+
+Stamps would have made a second layout for everything that reads a segment: the store's reads, which on flash now serve most bytes from the log, and every test that injects damage at a record's place. With checksums, a closed segment is laid out as it always was.
+A start replaces the old sectors with filler in its own copy, and the rules of L33 then run unchanged.
+
+## Why checksums were first rejected, and what answers that
+
+Records of zeros, or repeated ones, make an old sector look like damage, or like the new one. Either would let damage to a confirmed group pass for a torn write. Both can be seen before the write:
+
+- An old sector of one repeated byte gets no checksum, and a group over it takes the two steps of L33.
+- An old sector that equals the new one needs no witness, since it is right whether or not the write reaches it. Its checksum is struck out, durably, before the write.
+
+So such data gets two syncs, as it did before, and other data gets one. Stamps don't depend on the data, which is what we gave up. Our own padding and parity were such data too, so level 1 mixes a pattern into them.
+The pattern comes from the segment's number and not from its salt, since a writer can shape the parity, and could have turned it into the salt.
+
+A writer who makes a different sector with the same CRC gains nothing: that checksum is struck out too, and at worst a power cut then passes for damage.
+
+## Tests
+
+    cargo test --workspace --test store -- recycling log_model log_crashes
+
+The model appends zeros, one repeated word and varied bytes over each other, while the level rises, writes fail, the power is cut and sectors are damaged. Three mutants undo the two rules above and the sync of the checksums.
+
+## What is left
+
+- Only segments that the running process filled are recycled, since nothing else shows that a file is unchanged and has no link in quarantine. A flash disk whose records live for days has two syncs for that long after a restart.
+- A group whose table is longer than its lead still takes two syncs ([H61](bug-H61-a-power-cut-in-a-long-table.md)).
+- A start reads the whole of a recycled head and spare, which is up to 128 MiB more than before.
