@@ -77,7 +77,7 @@ impl Cluster {
     pub(crate) fn is_out_for_good(&self, node: &Node, disk: &sim_runtime::Volume) -> bool {
         self.permanent_faults.borrow().iter().filter(|(_, victim)| victim.addr == node.addr).any(
             |(fault, _)| match fault {
-                Fault::HangDisk => disk.is_hung(),
+                Fault::HangDisk => node.log_device.iter().chain([disk]).any(|it| it.is_hung()),
                 fault => *fault != Fault::Starve,
             },
         )
