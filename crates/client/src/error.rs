@@ -63,6 +63,27 @@ pub enum Error {
         /// Where the file now starts.
         start: Offset,
     },
+    /// A number that was wanted has been trimmed away (T6).
+    #[error("records with those numbers have been trimmed; the file is whole from number {first} on")]
+    NumberTrimmed {
+        /// The lowest number from which no record has been trimmed.
+        first: protocol::RecordNumber,
+    },
+    /// A numbered read has come to numbers that were given up, and records may have been lost there or numbered again (T5).
+    /// See [`ReadOptions::allow_repeats`](crate::ReadOptions::allow_repeats).
+    #[error(
+        "the file's numbers leap from {from} to {to}, because {cause}; records may be missing there, and some may come again \
+         under new numbers; to go on, read from number {to}, or with repeats allowed (`--allow-repeats`, or `allow_repeats` \
+         over HTTP and in a library)"
+    )]
+    Leapt {
+        /// The first number that was given up.
+        from: protocol::RecordNumber,
+        /// The number after the last.
+        to: protocol::RecordNumber,
+        /// Why they were.
+        cause: protocol::messages::numbers::LeapCause,
+    },
     /// A bare offset was given as a place to resume from, read up to or trim to, where the file had several leases at
     /// once (W7). Resume from a [`Cursor`](crate::Cursor). A [seek](crate::Start::Seek) would miss records.
     #[error(

@@ -3,7 +3,7 @@
 use protocol::messages::namespace::Stat;
 use protocol::messages::width::{GetWidth, SetWidth, WidthInfo, WidthLimits};
 
-use crate::{Client, Error, Start};
+use crate::{Client, Error, ReadOptions, Start};
 
 impl Client {
     /// A warning for whoever reads a file that is or was wide, unless they go on from a cursor. It is `None` for any other
@@ -18,6 +18,11 @@ impl Client {
             "the file is or was wide, so its offsets aren't in order of time: newer records may have lower \
              offsets. To get what is new, keep a cursor, and never compare offsets",
         )
+    }
+
+    /// The same for a read with these options. One in the order of numbers needs no warning.
+    pub async fn order_warning_for(&self, path: &str, options: &ReadOptions) -> Option<&'static str> {
+        if options.is_numbered() { None } else { self.order_warning(path, &options.from).await }
     }
 
     /// The limits on the width of a file, or of the files beneath a directory, and where they were set. A file's

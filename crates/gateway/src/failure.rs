@@ -65,6 +65,8 @@ impl From<Error> for Failure {
             | Error::MayRepeat { .. }
             | Error::OutOfOrder { .. }
             | Error::Undecodable { .. }
+            | Error::NumberTrimmed { .. }
+            | Error::Leapt { .. }
             | Error::Missed { .. }
             | Error::Lost { .. } => StatusCode::GONE,
             Error::NotADirectory(_) | Error::IsADirectory(_) => StatusCode::CONFLICT,

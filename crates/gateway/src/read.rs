@@ -11,7 +11,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
-use client::{Error, Offset, ReadOptions, Reader, Record, SealWatch, Start, Stop};
+use client::{Error, Offset, ReadOptions, Reader, Record, RecordNumber, SealWatch, Start, Stop};
 use futures::{FutureExt, StreamExt, stream};
 use runtime::Task;
 use serde::Deserialize;
@@ -35,6 +35,8 @@ pub struct Options {
     from: Option<Offset>,
     to: Option<Offset>,
     last: Option<u64>,
+    from_number: Option<RecordNumber>,
+    to_number: Option<RecordNumber>,
     /// The offsets are only places in the file, and not where another reader had got to (W7).
     #[serde(default)]
     seek: bool,
@@ -58,6 +60,8 @@ impl Options {
             from,
             to,
             last,
+            from_number,
+            to_number,
             seek,
             cursor,
             to_cursor,
@@ -70,11 +74,16 @@ impl Options {
         if from.zip(to).is_some_and(|(from, to)| from > to) {
             return Err(Failure::bad("'from' is beyond 'to'"));
         }
+        if from_number.zip(to_number).is_some_and(|(from, to)| from > to) {
+            return Err(Failure::bad("'from_number' is beyond 'to_number'"));
+        }
         if seek && from.or(to).is_none() {
             return Err(Failure::bad("'seek' needs 'from' or 'to'"));
         }
-        if order.is_some() && !follow {
-            return Err(Failure::bad("'order' needs 'follow=true'; any other read is in order of offset"));
+        if order.is_some_and(|order| order != Order::Number) && !follow {
+            return Err(Failure::bad(
+                "this 'order' needs 'follow=true'; any other read is in order of offset or of number",
+            ));
         }
         let from = match (from, last, cursor) {
             (None, None, None) => Start::Beginning,
@@ -91,6 +100,13 @@ impl Options {
             (None, Some(cursor)) => Some(Stop::Cursor(cursor.parse()?)),
             _ => return Err(Failure::bad("give only one of 'to' and 'to_cursor'")),
         };
+        if (from_number.is_some() && from != Start::Beginning) || (to_number.is_some() && to.is_some()) {
+            return Err(Failure::bad(
+                "give no other start with 'from_number', and no other end with 'to_number'",
+            ));
+        }
+        let from = from_number.map_or(from, Start::Number);
+        let to = to_number.map(Stop::Number).or(to);
         let hold_back_for = match (format, cursors) {
             // It may be resumed from an offset, which can't say which records came from a chunk that then shrank.
             (Format::Json, false) if !allow_repeats => Duration::MAX,
@@ -103,6 +119,7 @@ impl Options {
             to,
             follow,
             offset_order,
+            number_order: order == Some(Order::Number),
             give_up_after,
             hold_back_for,
             resumes: follow,
@@ -112,12 +129,13 @@ impl Options {
     }
 }
 
-/// The order in which a wide file is followed.
+/// The order in which a wide file is read.
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Order {
     Writer,
     Offset,
+    Number,
 }
 
 /// As `tallyfs cat` prints them.
@@ -153,14 +171,15 @@ pub async fn handle(
         // Records hold anything, crawled pages included, and a browser must not run them.
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     ];
-    let (client, path, from) = (&session.client, path.as_str(), options.from.clone());
+    let (client, path) = (&session.client, path.as_str());
     if let Some(offset) = at {
         let mut body = Vec::new();
         format.write(&deadline.run("fetching the record", client.read_at(path, offset)).await?, &mut body);
         return Ok((headers, body).into_response());
     }
     let opening = async {
-        let (reader, warning) = tokio::join!(client.reader(path, options), client.order_warning(path, &from));
+        let (reader, warning) =
+            tokio::join!(client.reader(path, options.clone()), client.order_warning_for(path, &options));
         reader.map(|reader| (reader, warning.map(|warning| [("tallyfs-warning", warning)])))
     };
     let (reader, warning) = deadline.run("finding where to start", opening).await?;

@@ -34,9 +34,9 @@ pub fn raise(error: Error) -> PyErr {
         Error::AppenderFailed(_) => class::AppenderFailed::new_err(message),
         Error::Exists(_) => class::Exists::new_err(message),
         Error::Unauthenticated(_) | Error::Forbidden(_) => class::Denied::new_err(message),
-        Error::Trimmed { .. } => class::Trimmed::new_err(message),
+        Error::Trimmed { .. } | Error::NumberTrimmed { .. } => class::Trimmed::new_err(message),
         Error::Missed { .. } => class::Missed::new_err(message),
-        Error::Lost { .. } => class::Lost::new_err(message),
+        Error::Lost { .. } | Error::Leapt { .. } => class::Lost::new_err(message),
         _ => match error.kind() {
             ErrorKind::Unhealthy => class::Unhealthy::new_err(message),
             ErrorKind::Unreachable => class::Unreachable::new_err(message),

@@ -4,6 +4,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod append;
+mod columns;
 mod errors;
 mod exit;
 mod interrupts;

@@ -7,15 +7,15 @@ use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use arrow_array::builder::{BinaryBuilder, UInt64Builder};
 use arrow_array::ffi_stream::FFI_ArrowArrayStream;
-use arrow_array::{ArrayRef, RecordBatch, RecordBatchIterator};
-use arrow_schema::{ArrowError, DataType, Field, Schema, SchemaRef};
+use arrow_array::{RecordBatch, RecordBatchIterator};
+use arrow_schema::ArrowError;
 use client::{Client, Error, ReadOptions, Reader, Record, Split};
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 use tokio::sync::mpsc;
 
+use crate::columns::Columns;
 use crate::interrupts::{InterruptWatch, is_main_thread, raise_at_call};
 use crate::process::{ProcessLocal, ProcessRuntime, is_python_thread, lock, process_id};
 
@@ -33,7 +33,7 @@ type BatchResult = Result<Option<RecordBatch>, Error>;
 
 /// What one of a scan's readers covers.
 pub enum Part {
-    Split(Split),
+    Split(Box<Split>),
     Read(String, Box<ReadOptions>),
 }
 
@@ -43,7 +43,9 @@ pub fn stream(
     runtime: ProcessRuntime,
     client: Client,
     parts: Vec<Part>,
+    columns: Columns,
 ) -> PyResult<Bound<'_, PyCapsule>> {
+    let schema = columns.batch(&[], "").schema();
     let (sender, batches) = mpsc::channel(1);
     let (start, started) = tokio::sync::oneshot::channel::<()>();
     runtime.spawn(async move {
@@ -51,7 +53,7 @@ pub fn stream(
         let last = tokio::select! {
             biased;
             () = sender.closed() => return,
-            outcome = produce(&client, parts, &sender) => outcome.map(|()| None),
+            outcome = produce(&client, parts, &columns, &sender) => outcome.map(|()| None),
         };
         _ = sender.send(last).await;
     });
@@ -61,10 +63,8 @@ pub fn stream(
     streams.retain(|(_, state)| state.strong_count() > 0);
     streams.push((process_id(), Arc::downgrade(&state)));
     drop(streams);
-    let batches = RecordBatchIterator::new(
-        Batches { receiver, state, interrupts: InterruptWatch::start(py)? },
-        schema(),
-    );
+    let batches =
+        RecordBatchIterator::new(Batches { receiver, state, interrupts: InterruptWatch::start(py)? }, schema);
     PyCapsule::new_with_value(py, FFI_ArrowArrayStream::new(Box::new(batches)), c"arrow_array_stream")
 }
 
@@ -86,42 +86,37 @@ pub fn stop_streams(py: Python<'_>) {
     });
 }
 
-fn schema() -> SchemaRef {
-    let number = |name| Field::new(name, DataType::UInt64, false);
-    let data = Field::new("data", DataType::Binary, false);
-    Arc::new(Schema::new(vec![number("offset"), number("writer"), number("seq"), data]))
-}
-
-async fn produce(client: &Client, parts: Vec<Part>, sender: &mpsc::Sender<BatchResult>) -> Result<(), Error> {
+async fn produce(
+    client: &Client,
+    parts: Vec<Part>,
+    columns: &Columns,
+    sender: &mpsc::Sender<BatchResult>,
+) -> Result<(), Error> {
+    let mut records = Vec::new();
     for part in parts {
-        let mut reader = match part {
-            Part::Split(split) => client.read_split(&split).await?,
-            Part::Read(path, options) => client.reader(&path, *options).await?,
+        let (mut reader, path) = match part {
+            Part::Split(split) => (client.read_split(&split).await?, split.path),
+            Part::Read(path, options) => (client.reader(&path, *options).await?, path),
         };
-        while let Some(batch) = next_batch(&mut reader).await? {
-            _ = sender.send(Ok(Some(batch))).await;
+        while read_batch(&mut reader, &mut records).await? {
+            _ = sender.send(Ok(Some(columns.batch(&records, &path)))).await;
         }
     }
     Ok(())
 }
 
-async fn next_batch(reader: &mut Reader) -> BatchResult {
-    let (mut numbers, mut data) = ([(); 3].map(|()| UInt64Builder::new()), BinaryBuilder::new());
-    let mut records = 0;
-    while records < BATCH_RECORDS
-        && data.values_slice().len() < BATCH_BYTES
+/// Replaces `records` with the next batch's, and says whether there are any.
+async fn read_batch(reader: &mut Reader, records: &mut Vec<Record>) -> Result<bool, Error> {
+    records.clear();
+    let mut bytes = 0;
+    while records.len() < BATCH_RECORDS
+        && bytes < BATCH_BYTES
         && let Some(record) = next_decodable(reader).await?
     {
-        for (column, number) in numbers.iter_mut().zip([record.offset.0, record.writer.0, record.sequence.0])
-        {
-            column.append_value(number);
-        }
-        data.append_value(&record.data);
-        records += 1;
+        bytes += record.appended_bytes();
+        records.push(record);
     }
-    let numbers = numbers.iter_mut().map(|column| Arc::new(column.finish()) as ArrayRef);
-    let columns = numbers.chain([Arc::new(data.finish()) as ArrayRef]).collect();
-    Ok((records > 0).then(|| RecordBatch::try_new(schema(), columns).expect("the columns fit the schema")))
+    Ok(!records.is_empty())
 }
 
 /// Reports to stderr, since neither this thread nor an engine's may take the GIL.

@@ -5,14 +5,15 @@ use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
 use client::{
-    Addr, AppendOptions, Bucket, Client, Config, Entry, Error, FileId, Offset, ReadOptions, Split, Start,
-    Stop, Token, WidthLimits,
+    Addr, AppendOptions, Bucket, Client, Config, Entry, Error, FileId, Offset, ReadOptions, RecordNumber,
+    Split, Start, Stop, Token, WidthLimits,
 };
 use protocol::messages::housekeeping::PreviewDrop;
 use pyo3::prelude::*;
 use pyo3::types::{PyCapsule, PyDict};
 
 use crate::append::Appender;
+use crate::columns::Columns;
 use crate::errors::{raise, seconds};
 use crate::process::{ProcessLocal, ProcessRuntime, lock};
 use crate::read::{Reader, Record};
@@ -120,7 +121,30 @@ impl Session {
     /// The file's splits, each as JSON.
     fn splits(&self, py: Python<'_>, path: &str, target_bytes: u64) -> PyResult<Vec<String>> {
         let splits = self.run(py, async |client| client.splits(path, target_bytes).await)?;
-        Ok(splits.iter().map(|split| serde_json::to_string(split).expect("it is plain data")).collect())
+        Ok(splits.iter().map(split_text).collect())
+    }
+
+    fn splits_by_number(
+        &self,
+        py: Python<'_>,
+        path: &str,
+        arguments: ReadArguments,
+        target_bytes: u64,
+    ) -> PyResult<Vec<String>> {
+        let ReadOptions { from, to, .. } = arguments.into_options(self.timeout).map_err(raise)?;
+        let splits =
+            self.run(py, async |client| client.splits_by_number(path, from, to, target_bytes).await)?;
+        Ok(splits.iter().map(split_text).collect())
+    }
+
+    fn check_columns(&self, columns: Vec<String>) -> PyResult<()> {
+        Columns::named(&columns).map(drop).map_err(raise)
+    }
+
+    fn numbers(&self, py: Python<'_>, path: &str) -> PyResult<(u64, u64)> {
+        self.run(py, async |client| {
+            client.numbers(path).await.map(|numbers| (numbers.start.0, numbers.end.0))
+        })
     }
 
     fn read_split(&self, py: Python<'_>, split: &str) -> PyResult<Reader> {
@@ -128,11 +152,18 @@ impl Session {
         Reader::new(py, self.run(py, async |client| client.read_split(&split).await)?)
     }
 
-    fn scan<'py>(&self, py: Python<'py>, splits: Vec<String>) -> PyResult<Bound<'py, PyCapsule>> {
-        let parts =
-            splits.iter().map(|split| parse_split(split).map(Part::Split)).collect::<PyResult<_>>()?;
+    fn scan<'py>(
+        &self,
+        py: Python<'py>,
+        splits: Vec<String>,
+        columns: Vec<String>,
+    ) -> PyResult<Bound<'py, PyCapsule>> {
+        let parts = splits
+            .iter()
+            .map(|split| parse_split(split).map(Box::new).map(Part::Split))
+            .collect::<PyResult<_>>()?;
         let runtime = ProcessRuntime::current(py)?;
-        scan::stream(py, runtime, self.client(runtime), parts)
+        scan::stream(py, runtime, self.client(runtime), parts, Columns::named(&columns).map_err(raise)?)
     }
 
     /// The cursor of a scan from `since` to the end of all that has been acknowledged.
@@ -147,6 +178,7 @@ impl Session {
         cursor: String,
         stop_cursor: String,
         allow_repeats: bool,
+        columns: Vec<String>,
     ) -> PyResult<Bound<'py, PyCapsule>> {
         let arguments = ReadArguments {
             cursor: Some(cursor),
@@ -156,7 +188,7 @@ impl Session {
         };
         let part = Part::Read(path, Box::new(arguments.into_options(self.timeout).map_err(raise)?));
         let runtime = ProcessRuntime::current(py)?;
-        scan::stream(py, runtime, self.client(runtime), vec![part])
+        scan::stream(py, runtime, self.client(runtime), vec![part], Columns::named(&columns).map_err(raise)?)
     }
 
     fn stat<'py>(&self, py: Python<'py>, path: &str) -> PyResult<Bound<'py, PyDict>> {
@@ -216,15 +248,30 @@ impl Session {
 #[derive(Default, FromPyObject)]
 #[pyo3(from_item_all)]
 struct ReadArguments {
+    #[pyo3(default)]
     start: Option<u64>,
+    #[pyo3(default)]
     stop: Option<u64>,
+    #[pyo3(default)]
     seek: bool,
+    #[pyo3(default)]
     last: Option<u64>,
+    #[pyo3(default)]
     cursor: Option<String>,
+    #[pyo3(default)]
     stop_cursor: Option<String>,
+    #[pyo3(default)]
     follow: bool,
+    #[pyo3(default)]
     offset_order: bool,
+    #[pyo3(default)]
+    from_number: Option<u64>,
+    #[pyo3(default)]
+    to_number: Option<u64>,
+    number_order: bool,
+    #[pyo3(default)]
     frames: bool,
+    #[pyo3(default)]
     allow_repeats: bool,
 }
 
@@ -239,6 +286,9 @@ impl ReadArguments {
             stop_cursor,
             follow,
             offset_order,
+            from_number,
+            to_number,
+            number_order,
             frames,
             allow_repeats,
         } = self;
@@ -247,18 +297,32 @@ impl ReadArguments {
             (Some(offset), ..) => Start::Offset(offset),
             (_, Some(count), _) => Start::Last(count),
             (.., Some(cursor)) => Start::Cursor(cursor.parse()?),
-            _ => Start::Beginning,
+            _ => from_number.map(RecordNumber).map_or(Start::Beginning, Start::Number),
         };
         let to = match (stop.map(Offset), stop_cursor) {
             (Some(offset), _) if seek => Some(Stop::Seek(offset)),
             (Some(offset), _) => Some(Stop::Offset(offset)),
             (_, Some(cursor)) => Some(Stop::Cursor(cursor.parse()?)),
-            _ => None,
+            _ => to_number.map(RecordNumber).map(Stop::Number),
         };
         let usual = ReadOptions::default();
         let give_up_after = timeout.unwrap_or(usual.give_up_after);
-        Ok(ReadOptions { from, to, follow, offset_order, frames, allow_repeats, give_up_after, ..usual })
+        Ok(ReadOptions {
+            from,
+            to,
+            follow,
+            offset_order,
+            number_order,
+            frames,
+            allow_repeats,
+            give_up_after,
+            ..usual
+        })
     }
+}
+
+fn split_text(split: &Split) -> String {
+    serde_json::to_string(split).expect("it is plain data")
 }
 
 fn parse_split(json: &str) -> PyResult<Split> {

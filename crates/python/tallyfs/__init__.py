@@ -32,6 +32,7 @@ __all__ = [
 ]  # fmt: skip
 
 _WHOLE_FILE = 2**63
+_COLUMNS = ("offset", "writer", "seq", "data")
 
 
 def connect(
@@ -92,6 +93,9 @@ class FileSystem:
         stop_cursor: str | None = None,
         seek: bool = False,
         offset_order: bool = False,
+        from_number: int | None = None,
+        to_number: int | None = None,
+        number_order: bool = False,
         frames: bool = False,
         allow_repeats: bool = False,
     ) -> Reader:
@@ -104,53 +108,97 @@ class FileSystem:
 
         Where the file was wide, `start` and `stop` raise `AmbiguousOffset`, and `seek` takes them all the same. Resuming
         with `seek` misses records, unless the offset came from a follower with `offset_order`.
+
+        With `from_number`, `to_number` or `number_order`, the records come in the order of their numbers, which all readers
+        share, and each has its `number`. The read stops before `to_number`.
         """
         places = dict(start=start, stop=stop, last=last, cursor=cursor, stop_cursor=stop_cursor)
-        flags = dict(follow=follow, seek=seek, offset_order=offset_order, frames=frames)
+        places |= _numbers(from_number, to_number)
+        flags = dict(follow=follow, seek=seek, offset_order=offset_order, number_order=number_order, frames=frames)
         if isinstance(source, Split):
             if any(flags.values()) or any(place is not None for place in places.values()):
                 raise Invalid("a split is read whole, with no options but allow_repeats")
             return self._session.read_split(source._text(allow_repeats))
-        if (start, last, cursor).count(None) < 2:
-            raise Invalid("give only one of start, last and cursor")
-        if stop is not None and stop_cursor is not None:
-            raise Invalid("give only one of stop and stop_cursor")
+        if (start, last, cursor, from_number).count(None) < 3:
+            raise Invalid("give only one of start, last, cursor and from_number")
+        if (stop, stop_cursor, to_number).count(None) < 2:
+            raise Invalid("give only one of stop, stop_cursor and to_number")
         if seek and start is None and stop is None:
             raise Invalid("seek needs start or stop")
         reader = self._session.read(source, {**places, **flags, "allow_repeats": allow_repeats})
-        if cursor is None:
+        if (cursor, from_number, to_number) == (None, None, None) and not number_order:
             self._warn_of_order(source)
         return reader
 
-    def _warn_of_order(self, path: str) -> None:
+    def _warn_of_order(self, path: str, stacklevel: int = 3) -> None:
         if warning := self._session.order_warning(path):
-            warnings.warn(f"{path}: {warning}", WideFileWarning, stacklevel=3)
+            warnings.warn(f"{path}: {warning}", WideFileWarning, stacklevel=stacklevel)
 
     def read_at(self, path: str, offset: int) -> Record:
         """The record that was acknowledged at `offset`."""
         return self._session.read_at(path, offset)
 
-    def splits(self, path: str, target_bytes: int = 64 << 20) -> list[Split]:
-        """Divides all that has been acknowledged into runs of whole chunks, of about `target_bytes` each."""
+    def numbers(self, path: str) -> range:
+        """The numbers of a file's records, from the lowest that hasn't been trimmed to the last that was acknowledged."""
+        return range(*self._session.numbers(path))
+
+    def splits(
+        self,
+        path: str,
+        target_bytes: int = 64 << 20,
+        *,
+        from_number: int | None = None,
+        to_number: int | None = None,
+        number_order: bool = False,
+    ) -> list[Split]:
+        """Divides all that has been acknowledged, in a file or beneath a directory, into parts of about `target_bytes`.
+
+        With `from_number`, `to_number` or `number_order`, which are as for `read`, each is a range of numbers.
+        """
+        return self._splits(path, target_bytes, _numbers(from_number, to_number), number_order)
+
+    def _splits(self, path: str, target_bytes: int, numbers: dict[str, int], number_order: bool) -> list[Split]:
+        if numbers or number_order:
+            arguments = {**numbers, "number_order": True}
+            return [Split._parse(text) for text in self._session.splits_by_number(path, arguments, target_bytes)]
         splits = [Split._parse(text) for text in self._session.splits(path, target_bytes)]
-        self._warn_of_order(path)
+        self._warn_of_order(path, stacklevel=4)
         return splits
 
-    def scan(self, source: str | Split, *, cursor: str | None = None, allow_repeats: bool = False) -> Scan:
-        """A file as it is now, or a split, for anything that takes an Arrow stream.
+    def scan(
+        self,
+        source: str | Split,
+        *,
+        cursor: str | None = None,
+        from_number: int | None = None,
+        to_number: int | None = None,
+        number_order: bool = False,
+        columns: Iterable[str] | None = None,
+        allow_repeats: bool = False,
+    ) -> Scan:
+        """A file or a directory as it is now, or a split, for anything that takes an Arrow stream.
 
         With a `cursor` it covers only what follows that, and the scan's own `cursor` is where the next should begin.
-        `allow_repeats` is as for `read`.
+        Its `columns` are `offset`, `writer` and `seq` (uint64) and `data` (binary), and `number` if it is by numbers. It
+        can also have `time`, `key`, `headers` and `path`. The other arguments are as for `read`.
         """
+        numbers = _numbers(from_number, to_number)
+        names = _COLUMNS if columns is None else tuple(columns)
+        self._session.check_columns(list(names))
         if isinstance(source, Split):
-            if cursor is not None:
-                raise Invalid("a split is read whole, with no options but allow_repeats")
-            return Scan(self, (source,), _allow_repeats=allow_repeats)
-        if cursor is None:
-            splits = tuple(map(Split._parse, self._session.splits(source, _WHOLE_FILE)))
-            self._warn_of_order(source)
-            return Scan(self, splits, _allow_repeats=allow_repeats)
-        return Scan(self, (), self._session.end_cursor(source, cursor), (source, cursor), allow_repeats)
+            if cursor is not None or numbers or number_order:
+                raise Invalid("a split is read whole, with no options but allow_repeats and columns")
+            splits, is_numbered = [source], source.from_number is not None
+        elif cursor is None:
+            is_numbered = bool(numbers) or number_order or "number" in names
+            splits = self._splits(source, _WHOLE_FILE, numbers, is_numbered)
+        elif numbers or number_order:
+            raise Invalid("a scan from a cursor takes its place and its order from that, and not from numbers")
+        else:
+            return Scan(self, (), self._session.end_cursor(source, cursor), (source, cursor), allow_repeats, names)
+        if columns is None and is_numbered:
+            names += ("number",)
+        return Scan(self, tuple(splits), _allow_repeats=allow_repeats, columns=names)
 
     def stat(self, path: str) -> Entry:
         """Describes a file or directory."""
@@ -197,9 +245,20 @@ class FileSystem:
         self._session.remove(path, recursive, id)
 
 
+def _numbers(from_number: int | None, to_number: int | None) -> dict[str, int]:
+    """Checks the bounds of a numbered read, and returns those that were given."""
+    given = {name: number for name, number in [("from_number", from_number), ("to_number", to_number)] if number is not None}
+    for name, number in given.items():
+        if not hasattr(number, "__index__") or not 0 <= number < 2**64:
+            raise Invalid(f"{name} must be a record's number, from 0 up, and not {number!r}")
+    if given.get("from_number", 0) > given.get("to_number", 2**64):
+        raise Invalid("from_number is beyond to_number")
+    return given
+
+
 @dataclass(frozen=True)
 class Split:
-    """A range of offsets in a file. Between them, a file's splits give each of its records once."""
+    """A range of offsets or of numbers in a file. Between them, a file's splits give each of its records once."""
 
     start: int
     stop: int
@@ -208,11 +267,19 @@ class Split:
     servers: tuple[str, ...]
     """Those that held its first chunk, for a scheduler that cares about locality."""
     _json: str = field(repr=False)
+    path: str = ""
+    from_number: int | None = None
+    """With `to_number`, the range of a split by numbers. Such a split has no offsets and names no servers."""
+    to_number: int | None = None
 
     @staticmethod
     def _parse(text: str) -> Split:
         fields = json.loads(text)
-        return Split(fields["from"], fields["to"], fields["bytes"], tuple(fields["servers"]), text)
+        numbers = (fields["numbered"] or {}).get("numbers", {})
+        return Split(
+            fields["from"], fields["to"], fields["bytes"], tuple(fields["servers"]), text,
+            fields["path"], numbers.get("start"), numbers.get("end"),
+        )  # fmt: skip
 
     def _text(self, allow_repeats: bool) -> str:
         return json.dumps({**json.loads(self._json), "allow_repeats": True}) if allow_repeats else self._json
@@ -220,7 +287,7 @@ class Split:
 
 @dataclass(frozen=True)
 class Scan:
-    """Arrow batches of `offset`, `writer`, `seq` (uint64) and `data` (binary). Each use reads the same range."""
+    """Arrow batches of records. Each use reads the same range."""
 
     fs: FileSystem
     splits: tuple[Split, ...]
@@ -229,11 +296,12 @@ class Scan:
     _since: tuple[str, str] | None = field(default=None, repr=False)
     """The path and the cursor that it began at."""
     _allow_repeats: bool = field(default=False, repr=False)
+    columns: tuple[str, ...] = _COLUMNS
 
     def __arrow_c_stream__(self, requested_schema: object | None = None) -> object:
         if self._since and self.cursor:
-            return self.fs._session.scan_between(*self._since, self.cursor, self._allow_repeats)
-        return self.fs._session.scan([split._text(self._allow_repeats) for split in self.splits])
+            return self.fs._session.scan_between(*self._since, self.cursor, self._allow_repeats, list(self.columns))
+        return self.fs._session.scan([split._text(self._allow_repeats) for split in self.splits], list(self.columns))
 
 
 @dataclass(frozen=True)

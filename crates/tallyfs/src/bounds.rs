@@ -1,8 +1,8 @@
 //! The offsets at which a read or a trim starts and stops, as flags give them.
 
 use anyhow::Error;
-use client::{Client, Start, Stop};
-use protocol::{FilePath, Offset};
+use client::{Client, ReadOptions, Start, Stop};
+use protocol::{FilePath, Offset, RecordNumber};
 
 use crate::output::say;
 
@@ -25,6 +25,11 @@ impl Seek {
     }
 }
 
+pub fn check_numbers(from: Option<RecordNumber>, to: Option<RecordNumber>) -> anyhow::Result<()> {
+    anyhow::ensure!(from.zip(to).is_none_or(|(from, to)| from <= to), "--from-number is beyond --to-number");
+    Ok(())
+}
+
 /// Turns the refusal of a bare offset into one that names the command's own flags. `instead` is an imperative.
 ///
 /// It doesn't name `--seek`, with which a consumer that is resuming would miss records.
@@ -38,9 +43,9 @@ pub fn advise(error: client::Error, instead: &str) -> Error {
     }
 }
 
-/// Says on stderr if the file's offsets aren't in order of time, unless the read goes on from a cursor.
-pub async fn warn_of_order(client: &Client, path: &FilePath, from: &Start) {
-    if let Some(warning) = client.order_warning(path.as_str(), from).await {
+/// Says on stderr if the file's offsets aren't in order of time, unless the read goes on from a cursor or is by numbers.
+pub async fn warn_of_order(client: &Client, path: &FilePath, options: &ReadOptions) {
+    if let Some(warning) = client.order_warning_for(path.as_str(), options).await {
         say!("warning: {warning}");
     }
 }

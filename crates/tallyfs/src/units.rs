@@ -92,6 +92,12 @@ pub fn show_time(time: SystemTime) -> String {
     humantime::format_rfc3339_seconds(time.max(SystemTime::UNIX_EPOCH)).to_string()
 }
 
+pub fn record_number(text: &str) -> Result<protocol::RecordNumber, String> {
+    text.parse()
+        .map(protocol::RecordNumber)
+        .map_err(|_| "expected a record's number, such as 0 or 1500".to_owned())
+}
+
 #[test]
 fn any_time_that_a_coordinator_gives_can_be_shown() {
     let show = |since_epoch| show_time(SystemTime::UNIX_EPOCH + since_epoch);

@@ -94,6 +94,15 @@ impl LivenessPhase<'_> {
             eventually("a number for each record", async || self.cluster.check_numbers(file.id)).await;
             let reads = self.read_every_way(file, contents).await;
             reads.unwrap_or_else(|error| panic!("a healthy cluster can't read file {}: {error}", file.id));
+            let reader = FileReader::new(self.cluster, &self.client, file.clone());
+            if let Err(error) = reader.scan_by_numbers().await {
+                assert!(
+                    !error.is_transient(),
+                    "a healthy cluster can't read file {} by numbers: {error}",
+                    file.id
+                );
+                reader.check_error(&error);
+            }
             read_once::at_the_end(self.cluster, file.id, contents);
         }
     }

@@ -48,6 +48,10 @@ impl SourceFile {
             Stop::Offset(offset) => self.check_offset(*offset).await.map(|()| Position::before(*offset)),
             Stop::Seek(offset) => Ok(Position::before(*offset)),
             Stop::Time(time) => self.position_at_time(*time, super::time::Bound::Stop).await,
+            Stop::Number(_) | Stop::Cursor(Cursor { number: Some(_), .. }) => Err(Error::Invalid(
+                "a file can't be trimmed to a number, or to the cursor of a read in the order of numbers"
+                    .to_owned(),
+            )),
             Stop::Cursor(cursor) => {
                 self.check_cursor(cursor, path)?;
                 let position = cursor.position();

@@ -221,7 +221,7 @@ impl CatchUp {
         // So the cursor keeps the last offset that was returned, as it does for an open lease.
         let finality = Finality::Committed { lease_start: self.reopened.offsets.start };
         let end = self.cursor.position();
-        Ok(Some(RecordBatch { deliveries, lease: None, start: end.head, end, finality }))
+        Ok(Some(RecordBatch { deliveries, lease: None, start: end.head, end, finality, next_number: None }))
     }
 
     fn unread_in(&self, frames: Vec<Frame>) -> impl Iterator<Item = Frame> {
@@ -233,7 +233,7 @@ impl CatchUp {
     /// Judges the frame's first record.
     fn is_wanted(&self, frame: &Frame) -> Result<bool, Error> {
         // Such a reader is resumed from the last offset that it gave, so its offsets must rise.
-        let keeps_offset_order = self.options.offset_order || !self.options.hold_back_for.is_zero();
+        let keeps_offset_order = self.options.offset_order;
         match self.search.as_ref().expect("the search comes first").judge(&frame.header, &self.cursor) {
             Verdict::Delivered => Ok(false),
             _ if self.options.allow_repeats => Ok(true),

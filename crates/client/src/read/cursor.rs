@@ -1,12 +1,12 @@
 //! The cursor: a reader's position, which can be saved and resumed from.
 //!
-//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-rAMENDED][-pINDEX…][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`.
+//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-rAMENDED][-pINDEX…][-nNUMBER][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`.
 //! The first two numbers are decimal, and the rest are hexadecimal.
 
 use std::str::FromStr;
 use std::{fmt, iter};
 
-use protocol::{ClusterId, FileId, Offset, Version};
+use protocol::{ClusterId, FileId, Offset, RecordNumber, Version};
 use serde::{Deserialize, Serialize};
 
 use super::dedup::provisional::ProvisionalDeliveries;
@@ -42,6 +42,9 @@ pub struct Cursor {
     /// That of the head. The text has the indices of all the places, and only if one of them is within a pack.
     #[serde(default)]
     pub(super) index_in_pack: u32,
+    /// Where a numbered read goes on. Such a cursor's position means nothing.
+    #[serde(default)]
+    pub(super) number: Option<RecordNumber>,
 }
 
 /// Where the first of a cursor's readers began. The two offsets differ only on a wide file.
@@ -76,6 +79,11 @@ impl Cursor {
         self.leases.first().map_or(self.offset, |lease| lease.next.offset)
     }
 
+    /// If it is from a read in the order of numbers, the number to go on from. Its [`offset`](Self::offset) is then 0.
+    pub fn number(&self) -> Option<RecordNumber> {
+        self.number
+    }
+
     pub(super) fn new(cluster: ClusterId, file: FileId, position: Position) -> Self {
         let Position { head, mut leases, version } = position;
         leases.retain(|lease| !lease.is_finished());
@@ -91,6 +99,7 @@ impl Cursor {
             recent_writers: RecentWriters::default(),
             amended: Version(0),
             index_in_pack: head.index_in_pack,
+            number: None,
         }
     }
 
@@ -136,6 +145,9 @@ impl Cursor {
         for index in self.pack_indices() {
             bytes.extend(iter::once(b'p').chain(index.to_le_bytes()));
         }
+        if let Some(number) = self.number {
+            bytes.extend(iter::once(b'n').chain(number.0.to_le_bytes()));
+        }
         format!("{:08x}", protocol::frame::crc(&bytes))
     }
 }
@@ -152,6 +164,7 @@ impl fmt::Display for Cursor {
         for (nth, index) in self.pack_indices().into_iter().enumerate() {
             write!(f, "{}{index:x}", if nth == 0 { "-p" } else { "." })?;
         }
+        self.number.map_or(Ok(()), |number| write!(f, "-n{:x}", number.0))?;
         self.dedup_numbers().try_for_each(|number| write!(f, "-{number:x}"))?;
         for (nth, number) in self.recent_writers.to_numbers().enumerate() {
             write!(f, "{}{number:x}", if nth == 0 { "-" } else { "." })?;
@@ -183,6 +196,8 @@ struct Fields<'a> {
     amended: Vec<u64>,
     /// The field that begins with `p`.
     pack_indices: Vec<u64>,
+    /// The field that begins with `n`.
+    number: Vec<u64>,
     dedup: Vec<u64>,
     /// The field after those, which alone among them has dots.
     recent_writers: Vec<u64>,
@@ -202,6 +217,7 @@ impl<'a> Fields<'a> {
         let place = tagged('w')?;
         let amended = tagged('r')?;
         let pack_indices = tagged('p')?;
+        let number = tagged('n')?;
         let dedup = parse_numbers(iter::from_fn(|| fields.next_if(|field| !field.contains('.'))))?;
         let recent_writers = parse_numbers(fields.next().into_iter().flat_map(|field| field.split('.')))?;
         fields.next().is_none().then_some(Self {
@@ -210,6 +226,7 @@ impl<'a> Fields<'a> {
             place,
             amended,
             pack_indices,
+            number,
             dedup,
             recent_writers,
             checksum,
@@ -232,9 +249,10 @@ impl<'a> Fields<'a> {
         for (index, given) in places.zip(&self.pack_indices) {
             *index = u32::try_from(*given).ok()?;
         }
-        if cursor.pack_indices().len() != self.pack_indices.len() {
+        if cursor.pack_indices().len() != self.pack_indices.len() || self.number.len() > 1 {
             return None;
         }
+        cursor.number = self.number.first().copied().map(RecordNumber);
         if !self.dedup.is_empty() {
             let (origin, provisional) = self.dedup.split_first_chunk()?;
             let [scanned_from, delivered_from] = origin.map(Offset);

@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use protocol::{ConcurrentLease, Offset, Version};
 
+use super::dedup::FrameSource;
 use super::frame::{self, Frame};
 use super::lease_stream::{LeaseStream, StreamOptions, Stretch};
 use super::lease_watch::LeaseWatch;
@@ -89,33 +90,31 @@ impl FileScanner {
             ..Self::new(&self.source, order, self.position().clone(), to)
         }
     }
+}
 
-    pub fn position(&self) -> &Position {
+impl FrameSource for FileScanner {
+    fn position(&self) -> &Position {
         self.merge.position()
     }
 
-    /// Whether it has passed a frame that an operator gave up on, in any lease.
-    pub fn has_passed_void(&self) -> bool {
+    fn has_passed_void(&self) -> bool {
         self.has_passed_void
     }
 
-    /// The end of the highest stretch that it has found to be void, trimmed or lost.
-    pub fn holes_end(&self) -> Offset {
+    fn holes_end(&self) -> Offset {
         self.holes_end
     }
 
-    pub fn follows(&self) -> bool {
+    fn follows(&self) -> bool {
         self.merge.order() != Order::Bounded
     }
 
-    /// The earlier leases that overlap `lease`, which the last batch was from.
-    pub fn overlaps_of(&self, lease: Option<Version>) -> &[Version] {
+    fn overlaps_of(&self, lease: Option<Version>) -> &[Version] {
         let described = self.idle.front().map_or(&[][..], |scan| scan.stream.locator().concurrent());
         described.iter().find(|it| Some(it.version) == lease).map_or(&[], |it| &it.overlaps)
     }
 
-    /// The next frames. `None` is the end. After an error, it can be asked again.
-    pub async fn next(&mut self) -> Result<Option<FrameBatch>, Error> {
+    async fn next(&mut self) -> Result<Option<FrameBatch>, Error> {
         loop {
             let batch = if self.lease_count() > 0 {
                 self.scan_leases().await?
@@ -130,7 +129,9 @@ impl FileScanner {
             }
         }
     }
+}
 
+impl FileScanner {
     fn lease_count(&self) -> usize {
         self.idle.len() + self.running.len()
     }
@@ -264,7 +265,7 @@ impl FileScanner {
     }
 
     fn advance(&mut self, lease: Option<Version>, stretch: Stretch) -> FrameBatch {
-        let Stretch { mut frames, end, finality, lease_floor } = stretch;
+        let Stretch { mut frames, end, finality, lease_floor, .. } = stretch;
         if !frames.is_empty() {
             self.may_skip_below = Offset(0);
         }

@@ -54,6 +54,8 @@ pub struct StreamOptions {
 /// Some consecutive frames of one chunk. There are none if the stream only crossed a gap.
 pub struct Stretch {
     pub frames: Vec<Frame>,
+    /// Their lease.
+    pub lease: Option<Version>,
     /// Where the stream goes on.
     pub end: Place,
     /// Whether a seal could yet cut the frames.
@@ -118,6 +120,7 @@ impl LeaseStream {
         let Self { finality, lease_floor, .. } = *self;
         Stretch {
             frames: Vec::new(),
+            lease: self.last_decoded.map(|(lease, _)| lease),
             end: self.stopped_at.unwrap_or(Place::boundary(self.at)),
             finality,
             lease_floor,

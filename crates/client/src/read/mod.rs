@@ -6,7 +6,7 @@
 //! 2. [`lease_stream`] reads one range of offsets. [`locate`] asks the coordinator and the primary where its bytes are,
 //!    [`visibility`] decides how much of that may be seen, and the result is a [`plan`]. [`decode`] verifies the frames.
 //! 3. [`merge`] decides which lease of a wide file goes next, and keeps the reader's [`position`]. [`file_scan`] runs
-//!    the streams for it.
+//!    the streams for it. A read in the order of numbers has [`numbered`] here instead.
 //! 4. [`dedup`] drops padding and duplicates.
 //! 5. [`unpack`] turns each [`frame`] into its records, and [`Reader`] gives out those and the [`cursor`].
 //!
@@ -30,6 +30,7 @@ mod lease_stream;
 mod lease_watch;
 mod locate;
 mod merge;
+mod numbered;
 mod offset_set;
 mod options;
 mod pipeline;
@@ -55,7 +56,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use protocol::messages::layout::Layout;
 use protocol::messages::namespace::Opened;
-use protocol::{Offset, Version};
+use protocol::{Offset, RecordNumber, Version};
 use runtime::Task;
 
 pub use self::cursor::Cursor;
@@ -96,6 +97,8 @@ pub struct Reader {
     ready_lease: Option<Version>,
     /// The position after the current batch.
     end: Position,
+    /// The same for a numbered read.
+    end_number: Option<RecordNumber>,
     /// Where the head was when the read began.
     start: Place,
     /// The cursor's origin, recent writers and provisional deliveries, which cover only the records that have been returned.
@@ -117,12 +120,28 @@ impl Client {
     /// cluster, and
     /// [`Error::AmbiguousOffset`] or [`Error::AmbiguousLast`] where the file was wide.
     pub async fn reader(&self, path: &str, options: ReadOptions) -> Result<Reader, Error> {
+        self.reader_of(self.open(path, false).await?, path, options).await
+    }
+
+    /// Like [`reader`](Self::reader), for a file that has been looked up. `path` only names it in errors.
+    pub(crate) async fn reader_of(
+        &self,
+        opened: Opened,
+        path: &str,
+        options: ReadOptions,
+    ) -> Result<Reader, Error> {
+        if options.is_numbered() {
+            let source = SourceFile {
+                allows_repeats: options.allow_repeats,
+                ..self.source(opened, options.give_up_after)
+            };
+            return Box::pin(source.numbered_reader(path, options)).await;
+        }
         if options.offset_order && !options.follow {
             return Err(Error::Invalid(
                 "offset order is for followers, since it waits for each lease to be sealed".to_owned(),
             ));
         }
-        let opened = self.open(path, false).await?;
         let as_of = if let Some(Stop::Cursor(cursor)) = &options.to { Some(cursor.clone()) } else { None };
         let amended = as_of.as_ref().map_or(*opened.amended, |cursor| cursor.amended);
         let source = SourceFile {
@@ -146,6 +165,7 @@ impl Client {
                     Origin { scanned_from: source.boundary_at_or_after(place), delivered_from: Offset(0) };
                 Cursor { origin: options.resumes.then_some(origin), ..cursor_at(Position::new(place)) }
             }
+            Start::Number(_) => unreachable!("such a read is numbered"),
             Start::Seek(offset) => cursor_at(Position::new(source.place_at(offset))),
             Start::Time(at) => cursor_at(source.position_at_time(at, time::Bound::Start).await?),
             Start::Beginning => {
@@ -213,6 +233,7 @@ impl Reader {
             ready_lease: None,
             start: start.head,
             end: start,
+            end_number: cursor.number,
             origin: cursor.origin,
             recent_writers: if cursor.origin.is_some() {
                 cursor.recent_writers
@@ -239,14 +260,19 @@ impl Reader {
 
     /// Like [`next`](Self::next), but the record stays the next one, and the cursor stays before it.
     pub async fn peek(&mut self) -> Result<Option<&Record>, Error> {
-        loop {
-            if self.ready.front().is_some() {
-                if let Err(error) = self.ready.peek() {
-                    self.skip_undecodable();
-                    return Err(error);
-                }
-                return self.ready.peek().map(Some);
-            }
+        if !self.fill().await? {
+            return Ok(None);
+        }
+        if let Err(error) = self.ready.peek() {
+            self.skip_undecodable();
+            return Err(error);
+        }
+        self.ready.peek().map(Some)
+    }
+
+    /// Waits until some frame is ready to be unpacked. Returns false at the end.
+    async fn fill(&mut self) -> Result<bool, Error> {
+        while self.ready.front().is_none() {
             if let Some((lease_start, last)) = self.committed_delivery() {
                 self.provisional_deliveries.handle_committed(lease_start, last);
                 let is_unfinished = |version| self.end.leases.iter().any(|lease| lease.version == version);
@@ -256,23 +282,26 @@ impl Reader {
             self.last_returned = None;
             self.prune_provisional_deliveries(self.pipeline.source.client.config().finalize_timeout);
             self.pipeline.last_offsets.lock().clone_from(self.provisional_deliveries.last_offsets());
-            let RecordBatch { deliveries, lease, start, end, finality } = match self.pipeline.next().await? {
-                Step::Batch(batch) => batch,
-                Step::End => return Ok(None),
-                Step::Restart => {
-                    self.pruning = None;
-                    self.pipeline.start(self.cursor());
-                    continue;
-                }
-            };
+            let RecordBatch { deliveries, lease, start, end, finality, next_number } =
+                match self.pipeline.next().await? {
+                    Step::Batch(batch) => batch,
+                    Step::End => return Ok(false),
+                    Step::Restart => {
+                        self.pruning = None;
+                        self.pipeline.start(self.cursor());
+                        continue;
+                    }
+                };
             self.ready = Unpacker::new(deliveries);
             self.ready_finality = finality;
             self.ready_lease = lease;
             self.start = start;
             self.end = end;
+            self.end_number = next_number;
             // A reader that takes only one batch prunes its cursor too.
             self.finish_pruning();
         }
+        Ok(true)
     }
 
     /// Returns the next record if it is already buffered, without waiting. `None` is not the end of the file, but it
@@ -300,6 +329,9 @@ impl Reader {
     /// The cursor's origin once the next record, which is from `frame`, has been returned.
     #[inline]
     fn origin_after(&self, frame: &Frame) -> Origin {
+        if frame.number.is_some() {
+            return self.origin.unwrap_or(Origin::at(frame.offset)).lowered_to(frame.offset);
+        }
         let origin = self.origin.unwrap_or_else(|| self.origin_given(frame));
         self.pipeline.pending().map_or(origin, |amendment| origin.lowered_to(amendment.offsets.start))
     }
@@ -324,9 +356,16 @@ impl Reader {
             origin: self.origin,
             recent_writers: self.recent_writers.saved(),
             amended: self.pipeline.amended,
+            number: self.next_number(),
             provisional_deliveries,
             ..self.pipeline.source.cursor_at(self.position())
         }
+    }
+
+    /// In a read in the order of numbers, the number to resume from with [`Start::Number`]. It is past the last record that was
+    /// returned, and past any duplicates and leaps that have been found to follow that.
+    pub fn next_number(&self) -> Option<RecordNumber> {
+        self.ready.front().map_or(self.end_number, |next| next.frame.number)
     }
 
     /// A watch by which a follower's caller can tell a wait for a seal from a quiet file.
@@ -348,7 +387,9 @@ impl Reader {
 
     fn position(&self) -> Position {
         let mut position = self.end.clone();
-        if let Some(next) = self.ready.front().filter(|_| !self.is_catching_up()) {
+        if let Some(next) =
+            self.ready.front().filter(|next| !self.is_catching_up() && next.frame.number.is_none())
+        {
             *position.place_mut(self.ready_lease) = next.frame.place();
         }
         position

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::Offset;
+use protocol::{Offset, RecordNumber};
 
 use super::Cursor;
 
@@ -35,6 +35,8 @@ pub enum Start {
     /// That many records before the end. Where the file was wide, and some of them may be older than a record that is
     /// left out, this is refused with [`Error::AmbiguousLast`](crate::Error::AmbiguousLast) (W7).
     Last(u64),
+    /// The first record with this number or a higher one. It implies [`number_order`](ReadOptions::number_order).
+    Number(RecordNumber),
 }
 
 /// Where a [`Reader`](crate::Reader) stops, or a trim does.
@@ -48,6 +50,9 @@ pub enum Stop {
     Time(std::time::SystemTime),
     /// Where the reader that gave this cursor had got to.
     Cursor(Cursor),
+    /// Before the first record with this number or a higher one. It implies [`number_order`](ReadOptions::number_order), and
+    /// a trim refuses it.
+    Number(RecordNumber),
 }
 
 /// The settings of one [`Reader`](crate::Reader), for [`Client::reader`](crate::Client::reader). The default reads the
@@ -84,8 +89,18 @@ pub struct ReadOptions {
     /// the reader has returned itself or that is out of order, and no longer once it has passed a frame that was given up on.
     ///
     /// It also goes on without the records of [`Error::Lost`](crate::Error::Lost), and goes back for those of
-    /// [`Error::Missed`](crate::Error::Missed). No start implies either.
+    /// [`Error::Missed`](crate::Error::Missed). No start implies either. It passes [`Error::Leapt`](crate::Error::Leapt) too.
     pub allow_repeats: bool,
+    /// Read in the order of the records' [numbers](crate::Record::number), which all readers share however wide the file is.
+    /// A follower of a wide file then lags by about a second. Offsets can't bound such a read.
+    pub number_order: bool,
+    /// Look back as far as it takes, but return a resent record whose first copy is gone, and not
+    /// [`Error::MayRepeat`](crate::Error::MayRepeat) or [`Error::OutOfOrder`](crate::Error::OutOfOrder). Consumers read so.
+    #[doc(hidden)]
+    pub at_least_once: bool,
+    /// A numbered read passes trimmed numbers in silence, as long as none has been trimmed from this one on.
+    #[doc(hidden)]
+    pub skip_trimmed_below: RecordNumber,
 }
 
 impl Default for ReadOptions {
@@ -100,6 +115,9 @@ impl Default for ReadOptions {
             hold_back_for: Duration::ZERO,
             resumes: false,
             allow_repeats: false,
+            number_order: false,
+            at_least_once: false,
+            skip_trimmed_below: RecordNumber(0),
         }
     }
 }

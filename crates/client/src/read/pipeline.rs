@@ -21,6 +21,7 @@ use super::file_scan::FileScanner;
 use super::last::Estimate;
 use super::last_reader::{LastReader, Request};
 use super::merge::Order;
+use super::numbered::NumberedReader;
 use super::offset_set::OffsetSet;
 use super::position::Position;
 use super::retried::RetriedBatches;
@@ -123,6 +124,10 @@ impl Pipeline {
     pub fn start(&mut self, cursor: Cursor) {
         let outdated = Arc::new(Notify::new());
         self.source.known_amendment = Some((amendments::last_version(&self.amendments), outdated.clone()));
+        if cursor.number.is_some() {
+            // Numbers leap at each amendment, so such a reader deals with it when it gets there (T5).
+            self.amended = amendments::last_version(&self.amendments);
+        }
         self.source.hidden = self.hidden_offsets(&cursor);
         self.source.given_up = self.stops(AmendmentKind::GivenUp);
         self.source.lost_ends = self.stops(AmendmentKind::LostEnd);
@@ -142,7 +147,11 @@ impl Pipeline {
         if let Some(as_of) = &self.query.as_of {
             unread_offsets(&self.amendments, as_of).ranges().iter().for_each(|it| hidden.insert(it.clone()));
         }
-        let began = cursor.origin.map_or(cursor.offset(), |origin| origin.scanned_from.min(cursor.offset()));
+        let began = match cursor.number {
+            // A numbered reader judges the copies in every reopened range by their numbers.
+            Some(_) => Offset(u64::MAX),
+            None => cursor.origin.map_or(cursor.offset(), |origin| origin.scanned_from.min(cursor.offset())),
+        };
         for Amendment { offsets, kind, .. } in &self.amendments {
             let AmendmentKind::Reopened { successors_from, .. } = *kind else { continue };
             let is_beyond = offsets.end < began || successors_from <= began;
@@ -201,6 +210,10 @@ impl Pipeline {
 
     fn read_on(&self, cursor: Cursor) -> Batches {
         let Query { options, to, delivered_mode, may_skip_below, last, .. } = &self.query;
+        if cursor.number.is_some() {
+            let numbered = NumberedReader::new(&self.source, options, cursor);
+            return stream::unfold(numbered, |mut it| async { Some((it.next().await, it)) }).boxed();
+        }
         let has_returned_none = cursor.origin.is_none();
         if let Some((count, end, estimate)) = last.clone().filter(|_| has_returned_none) {
             let request = Request {

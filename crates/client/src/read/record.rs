@@ -32,6 +32,17 @@ pub struct Record {
     pub headers: Headers,
 }
 
+impl Record {
+    /// The size of its data, its key and its headers together.
+    #[inline]
+    pub fn appended_bytes(&self) -> usize {
+        let headers = self.headers.iter().map(|(name, value)| name.len() + value.len());
+        self.data.len()
+            + self.key.as_ref().map_or(0, Bytes::len)
+            + if self.headers.is_empty() { 0 } else { headers.sum() }
+    }
+}
+
 /// What sort of frame a [`Record`] came from. A reader returns duplicates and pads only if
 /// [`ReadOptions::frames`](crate::ReadOptions::frames) is set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -31,20 +31,25 @@ impl SourceFile {
 
     /// The same, with the range from the start to the commit mark of each open lease that has unrecorded frames.
     async fn find_end_and_marks(&self) -> Result<(Position, Vec<Range<Offset>>), Error> {
+        let (list, marks) = self.find_marks().await?;
+        Ok(self.end_of(list, marks))
+    }
+
+    /// The leases that were open at one moment, and the commit mark that each has reached since (W5).
+    pub async fn find_marks(&self) -> Result<(LeaseList, Vec<Offset>), Error> {
         let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
         loop {
-            let timeout = self.give_up_after.min(self.client.config().timeout);
-            let list = self.client.call_within(&ListLeases { file: self.file }, timeout).await?;
+            let list = self.call(&ListLeases { file: self.file }).await?;
             retries.handle_version(list.version);
-            match self.end_of(list).await {
-                Ok(end) => return Ok(end),
+            match self.marks_of(list).await {
+                Ok(found) => return Ok(found),
                 Err(error) => retries.handle_failure(error).await?,
             }
         }
     }
 
     /// Asks every lease of one list for its commit mark (W5). A skipped lease acknowledges no more, and is passed.
-    async fn end_of(&self, mut list: LeaseList) -> Result<(Position, Vec<Range<Offset>>), Error> {
+    async fn marks_of(&self, mut list: LeaseList) -> Result<(LeaseList, Vec<Offset>), Error> {
         list.leases.retain(|it| !it.is_skipped);
         if let Some(ending) = list.leases.iter().find(|it| !it.is_open) {
             return Err(Error::Unsealed { offset: self.chunk_size.start_of(ending.lease.unrecorded) });
@@ -56,7 +61,10 @@ impl SourceFile {
         };
         // A failure cancels none of the other calls, so that one round finds every primary that is out of reach.
         let marks = join_all(list.leases.iter().map(ask)).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        Ok((list, marks))
+    }
 
+    fn end_of(&self, list: LeaseList, marks: Vec<Offset>) -> (Position, Vec<Range<Offset>>) {
         let mut end = Position::at_version(self.chunk_size.start_of(list.next), list.version);
         let mut committed = Vec::new();
         for (UnsealedLease { lease, concurrent, .. }, mark) in list.leases.iter().zip(marks) {
@@ -71,7 +79,7 @@ impl SourceFile {
             }
         }
         end.leases.retain(|lease| !lease.is_finished());
-        Ok((end, committed))
+        (end, committed)
     }
 
     /// The start of the last chunk that may hold something before `offset`, and its lease. Indices can skip by
@@ -180,6 +188,10 @@ impl Client {
         let amended = *opened.amended;
         let source = self.source(opened, self.config().timeout);
         source.check_cursor(since, path)?;
+        if let Some(number) = since.number {
+            let end = source.cursor_at_number(source.end_number().await?.max(number));
+            return Ok(Cursor { origin: Some(Origin::at(Offset(0))), ..end });
+        }
         let start = since.position();
         let (end, committed) = source.find_end_and_marks().await?;
         source.await_finalized(start.lowest()..end.head.offset).await?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use protocol::level::Added;
 use protocol::messages::amendments::{Amendment, ListAmendments};
 use protocol::messages::layout::{Layout, LayoutTail, Locate};
-use protocol::{ChunkIndex, ChunkSize, ClusterId, ConcurrentLease, FileId, Offset, Version};
+use protocol::{ChunkIndex, ChunkSize, ClusterId, ConcurrentLease, FileId, Offset, Request, Version};
 use tokio::sync::Notify;
 
 use super::Cursor;
@@ -44,17 +44,26 @@ pub struct SourceFile {
 }
 
 impl SourceFile {
-    pub async fn locate(&self, from: ChunkIndex, limit: u32) -> Result<Layout, Error> {
-        let limit = limit.clamp(1, self.client.config().locate_chunks);
-        let timeout = self.give_up_after.min(self.client.config().timeout);
-        let layout = self.client.call_within(&Locate { file: self.file, from, limit }, timeout).await?;
-        if layout.cluster != self.cluster {
+    /// Asks the coordinator, for no longer than the reader waits.
+    pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, Error> {
+        self.client.call_within(request, self.give_up_after.min(self.client.config().timeout)).await
+    }
+
+    pub fn check_cluster(&self, answering: ClusterId) -> Result<(), Error> {
+        if answering != self.cluster {
             return Err(Error::Invalid(format!(
-                "the reader or split is for cluster {}, but this is cluster {}; check the coordinators' address, or \
+                "the reader or split is for cluster {}, but this is cluster {answering}; check the coordinators' address, or \
                  open the file again",
-                self.cluster, layout.cluster
+                self.cluster
             )));
         }
+        Ok(())
+    }
+
+    pub async fn locate(&self, from: ChunkIndex, limit: u32) -> Result<Layout, Error> {
+        let limit = limit.clamp(1, self.client.config().locate_chunks);
+        let layout = self.call(&Locate { file: self.file, from, limit }).await?;
+        self.check_cluster(layout.cluster)?;
         if let Some((version, outdated)) = &self.known_amendment
             && *version != *layout.amended
         {
@@ -66,8 +75,7 @@ impl SourceFile {
     }
 
     pub async fn list_amendments(&self) -> Result<Vec<Amendment>, Error> {
-        let timeout = self.give_up_after.min(self.client.config().timeout);
-        self.client.call_within(&ListAmendments { file: self.file, added: Added }, timeout).await
+        self.call(&ListAmendments { file: self.file, added: Added }).await
     }
 
     pub fn cursor_at(&self, position: Position) -> Cursor {

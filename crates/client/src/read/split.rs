@@ -2,18 +2,20 @@
 
 use std::ops::Range;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use protocol::messages::amendments::AmendmentKind;
 use protocol::messages::namespace::Opened;
-use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, Version};
+use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, RecordNumber, Version};
 use serde::{Deserialize, Serialize};
 
 use super::cursor::Origin;
 use super::locate::Locator;
+use super::numbered::splits::NumberedPart;
 use super::pipeline::Query;
 use super::plan::{Extent, Finality, ReadPlan};
 use super::position::{LeasePosition, Position};
 use super::visibility::ReadMode;
-use super::{Cursor, ReadOptions, Reader, Start};
+use super::{Cursor, ReadOptions, Reader, Start, Stop};
 use crate::{Client, Error};
 
 /// A range of a file, for one worker of a batch job. Between them, a file's splits give each of its records once, or
@@ -52,16 +54,90 @@ pub struct Split {
     /// The version of the file's last amendment when the splits were made. They all see the file as it was then.
     #[serde(default)]
     amended: Version,
+    /// The path that its file had when the splits were made.
+    #[serde(default)]
+    pub path: String,
+    #[serde(default)]
+    numbered: Option<NumberedPart>,
 }
 
+impl Split {
+    /// The numbers of a split that [`Client::splits_by_number`] made. Such a split has no offsets and names no servers.
+    pub fn numbers(&self) -> Option<Range<RecordNumber>> {
+        self.numbered.as_ref().map(|part| part.numbers.clone())
+    }
+}
+
+/// How many of a directory's files are split at once.
+const FILES_AT_ONCE: usize = 32;
+
 impl Client {
-    /// Divides all that has been acknowledged into runs of whole chunks, of about `target_bytes` each.
+    /// Divides all that has been acknowledged into runs of whole chunks, of about `target_bytes` each. For a directory,
+    /// it divides every file beneath that, in the order of their paths.
     ///
     /// A record in a provisional chunk (S13) might be delivered by one split, truncated, and then not found by the
     /// next split's look-back. So this waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) for such a
     /// chunk to be finalized, and otherwise makes one split of it and all that follows.
     pub async fn splits(&self, path: &str, target_bytes: u64) -> Result<Vec<Split>, Error> {
-        let opened = self.open(path, false).await?;
+        self.split_each(self.files_at(path).await?, |opened, _| self.splits_of(opened, target_bytes)).await
+    }
+
+    /// Divides a read [in the order of numbers](ReadOptions::number_order) into ranges of numbers, of about `target_bytes` each.
+    /// Each file has its own numbers, so a directory can't be bounded by any.
+    pub async fn splits_by_number(
+        &self,
+        path: &str,
+        from: Start,
+        to: Option<Stop>,
+        target_bytes: u64,
+    ) -> Result<Vec<Split>, Error> {
+        let options = &ReadOptions { from, to, ..ReadOptions::default() };
+        let paths = if options.is_numbered() { vec![path.to_owned()] } else { self.files_at(path).await? };
+        let split = |opened: Opened, path: String| async move {
+            let source = self.source(opened.clone(), self.config().timeout);
+            let parts = source.numbered_parts(&path, options.clone(), target_bytes).await?;
+            let bare = Splitter::new(opened, 0).bare_split(Range::default());
+            Ok(parts
+                .into_iter()
+                .map(|(part, bytes)| Split { numbered: Some(part), bytes, ..bare.clone() })
+                .collect())
+        };
+        self.split_each(paths, split).await
+    }
+
+    async fn split_each<F>(
+        &self,
+        paths: Vec<String>,
+        split: impl Fn(Opened, String) -> F,
+    ) -> Result<Vec<Split>, Error>
+    where
+        F: Future<Output = Result<Vec<Split>, Error>>,
+    {
+        let split = &split;
+        let of_each_file = stream::iter(paths).map(|path| async move {
+            let splits = split(self.open(&path, false).await?, path.clone()).await?;
+            Ok(Vec::from_iter(splits.into_iter().map(|split| Split { path: path.clone(), ..split })))
+        });
+        of_each_file.buffered(FILES_AT_ONCE).try_concat().await
+    }
+
+    /// The path itself if it is a file's, and otherwise the paths of all the files beneath it, in order.
+    pub async fn files_at(&self, path: &str) -> Result<Vec<String>, Error> {
+        let (mut files, mut unvisited) = (Vec::new(), vec![(path.to_owned(), self.stat(path).await?)]);
+        while let Some((path, entry)) = unvisited.pop() {
+            if entry.file.is_some() {
+                files.push(path);
+                continue;
+            }
+            let entries = self.list(&path).await?.into_iter().rev();
+            unvisited.extend(
+                entries.map(|entry| (format!("{}/{}", path.trim_end_matches('/'), entry.name), entry)),
+            );
+        }
+        Ok(files)
+    }
+
+    async fn splits_of(&self, opened: Opened, target_bytes: u64) -> Result<Vec<Split>, Error> {
         let mut locator =
             Locator::new(self.source(opened.clone(), self.config().timeout), ReadMode::Snapshot);
         let mut splitter = Splitter::new(opened.clone(), target_bytes);
@@ -121,6 +197,9 @@ impl Client {
             options.give_up_after,
         );
         source.allows_repeats = split.allow_repeats;
+        if let Some(part) = &split.numbered {
+            return Ok(source.read_numbered_part(part));
+        }
         let from = Position::new(source.place_at(split.from));
         let mut cursor = Cursor {
             origin: Some(Origin::at(split.origin)),
@@ -178,6 +257,8 @@ impl Splitter {
             marks: Vec::new(),
             open_before: Vec::new(),
             amended: *self.opened.amended,
+            path: String::new(),
+            numbered: None,
         }
     }
 

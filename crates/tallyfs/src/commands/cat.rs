@@ -2,9 +2,9 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use client::{ReadOptions, Start, Stop};
-use protocol::{FilePath, Offset};
+use protocol::{FilePath, Offset, RecordNumber};
 
-use crate::bounds::{Seek, advise, warn_of_order};
+use crate::bounds::{Seek, advise, check_numbers, warn_of_order};
 use crate::cursor_file::CursorFile;
 use crate::cursor_output::print_and_save;
 use crate::output::Unwritable;
@@ -27,6 +27,16 @@ pub struct Cat {
     /// Stop before the first record at or after this offset
     #[arg(long, value_name = "OFFSET", value_parser = units::offset, group = "offsets")]
     to: Option<Offset>,
+    /// Start with the first record that has this number or a higher one. It implies --order number
+    #[arg(long, value_name = "N", value_parser = units::record_number, conflicts_with_all = ["at", "offsets", "frames"])]
+    from_number: Option<RecordNumber>,
+    /// Stop before this number. It implies --order number
+    #[arg(long, value_name = "N", value_parser = units::record_number)]
+    #[arg(conflicts_with_all = ["at", "offsets", "frames", "to_cursor"])]
+    to_number: Option<RecordNumber>,
+    /// Read in this order, and not in that of offsets
+    #[arg(long, conflicts_with_all = ["at", "offsets", "frames"])]
+    order: Option<Order>,
     #[command(flatten)]
     seek: Seek,
     /// Go on from the place saved in this file, if there is one, and save the new place: each run gets only what is new
@@ -52,6 +62,12 @@ pub struct Cat {
     allow_repeats: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Order {
+    /// Rising numbers, the one order that all readers share. JSON shows each record's number
+    Number,
+}
+
 impl Cat {
     pub async fn run(self, global: &Global) -> Result<()> {
         let format = Format::choose(self.format, global.json || self.frames);
@@ -62,23 +78,28 @@ impl Cat {
                 .map_err(Unwritable)?;
             return printer.flush();
         }
+        check_numbers(self.from_number, self.to_number)?;
         let cursor_file = self.cursor.as_deref().map(CursorFile::open).transpose()?;
         let saved = cursor_file.as_ref().and_then(CursorFile::saved).cloned();
         let from = saved.map(Start::Cursor).or(self.from.map(|offset| self.seek.start(offset)));
         let to_cursor = self.to_cursor.as_deref().map(CursorFile::read).transpose()?;
         let options = ReadOptions {
-            from: from.unwrap_or(Start::Beginning),
-            to: to_cursor.map(Stop::Cursor).or(self.to.map(|offset| self.seek.stop(offset))),
+            number_order: self.order == Some(Order::Number),
+            from: from.or(self.from_number.map(Start::Number)).unwrap_or(Start::Beginning),
+            to: to_cursor
+                .map(Stop::Cursor)
+                .or(self.to.map(|offset| self.seek.stop(offset)))
+                .or(self.to_number.map(Stop::Number)),
             frames: self.frames,
             allow_repeats: self.allow_repeats,
             ..global.cluster.read_options()
         };
-        let (client, from) = (global.cluster.connect().await?, options.from.clone());
-        let reader = client.reader(self.path.as_str(), options).await;
+        let client = global.cluster.connect().await?;
+        let reader = client.reader(self.path.as_str(), options.clone()).await;
         let instead = "go back to --from 0 or an offset that was accepted, keep the place with --cursor FILE, and stop \
                        with --to-cursor FILE. For one record, use --at";
         let mut reader = reader.map_err(|error| advise(error, instead))?;
-        warn_of_order(&client, &self.path, &from).await;
+        warn_of_order(&client, &self.path, &options).await;
         if let Some(cursor_file) = cursor_file {
             let was_interrupted = print_and_save(&mut reader, format, cursor_file).await?;
             ensure!(

@@ -2,9 +2,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use client::{Error, ReadOptions, Start};
-use protocol::{FilePath, Offset};
+use protocol::{FilePath, Offset, RecordNumber};
 
-use crate::bounds::{Seek, advise, warn_of_order};
+use crate::bounds::{Seek, advise, check_numbers, warn_of_order};
 use crate::cursor_file::CursorFile;
 use crate::cursor_output::print_and_save;
 use crate::output::say;
@@ -27,10 +27,16 @@ pub struct Tail {
     /// Start at this offset instead
     #[arg(long, value_name = "OFFSET", value_parser = units::offset, conflicts_with = "records", group = "offsets")]
     from: Option<Offset>,
+    /// Start at this record's number instead. It implies --order number
+    #[arg(long, value_name = "N", value_parser = units::record_number, conflicts_with_all = ["records", "from"])]
+    from_number: Option<RecordNumber>,
+    /// Stop before this number. It implies --order number
+    #[arg(long, value_name = "N", value_parser = units::record_number, conflicts_with = "from")]
+    to_number: Option<RecordNumber>,
     #[command(flatten)]
     seek: Seek,
-    /// The order in which to follow a wide file [default: writer]
-    #[arg(long, requires = "follow")]
+    /// The order in which to read a wide file [default: writer]
+    #[arg(long, requires_ifs = [("writer", "follow"), ("offset", "follow")])]
     order: Option<Order>,
     /// Resume from the place saved in this file, if there is one, and keep it up to date
     ///
@@ -59,6 +65,8 @@ enum Order {
     Writer,
     /// Rising offsets, so that --from --seek can resume from any of them. It lags by up to a lease's life
     Offset,
+    /// Rising numbers, the one order that all readers share. On a wide file it lags by about a second
+    Number,
 }
 
 impl Tail {
@@ -79,22 +87,27 @@ impl Tail {
 
     /// Prints from `start`, or else from where the arguments say.
     async fn print(&self, global: &Global, start: Option<Start>) -> Result<()> {
+        check_numbers(self.from_number, self.to_number)?;
         let cursor_file = self.cursor.as_deref().map(CursorFile::open).transpose()?;
         let saved = cursor_file.as_ref().and_then(CursorFile::saved).cloned();
         let from = start.or(saved.map(Start::Cursor)).or(self.from.map(|offset| self.seek.start(offset)));
         let options = ReadOptions {
-            from: from.unwrap_or(Start::Last(self.records.unwrap_or(10))),
+            number_order: self.order == Some(Order::Number),
+            from: from
+                .or(self.from_number.map(Start::Number))
+                .unwrap_or(Start::Last(self.records.unwrap_or(10))),
+            to: self.to_number.map(Stop::Number),
             follow: self.follow,
             allow_repeats: self.allow_repeats,
             offset_order: self.order == Some(Order::Offset),
             ..global.cluster.read_options()
         };
-        let (client, from) = (global.cluster.connect().await?, options.from.clone());
-        let reader = client.reader(self.path.as_str(), options).await;
+        let client = global.cluster.connect().await?;
+        let reader = client.reader(self.path.as_str(), options.clone()).await;
         let instead =
             "go back to --from 0 or an offset that was accepted, and keep the place with --cursor FILE";
         let mut reader = reader.map_err(|error| advise(error, instead))?;
-        warn_of_order(&client, &self.path, &from).await;
+        warn_of_order(&client, &self.path, &options).await;
         let mut seal_watch = reader.seal_watch();
         let _reporting = runtime::Task::spawn(async move {
             loop {

@@ -30,6 +30,7 @@ pub(crate) mod one_history;
 pub(crate) mod one_number;
 mod one_primary;
 pub(crate) mod read_once;
+pub(crate) mod readers_agree;
 mod same_bytes;
 pub(crate) mod saved_on_three;
 pub(crate) mod stops;

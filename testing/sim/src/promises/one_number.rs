@@ -24,6 +24,7 @@ pub(crate) struct SeenNumbers {
     bases: BTreeMap<Version, RecordNumber>,
     /// Each coordinator's next number, when it was last looked at.
     next: BTreeMap<String, RecordNumber>,
+    pub reads: super::readers_agree::NumberedReads,
 }
 
 impl Cluster {
@@ -107,6 +108,22 @@ impl Cluster {
 pub(crate) fn on_number(cluster: &Cluster, file: FileId, number: RecordNumber, offset: Offset) {
     let known = *cluster.wire_state.borrow_mut().file(file).numbers.records.entry(number).or_insert(offset);
     require!(known == offset, "number {number} of file {file} names both offset {known} and offset {offset}");
+}
+
+/// The lowest offset that any copy of the record at `offset` may have.
+pub(crate) fn first_sent(cluster: &Cluster, file: FileId, offset: Offset) -> Offset {
+    let (wire_state, index) = (cluster.wire_state.borrow(), cluster.chunk_size().index_of(offset));
+    let chunk =
+        wire_state.chunks.iter().rfind(|(handle, _)| handle.lease.file == file && handle.index == index);
+    let mut end = cluster.chunk_size().start_of(index);
+    let header = chunk.into_iter().flat_map(|(_, chunk)| frames(&chunk.bytes)).find(|(header, _)| {
+        end = end + header.frame_bytes() as u64;
+        offset < end
+    });
+    match header.map(|(header, _)| header.kind) {
+        Some(protocol::frame::Kind::Resent { look_back_to }) => look_back_to,
+        _ => offset,
+    }
 }
 
 fn observe(cluster: &Cluster, member: &str, catalog: &Catalog, file: FileId) {

@@ -2,6 +2,7 @@
 
 mod cursors;
 mod namespace;
+mod numbered_readers;
 mod numbers;
 pub(crate) mod readers;
 mod scripted_reader;

@@ -8,6 +8,7 @@ use checker::{Read, ReadStart};
 use client::{Client, Error, ReadOptions, Reader, Record, Start, Stop};
 use protocol::Offset;
 use protocol::messages::amendments::AmendmentKind;
+use protocol::messages::numbers::LeapCause;
 
 use crate::history::{RecordId, RecordedRead};
 use crate::promises::read_once;
@@ -162,6 +163,15 @@ impl<'a> FileReader<'a> {
             Error::Lost { from, .. } => {
                 self.cluster.wire_state.borrow_mut().file(self.file.id).given_up.contains(from)
             }
+            Error::NumberTrimmed { .. } => released_below > Offset(0),
+            Error::Leapt { cause, .. } => match cause {
+                LeapCause::GivenUp => {
+                    !self.cluster.wire_state.borrow_mut().file(self.file.id).given_up.is_empty()
+                }
+                LeapCause::TrimmedLease => released_below > Offset(0),
+                LeapCause::LostHistory => self.cluster.may_have_lost_history.get(),
+                LeapCause::DestroyedLease | LeapCause::AbsentDisk | LeapCause::Reopened => false,
+            },
             Error::AmbiguousLast => {
                 !self.cluster.wire_state.borrow_mut().file(self.file.id).concurrent.is_empty()
             }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use client::{AppendOptions, Client};
+use client::{AppendOptions, Client, Error, ReadOptions};
 use protocol::level::{Added, Level};
 use protocol::messages::housekeeping::{GetRepairInfo, GiveUp};
 use protocol::messages::layout::ListLeases;
@@ -14,6 +14,7 @@ use runtime::sleep;
 use tallyfs_sim::{Cluster, Settings, Stop};
 
 use crate::hidden_losses::story::{self, *};
+use crate::numbered_reads::{expect_by_number, numbered, read_numbered};
 use crate::rolled_back_coordinators::{accept_loss, roll_back};
 
 fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client) + Send + 'static) {
@@ -41,6 +42,19 @@ async fn leaps_at_rest(cluster: &Cluster) -> Vec<LeapCause> {
         }
     }
     cluster.check_numbers(cluster.files()[0].id).unwrap().iter().map(|leap| leap.cause).collect()
+}
+
+/// A reader stops at a leap after these letters, and gets all the others if it allows repeats.
+async fn expect_leap(client: &Client, before: &str, cause: LeapCause, all: &str) {
+    let (letters, error) = read_numbered(client, numbered()).await;
+    assert!(
+        letters == before && matches!(error, Some(Error::Leapt { cause: it, .. }) if it == cause),
+        "{letters}, {error:?}"
+    );
+    assert_eq!(
+        read_numbered(client, ReadOptions { allow_repeats: true, ..numbered() }).await,
+        (all.to_owned(), None)
+    );
 }
 
 #[test]
@@ -83,6 +97,7 @@ fn the_numbers_of_an_absent_disks_records_go_to_no_others() {
         assert!(client.call(&AwaitNumbered { added: Added, file, version, marks }).await.unwrap().is_some());
         assert_eq!(count_numbered(cluster, &client).await, 8);
         assert_eq!(leaps_at_rest(cluster).await, [AbsentDisk, Reopened]);
+        expect_by_number(&client, "abABcdef").await;
     });
 }
 
@@ -102,6 +117,7 @@ fn the_records_after_a_void_get_new_numbers() {
         client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
         assert_eq!(leaps_at_rest(cluster).await, [GivenUp]);
         assert_eq!(count_numbered(cluster, &client).await, 3);
+        expect_leap(&client, "a", GivenUp, "acd").await;
     });
 }
 
@@ -126,6 +142,7 @@ fn numbers_wait_for_a_skipped_lease_until_it_is_trimmed_or_its_disks_are_destroy
                 sleep(3 * SECOND).await;
                 let page = client.call(&runs_from(cluster, 3)).await.unwrap();
                 assert_eq!((page.leaps[0].cause, page.runs[0].count), (cause, 2));
+                expect_leap(&client, "", cause, "AB").await;
             }
             client.trim(PATH, &past_lease).await.unwrap();
             let page = client.call(&runs_from(cluster, 3)).await.unwrap();

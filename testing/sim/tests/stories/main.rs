@@ -19,6 +19,7 @@ mod leaps;
 mod limits;
 mod network_faults;
 mod numbered_batches;
+mod numbered_reads;
 mod operators;
 mod permanent_faults_and_attacks;
 mod readers;

@@ -247,6 +247,11 @@ impl DuplicateFilter {
         self.holes.handle_passed(holes_end);
     }
 
+    /// Notes offsets that the reader was taken to have passed, and of which it will show every frame after all.
+    pub(super) fn handle_ahead(&mut self, offsets: &OffsetSet) {
+        offsets.ranges().iter().for_each(|range| self.uncovered.remove(range.clone()));
+    }
+
     /// Has a record count as a first copy where it would be unknown or late, or take too long to tell.
     pub(crate) fn with_repeats_allowed(self, allows_repeats: bool) -> Self {
         Self { repeats: if allows_repeats { Repeats::Allowed } else { Repeats::Forbidden }, ..self }

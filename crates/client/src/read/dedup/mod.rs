@@ -19,7 +19,7 @@ pub(super) mod writer_run;
 use std::collections::{BTreeSet, VecDeque};
 
 use protocol::frame::{Header, Kind};
-use protocol::{Sequence, Version, WriterId};
+use protocol::{Offset, RecordNumber, Sequence, Version, WriterId};
 
 use self::filter::{Classification, DuplicateFilter};
 use self::lateness::Repeats;
@@ -42,6 +42,36 @@ use crate::Error;
 /// If look-backs find many writers, the filter may grow to this many times `Config::remembered_writers`.
 const WRITERS_GROWTH_FACTOR_MAX: usize = 16;
 
+/// The stage before the filter, which gives each writer's frames in order.
+pub trait FrameSource {
+    /// The next frames. `None` is the end. After an error, it can be asked again.
+    fn next(&mut self) -> impl Future<Output = Result<Option<FrameBatch>, Error>> + Send;
+
+    /// Every frame that this has passed has been returned, or was before the start.
+    fn position(&self) -> &Position;
+
+    /// In a numbered read, every lower number has been returned or passed.
+    fn next_number(&self) -> Option<RecordNumber> {
+        None
+    }
+
+    /// The offsets that its first position had passed, and that it has now found to be after its start.
+    fn take_newly_ahead(&mut self) -> OffsetSet {
+        OffsetSet::default()
+    }
+
+    fn follows(&self) -> bool;
+
+    /// Whether it has passed a frame that an operator gave up on, in any lease.
+    fn has_passed_void(&self) -> bool;
+
+    /// The end of the highest stretch that it has found to be void, trimmed or lost.
+    fn holes_end(&self) -> Offset;
+
+    /// The earlier leases that overlap `lease`, which the last batch was from.
+    fn overlaps_of(&self, lease: Option<Version>) -> &[Version];
+}
+
 /// Some deduplicated records of one lease, and the position after them.
 pub struct RecordBatch {
     pub deliveries: Vec<Delivery>,
@@ -51,6 +81,8 @@ pub struct RecordBatch {
     pub start: Place,
     pub end: Position,
     pub finality: Finality,
+    /// In a numbered read, the number to go on from after them.
+    pub next_number: Option<RecordNumber>,
 }
 
 impl RecordBatch {
@@ -63,11 +95,11 @@ impl RecordBatch {
     }
 }
 
-/// Reads frames from a [`FileScanner`] through a [`DuplicateFilter`], and runs the look-backs that the filter asks
+/// Reads frames from a [`FrameSource`] through a [`DuplicateFilter`], and runs the look-backs that the filter asks
 /// for.
-pub struct DedupReader {
+pub struct DedupReader<S = FileScanner> {
     source: SourceFile,
-    scan: FileScanner,
+    scan: S,
     /// The rest of the scan's last batch.
     unclassified: VecDeque<Frame>,
     /// The concurrent lease that the batch is from.
@@ -82,11 +114,11 @@ pub struct DedupReader {
     pub counted_resends: BTreeSet<(WriterId, Sequence)>,
 }
 
-impl DedupReader {
+impl<S: FrameSource> DedupReader<S> {
     /// The last three arguments are what a cursor says of the readers that this one is resumed from.
     pub fn new(
         source: &SourceFile,
-        scan: FileScanner,
+        scan: S,
         origin: Option<Origin>,
         provisional_deliveries: ProvisionalDeliveries,
         recent_writers: RecentWriters,
@@ -123,18 +155,13 @@ impl DedupReader {
         if self.source.allows_repeats && !options.allow_repeats {
             self.filter.set_repeats(Repeats::Implied);
         }
+        if options.at_least_once {
+            self.filter.set_repeats(Repeats::Allowed);
+        }
     }
 
     pub fn follows(&self) -> bool {
         self.scan.follows()
-    }
-
-    /// Has a bounded read that is at its end go on as a follower.
-    pub fn follow(&mut self, order: Order, to: Option<Position>) {
-        assert!(self.unclassified.is_empty(), "the read is at its end");
-        self.scan = self.scan.continued(order, to);
-        self.look_backs.follows = true;
-        self.counted_resends.clear();
     }
 
     /// The next batch of records. `None` is the end. After an error, it can be called again.
@@ -149,6 +176,7 @@ impl DedupReader {
             self.unclassified = frames.into();
             self.lease = lease;
             self.finality = finality;
+            self.filter.handle_ahead(&self.scan.take_newly_ahead());
             self.filter.begin_batch(lease_floor, finality, self.scan.holes_end());
         }
         self.filter_charge.cover(self.filter.writers(), self.unclassified.len())?;
@@ -229,10 +257,21 @@ impl DedupReader {
     /// A batch that only says where the reader is.
     pub fn empty_batch(&self) -> RecordBatch {
         let (start, mut end) = (self.look_backs.start.head, self.scan.position().clone());
-        if let Some(frame) = self.unclassified.front() {
+        let next_number = self.unclassified.front().map_or(self.scan.next_number(), |frame| frame.number);
+        if let Some(frame) = self.unclassified.front().filter(|_| next_number.is_none()) {
             *end.place_mut(self.lease) = frame.place();
         }
         let Self { lease, finality, .. } = *self;
-        RecordBatch { deliveries: Vec::new(), lease, start, end, finality }
+        RecordBatch { deliveries: Vec::new(), lease, start, end, finality, next_number }
+    }
+}
+
+impl DedupReader {
+    /// Has a bounded read that is at its end go on as a follower.
+    pub fn follow(&mut self, order: Order, to: Option<Position>) {
+        assert!(self.unclassified.is_empty(), "the read is at its end");
+        self.scan = self.scan.continued(order, to);
+        self.look_backs.follows = true;
+        self.counted_resends.clear();
     }
 }

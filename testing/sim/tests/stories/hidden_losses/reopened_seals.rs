@@ -18,6 +18,7 @@ use sim_runtime::Image;
 use tallyfs_sim::{Cluster, Node, Settings, Stop};
 
 use crate::hidden_losses::story::*;
+use crate::numbered_reads::{expect_by_number, numbered};
 
 /// Servers that run on empty disks, and what their real disks hold.
 struct LateDisks(Vec<(Rc<Node>, Vec<Image>)>);
@@ -148,6 +149,22 @@ async fn crowd(cluster: &Cluster, client: &Client) -> String {
         append(cluster, client, "-").await;
     }
     "-".repeat(40)
+}
+
+#[test]
+fn numbered_readers_get_what_was_put_back_once_and_at_the_end() {
+    for (are_resent, before, after) in [(true, "abcdez", ""), (false, "abz", "cde")] {
+        tell(async move |cluster, client| {
+            let late = cut_with_letters_in_flight(cluster, &client, "cde", are_resent).await;
+            append(cluster, &client, "z").await;
+            let mut follower = client.reader(PATH, ReadOptions { follow: true, ..numbered() }).await.unwrap();
+            assert_eq!(drain(&mut follower).await, (before.to_owned(), None));
+            late.mount().await;
+            assert_eq!(drain(&mut follower).await, (after.to_owned(), None));
+            append(cluster, &client, "y").await;
+            expect_by_number(&client, &format!("{before}{after}y")).await;
+        });
+    }
 }
 
 #[test]
@@ -380,6 +397,19 @@ fn a_reader_from_a_bare_offset_drops_no_record_for_a_copy_that_was_put_back_befo
         let mut reader =
             client.reader(PATH, ReadOptions { from, resumes: true, ..Default::default() }).await.unwrap();
         assert!(matches!(reader.next().await, Err(Error::MayRepeat { .. })));
+    });
+}
+
+#[test]
+fn a_follower_that_waits_for_seals_gets_a_dead_writers_last_records_and_no_error() {
+    tell(async |cluster, client| {
+        let late = cut_with_letters_in_flight(cluster, &client, "cd", false).await;
+        append(cluster, &client, "z").await;
+        let options = ReadOptions { hold_back_for: Duration::MAX, ..following() };
+        let mut follower = client.reader(PATH, options).await.unwrap();
+        assert_eq!(drain(&mut follower).await, ("abz".to_owned(), None));
+        late.mount().await;
+        assert_eq!(drain(&mut follower).await, ("cd".to_owned(), None));
     });
 }
 

@@ -1,0 +1,189 @@
+//! Reading in the order of records' numbers, which all readers share (T9).
+//!
+//! [`runs`] takes the place of [`merge`](super::merge), and says which lease goes next. [`run_scan`] takes the frames from a
+//! [`counted_stream`] in each lease. [`scan`] passes them to the usual duplicate filter, once [`restored`] has judged those
+//! that a reopened seal concerns.
+
+mod counted_stream;
+mod queries;
+mod restored;
+mod run_scan;
+mod runs;
+mod scan;
+pub mod splits;
+
+use std::ops::Range;
+
+use protocol::RecordNumber;
+
+use self::run_scan::RunScanner;
+use self::runs::Tolerance;
+use self::scan::NumberedScanner;
+use super::cursor::Origin;
+use super::dedup::{DedupReader, RecordBatch};
+use super::pipeline::Query;
+use super::position::{Place, Position};
+use super::source_file::SourceFile;
+use super::{Cursor, ReadOptions, Reader, Start, Stop};
+use crate::{Client, Error, Offset, Opened};
+
+impl Client {
+    /// The numbers of a file's records, from the lowest that hasn't been trimmed to just after all that have been
+    /// acknowledged. Some numbers in between name no record that a reader returns. On a wide file this takes about a second.
+    pub async fn numbers(&self, path: &str) -> Result<Range<RecordNumber>, Error> {
+        self.numbers_of(self.open(path, false).await?).await
+    }
+
+    pub(crate) async fn numbers_of(&self, opened: Opened) -> Result<Range<RecordNumber>, Error> {
+        let source = self.source(opened, self.config().timeout);
+        let first = source.file_numbers().await?.first;
+        Ok(first..source.end_number().await?)
+    }
+}
+
+impl ReadOptions {
+    fn to_number(&self) -> RecordNumber {
+        if let Some(Stop::Number(to)) = self.to { to } else { RecordNumber(u64::MAX) }
+    }
+
+    /// Whether the read is in the order of numbers, because it asks to be or because one of its bounds implies that.
+    pub fn is_numbered(&self) -> bool {
+        let is_numbered = |cursor: &Cursor| cursor.number.is_some();
+        self.number_order
+            || matches!(self.from, Start::Number(_))
+            || matches!(self.to, Some(Stop::Number(_)))
+            || matches!(&self.from, Start::Cursor(cursor) if is_numbered(cursor))
+            || matches!(&self.to, Some(Stop::Cursor(cursor)) if is_numbered(cursor))
+    }
+}
+
+impl SourceFile {
+    pub async fn numbered_reader(self, path: &str, mut options: ReadOptions) -> Result<Reader, Error> {
+        let cursor = self.resolve_numbers(path, &mut options).await?;
+        Ok(Reader::new(self, cursor, Query::new(options, None, None)))
+    }
+
+    /// Turns the read's stop into a number, and returns the cursor at its start.
+    async fn resolve_numbers(&self, path: &str, options: &mut ReadOptions) -> Result<Cursor, Error> {
+        if options.offset_order || options.frames {
+            return Err(not_by_number("follow in the order of offsets, or show frames"));
+        }
+        let number_of = |cursor: &Cursor| {
+            self.check_cursor(cursor, path)?;
+            cursor.number.ok_or_else(|| not_by_number("use the cursor of a read in another order"))
+        };
+        let to = match &options.to {
+            None => RecordNumber(u64::MAX),
+            Some(Stop::Number(number)) => *number,
+            Some(Stop::Cursor(cursor)) => number_of(cursor)?,
+            Some(Stop::Offset(_) | Stop::Seek(_)) => return Err(not_by_number("stop at an offset")),
+        };
+        options.to = Some(Stop::Number(to));
+        let cursor = match &options.from {
+            Start::Cursor(cursor) => number_of(cursor).map(|_| cursor.clone())?,
+            Start::Number(number) => Cursor {
+                origin: options.resumes.then_some(Origin::at(Offset(0))),
+                ..self.cursor_at_number(*number)
+            },
+            Start::Beginning => {
+                let numbers = self.file_numbers().await?;
+                options.skip_trimmed_below = numbers.trimmed_below;
+                self.cursor_at_number(numbers.first)
+            }
+            Start::End | Start::Last(_) => {
+                let (count, end) =
+                    (if let Start::Last(count) = options.from { count } else { 0 }, self.end_number().await?);
+                let numbers = self.file_numbers().await?;
+                options.skip_trimmed_below = numbers.trimmed_below;
+                options.to = Some(Stop::Number(if options.follow { to } else { to.min(end) }));
+                self.cursor_at_number(self.start_of_last(count, numbers.first..end).await?)
+            }
+            Start::Offset(_) | Start::Seek(_) => return Err(not_by_number("start at an offset")),
+        };
+        Ok(cursor)
+    }
+
+    pub fn cursor_at_number(&self, number: RecordNumber) -> Cursor {
+        Cursor { number: Some(number), ..self.cursor_at(numbered_position()) }
+    }
+
+    /// Where the last `count` records with these numbers start. Duplicates leave holes, so it counts back a stretch at a time.
+    async fn start_of_last(
+        &self,
+        mut count: u64,
+        numbers: Range<RecordNumber>,
+    ) -> Result<RecordNumber, Error> {
+        let (mut end, mut stretch) = (numbers.end, count);
+        while count > 0 && end > numbers.start {
+            let start = RecordNumber(end.0.saturating_sub(stretch)).max(numbers.start);
+            let found = self.delivered_numbers(start..end).await?;
+            for run in found.iter().rev() {
+                if count <= run.end.0 - run.start.0 {
+                    return Ok(RecordNumber(run.end.0 - count));
+                }
+                count -= run.end.0 - run.start.0;
+            }
+            let leaps = self.list_runs(start..start).await?.leaps;
+            end = leaps.first().map_or(start, |leap| leap.numbers.start.min(start));
+            stretch = if found.is_empty() { stretch.saturating_mul(2) } else { count.saturating_mul(2) };
+        }
+        Ok(end.max(numbers.start))
+    }
+
+    /// The runs of these numbers that a reader returns. It unpacks nothing.
+    async fn delivered_numbers(
+        &self,
+        numbers: Range<RecordNumber>,
+    ) -> Result<Vec<Range<RecordNumber>>, Error> {
+        let options = ReadOptions {
+            to: Some(Stop::Number(numbers.end)),
+            allow_repeats: true,
+            skip_trimmed_below: RecordNumber(u64::MAX),
+            ..ReadOptions::default()
+        };
+        let mut reader =
+            Reader::new(self.clone(), self.cursor_at_number(numbers.start), Query::new(options, None, None));
+        let mut runs = Vec::<Range<RecordNumber>>::new();
+        while reader.fill().await? {
+            let frame = reader.ready.skip_front().expect("the reader has been filled").frame;
+            let first = frame.number.expect("the read is numbered");
+            let start = runs.pop_if(|run| run.end == first).map_or(first, |run| run.start);
+            runs.push(start..first + u64::from(frame.len()));
+        }
+        Ok(runs)
+    }
+}
+
+/// The stages of a numbered reader, up to the duplicate filter.
+pub struct NumberedReader(DedupReader<NumberedScanner>);
+
+impl NumberedReader {
+    /// `source` hides the offsets that reopened seals have filled.
+    pub fn new(source: &SourceFile, options: &ReadOptions, cursor: Cursor) -> Self {
+        let from = cursor.number.expect("the read is numbered");
+        let tolerance = Tolerance { trimmed_below: options.skip_trimmed_below, leaps: options.allow_repeats };
+        let runs = RunScanner::new(source, from..options.to_number(), options.follow, tolerance);
+        let scanner = NumberedScanner::new(source, runs, !(options.allow_repeats || options.at_least_once));
+        // Every copy with a lower number counts, but only those from the origin on may have been delivered.
+        let delivered_from = cursor.origin.map_or(Offset(u64::MAX), |origin| origin.delivered_from);
+        let origin = Origin { scanned_from: Offset(0), delivered_from };
+        let mut dedup =
+            DedupReader::new(source, scanner, Some(origin), Default::default(), cursor.recent_writers);
+        dedup.apply(options);
+        Self(dedup)
+    }
+
+    pub async fn next(&mut self) -> Result<Option<RecordBatch>, Error> {
+        let end = numbered_position();
+        Ok(self.0.next().await?.map(|batch| RecordBatch { lease: None, start: end.head, end, ..batch }))
+    }
+}
+
+/// What a numbered cursor has in place of a position.
+fn numbered_position() -> Position {
+    Position::new(Place::boundary(Offset(0)))
+}
+
+fn not_by_number(what: &str) -> Error {
+    Error::Invalid(format!("a read in the order of numbers can't {what}"))
+}

@@ -1,0 +1,63 @@
+//! Asking the catalog about a file's numbers.
+
+use std::ops::Range;
+
+use protocol::level::Added;
+use protocol::messages::layout::ListLeases;
+use protocol::messages::numbers::{AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, ListRuns, RunPage};
+use protocol::{Offset, RecordNumber};
+
+use crate::Error;
+use crate::read::source_file::SourceFile;
+
+impl SourceFile {
+    pub fn runs_request(&self, numbers: Range<RecordNumber>) -> ListRuns {
+        let limit = numbers
+            .end
+            .0
+            .saturating_sub(numbers.start.0)
+            .min(self.client.config().locate_chunks.max(1).into());
+        ListRuns { added: Added, file: self.file, from: numbers.start, limit: limit as u32 }
+    }
+
+    /// The first of the runs that have these numbers.
+    pub async fn list_runs(&self, numbers: Range<RecordNumber>) -> Result<RunPage, Error> {
+        let page = self.call(&self.runs_request(numbers)).await?;
+        self.check_cluster(page.cluster).map(|()| page)
+    }
+
+    pub async fn file_numbers(&self) -> Result<FileNumbers, Error> {
+        Ok(self.list_runs(Range::default()).await?.numbers)
+    }
+
+    /// No record in the chunk of `offset`, or in a later one, has a lower number than this.
+    pub async fn lowest_number_from(&self, offset: Offset) -> Result<RecordNumber, Error> {
+        let among = ChunkOrdinal::start_of(self.chunk_size.index_of(offset))..ChunkOrdinal::MAX;
+        self.call(&FindNumber { added: Added, file: self.file, among: vec![among] }).await
+    }
+
+    /// A number above those of all the records that have been acknowledged, and not above that of any that is appended later.
+    pub async fn end_number(&self) -> Result<RecordNumber, Error> {
+        let began = runtime::now();
+        let (list, marks) = self.find_marks().await?;
+        let marks = list.leases.iter().map(|listed| listed.lease.id.version).zip(marks).collect();
+        let request = AwaitNumbered { added: Added, file: self.file, version: list.version, marks };
+        loop {
+            if let Some(end) = self.call(&request).await? {
+                return Ok(end);
+            }
+            if began.elapsed() >= self.give_up_after {
+                let reason = "the file's last records have no numbers yet, since a failover's seal isn't final; try again, or see `tallyfs status`";
+                let skipped = self.skipped_offset().await?.map(|offset| Error::Unsealed { offset });
+                return Err(skipped.unwrap_or(Error::Unavailable(reason.to_owned())));
+            }
+        }
+    }
+
+    /// Where the first lease is whose end is unknown, and which holds up the file's numbers (S12).
+    pub async fn skipped_offset(&self) -> Result<Option<Offset>, Error> {
+        let list = self.call(&ListLeases { file: self.file }).await?;
+        let skipped = list.leases.iter().find(|listed| listed.is_skipped);
+        Ok(skipped.map(|listed| self.chunk_size.start_of(listed.lease.unrecorded)))
+    }
+}

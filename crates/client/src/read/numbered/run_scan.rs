@@ -1,0 +1,306 @@
+//! Scanning a file in the order of its numbers: running a stream in each lease, and taking from them as the runs say (T9).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use protocol::messages::numbers::{AwaitRuns, ChunkOrdinal, LiveLease, Run, RunPage};
+use protocol::{ConcurrentLease, Offset, RecordNumber, Version};
+use runtime::Instant;
+
+use super::counted_stream::{CountedStream, Filled};
+use super::runs::{Next, Runs, Tolerance};
+use crate::Error;
+use crate::read::file_scan::FrameBatch;
+use crate::read::offset_set::OffsetSet;
+use crate::read::plan::Finality;
+use crate::read::read_ahead::ReadAhead;
+use crate::read::seal_wait::{SealWait, SealWatch};
+use crate::read::source_file::SourceFile;
+use crate::read::visibility::ReadMode;
+
+/// Yields every stored copy of each record, with its number.
+pub struct RunScanner {
+    source: SourceFile,
+    follows: bool,
+    tolerance: Tolerance,
+    /// The numbers that are still wanted.
+    wanted: Range<RecordNumber>,
+    /// The read doesn't follow, and `wanted` has been cut at the file's end.
+    has_found_end: bool,
+    runs: Option<Runs>,
+    /// How far the live lease has been read, as a run that has no end.
+    live: Option<Run>,
+    /// The last live lease that has been read to its end.
+    ended_live: Version,
+    /// The stream of each concurrent lease, and under `None` that of the exclusive ones.
+    streams: BTreeMap<Option<Version>, CountedStream>,
+    read_ahead: ReadAhead,
+    holes_end: Offset,
+    /// When a new stream first lacked the next record.
+    missing_since: Option<Instant>,
+    seal_wait: Option<Arc<SealWait>>,
+}
+
+impl RunScanner {
+    pub fn new(
+        source: &SourceFile,
+        wanted: Range<RecordNumber>,
+        follows: bool,
+        tolerance: Tolerance,
+    ) -> Self {
+        Self {
+            // Ordinals count every record of a chunk.
+            source: SourceFile { hidden: OffsetSet::default(), ..source.clone() },
+            follows,
+            tolerance,
+            wanted,
+            has_found_end: false,
+            runs: None,
+            live: None,
+            ended_live: Version(0),
+            streams: BTreeMap::new(),
+            read_ahead: ReadAhead::default(),
+            holes_end: Offset(0),
+            missing_since: None,
+            seal_wait: None,
+        }
+    }
+
+    /// Every lower number has been returned or passed.
+    pub fn next_number(&self) -> RecordNumber {
+        self.wanted.start
+    }
+
+    pub fn follows(&self) -> bool {
+        self.follows
+    }
+
+    pub fn holes_end(&self) -> Offset {
+        self.holes_end
+    }
+
+    /// Describes the concurrent lease that the last batch was from.
+    pub fn concurrent(&self, lease: Option<Version>) -> Option<&ConcurrentLease> {
+        self.streams.get(&lease)?.concurrent()
+    }
+
+    /// The next frames, of which there are none if only the number has moved. `None` is the end. After an error, it can be
+    /// asked again.
+    pub async fn next(&mut self) -> Result<Option<FrameBatch>, Error> {
+        while !self.wanted.is_empty() {
+            match self.step().await {
+                Ok(None) => {}
+                Ok(batch) => return Ok(batch),
+                Err(error) if self.follows && error.is_transient() => {
+                    runtime::sleep(self.source.client.config().backoff_max).await;
+                }
+                // Whether the trim took a number that is wanted is for the catalog to say.
+                Err(Error::Trimmed { .. }) => {
+                    self.end_live();
+                    self.streams.clear();
+                    self.handle_missing().await?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn step(&mut self) -> Result<Option<FrameBatch>, Error> {
+        let next = match &mut self.runs {
+            Some(runs) => runs.next(self.wanted.start, self.tolerance)?,
+            None => Next::AnotherPage,
+        };
+        match next {
+            Next::Run(run) => return self.read(run, false).await,
+            Next::SkipTo(number) => {
+                self.wanted.start = number.min(self.wanted.end);
+                self.streams.clear();
+                let frames = Vec::new();
+                return Ok(Some(FrameBatch {
+                    frames,
+                    lease: None,
+                    finality: Finality::Final,
+                    lease_floor: Offset(0),
+                }));
+            }
+            Next::AnotherPage => {
+                let page = self.source.list_runs(self.wanted.clone()).await?;
+                self.handle_page(page);
+            }
+            _ if !self.follows && !self.has_found_end => {
+                self.wanted.end = self.wanted.end.min(self.source.end_number().await?);
+                self.has_found_end = true;
+            }
+            Next::Live { lease: LiveLease { lease, next, .. }, first } => {
+                runtime::cover("a reader numbers records from their lease's base");
+                let run = *self.live.get_or_insert(Run { first, count: u32::MAX, lease, start: next });
+                return self.read_live(run).await;
+            }
+            Next::Unnumbered => self.await_runs().await?,
+        }
+        Ok(None)
+    }
+
+    fn handle_page(&mut self, mut page: RunPage) {
+        page.live.take_if(|live| live.lease <= self.ended_live);
+        if page.numbers.next < self.wanted.start {
+            // The live lease will be counted again from a record that its stream has passed.
+            self.streams.retain(|_, _| page.live.is_none());
+        }
+        self.runs = Some(page.into());
+        self.live = None;
+    }
+
+    async fn await_runs(&mut self) -> Result<(), Error> {
+        let request = AwaitRuns(self.source.runs_request(self.wanted.clone()), self.ended_live);
+        let page = self.source.call(&request).await?;
+        self.source.check_cluster(page.cluster)?;
+        let is_held_up = page.skipped.is_some() && page.numbers.next <= self.wanted.start;
+        let offset = if is_held_up { self.source.skipped_offset().await? } else { None };
+        let earlier = self.seal_wait.take();
+        if let Some(offset) = offset {
+            if !self.follows {
+                return Err(Error::Unsealed { offset });
+            }
+            self.seal_wait = earlier.or_else(|| Some(self.source.seal_waits.begin(offset)));
+        }
+        self.handle_page(page);
+        Ok(())
+    }
+
+    /// A stream would wait for ever at a lease that can't be sealed, though the catalog may leap over that lease.
+    async fn read_live(&mut self, run: Run) -> Result<Option<FrameBatch>, Error> {
+        self.seal_wait = None;
+        let mut seals = SealWatch::new(self.source.seal_waits.clone());
+        tokio::select! {
+            biased;
+            read = self.read(run, true) => return read,
+            _ = seals.next_wait() => {}
+        }
+        self.end_live();
+        self.streams.clear();
+        Ok(None)
+    }
+
+    fn end_live(&mut self) {
+        if let Some((live, runs)) = self.live.take().zip(self.runs.as_mut()) {
+            self.ended_live = live.lease;
+            runs.handle_live_end();
+        }
+    }
+
+    /// Takes one step towards the wanted records of a run.
+    async fn read(&mut self, mut run: Run, is_live: bool) -> Result<Option<FrameBatch>, Error> {
+        // Nobody knows where a live lease's chunks end, so it is counted from the last record that the catalog has numbered.
+        if !is_live {
+            run = advanced(run, (self.wanted.start.0 - run.first.0) as u32);
+        }
+        let Some(key) = self.seek(run).await? else { return Ok(None) };
+        let stream = self.streams.get_mut(&key).expect("it has been opened");
+        self.holes_end = self.holes_end.max(stream.holes_end());
+        if is_live && stream.next() == ChunkOrdinal::start_of(run.start.chunk + 1) {
+            run.start = stream.next();
+        }
+        let has_record = !stream.is_empty() && stream.next() == run.start;
+        if is_live && !(has_record && stream.has_committed_records_of(run.lease)) {
+            self.end_live();
+            return Ok(None);
+        }
+        if !has_record {
+            self.streams.remove(&key);
+            return self.handle_missing().await.map(|()| None);
+        }
+        let is_wanted = run.first == self.wanted.start;
+        let end = if is_wanted { self.wanted.end } else { self.wanted.start };
+        let (mut batch, ordinals) = stream.take((end.0 - run.first.0).min(run.count.into()));
+        let mut number = run.first;
+        for frame in &mut batch.frames {
+            frame.number = Some(number);
+            number = number + u64::from(frame.len());
+        }
+        self.live = is_live.then(|| Run { count: u32::MAX, ..advanced(run, ordinals.len() as u32) });
+        self.wanted.start = self.wanted.start.max(number);
+        self.missing_since = None;
+        Ok(is_wanted.then_some(batch))
+    }
+
+    /// Has a stream buffer the run's first record, or failing that whatever follows it, and returns the stream's key. `None`
+    /// if the runs have to be listed again first.
+    async fn seek(&mut self, run: Run) -> Result<Option<Option<Version>>, Error> {
+        let mut key = Some(run.lease).filter(|lease| self.streams.contains_key(&Some(*lease)));
+        let mut is_new = false;
+        loop {
+            let is_stuck = match self.streams.get_mut(&key) {
+                None => true,
+                Some(stream) if stream.next() > run.start && (stream.is_empty() || self.live.is_none()) => {
+                    true
+                }
+                Some(stream) if stream.is_empty() => match stream.fill().await? {
+                    Filled::PastVoid => {
+                        runtime::cover("a numbered reader lists the runs again at a void");
+                        self.runs = None;
+                        return Ok(None);
+                    }
+                    filled => filled == Filled::End,
+                },
+                Some(stream) if stream.next() < run.start => {
+                    let is_in_chunk = stream.next().chunk == run.start.chunk;
+                    stream.take(if is_in_chunk {
+                        (run.start.ordinal - stream.next().ordinal).into()
+                    } else {
+                        u64::MAX
+                    });
+                    false
+                }
+                Some(_) => return Ok(Some(key)),
+            };
+            if is_stuck && is_new {
+                return Ok(Some(key));
+            }
+            if is_stuck {
+                key = self.open_stream(run).await?;
+                is_new = true;
+            }
+        }
+    }
+
+    async fn open_stream(&mut self, run: Run) -> Result<Option<Version>, Error> {
+        let mode = if self.follows { ReadMode::Follow } else { ReadMode::Snapshot };
+        let stream =
+            CountedStream::open(&self.source, mode, self.read_ahead.clone(), run.lease, run.start).await?;
+        let key = stream.concurrent().map(|lease| lease.version);
+        // The leases that precede this one have been read to their ends (T3).
+        let overlaps = |other: Version| {
+            stream.concurrent().is_some_and(|it| other > it.version || !it.is_preceded_by(other))
+        };
+        self.streams.retain(|other, _| other.is_some_and(overlaps));
+        self.streams.insert(key, stream);
+        self.read_ahead.set_scans(self.streams.len());
+        Ok(key)
+    }
+
+    /// The next record isn't where the runs said. They are listed again, since a trim or an operator may have changed them.
+    async fn handle_missing(&mut self) -> Result<(), Error> {
+        self.runs = None;
+        let Some(since) = self.missing_since.replace(self.missing_since.unwrap_or_else(runtime::now)) else {
+            return Ok(());
+        };
+        if !self.follows && since.elapsed() >= self.source.give_up_after {
+            self.missing_since = None;
+            let number = self.wanted.start;
+            return Err(Error::Unavailable(format!(
+                "no replica has record number {number}; see `tallyfs status`"
+            )));
+        }
+        runtime::sleep(self.source.client.config().backoff_max).await;
+        Ok(())
+    }
+}
+
+/// The run without its first `count` records.
+fn advanced(run: Run, count: u32) -> Run {
+    let start = ChunkOrdinal { ordinal: run.start.ordinal + count, ..run.start };
+    Run { first: run.first + u64::from(count), count: run.count - count, start, ..run }
+}

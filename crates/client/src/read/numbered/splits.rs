@@ -1,0 +1,75 @@
+//! Dividing a range of a file's numbers among the workers of a batch job.
+
+use std::ops::Range;
+
+use protocol::messages::namespace::Stat;
+use protocol::{Offset, RecordNumber};
+use serde::{Deserialize, Serialize};
+
+use crate::read::source_file::SourceFile;
+use crate::{Error, ReadOptions, Start, Stop};
+
+/// What a split by numbers reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NumberedPart {
+    pub numbers: Range<RecordNumber>,
+    skip_trimmed_below: RecordNumber,
+    /// The job delivers nothing below this offset.
+    delivered_from: Offset,
+}
+
+impl SourceFile {
+    /// The parts of a read with these bounds, each with about how many bytes it has. Each begins where a run does.
+    pub async fn numbered_parts(
+        &self,
+        path: &str,
+        mut options: ReadOptions,
+        target_bytes: u64,
+    ) -> Result<Vec<(NumberedPart, u64)>, Error> {
+        let first = self.resolve_numbers(path, &mut options).await?.number.expect("the read is numbered");
+        let mut end = options.to_number();
+        if end > self.file_numbers().await?.next {
+            end = end.min(self.end_number().await?);
+        }
+        let info = self.call(&Stat { path: path.parse()? }).await?.file;
+        let record_bytes = info.map_or(1.0, |info| info.stored_bytes() as f64 / info.records.max(1) as f64);
+        let (mut starts, mut next, mut delivered_from) = (vec![(first, 0)], first, Offset(u64::MAX));
+        while next < end {
+            let page = self.list_runs(next..end).await?;
+            for run in page.runs.iter().filter(|run| run.first < end) {
+                let bytes = (f64::from(run.count) * record_bytes).ceil() as u64;
+                match starts.last_mut() {
+                    Some((_, total)) if *total == 0 || *total + bytes / 2 <= target_bytes => *total += bytes,
+                    _ => starts.push((run.first, bytes)),
+                }
+                delivered_from = delivered_from.min(self.chunk_size.start_of(run.start.chunk));
+            }
+            next = if page.until < page.numbers.next { page.until } else { end };
+        }
+        let ends = starts.iter().skip(1).map(|(start, _)| *start).chain([end]);
+        let part = |numbers| NumberedPart {
+            numbers,
+            skip_trimmed_below: options.skip_trimmed_below,
+            delivered_from,
+        };
+        Ok(starts
+            .iter()
+            .zip(ends)
+            .filter(|((start, _), end)| start < end)
+            .map(|(&(start, bytes), end)| (part(start..end), bytes))
+            .collect())
+    }
+
+    pub fn read_numbered_part(self, part: &NumberedPart) -> crate::Reader {
+        let options = ReadOptions {
+            from: Start::Number(part.numbers.start),
+            to: Some(Stop::Number(part.numbers.end)),
+            allow_repeats: self.allows_repeats,
+            skip_trimmed_below: part.skip_trimmed_below,
+            ..ReadOptions::default()
+        };
+        let mut cursor = self.cursor_at_number(part.numbers.start);
+        cursor.origin = Some(super::Origin::at(part.delivered_from));
+        crate::Reader::new(self, cursor, super::Query::new(options, None, None))
+    }
+}

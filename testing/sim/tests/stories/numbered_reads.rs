@@ -1,0 +1,117 @@
+//! Reading in the order of numbers (T9). `leaps.rs` and `reopened_seals.rs` read through their faults in this way too.
+
+use client::{AppendOptions, Client, Error, ReadOptions, Start, Stop};
+use protocol::RecordNumber;
+use protocol::messages::width::{Bucket, WidthLimits};
+use runtime::sleep;
+
+use crate::hidden_losses::reopened_seals::drain;
+use crate::hidden_losses::story::*;
+
+pub fn numbered() -> ReadOptions {
+    ReadOptions { number_order: true, ..ReadOptions::default() }
+}
+
+pub async fn read_numbered(client: &Client, options: ReadOptions) -> (String, Option<Error>) {
+    drain(&mut client.reader(PATH, options).await.unwrap()).await
+}
+
+/// Checks that the file has these letters in the order of numbers, wherever a read starts or stops.
+pub async fn expect_by_number(client: &Client, letters: &str) {
+    let mut reader = client.reader(PATH, numbered()).await.unwrap();
+    for at in 0..=letters.len() {
+        let (number, cursor) = (reader.next_number().unwrap(), reader.cursor().to_string().parse().unwrap());
+        for from in [Start::Number(number), Start::Cursor(cursor), Start::Last((letters.len() - at) as u64)] {
+            let read = read_numbered(client, ReadOptions { from: from.clone(), ..numbered() }).await;
+            assert_eq!(read, (letters[at..].to_owned(), None), "{from:?}");
+        }
+        let to = Some(Stop::Number(number));
+        assert_eq!(
+            read_numbered(client, ReadOptions { to, ..numbered() }).await,
+            (letters[..at].to_owned(), None)
+        );
+        assert_eq!(reader.next().await.unwrap().map(|record| record.data[0]), letters.bytes().nth(at));
+    }
+    let mut joined = String::new();
+    for split in client.splits_by_number(PATH, Start::Beginning, None, 1).await.unwrap() {
+        let (letters, error) = drain(&mut client.read_split(&split).await.unwrap()).await;
+        assert_eq!(error, None);
+        joined += &letters;
+    }
+    assert_eq!(joined, letters);
+}
+
+#[test]
+fn a_numbered_follower_of_a_narrow_file_needs_no_heartbeat() {
+    tell(async |cluster, client| {
+        let (_, replicas) = append(cluster, &client, "a").await;
+        let mut follower = client.reader(PATH, ReadOptions { follow: true, ..numbered() }).await.unwrap();
+        assert_eq!(follower.next().await.unwrap().unwrap().number, Some(RecordNumber(0)));
+        stop_reports(cluster, &replicas[0]);
+        for (number, letter) in (1..).zip(["b", "c", "d", "e", "f"]) {
+            append(cluster, &client, letter).await;
+            let record = runtime::timeout(SECOND / 10, follower.next()).await.unwrap().unwrap().unwrap();
+            assert_eq!((record.number, &record.data[..1]), (Some(RecordNumber(number)), letter.as_bytes()));
+        }
+        while_down(&replicas[..1], || {});
+        heal_and_lose_heartbeats(cluster);
+        append(cluster, &client, "gh").await;
+        assert_eq!(drain(&mut follower).await, ("gh".to_owned(), None));
+        expect_by_number(&client, "abcdefgh").await;
+    });
+}
+
+#[test]
+fn every_reader_of_a_wide_file_gets_the_order_that_its_follower_did() {
+    tell(async |_, client| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 2, max: 2 })).await.unwrap();
+        let mut follower = client.reader(PATH, ReadOptions { follow: true, ..numbered() }).await.unwrap();
+        let writing = async {
+            for letter in b'a'..=b'l' {
+                let options =
+                    AppendOptions { bucket: Some(Bucket::of(&[letter])), ..AppendOptions::default() };
+                client
+                    .appender_with(PATH, options)
+                    .await
+                    .unwrap()
+                    .append(vec![letter; 900])
+                    .await
+                    .unwrap()
+                    .await
+                    .unwrap();
+                sleep(2 * SECOND).await;
+            }
+        };
+        let ((letters, error), ()) = tokio::join!(drain(&mut follower), writing);
+        assert_eq!((letters.as_str(), error), ("abcdefghijkl", None));
+        assert_ne!(read_numbered(&client, ReadOptions::default()).await.0, letters, "the file wasn't wide");
+        expect_by_number(&client, &letters).await;
+    });
+}
+
+#[test]
+fn a_reader_whose_next_number_is_trimmed_is_told_where_the_file_is_whole() {
+    tell(async |cluster, client| {
+        append(cluster, &client, "abcdefghij").await;
+        sleep(3 * SECOND).await;
+        let mut early = client.reader(PATH, numbered()).await.unwrap();
+        client.trim(PATH, &Stop::Offset(client::Offset(CHUNK_BYTES.into()))).await.unwrap();
+        let trimmed = (String::new(), Some(Error::NumberTrimmed { first: RecordNumber(4) }));
+        assert_eq!(drain(&mut early).await, trimmed);
+        assert_eq!(
+            read_numbered(&client, ReadOptions { from: Start::Number(RecordNumber(3)), ..numbered() }).await,
+            trimmed
+        );
+        assert_eq!(client.numbers(PATH).await, Ok(RecordNumber(4)..RecordNumber(10)));
+        expect_by_number(&client, "efghij").await;
+
+        let by_offset = client.reader(PATH, ReadOptions::default()).await.unwrap().cursor();
+        for from in [Start::Offset(by_offset.offset()), Start::Cursor(by_offset)] {
+            assert!(matches!(
+                client.reader(PATH, ReadOptions { from, ..numbered() }).await,
+                Err(Error::Invalid(_))
+            ));
+        }
+        assert!(matches!(client.trim(PATH, &Stop::Cursor(early.cursor())).await, Err(Error::Invalid(_))));
+    });
+}
