@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use client::{Error, ReadOptions, Start};
+use client::{Error, ReadOptions, Start, Stop};
 use protocol::{FilePath, Offset, RecordNumber};
 
 use crate::bounds::{Seek, advise, check_numbers, warn_of_order};

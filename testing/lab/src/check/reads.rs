@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use checker::{Delivery, Payload, Read, ReadCheck, ReadStart};
 use protocol::frame::HEADER_BYTES;
-use protocol::{FileId, Offset};
+use protocol::{FileId, Offset, RecordNumber};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -26,6 +26,7 @@ pub struct ReadStats {
     pub failures: BTreeMap<String, usize>,
     pub records: u64,
     read_back: BTreeSet<FileId>,
+    numbered: Vec<(FileId, RecordNumber, Offset)>,
     pub(super) is_leaderless: bool,
 }
 
@@ -56,6 +57,7 @@ impl ReadStats {
         self.duplicates.extend(other.duplicates);
         self.pads.extend(other.pads);
         self.read_back.extend(other.read_back);
+        self.numbered.extend(other.numbered);
         self.records += other.records;
         self.is_leaderless |= other.is_leaderless;
     }
@@ -71,7 +73,21 @@ pub fn check(history_files: &[HistoryFile], appends: &AppendTable, violations: &
     for file in owed.filter(|file| !stats.read_back.contains(file)) {
         violations.add(Breach::Lost, format_args!("file {file} couldn't be read back to its end"));
     }
+    check_numbers(std::mem::take(&mut stats.numbered), violations);
     stats
+}
+
+/// All readers agree on which record each number names, and on each record's number (T9).
+fn check_numbers(mut numbered: Vec<(FileId, RecordNumber, Offset)>, violations: &mut Violations) {
+    numbered.sort_unstable();
+    numbered.dedup();
+    for same in numbered.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).filter(|same| same.len() > 1) {
+        violations.add(Breach::Disagreement, format_args!("one number names several records: {same:?}"));
+    }
+    numbered.sort_unstable_by_key(|(file, _, offset)| (*file, *offset));
+    for same in numbered.chunk_by(|a, b| (a.0, a.2) == (b.0, b.2)).filter(|same| same.len() > 1) {
+        violations.add(Breach::Disagreement, format_args!("one record has several numbers: {same:?}"));
+    }
 }
 
 /// A read that the replay is in the middle of.

@@ -54,7 +54,7 @@ impl ScenarioReader {
 
     async fn open(&self, path: &str, mode: ReadMode) -> Result<RecordedRead<'_>, Error> {
         let tools = (&self.context.recorder, &self.context.payloads);
-        RecordedRead::open(&self.client, path, (self.group as u16, mode), tools).await
+        RecordedRead::open(&self.client, path, (self.group as u16, mode), self.given.by_number, tools).await
     }
 
     async fn note(&self, error: &Error) {

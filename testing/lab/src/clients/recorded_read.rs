@@ -17,6 +17,7 @@ const STUCK_TIMEOUT: Duration = Duration::from_secs(12);
 /// One reader's pass through one file, which records what it reads in the history.
 pub(super) struct RecordedRead<'a> {
     pub id: ReadId,
+    file: FileId,
     chunk_size: ChunkSize,
     reader: Reader,
     /// The highest offset of any record so far.
@@ -30,12 +31,14 @@ impl<'a> RecordedRead<'a> {
         client: &Client,
         path: &str,
         (group, mode): (u16, ReadMode),
+        number_order: bool,
         (recorder, payloads): (&'a Recorder, &'a Payloads),
     ) -> Result<Self, Error> {
         let asked = runtime::now();
         let options = ReadOptions {
             from: if mode == ReadMode::TailFromEnd { Start::End } else { Start::Beginning },
             follow: mode.follows(),
+            number_order,
             frames: mode == ReadMode::ReadBack,
             ..ReadOptions::default()
         };
@@ -44,13 +47,22 @@ impl<'a> RecordedRead<'a> {
         let reader = client.reader(path, options).await?;
         let (id, took_us) = (recorder.next_read_id(), asked.elapsed().as_micros() as u64);
         recorder.record(&Event::Opened { read: id, group, file: reader.cursor().file(), mode, took_us });
-        Ok(Self { id, chunk_size, reader, highest: Offset(0), recorder, payloads })
+        Ok(Self {
+            id,
+            file: reader.cursor().file(),
+            chunk_size,
+            reader,
+            highest: Offset(0),
+            recorder,
+            payloads,
+        })
     }
 
-    /// Replaces the reader with one that has nothing of it but the text of its cursor. Safe to cancel.
+    /// Replaces the reader with one that has nothing of it but the text of its cursor, or its number. Safe to cancel.
     pub async fn resume(&mut self, client: &Client, path: &str, follow: bool) -> Result<(), Error> {
         let asked = runtime::now();
-        let from = Start::Cursor(self.reader.cursor().to_string().parse()?);
+        let cursor = Start::Cursor(self.reader.cursor().to_string().parse()?);
+        let from = self.reader.next_number().map_or(cursor, Start::Number);
         self.reader = client.reader(path, ReadOptions { from, follow, ..ReadOptions::default() }).await?;
         self.recorder.record(&Event::Resumed { read: self.id, took_us: asked.elapsed().as_micros() as u64 });
         Ok(())
@@ -87,6 +99,9 @@ impl<'a> RecordedRead<'a> {
             self.recorder.record(&Event::Ended { read });
             return Ok(None);
         };
+        if let Some(number) = record.number {
+            self.recorder.record(&Event::Numbered { file: self.file, number, offset: record.offset });
+        }
         self.highest = self.highest.max(record.offset);
         if let Some(event) = frame_event(read, &record, self.chunk_size, self.payloads) {
             self.recorder.record(&event);
@@ -121,7 +136,7 @@ pub async fn read_back(
     payloads: &Payloads,
 ) -> Result<FileId, Error> {
     let mut read =
-        RecordedRead::open(client, path, (PRELOAD, ReadMode::ReadBack), (recorder, payloads)).await?;
+        RecordedRead::open(client, path, (PRELOAD, ReadMode::ReadBack), false, (recorder, payloads)).await?;
     let file = read.reader.cursor().file();
     record_leases(client, file, recorder).await?;
     while read.next().await?.is_some() {}

@@ -121,6 +121,12 @@ pub enum Event {
     },
     /// No coordinator would list the files for the final check.
     Leaderless,
+    /// A reader was told that the record at this offset has this number.
+    Numbered {
+        file: FileId,
+        number: protocol::RecordNumber,
+        offset: Offset,
+    },
 }
 
 impl Event {

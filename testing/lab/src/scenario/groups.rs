@@ -213,6 +213,8 @@ pub struct ReaderGroup {
     pub loops: bool,
     pub per_s: Option<f64>,
     pub every_s: Option<f64>,
+    #[serde(default)]
+    pub by_number: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -250,7 +252,11 @@ impl ReaderGroup {
         positive("every_s", self.every_s)?;
         let resumes = self.kind == ReaderKind::Resume;
         ensure!(!resumes || self.every_s.is_some(), "kind = \"resume\" needs `every_s`");
-        only_with("kind = \"resume\"", resumes, &[("every_s", self.every_s.is_some())])?;
+        only_with(
+            "kind = \"resume\"",
+            resumes,
+            &[("every_s", self.every_s.is_some()), ("by_number", self.by_number)],
+        )?;
         only_with("kind = \"batch\"", self.kind == ReaderKind::Batch, &[("loop", self.loops)])?;
         ensure!(self.kind != ReaderKind::Spot || self.per_s.is_some(), "kind = \"spot\" needs `per_s`");
         only_with("kind = \"spot\"", self.kind == ReaderKind::Spot, &[("per_s", self.per_s.is_some())])
