@@ -297,3 +297,20 @@ fn a_tail_may_pass_an_offset_only_between_leases_that_overlap_and_must_come_back
     assert_eq!(follow(&[], None), [Breach::Passed]);
     assert_eq!(follow(&[Version(1)], Some(Event::Stuck { read: 0, offset: Offset(0) })), [Breach::Passed]);
 }
+
+#[test]
+fn readers_must_agree_on_each_records_number() {
+    let breaches = |told: [(u64, u64); 2]| {
+        let mut story = Story::new(&IN_ORDER);
+        let event = |(number, offset)| Event::Numbered {
+            file: FILE,
+            number: protocol::RecordNumber(number),
+            offset: Offset(offset),
+        };
+        story.reads.extend(told.map(|it| (9.0, event(it))));
+        story.breaches()
+    };
+    assert_eq!(breaches([(0, 0), (0, 0)]), []);
+    assert_eq!(breaches([(0, 0), (0, 148)]), [Breach::Disagreement]);
+    assert_eq!(breaches([(0, 0), (1, 0)]), [Breach::Disagreement]);
+}

@@ -139,6 +139,9 @@ impl<'a> Replay<'a> {
                     let what = format_args!("group {} of the attackers never connected", group + 1);
                     replay.violations.add(Breach::FaultSkipped, what);
                 }
+                Event::Numbered { file, number, offset } => {
+                    replay.stats.numbered.push((file, number, offset))
+                }
                 Event::Leaderless => replay.stats.is_leaderless = true,
                 Event::Failed { why } => *replay.stats.failures.entry(why).or_default() += 1,
                 _ => {}

@@ -45,14 +45,15 @@ async fn leaps_at_rest(cluster: &Cluster) -> Vec<LeapCause> {
 }
 
 /// A reader stops at a leap after these letters, and gets all the others if it allows repeats.
-async fn expect_leap(client: &Client, before: &str, cause: LeapCause, all: &str) {
-    let (letters, error) = read_numbered(client, numbered()).await;
+async fn expect_leap(client: &Client, from: u64, before: &str, cause: LeapCause, all: &str) {
+    let options = ReadOptions { from: client::Start::Number(RecordNumber(from)), ..numbered() };
+    let (letters, error) = read_numbered(client, options.clone()).await;
     assert!(
         letters == before && matches!(error, Some(Error::Leapt { cause: it, .. }) if it == cause),
         "{letters}, {error:?}"
     );
     assert_eq!(
-        read_numbered(client, ReadOptions { allow_repeats: true, ..numbered() }).await,
+        read_numbered(client, ReadOptions { allow_repeats: true, ..options }).await,
         (all.to_owned(), None)
     );
 }
@@ -117,7 +118,7 @@ fn the_records_after_a_void_get_new_numbers() {
         client.change(&GiveUp { even_if_acknowledged: true, ..frame.give_up() }).await.unwrap();
         assert_eq!(leaps_at_rest(cluster).await, [GivenUp]);
         assert_eq!(count_numbered(cluster, &client).await, 3);
-        expect_leap(&client, "a", GivenUp, "acd").await;
+        expect_leap(&client, 0, "a", GivenUp, "acd").await;
     });
 }
 
@@ -142,7 +143,7 @@ fn numbers_wait_for_a_skipped_lease_until_it_is_trimmed_or_its_disks_are_destroy
                 sleep(3 * SECOND).await;
                 let page = client.call(&runs_from(cluster, 3)).await.unwrap();
                 assert_eq!((page.leaps[0].cause, page.runs[0].count), (cause, 2));
-                expect_leap(&client, "", cause, "AB").await;
+                expect_leap(&client, 2, "", cause, "AB").await;
             }
             client.trim(PATH, &past_lease).await.unwrap();
             let page = client.call(&runs_from(cluster, 3)).await.unwrap();

@@ -30,7 +30,10 @@ pub async fn expect_by_number(client: &Client, letters: &str) {
             read_numbered(client, ReadOptions { to, ..numbered() }).await,
             (letters[..at].to_owned(), None)
         );
-        assert_eq!(reader.next().await.unwrap().map(|record| record.data[0]), letters.bytes().nth(at));
+        assert_eq!(
+            reader.next().await.unwrap().map(|record| record.data[0]),
+            letters.as_bytes().get(at).copied()
+        );
     }
     let mut joined = String::new();
     for split in client.splits_by_number(PATH, Start::Beginning, None, 1).await.unwrap() {

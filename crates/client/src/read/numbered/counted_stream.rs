@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use protocol::frame::Kind;
 use protocol::messages::numbers::ChunkOrdinal;
+use protocol::messages::places::{FoundFrame, Target};
 use protocol::{ConcurrentLease, Offset, Version};
 
 use crate::Error;
@@ -39,13 +40,14 @@ pub enum Filled {
 }
 
 impl CountedStream {
-    /// Opens a stream at or before the record `start` of a lease.
+    /// Opens a stream at or before the record `start` of a lease. No more than `count` records are wanted.
     pub async fn open(
         source: &SourceFile,
         mode: ReadMode,
         read_ahead: ReadAhead,
         lease: Version,
         start: ChunkOrdinal,
+        count: u64,
     ) -> Result<Self, Error> {
         let layout = source.locate(start.chunk, 1).await?;
         let concurrent = layout.concurrent.into_iter().find(|it| it.version == lease);
@@ -53,11 +55,15 @@ impl CountedStream {
             Some(concurrent) => (Scope::Lease(lease), source.chunk_size.start_of(concurrent.chunks.end)),
             None => (Scope::Exclusive, Offset(u64::MAX)),
         };
+        let (offsets, next) = match find_records(source, start, count).await {
+            Ok(Some(found)) => found,
+            Err(error) if !error.is_transient() => return Err(error),
+            // Counting from the chunk's start works even if each replica is damaged somewhere.
+            _ => (source.chunk_size.start_of(start.chunk)..until, ChunkOrdinal::start_of(start.chunk)),
+        };
         let locator = Locator::new(source.clone(), mode).scoped(scope, None, None);
         let options = StreamOptions { read_ahead, ..StreamOptions::default() };
-        let stream =
-            LeaseStream::with_options(locator, source.chunk_size.start_of(start.chunk)..until, options);
-        let next = ChunkOrdinal::start_of(start.chunk);
+        let stream = LeaseStream::with_options(locator, offsets.start..until.min(offsets.end), options);
         Ok(Self { stretch: stream.empty_stretch(), stream, concurrent, buffered: VecDeque::new(), next })
     }
 
@@ -111,4 +117,35 @@ impl CountedStream {
     pub fn holes_end(&self) -> Offset {
         self.stream.locator().gone().end()
     }
+}
+
+/// Asks a holder for offsets that take in `count` records from `start` on, and for the record at the first of those offsets.
+async fn find_records(
+    source: &SourceFile,
+    start: ChunkOrdinal,
+    count: u64,
+) -> Result<Option<(Range<Offset>, ChunkOrdinal)>, Error> {
+    let last = u32::try_from(count.saturating_add(start.ordinal.into()) - 1).ok();
+    if start.ordinal == 0 && last.is_none() {
+        return Ok(None);
+    }
+    let chunk_start = source.chunk_size.start_of(start.chunk);
+    let plan = Locator::new(source.clone(), ReadMode::Snapshot).next(chunk_start, chunk_start + 1).await?;
+    let Some(extent) = plan.extents.front().filter(|extent| extent.start() == chunk_start) else {
+        return Ok(None);
+    };
+    let find = async |ordinal| match ordinal {
+        Some(ordinal) => {
+            source.client.find_frame(&extent.replicas, extent.to, Target::Ordinal(ordinal)).await
+        }
+        None => Ok(FoundFrame::default()),
+    };
+    let (first, found_last) = tokio::try_join!(find(Some(start.ordinal).filter(|it| *it > 0)), find(last))?;
+    // Only a stamp shows that the search didn't end at a void.
+    let within_frame =
+        last.filter(|_| found_last.stamp.is_some()).and_then(|last| last.checked_sub(found_last.ordinal));
+    let end = within_frame
+        .map_or(Offset(u64::MAX), |nth| chunk_start + u64::from(found_last.position) + u64::from(nth) + 1);
+    let next = ChunkOrdinal { ordinal: first.ordinal, ..start };
+    Ok((next <= start).then_some((chunk_start + u64::from(first.position)..end, next)))
 }

@@ -76,6 +76,7 @@ impl SourceFile {
             None => RecordNumber(u64::MAX),
             Some(Stop::Number(number)) => *number,
             Some(Stop::Cursor(cursor)) => number_of(cursor)?,
+            Some(Stop::Time(_)) => return Err(not_by_number("stop at a time")),
             Some(Stop::Offset(_) | Stop::Seek(_)) => return Err(not_by_number("stop at an offset")),
         };
         options.to = Some(Stop::Number(to));
@@ -98,6 +99,7 @@ impl SourceFile {
                 options.to = Some(Stop::Number(if options.follow { to } else { to.min(end) }));
                 self.cursor_at_number(self.start_of_last(count, numbers.first..end).await?)
             }
+            Start::Time(_) => return Err(not_by_number("start at a time")),
             Start::Offset(_) | Start::Seek(_) => return Err(not_by_number("start at an offset")),
         };
         Ok(cursor)

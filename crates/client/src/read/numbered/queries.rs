@@ -3,12 +3,15 @@
 use std::ops::Range;
 
 use protocol::level::Added;
-use protocol::messages::layout::ListLeases;
+use protocol::messages::data::CommitMark;
+use protocol::messages::layout::{LayoutTail, ListLeases, UnsealedLease};
 use protocol::messages::numbers::{AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, ListRuns, RunPage};
-use protocol::{Offset, RecordNumber};
+use protocol::{Offset, RecordNumber, Version};
 
 use crate::Error;
+use crate::read::locate::Locator;
 use crate::read::source_file::SourceFile;
+use crate::read::visibility::ReadMode;
 
 impl SourceFile {
     pub fn runs_request(&self, numbers: Range<RecordNumber>) -> ListRuns {
@@ -39,6 +42,11 @@ impl SourceFile {
     /// A number above those of all the records that have been acknowledged, and not above that of any that is appended later.
     pub async fn end_number(&self) -> Result<RecordNumber, Error> {
         let began = runtime::now();
+        match self.end_of_live_lease().await {
+            Ok(Some(end)) => return Ok(end),
+            Err(error) if !error.is_transient() => return Err(error),
+            _ => {}
+        }
         let (list, marks) = self.find_marks().await?;
         let marks = list.leases.iter().map(|listed| listed.lease.id.version).zip(marks).collect();
         let request = AwaitNumbered { added: Added, file: self.file, version: list.version, marks };
@@ -52,6 +60,22 @@ impl SourceFile {
                 return Err(skipped.unwrap_or(Error::Unavailable(reason.to_owned())));
             }
         }
+    }
+
+    /// The same without waiting for a heartbeat, if the file's last records have their numbers from a base (T4).
+    async fn end_of_live_lease(&self) -> Result<Option<RecordNumber>, Error> {
+        let Some(live) = self.list_runs(Range::default()).await?.live else { return Ok(None) };
+        let layout = self.locate(live.next.chunk, u32::MAX).await?;
+        let LayoutTail::Open(lease) = layout.tail else { return Ok(None) };
+        // Records that a reopened seal has put back may be waiting for this lease to end.
+        if lease.id.version != live.lease || *layout.amended > Version(0) {
+            return Ok(None);
+        }
+        let mut locator = Locator::new(self.clone(), ReadMode::Snapshot);
+        locator.handle_version(layout.version);
+        let listed = UnsealedLease { lease, is_open: true, is_skipped: false, concurrent: None };
+        let CommitMark(_, ordinal, ..) = locator.ask_commit_mark(&listed).await?;
+        Ok(ordinal.map(|ordinal| live.base + ordinal))
     }
 
     /// Where the first lease is whose end is unknown, and which holds up the file's numbers (S12).

@@ -227,7 +227,7 @@ impl RunScanner {
     }
 
     /// Has a stream buffer the run's first record, or failing that whatever follows it, and returns the stream's key. `None`
-    /// if the runs have to be listed again first.
+    /// if the run has to be worked out again first.
     async fn seek(&mut self, run: Run) -> Result<Option<Option<Version>>, Error> {
         let mut key = Some(run.lease).filter(|lease| self.streams.contains_key(&Some(*lease)));
         let mut is_new = false;
@@ -261,6 +261,9 @@ impl RunScanner {
             }
             if is_stuck {
                 key = self.open_stream(run).await?;
+                if self.live.is_some_and(|live| live != run) {
+                    return Ok(None);
+                }
                 is_new = true;
             }
         }
@@ -268,8 +271,22 @@ impl RunScanner {
 
     async fn open_stream(&mut self, run: Run) -> Result<Option<Version>, Error> {
         let mode = if self.follows { ReadMode::Follow } else { ReadMode::Snapshot };
-        let stream =
-            CountedStream::open(&self.source, mode, self.read_ahead.clone(), run.lease, run.start).await?;
+        let is_live = self.live.is_some();
+        let skipped = (self.wanted.start.0 - run.first.0).min((u32::MAX - run.start.ordinal).into());
+        let start = advanced(run, skipped as u32).start;
+        let count = Some(self.wanted.end.0 - self.wanted.start.0).filter(|count| *count <= run.count.into());
+        let opening = CountedStream::open(
+            &self.source,
+            mode,
+            self.read_ahead.clone(),
+            run.lease,
+            start,
+            count.unwrap_or(u64::MAX),
+        );
+        let stream = Box::pin(opening).await?;
+        if is_live {
+            self.live = Some(advanced(run, stream.next().ordinal.saturating_sub(run.start.ordinal)));
+        }
         let key = stream.concurrent().map(|lease| lease.version);
         // The leases that precede this one have been read to their ends (T3).
         let overlaps = |other: Version| {
