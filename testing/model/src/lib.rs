@@ -16,6 +16,7 @@ pub mod numbers;
 mod promises;
 mod state;
 mod steps;
+pub mod times;
 pub mod wide;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};

@@ -310,6 +310,7 @@ impl LivenessPhase<'_> {
         unless_past_hole(Offset(0), reader.scan(Start::Beginning, None).await)?;
         unless_past_hole(Offset(0), reader.scan_splits().await)?;
         unless_past_hole(Offset(0), reader.scan_by_cursors().await)?;
+        unless_past_hole(Offset(0), reader.scan_by_past_windows().await)?;
         for _ in 0..3 {
             let from = reader.recent_offset();
             // A read of one record has had no later one.

@@ -147,6 +147,9 @@ impl Nemesis {
                 node.machine.set_clock_drift(*random.pick(&[-MOST_DRIFT_PPM, MOST_DRIFT_PPM]))
             }
             Fault::StepWallTime => {
+                if node.role == Role::Coordinator {
+                    self.cluster.has_stepped_coordinators_clock.set(true);
+                }
                 node.machine.step_wall_time(random.spread(1..=1_000_000) as i64 * random.pick(&[-1, 1]));
             }
             _ if node.role == Role::Client => {}

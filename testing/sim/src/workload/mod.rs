@@ -7,7 +7,8 @@ mod numbers;
 pub(crate) mod readers;
 mod scripted_reader;
 mod stale_reader;
-pub(crate) mod writers;
+pub(crate) mod windows;
+mod writers;
 
 use std::rc::Rc;
 use std::time::Duration;

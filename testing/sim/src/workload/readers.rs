@@ -20,7 +20,7 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
         if cluster.random().one_in(3) {
             reader.give_up_after = cluster.random().time(Duration::from_millis(50)..=Duration::from_secs(3));
         }
-        let outcome = match cluster.random().below(24) {
+        let outcome = match cluster.random().below(27) {
             0 | 1 => reader.follow().await,
             2 => reader.scan(Start::Beginning, None).await,
             3 => reader.scan_splits().await,
@@ -37,6 +37,7 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
             }
             15..=19 => reader.relay().await,
             20 | 21 => reader.scan_between_ends().await,
+            24..=26 => reader.scan_by_recent_windows().await,
             _ => reader.read_at().await,
         };
         if let Err(error) = outcome {

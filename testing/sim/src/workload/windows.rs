@@ -1,0 +1,80 @@
+//! Reading a file in adjacent windows of time, which together must make one read (T10).
+
+use std::time::{Duration, SystemTime};
+
+use checker::Read;
+use client::{Error, ReadOptions, Start, Stop};
+use protocol::Offset;
+use protocol::level::Feature;
+
+use super::readers::FileReader;
+
+impl FileReader<'_> {
+    /// Reads each window as soon as it may, while appends and faults go on. That is exact only if no leader's clock is
+    /// behind an earlier leader's, so it is given up once a coordinator's clock has been stepped.
+    pub async fn scan_by_recent_windows(&self) -> Result<(), Error> {
+        let random = self.cluster.random();
+        let mut time = self.cluster.true_time() - random.time(Duration::ZERO..=Duration::from_secs(8));
+        let times = (0..random.spread(1..=8)).map(|_| {
+            time += Duration::from_millis(random.spread(1..=3000) as u64);
+            time
+        });
+        let has_stepped = || self.cluster.has_stepped_coordinators_clock.get();
+        self.scan_by_windows(times.collect(), has_stepped).await
+    }
+
+    /// Reads a file that nothing changes any more, in windows that meet at its records' own times. That is exact whatever
+    /// any clock has done.
+    pub async fn scan_by_past_windows(&self) -> Result<(), Error> {
+        let mut reader = self.open(ReadOptions { allow_repeats: true, ..ReadOptions::default() }).await?;
+        let mut stamps = vec![SystemTime::UNIX_EPOCH];
+        while let Some(record) = reader.next().await? {
+            stamps.extend(record.time);
+        }
+        let mut times = Vec::from_iter((0..4).map(|_| *self.cluster.random().pick(&stamps)));
+        times.sort();
+        self.scan_by_windows(times, || false).await
+    }
+
+    async fn scan_by_windows(
+        &self,
+        times: Vec<SystemTime>,
+        should_stop: impl Fn() -> bool,
+    ) -> Result<(), Error> {
+        if !self.cluster.level().has(Feature::Times) {
+            return Ok(());
+        }
+        let read = self.begin(Read { name: "scan by windows of time", ..Read::FINAL });
+        let mut from = Start::Beginning;
+        for until in times.into_iter().map(Some).chain([None]) {
+            let options =
+                ReadOptions { from: from.clone(), to: until.map(Stop::Time), ..ReadOptions::default() };
+            let mut reader = match self.open(options).await {
+                // The time may be in the future of this leader.
+                Err(Error::Invalid(_)) if self.cluster.has_stepped_coordinators_clock.get() => continue,
+                opened => opened?,
+            };
+            while reader.peek().await?.is_some() && !should_stop() && !self.may_repeat_between_windows() {
+                self.advance(read, &mut reader).await?;
+            }
+            if should_stop() || self.may_repeat_between_windows() {
+                return Ok(());
+            }
+            match until {
+                Some(time) => from = Start::Time(time),
+                None => {
+                    runtime::cover("a file is read in windows of time");
+                    self.cluster.history.borrow_mut().reads[read].reached_end = true;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A window delivers a resent record if its first copy is gone, or was put back.
+    fn may_repeat_between_windows(&self) -> bool {
+        let mut wire_state = self.cluster.wire_state.borrow_mut();
+        let file = wire_state.file(self.file.id);
+        file.released_below > Offset(0) || !file.given_up.is_empty() || file.reopened().next().is_some()
+    }
+}
