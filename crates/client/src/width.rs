@@ -22,7 +22,9 @@ impl Client {
 
     /// The same for a read with these options. One in the order of numbers needs no warning.
     pub async fn order_warning_for(&self, path: &str, options: &ReadOptions) -> Option<&'static str> {
-        if options.is_numbered() { None } else { self.order_warning(path, &options.from).await }
+        let is_by_time =
+            matches!(options.from, Start::Time(_)) || matches!(options.to, Some(crate::Stop::Time(_)));
+        if options.is_numbered() || is_by_time { None } else { self.order_warning(path, &options.from).await }
     }
 
     /// The limits on the width of a file, or of the files beneath a directory, and where they were set. A file's

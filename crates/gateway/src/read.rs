@@ -37,6 +37,8 @@ pub struct Options {
     last: Option<u64>,
     from_number: Option<RecordNumber>,
     to_number: Option<RecordNumber>,
+    since: Option<String>,
+    until: Option<String>,
     /// The offsets are only places in the file, and not where another reader had got to (W7).
     #[serde(default)]
     seek: bool,
@@ -62,6 +64,8 @@ impl Options {
             last,
             from_number,
             to_number,
+            since,
+            until,
             seek,
             cursor,
             to_cursor,
@@ -107,6 +111,12 @@ impl Options {
         }
         let from = from_number.map_or(from, Start::Number);
         let to = to_number.map(Stop::Number).or(to);
+        if (since.is_some() && from != Start::Beginning) || (until.is_some() && to.is_some()) {
+            return Err(Failure::bad("give no other start with 'since', and no other end with 'until'"));
+        }
+        let time = |text: Option<String>| text.as_deref().map(client::parse_time).transpose();
+        let from = time(since)?.map_or(from, Start::Time);
+        let to = time(until)?.map(Stop::Time).or(to);
         let hold_back_for = match (format, cursors) {
             // It may be resumed from an offset, which can't say which records came from a chunk that then shrank.
             (Format::Json, false) if !allow_repeats => Duration::MAX,

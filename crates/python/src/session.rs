@@ -119,8 +119,17 @@ impl Session {
     }
 
     /// The file's splits, each as JSON.
-    fn splits(&self, py: Python<'_>, path: &str, target_bytes: u64) -> PyResult<Vec<String>> {
-        let splits = self.run(py, async |client| client.splits(path, target_bytes).await)?;
+    fn splits(
+        &self,
+        py: Python<'_>,
+        path: &str,
+        target_bytes: u64,
+        since: Option<String>,
+        until: Option<String>,
+    ) -> PyResult<Vec<String>> {
+        let (since, until) = (time(since).map_err(raise)?, time(until).map_err(raise)?);
+        let splits =
+            self.run(py, async |client| client.splits_between(path, since, until, target_bytes).await)?;
         Ok(splits.iter().map(split_text).collect())
     }
 
@@ -268,6 +277,10 @@ struct ReadArguments {
     from_number: Option<u64>,
     #[pyo3(default)]
     to_number: Option<u64>,
+    #[pyo3(default)]
+    since: Option<String>,
+    #[pyo3(default)]
+    until: Option<String>,
     number_order: bool,
     #[pyo3(default)]
     frames: bool,
@@ -288,6 +301,8 @@ impl ReadArguments {
             offset_order,
             from_number,
             to_number,
+            since,
+            until,
             number_order,
             frames,
             allow_repeats,
@@ -305,6 +320,8 @@ impl ReadArguments {
             (_, Some(cursor)) => Some(Stop::Cursor(cursor.parse()?)),
             _ => to_number.map(RecordNumber).map(Stop::Number),
         };
+        let from = time(since)?.map_or(from, Start::Time);
+        let to = time(until)?.map(Stop::Time).or(to);
         let usual = ReadOptions::default();
         let give_up_after = timeout.unwrap_or(usual.give_up_after);
         Ok(ReadOptions {
@@ -319,6 +336,10 @@ impl ReadArguments {
             ..usual
         })
     }
+}
+
+fn time(text: Option<String>) -> Result<Option<std::time::SystemTime>, Error> {
+    text.as_deref().map(client::parse_time).transpose()
 }
 
 fn split_text(split: &Split) -> String {

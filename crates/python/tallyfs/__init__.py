@@ -20,6 +20,7 @@ from typing import Any
 
 from . import _exit, _interrupts, _native  # noqa: F401 (the native half calls the first two, even as Python shuts down)
 from ._native import Ack, Appender, Reader, Record
+from ._times import Time, window
 from .errors import (
     AmbiguousOffset, AppenderFailed, Denied, Error, Exists, Invalid, Lost, Missed, NotFound, Refused, Trimmed,
     Unhealthy, Unknown, Unreachable, WideFileWarning,
@@ -95,6 +96,8 @@ class FileSystem:
         offset_order: bool = False,
         from_number: int | None = None,
         to_number: int | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
         number_order: bool = False,
         frames: bool = False,
         allow_repeats: bool = False,
@@ -111,22 +114,26 @@ class FileSystem:
 
         With `from_number`, `to_number` or `number_order`, the records come in the order of their numbers, which all readers
         share, and each has its `number`. The read stops before `to_number`.
+
+        `since` and `until` bound the read by when the cluster took each record, and windows that meet give each record once.
+        A time is a datetime, a date in UTC, seconds since 1970, a timedelta for that long ago, or text such as "2h".
         """
         places = dict(start=start, stop=stop, last=last, cursor=cursor, stop_cursor=stop_cursor)
         places |= _numbers(from_number, to_number)
+        places |= window(since, until)
         flags = dict(follow=follow, seek=seek, offset_order=offset_order, number_order=number_order, frames=frames)
         if isinstance(source, Split):
             if any(flags.values()) or any(place is not None for place in places.values()):
                 raise Invalid("a split is read whole, with no options but allow_repeats")
             return self._session.read_split(source._text(allow_repeats))
-        if (start, last, cursor, from_number).count(None) < 3:
-            raise Invalid("give only one of start, last, cursor and from_number")
-        if (stop, stop_cursor, to_number).count(None) < 2:
-            raise Invalid("give only one of stop, stop_cursor and to_number")
+        if (start, last, cursor, from_number, since).count(None) < 4:
+            raise Invalid("give only one of start, last, cursor, from_number and since")
+        if (stop, stop_cursor, to_number, until).count(None) < 3:
+            raise Invalid("give only one of stop, stop_cursor, to_number and until")
         if seek and start is None and stop is None:
             raise Invalid("seek needs start or stop")
         reader = self._session.read(source, {**places, **flags, "allow_repeats": allow_repeats})
-        if (cursor, from_number, to_number) == (None, None, None) and not number_order:
+        if (cursor, from_number, to_number, since, until) == (None,) * 5 and not number_order:
             self._warn_of_order(source)
         return reader
 
@@ -149,20 +156,27 @@ class FileSystem:
         *,
         from_number: int | None = None,
         to_number: int | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
         number_order: bool = False,
     ) -> list[Split]:
         """Divides all that has been acknowledged, in a file or beneath a directory, into parts of about `target_bytes`.
 
         With `from_number`, `to_number` or `number_order`, which are as for `read`, each is a range of numbers.
+        With `since` or `until`, they cover only that window of time.
         """
-        return self._splits(path, target_bytes, _numbers(from_number, to_number), number_order)
+        return self._splits(path, target_bytes, _numbers(from_number, to_number), window(since, until), number_order)
 
-    def _splits(self, path: str, target_bytes: int, numbers: dict[str, int], number_order: bool) -> list[Split]:
+    def _splits(self, path: str, target_bytes: int, numbers: dict[str, int], times: dict[str, str], number_order: bool) -> list[Split]:
         if numbers or number_order:
-            arguments = {**numbers, "number_order": True}
+            arguments = {**numbers, **times, "number_order": True}
+            if {"from_number", "since"} <= arguments.keys() or {"to_number", "until"} <= arguments.keys():
+                raise Invalid("give only one of from_number and since, and only one of to_number and until")
             return [Split._parse(text) for text in self._session.splits_by_number(path, arguments, target_bytes)]
-        splits = [Split._parse(text) for text in self._session.splits(path, target_bytes)]
-        self._warn_of_order(path, stacklevel=4)
+        texts = self._session.splits(path, target_bytes, times.get("since"), times.get("until"))
+        splits = [Split._parse(text) for text in texts]
+        if not times:
+            self._warn_of_order(path, stacklevel=4)
         return splits
 
     def scan(
@@ -172,6 +186,8 @@ class FileSystem:
         cursor: str | None = None,
         from_number: int | None = None,
         to_number: int | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
         number_order: bool = False,
         columns: Iterable[str] | None = None,
         allow_repeats: bool = False,
@@ -182,18 +198,18 @@ class FileSystem:
         Its `columns` are `offset`, `writer` and `seq` (uint64) and `data` (binary), and `number` if it is by numbers. It
         can also have `time`, `key`, `headers` and `path`. The other arguments are as for `read`.
         """
-        numbers = _numbers(from_number, to_number)
+        numbers, times = _numbers(from_number, to_number), window(since, until)
         names = _COLUMNS if columns is None else tuple(columns)
         self._session.check_columns(list(names))
         if isinstance(source, Split):
-            if cursor is not None or numbers or number_order:
+            if cursor is not None or numbers or times or number_order:
                 raise Invalid("a split is read whole, with no options but allow_repeats and columns")
             splits, is_numbered = [source], source.from_number is not None
         elif cursor is None:
             is_numbered = bool(numbers) or number_order or "number" in names
-            splits = self._splits(source, _WHOLE_FILE, numbers, is_numbered)
-        elif numbers or number_order:
-            raise Invalid("a scan from a cursor takes its place and its order from that, and not from numbers")
+            splits = self._splits(source, _WHOLE_FILE, numbers, times, is_numbered)
+        elif numbers or times or number_order:
+            raise Invalid("a scan from a cursor takes its place and its order from that, and not from numbers or times")
         else:
             return Scan(self, (), self._session.end_cursor(source, cursor), (source, cursor), allow_repeats, names)
         if columns is None and is_numbered:

@@ -1,4 +1,6 @@
-//! The offsets at which a read or a trim starts and stops, as flags give them.
+//! The places at which a read or a trim starts and stops, as flags give them.
+
+use std::time::SystemTime;
 
 use anyhow::Error;
 use client::{Client, ReadOptions, Start, Stop};
@@ -22,6 +24,27 @@ impl Seek {
 
     pub fn stop(self, offset: Offset) -> Stop {
         if self.seek { Stop::Seek(offset) } else { Stop::Offset(offset) }
+    }
+}
+
+/// The window of time that a read covers (T10).
+#[derive(Clone, Copy, clap::Args)]
+pub struct Window {
+    /// Start with the records that the cluster took at this time: 2027-01-08T09:30:00Z, a date in UTC, or 2h for that long ago
+    #[arg(long, value_name = "TIME", value_parser = client::parse_time, conflicts_with_all = ["from", "from_number"])]
+    since: Option<SystemTime>,
+    /// Stop before the records of this time, just where --since would start. It waits until the time is 2 s past
+    #[arg(long, value_name = "TIME", value_parser = client::parse_time, conflicts_with = "to_number")]
+    until: Option<SystemTime>,
+}
+
+impl Window {
+    pub fn start(self) -> Option<Start> {
+        self.since.map(Start::Time)
+    }
+
+    pub fn stop(self) -> Option<Stop> {
+        self.until.map(Stop::Time)
     }
 }
 

@@ -130,6 +130,7 @@ impl Client {
         path: &str,
         options: ReadOptions,
     ) -> Result<Reader, Error> {
+        time::check_window(&options.from, options.to.as_ref())?;
         if options.is_numbered() {
             let source = SourceFile {
                 allows_repeats: options.allow_repeats,

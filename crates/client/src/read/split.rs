@@ -1,6 +1,7 @@
 //! Dividing a file among the workers of a batch job.
 
 use std::ops::Range;
+use std::time::SystemTime;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::messages::amendments::AmendmentKind;
@@ -11,9 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::cursor::Origin;
 use super::locate::Locator;
 use super::numbered::splits::NumberedPart;
+use super::offset_set::OffsetSet;
 use super::pipeline::Query;
 use super::plan::{Extent, Finality, ReadPlan};
-use super::position::{LeasePosition, Position};
+use super::position::{LeasePosition, Place, Position};
+use super::time::check_window;
 use super::visibility::ReadMode;
 use super::{Cursor, ReadOptions, Reader, Start, Stop};
 use crate::{Client, Error};
@@ -31,7 +34,7 @@ pub struct Split {
     pub file: FileId,
     /// The cluster's chunk size.
     pub chunk_size: ChunkSize,
-    /// Where the range starts, which is the start of a chunk unless the range is empty and only stands for a loss.
+    /// Where the range starts, which is the start of a chunk or of a window of time, unless the range is empty and only stands for a loss.
     pub from: Offset,
     /// Where the range ends. A record at this offset is not in it.
     pub to: Offset,
@@ -59,12 +62,27 @@ pub struct Split {
     pub path: String,
     #[serde(default)]
     numbered: Option<NumberedPart>,
+    /// A frame is known to start at `from`, so the rest of its chunk needn't be read.
+    #[serde(default)]
+    starts_with_frame: bool,
 }
 
 impl Split {
     /// The numbers of a split that [`Client::splits_by_number`] made. Such a split has no offsets and names no servers.
     pub fn numbers(&self) -> Option<Range<RecordNumber>> {
         self.numbered.as_ref().map(|part| part.numbers.clone())
+    }
+
+    /// What this split has of each of a window's ranges.
+    fn parts_within(&self, window: &OffsetSet) -> Vec<Self> {
+        let part = |range: &Range<Offset>| Self {
+            from: range.start,
+            to: range.end,
+            bytes: self.bytes.min(range.end.0 - range.start.0),
+            marks: self.marks.iter().filter(|mark| range.contains(&mark.next.offset)).copied().collect(),
+            ..self.clone()
+        };
+        window.within(self.from..self.to).ranges().iter().map(part).collect()
     }
 }
 
@@ -79,7 +97,30 @@ impl Client {
     /// next split's look-back. So this waits [`Config::finalize_timeout`](crate::Config::finalize_timeout) for such a
     /// chunk to be finalized, and otherwise makes one split of it and all that follows.
     pub async fn splits(&self, path: &str, target_bytes: u64) -> Result<Vec<Split>, Error> {
-        self.split_each(self.files_at(path).await?, |opened, _| self.splits_of(opened, target_bytes)).await
+        self.splits_between(path, None, None, target_bytes).await
+    }
+
+    /// Like [`splits`](Self::splits), for the records that a read gives from [one time](Start::Time) up to [another](Stop::Time).
+    pub async fn splits_between(
+        &self,
+        path: &str,
+        since: Option<SystemTime>,
+        until: Option<SystemTime>,
+        target_bytes: u64,
+    ) -> Result<Vec<Split>, Error> {
+        check_window(&since.map_or(Start::Beginning, Start::Time), until.map(Stop::Time).as_ref())?;
+        let split = |opened: Opened, _| async move {
+            let source = self.source(opened.clone(), self.config().timeout);
+            let window = source.offsets_between(since, until).await?;
+            let Some(first) = window.ranges().first() else { return Ok(Vec::new()) };
+            let splits = self.splits_of(opened, first.start..window.end(), target_bytes).await?;
+            if let (Some(last), [_, _, ..]) = (splits.last(), window.ranges()) {
+                // Each of the window's ranges begins a split, and none may begin above a provisional seal (W8).
+                source.await_finalized(first.start..last.to).await?;
+            }
+            Ok(splits.iter().flat_map(|split| split.parts_within(&window)).collect())
+        };
+        self.split_each(self.files_at(path).await?, split).await
     }
 
     /// Divides a read [in the order of numbers](ReadOptions::number_order) into ranges of numbers, of about `target_bytes` each.
@@ -91,6 +132,7 @@ impl Client {
         to: Option<Stop>,
         target_bytes: u64,
     ) -> Result<Vec<Split>, Error> {
+        check_window(&from, to.as_ref())?;
         let options = &ReadOptions { from, to, ..ReadOptions::default() };
         let paths = if options.is_numbered() { vec![path.to_owned()] } else { self.files_at(path).await? };
         let split = |opened: Opened, path: String| async move {
@@ -137,14 +179,19 @@ impl Client {
         Ok(files)
     }
 
-    async fn splits_of(&self, opened: Opened, target_bytes: u64) -> Result<Vec<Split>, Error> {
+    async fn splits_of(
+        &self,
+        opened: Opened,
+        offsets: Range<Offset>,
+        target_bytes: u64,
+    ) -> Result<Vec<Split>, Error> {
         let mut locator =
             Locator::new(self.source(opened.clone(), self.config().timeout), ReadMode::Snapshot);
         let mut splitter = Splitter::new(opened.clone(), target_bytes);
-        let (mut at, finalize_deadline) = (Offset(0), runtime::now() + self.config().finalize_timeout);
-        let mut start = Offset(0);
+        let (mut at, finalize_deadline) = (offsets.start, runtime::now() + self.config().finalize_timeout);
+        let mut start = offsets.start;
         loop {
-            let mut plan = match locator.next(at, Offset(u64::MAX)).await {
+            let mut plan = match locator.next(at, offsets.end.max(at)).await {
                 Ok(plan) => plan,
                 Err(Error::Trimmed { start: trimmed_to }) => {
                     start = trimmed_to;
@@ -165,7 +212,7 @@ impl Client {
                 continue;
             }
             plan.extents.iter().for_each(|extent| splitter.add(extent));
-            if plan.is_last {
+            if plan.is_last || plan.end >= offsets.end {
                 if *opened.amended > Version(0) {
                     let amendments = locator.source().list_amendments().await?;
                     let given_up = amendments.iter().filter(|it| it.kind == AmendmentKind::LostEnd);
@@ -200,7 +247,11 @@ impl Client {
         if let Some(part) = &split.numbered {
             return Ok(source.read_numbered_part(part));
         }
-        let from = Position::new(source.place_at(split.from));
+        let from = Position::new(if split.starts_with_frame {
+            Place::boundary(split.from)
+        } else {
+            source.place_at(split.from)
+        });
         let mut cursor = Cursor {
             origin: Some(Origin::at(split.origin)),
             amended: split.amended,
@@ -259,6 +310,7 @@ impl Splitter {
             amended: *self.opened.amended,
             path: String::new(),
             numbered: None,
+            starts_with_frame: false,
         }
     }
 
@@ -282,8 +334,14 @@ impl Splitter {
             _ => {
                 let servers = extent.replicas.holders.iter().map(|holder| holder.addr.clone()).collect();
                 let open_before = self.open.clone();
-                let split =
-                    Split { origin, bytes, servers, open_before, ..self.bare_split(from..from + bytes) };
+                let split = Split {
+                    starts_with_frame: true,
+                    origin,
+                    bytes,
+                    servers,
+                    open_before,
+                    ..self.bare_split(from..from + bytes)
+                };
                 self.splits.push(split);
             }
         }

@@ -12,16 +12,17 @@ use protocol::frame::{HEADER_BYTES, Header};
 use protocol::level::Added;
 use protocol::messages::data::CommitMark;
 use protocol::messages::layout::{Layout, LayoutTail, UnsealedLease};
-use protocol::messages::numbers::ChunkOrdinal;
+use protocol::messages::numbers::{ChunkOrdinal, FindNumber};
 use protocol::messages::places::{FindTime, FoundFrame, Target, TimeCandidates};
-use protocol::{ChunkIndex, ConcurrentLease, Offset, TimeOfDay, Version};
+use protocol::{ChunkIndex, ConcurrentLease, Offset, RecordNumber, TimeOfDay, Version};
 
 use super::locate::Locator;
+use super::offset_set::OffsetSet;
 use super::plan::{Extent, Finality, ReadPlan};
 use super::position::{LeasePosition, Place, Position};
 use super::source_file::SourceFile;
 use super::visibility::ReadMode;
-use crate::Error;
+use crate::{Client, Error, Opened, Start, Stop};
 
 /// A time is resolved once it is this far in the past. A resent frame's stamp is rounded down by up to a second, and the
 /// other second is for a primary whose clock is behind.
@@ -41,16 +42,16 @@ pub enum Bound {
 
 /// A frame boundary, by its offset and by the record that follows it.
 #[derive(Clone, Copy)]
-pub struct Boundary {
+struct Boundary {
     offset: Offset,
-    pub record: ChunkOrdinal,
+    record: ChunkOrdinal,
 }
 
 /// Where a time lies in a file.
-pub struct Cut {
-    pub head: Boundary,
+struct Cut {
+    head: Boundary,
     /// The concurrent leases below the head that go on past the time.
-    pub leases: Vec<(ConcurrentLease, Boundary)>,
+    leases: Vec<(ConcurrentLease, Boundary)>,
     version: Version,
 }
 
@@ -68,7 +69,65 @@ struct Candidate {
     is_padded: bool,
 }
 
+impl Client {
+    /// The lowest number of any record that a read from `time` gives, or the file's next number if there is none. It waits and
+    /// fails as [`Start::Time`](crate::Start::Time) does.
+    pub async fn number_at_time(&self, path: &str, time: SystemTime) -> Result<RecordNumber, Error> {
+        self.number_at_time_of(self.open(path, false).await?, time).await
+    }
+
+    pub(crate) async fn number_at_time_of(
+        &self,
+        opened: Opened,
+        time: SystemTime,
+    ) -> Result<RecordNumber, Error> {
+        self.source(opened, self.config().timeout).number_at_time(time).await
+    }
+}
+
+/// Refuses a window that ends before it starts.
+pub fn check_window(from: &Start, to: Option<&Stop>) -> Result<(), Error> {
+    match (from, to) {
+        (Start::Time(since), Some(Stop::Time(until))) if until < since => Err(Error::Invalid(
+            "the window ends before it starts; `since` must be the earlier time, and `until` the later"
+                .to_owned(),
+        )),
+        _ => Ok(()),
+    }
+}
+
 impl SourceFile {
+    pub async fn number_at_time(&self, time: SystemTime) -> Result<RecordNumber, Error> {
+        let Cut { head, leases, .. } = self.cut_at_time(time, Bound::Start).await?;
+        let rests = leases.iter().map(|(lease, next)| next.record..ChunkOrdinal::start_of(lease.chunks.end));
+        let among = rests.chain([head.record..ChunkOrdinal::MAX]).collect();
+        let request = FindNumber { added: Added, file: self.file, among };
+        let next = self.file_numbers().await?.next;
+        let lowest = self.call(&request).await?;
+        if lowest < next {
+            return Ok(lowest);
+        }
+        // Records from before the time may have yet to be numbered too.
+        self.end_number().await?;
+        self.call(&request).await
+    }
+
+    /// The offsets of the records from `since` up to `until`. Each of its ranges starts at a frame boundary.
+    pub async fn offsets_between(
+        &self,
+        since: Option<SystemTime>,
+        until: Option<SystemTime>,
+    ) -> Result<OffsetSet, Error> {
+        let mut offsets = OffsetSet::from(Offset(0)..Offset(u64::MAX));
+        if let Some(until) = until {
+            offsets = self.position_at_time(until, Bound::Stop).await?.passed();
+        }
+        if let Some(since) = since {
+            offsets = offsets.without(&self.position_at_time(since, Bound::Start).await?.passed());
+        }
+        Ok(offsets)
+    }
+
     pub async fn position_at_time(&self, time: SystemTime, bound: Bound) -> Result<Position, Error> {
         let Cut { head, leases, version } = self.cut_at_time(time, bound).await?;
         let leases = leases.into_iter().map(|(lease, next)| LeasePosition {
@@ -80,12 +139,11 @@ impl SourceFile {
         Ok(Position { leases, ..Position::at_version(head.offset, version) })
     }
 
-    pub async fn cut_at_time(&self, time: SystemTime, bound: Bound) -> Result<Cut, Error> {
+    async fn cut_at_time(&self, time: SystemTime, bound: Bound) -> Result<Cut, Error> {
         let request = FindTime { added: Added, file: self.file, time: time.into() };
         let mut retries = Locator::new(self.clone(), ReadMode::Snapshot);
         loop {
-            let timeout = self.give_up_after.min(self.client.config().timeout);
-            let candidates = self.client.call_within(&request, timeout).await?;
+            let candidates = self.call(&request).await?;
             let ahead = request.time.since(candidates.now);
             if ahead > FUTURE_MAX {
                 return Err(Error::Invalid(format!(
@@ -230,7 +288,8 @@ impl Walk<'_> {
         at: ChunkIndex,
     ) -> Result<Finding, Error> {
         let size = self.source.chunk_size;
-        let mut plan = ReadPlan::new(size, size.start_of(at), runtime::random() as u32);
+        // All readers prefer the same holder of a chunk, since that one may have its summary by now.
+        let mut plan = ReadPlan::new(size, size.start_of(at), 0);
         let mut candidates = Vec::new();
         if !layout.chunks.is_empty() {
             for chunk in layout.chunks.into_iter().take_while(|chunk| chunk.handle.lease.version == lease) {

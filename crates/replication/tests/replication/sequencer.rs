@@ -188,3 +188,14 @@ fn a_small_batch_waits_for_company_only_while_another_is_in_flight() {
     append(&mut sequencer, 1, 0, 1, &[100]).unwrap();
     assert!(sequencer.should_send(1) && !sequencer.should_send(usize::MAX));
 }
+
+#[test]
+fn ordinals_count_on_across_chunks_and_a_repeat_gets_the_one_that_it_had() {
+    let mut sequencer = sequencer(9, &Config::default());
+    let mut ordinals = |writer, first, sizes: &[usize]| {
+        sequencer.place(records(writer, 0, first, sizes), |_| None).unwrap().ordinals
+    };
+    assert_eq!(ordinals(1, 0, &[400, 400]), [0, 1]);
+    assert_eq!(ordinals(2, 0, &[400]), [2]);
+    assert_eq!(ordinals(1, 1, &[400, 400]), [1, 3]);
+}

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use client::{ReadOptions, Start, Stop};
 use protocol::{FilePath, Offset, RecordNumber};
 
-use crate::bounds::{Seek, advise, check_numbers, warn_of_order};
+use crate::bounds::{Seek, Window, advise, check_numbers, warn_of_order};
 use crate::cursor_file::CursorFile;
 use crate::cursor_output::print_and_save;
 use crate::output::Unwritable;
@@ -19,7 +19,7 @@ pub struct Cat {
     path: FilePath,
     /// Print only the record that was acknowledged at this offset
     #[arg(long, value_name = "OFFSET", value_parser = units::offset)]
-    #[arg(conflicts_with_all = ["from", "to", "seek", "cursor", "to_cursor", "frames", "allow_repeats"])]
+    #[arg(conflicts_with_all = ["from", "to", "seek", "cursor", "to_cursor", "frames", "allow_repeats", "since", "until"])]
     at: Option<Offset>,
     /// Start with the first record at or after this offset
     #[arg(long, value_name = "OFFSET", value_parser = units::offset, group = "offsets")]
@@ -38,6 +38,8 @@ pub struct Cat {
     #[arg(long, conflicts_with_all = ["at", "offsets", "frames"])]
     order: Option<Order>,
     #[command(flatten)]
+    window: Window,
+    #[command(flatten)]
     seek: Seek,
     /// Go on from the place saved in this file, if there is one, and save the new place: each run gets only what is new
     ///
@@ -46,7 +48,7 @@ pub struct Cat {
     #[arg(long, value_name = "FILE", conflicts_with = "frames")]
     cursor: Option<PathBuf>,
     /// Stop where the reader that saved this file had got to
-    #[arg(long, value_name = "FILE", conflicts_with = "to")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "until"])]
     to_cursor: Option<PathBuf>,
     /// [default: lines, or json with --frames]
     #[arg(long)]
@@ -85,11 +87,15 @@ impl Cat {
         let to_cursor = self.to_cursor.as_deref().map(CursorFile::read).transpose()?;
         let options = ReadOptions {
             number_order: self.order == Some(Order::Number),
-            from: from.or(self.from_number.map(Start::Number)).unwrap_or(Start::Beginning),
+            from: from
+                .or(self.from_number.map(Start::Number))
+                .or(self.window.start())
+                .unwrap_or(Start::Beginning),
             to: to_cursor
                 .map(Stop::Cursor)
                 .or(self.to.map(|offset| self.seek.stop(offset)))
-                .or(self.to_number.map(Stop::Number)),
+                .or(self.to_number.map(Stop::Number))
+                .or(self.window.stop()),
             frames: self.frames,
             allow_repeats: self.allow_repeats,
             ..global.cluster.read_options()

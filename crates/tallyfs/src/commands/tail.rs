@@ -4,7 +4,7 @@ use anyhow::Result;
 use client::{Error, ReadOptions, Start, Stop};
 use protocol::{FilePath, Offset, RecordNumber};
 
-use crate::bounds::{Seek, advise, check_numbers, warn_of_order};
+use crate::bounds::{Seek, Window, advise, check_numbers, warn_of_order};
 use crate::cursor_file::CursorFile;
 use crate::cursor_output::print_and_save;
 use crate::output::say;
@@ -22,7 +22,7 @@ pub struct Tail {
     ///
     /// It is refused if the file was wide at its end, and nobody can know which are the newest. Without -n, -f then
     /// starts at the end.
-    #[arg(short = 'n', long, value_name = "N")]
+    #[arg(short = 'n', long, value_name = "N", conflicts_with = "since")]
     records: Option<u64>,
     /// Start at this offset instead
     #[arg(long, value_name = "OFFSET", value_parser = units::offset, conflicts_with = "records", group = "offsets")]
@@ -33,6 +33,8 @@ pub struct Tail {
     /// Stop before this number. It implies --order number
     #[arg(long, value_name = "N", value_parser = units::record_number, conflicts_with = "from")]
     to_number: Option<RecordNumber>,
+    #[command(flatten)]
+    window: Window,
     #[command(flatten)]
     seek: Seek,
     /// The order in which to read a wide file [default: writer]
@@ -88,6 +90,11 @@ impl Tail {
     /// Prints from `start`, or else from where the arguments say.
     async fn print(&self, global: &Global, start: Option<Start>) -> Result<()> {
         check_numbers(self.from_number, self.to_number)?;
+        let has_start = self.window.start().is_some() || self.from.is_some() || self.from_number.is_some();
+        anyhow::ensure!(
+            has_start || self.cursor.is_some() || self.window.stop().is_none(),
+            "tail can't count back from --until, so give --since too, or use `cat --until`"
+        );
         let cursor_file = self.cursor.as_deref().map(CursorFile::open).transpose()?;
         let saved = cursor_file.as_ref().and_then(CursorFile::saved).cloned();
         let from = start.or(saved.map(Start::Cursor)).or(self.from.map(|offset| self.seek.start(offset)));
@@ -95,8 +102,9 @@ impl Tail {
             number_order: self.order == Some(Order::Number),
             from: from
                 .or(self.from_number.map(Start::Number))
+                .or(self.window.start())
                 .unwrap_or(Start::Last(self.records.unwrap_or(10))),
-            to: self.to_number.map(Stop::Number),
+            to: self.to_number.map(Stop::Number).or(self.window.stop()),
             follow: self.follow,
             allow_repeats: self.allow_repeats,
             offset_order: self.order == Some(Order::Offset),

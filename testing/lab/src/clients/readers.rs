@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Client, Error};
+use client::{Client, Error, ReadOptions, Start, Stop};
 use futures::future::join_all;
 use rand::RngExt;
 use tokio::task::JoinSet;
@@ -153,11 +153,15 @@ impl ScenarioReader {
             }
         };
         if let Some(every_s) = self.given.every_s {
+            let deadline = clock.instant(end_s + LAST_READ_TIMEOUT_S);
+            if self.given.by_time {
+                _ = runtime::timeout_at(deadline, self.read_by_windows(every_s, &mut read, &path)).await;
+                return;
+            }
             tokio::select! {
                 () = leave => {}
                 () = self.resume_every(Duration::from_secs_f64(every_s), &mut read, &path) => return,
             }
-            let deadline = clock.instant(end_s + LAST_READ_TIMEOUT_S);
             _ = runtime::timeout_at(deadline, self.read_to_end(&mut read, &path)).await;
             return;
         }
@@ -184,6 +188,28 @@ impl ScenarioReader {
         while runtime::timeout(interval, self.drain(read)).await.is_err()
             && self.resume(read, path, true).await
         {}
+    }
+
+    /// Reads adjacent windows of time as soon as each has passed, and once the run is over, all that is left (T10).
+    async fn read_by_windows(&self, every_s: f64, read: &mut RecordedRead<'_>, path: &str) {
+        let (mut from, mut until) = (Start::Beginning, runtime::wall_time());
+        loop {
+            until += Duration::from_secs_f64(every_s);
+            let to = (self.context.clock.now() < self.context.scenario.end_s()).then_some(Stop::Time(until));
+            let options =
+                ReadOptions { from, to, number_order: self.given.by_number, ..ReadOptions::default() };
+            while let Err(error) = read.open_window(&self.client, path, options.clone()).await {
+                self.note(&error).await;
+                if !error.is_transient() {
+                    return;
+                }
+            }
+            self.drain(read).await;
+            if options.to.is_none() {
+                return;
+            }
+            from = Start::Time(until);
+        }
     }
 
     /// Reads from the cursor to the end of the file, whatever the group's cap.

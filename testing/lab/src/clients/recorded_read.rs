@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use client::{Client, Error, ReadOptions, Reader, Record, RecordKind, Start};
+use client::{Client, Error, ReadOptions, Reader, Record, RecordKind, Start, Stop};
 use load::Payloads;
 use protocol::{ChunkSize, FileId, Offset};
 
@@ -22,6 +22,8 @@ pub(super) struct RecordedRead<'a> {
     reader: Reader,
     /// The highest offset of any record so far.
     highest: Offset,
+    /// The reader's end is only that of a window of time, and not the file's.
+    stops_at_time: bool,
     recorder: &'a Recorder,
     payloads: &'a Payloads,
 }
@@ -53,6 +55,7 @@ impl<'a> RecordedRead<'a> {
             chunk_size,
             reader,
             highest: Offset(0),
+            stops_at_time: false,
             recorder,
             payloads,
         })
@@ -64,6 +67,20 @@ impl<'a> RecordedRead<'a> {
         let cursor = Start::Cursor(self.reader.cursor().to_string().parse()?);
         let from = self.reader.next_number().map_or(cursor, Start::Number);
         self.reader = client.reader(path, ReadOptions { from, follow, ..ReadOptions::default() }).await?;
+        self.recorder.record(&Event::Resumed { read: self.id, took_us: asked.elapsed().as_micros() as u64 });
+        Ok(())
+    }
+
+    /// Replaces the reader with one that has nothing of it, and reads a window of time.
+    pub async fn open_window(
+        &mut self,
+        client: &Client,
+        path: &str,
+        options: ReadOptions,
+    ) -> Result<(), Error> {
+        let asked = runtime::now();
+        self.stops_at_time = matches!(options.to, Some(Stop::Time(_)));
+        self.reader = client.reader(path, options).await?;
         self.recorder.record(&Event::Resumed { read: self.id, took_us: asked.elapsed().as_micros() as u64 });
         Ok(())
     }
@@ -96,7 +113,9 @@ impl<'a> RecordedRead<'a> {
     pub async fn next(&mut self) -> Result<Option<usize>, Error> {
         let read = self.id;
         let Some(record) = self.reader.next().await? else {
-            self.recorder.record(&Event::Ended { read });
+            if !self.stops_at_time {
+                self.recorder.record(&Event::Ended { read });
+            }
             return Ok(None);
         };
         if let Some(number) = record.number {

@@ -215,6 +215,8 @@ pub struct ReaderGroup {
     pub every_s: Option<f64>,
     #[serde(default)]
     pub by_number: bool,
+    #[serde(default)]
+    pub by_time: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -255,7 +257,7 @@ impl ReaderGroup {
         only_with(
             "kind = \"resume\"",
             resumes,
-            &[("every_s", self.every_s.is_some()), ("by_number", self.by_number)],
+            &[("every_s", self.every_s.is_some()), ("by_number", self.by_number), ("by_time", self.by_time)],
         )?;
         only_with("kind = \"batch\"", self.kind == ReaderKind::Batch, &[("loop", self.loops)])?;
         ensure!(self.kind != ReaderKind::Spot || self.per_s.is_some(), "kind = \"spot\" needs `per_s`");

@@ -1,9 +1,13 @@
 //! Reads by time (T10).
 
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use client::{Client, Error, ReadOptions, Start, Stop};
+use client::{AppendOptions, Bucket, Client, Error, ReadOptions, Reader, Start, Stop, WidthLimits};
+use protocol::level::Level;
+use protocol::{Sequence, WriterId};
 use runtime::{sleep, wall_time};
+use tallyfs_sim::{Cluster, Settings};
 
 use crate::hidden_losses::reopened_seals::drain;
 use crate::hidden_losses::story::*;
@@ -56,5 +60,132 @@ fn a_read_waits_for_a_time_that_is_near_and_refuses_one_that_is_far() {
         assert_eq!(tokio::join!(read_window(&client, since, until), writing).0, "abc");
         let error = client.reader(PATH, window(since, until + 3600 * SECOND)).await.unwrap_err();
         assert!(matches!(&error, Error::Invalid(text) if text.contains("in the future")), "{error}");
+    });
+}
+
+fn step_the_coordinators_clocks(cluster: &Cluster, seconds: i64) {
+    cluster.coordinators.iter().for_each(|node| node.machine.step_wall_time(seconds));
+}
+
+/// For some seconds the leader holds that the time has passed, while the primary still stamps frames before it.
+#[test]
+fn a_window_misses_nothing_of_a_primary_that_has_yet_to_hear_of_a_step_forward() {
+    tell(async |cluster, client| {
+        let began = wall_time();
+        let (_, [primary, ..]) = append(cluster, &client, "a").await;
+        stop_reports(cluster, &primary);
+        step_the_coordinators_clocks(cluster, 3600);
+        let writing = async {
+            sleep(SECOND).await;
+            append(cluster, &client, "b").await;
+            heal_and_lose_heartbeats(cluster);
+            sleep(5 * SECOND).await;
+            append(cluster, &client, "c").await;
+        };
+        let middle = began + 1800 * SECOND;
+        assert_eq!(tokio::join!(read_window(&client, began, middle), writing).0, "ab");
+        assert_eq!(read_window(&client, middle, began + 3610 * SECOND).await, "c");
+    });
+}
+
+#[test]
+fn after_a_step_back_a_leases_stamps_still_rise_and_windows_still_meet() {
+    tell(async |cluster, client| {
+        let began = wall_time();
+        for (nth, letter) in ALPHABET.chars().enumerate() {
+            step_the_coordinators_clocks(cluster, if nth == 10 { -8 } else { 0 });
+            append(cluster, &client, &letter.to_string()).await;
+            sleep(SECOND).await;
+        }
+        let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+        assert!(read_into(&mut reader, &mut Sequences::new()).await.is_sorted());
+        let mut letters = String::new();
+        for second in 0..20 {
+            letters += &read_window(&client, began + second * SECOND, began + (second + 1) * SECOND).await;
+        }
+        assert_eq!(letters, ALPHABET);
+    });
+}
+
+#[test]
+fn records_from_before_the_upgrade_go_by_their_chunks_time_or_the_next_stamp() {
+    let mut settings = Settings::plain(CHUNK_BYTES);
+    settings.cluster.level = Level::OLDEST.into();
+    tell_on(settings, async |cluster, client| {
+        let mut times = vec![wall_time()];
+        for letters in ["abcde", "fghi", "j"] {
+            if letters == "j" {
+                let refusal = client.reader(PATH, window(times[0], times[1])).await.unwrap_err();
+                assert!(refusal.to_string().contains("upgrade finalize"), "{refusal}");
+                cluster.finalize().await.unwrap();
+                sleep(5 * SECOND).await;
+            }
+            append(cluster, &client, letters).await;
+            sleep(8 * SECOND).await;
+            times.push(quiet_moment().await);
+        }
+        for (pair, letters) in times.windows(2).zip(["abcd", "efgh", "ij"]) {
+            assert_eq!(read_window(&client, pair[0], pair[1]).await, letters);
+        }
+    });
+}
+
+type Sequences = BTreeMap<WriterId, Vec<Sequence>>;
+
+/// Adds all that a reader gives to `read`, and returns those records' times.
+async fn read_into(reader: &mut Reader, read: &mut Sequences) -> Vec<SystemTime> {
+    let mut times = Vec::new();
+    while let Some(record) = reader.next().await.unwrap() {
+        read.entry(record.writer).or_default().push(record.sequence);
+        times.extend(record.time);
+    }
+    times
+}
+
+/// The resent records' stamps are rounded down, to before those that their writers' earlier records have.
+#[test]
+fn windows_of_a_wide_file_keep_each_writers_order_across_failovers_however_they_are_read() {
+    tell(async |cluster, client| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
+        let began = wall_time();
+        let write = async |bucket| {
+            let options = AppendOptions { bucket: Some(bucket), ..Default::default() };
+            let appender = client.appender_with(PATH, options).await.unwrap();
+            while wall_time() < began + 4 * SECOND {
+                appender.append(vec![b'w'; 200]).await.unwrap().await.unwrap();
+                sleep(SECOND / 8).await;
+            }
+        };
+        let failing = async {
+            for _ in 0..2 {
+                sleep(SECOND * 7 / 10).await;
+                let [primary, ..] = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+                primary.machine.pause();
+                sleep(SECOND * 8 / 10).await;
+                primary.machine.resume();
+            }
+        };
+        tokio::join!(futures::future::join_all(Bucket::all().take(6).map(write)), failing);
+        sleep(10 * SECOND).await;
+
+        let mut all = Sequences::new();
+        read_into(&mut client.reader(PATH, ReadOptions::default()).await.unwrap(), &mut all).await;
+        let [mut by_offset, mut by_number, mut by_splits] = [(); 3].map(|()| Sequences::new());
+        for nth in 0..60 {
+            let since = began - SECOND + nth * SECOND / 10;
+            let until = since + SECOND / 10;
+            let times =
+                read_into(&mut client.reader(PATH, window(since, until)).await.unwrap(), &mut by_offset)
+                    .await;
+            assert!(times.iter().all(|time| (since - 2 * SECOND..until).contains(time)));
+            let numbered = ReadOptions { number_order: true, ..window(since, until) };
+            read_into(&mut client.reader(PATH, numbered).await.unwrap(), &mut by_number).await;
+            for split in client.splits_between(PATH, Some(since), Some(until), 1).await.unwrap() {
+                read_into(&mut client.read_split(&split).await.unwrap(), &mut by_splits).await;
+            }
+        }
+        assert_eq!(by_offset, all);
+        assert_eq!(by_number, all);
+        assert_eq!(by_splits, all);
     });
 }

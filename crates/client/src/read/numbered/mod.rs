@@ -76,7 +76,7 @@ impl SourceFile {
             None => RecordNumber(u64::MAX),
             Some(Stop::Number(number)) => *number,
             Some(Stop::Cursor(cursor)) => number_of(cursor)?,
-            Some(Stop::Time(_)) => return Err(not_by_number("stop at a time")),
+            Some(Stop::Time(time)) => self.number_at_time(*time).await?,
             Some(Stop::Offset(_) | Stop::Seek(_)) => return Err(not_by_number("stop at an offset")),
         };
         options.to = Some(Stop::Number(to));
@@ -99,7 +99,11 @@ impl SourceFile {
                 options.to = Some(Stop::Number(if options.follow { to } else { to.min(end) }));
                 self.cursor_at_number(self.start_of_last(count, numbers.first..end).await?)
             }
-            Start::Time(_) => return Err(not_by_number("start at a time")),
+            Start::Time(time) => {
+                let number = self.number_at_time(*time).await?;
+                options.skip_trimmed_below = self.file_numbers().await?.trimmed_below;
+                self.cursor_at_number(number)
+            }
             Start::Offset(_) | Start::Seek(_) => return Err(not_by_number("start at an offset")),
         };
         Ok(cursor)
