@@ -25,6 +25,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Reachability](reachability.md): a server is up only while its peers can move data to it.
 - [What healthy means](what-healthy-means.md): nothing known to be wrong, and nothing left to hear.
 - [A failover on a busy disk](failover-under-load.md): the writers go first, and the tidying-up gives way.
+- [Failing leases over together](failing-over-together.md): thousands of leases share a few log entries and calls, and the leader's periodic work at 48,000 disks.
 - [Rotation interval](rotation-interval.md): a lease stays put for a minute.
 - [Placing leases by rate and delay](placing-by-delay.md): rates decide how wide a file is, and delay beside its peers' decides which disks are used.
 - [Placement](placement.md): hashed rings for few copysets, and the least busy of them for each lease.
@@ -340,7 +341,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H73](bug-H73-a-cut-in-a-handshake.md) | Fixed | A cut in the middle of a handshake stalled a writer for 5.8 s |
 | [H76](bug-H76-zeros-at-the-end-of-one-log.md) | Fixed | Zeros at the end of one disk's log held up a seal, though the other two were sound |
 | [H82](bug-H82-a-starved-server-that-keeps-going-missing.md) | Fixed | A starved server that kept missing heartbeats kept its excess replicas |
-| [H170](bug-H170-failovers-starve-raft.md) | **Partly open** | A leader that is behind with failovers blamed sound servers, and can still lose its quorum |
+| [H170](bug-H170-failovers-starve-raft.md) | Fixed | A leader that was behind with failovers blamed sound servers, and lost its quorum |
 | [H86](bug-H86-a-slow-disk-lengthened-maintenance.md) | Fixed | A slow disk lengthened other servers' maintenance windows |
 | [H90](bug-H90-a-signal-on-another-thread.md) | Fixed | Opening a scan can cost an asyncio program a signal that another thread takes |
 | [H150](bug-H150-two-servers-with-one-address.md) | Fixed | Two servers with one address kept replacing each other |

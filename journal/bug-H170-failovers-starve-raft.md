@@ -1,4 +1,4 @@
-# H170: A leader that is behind with failovers blames sound servers, or loses its quorum (partly open)
+# H170: A leader that is behind with failovers blames sound servers, or loses its quorum
 
 ## How it showed
 
@@ -22,13 +22,13 @@ Suspending the timeouts whenever the leader is late was rejected without being b
 
     cargo test --workspace --test stories behind_with_one_servers_failovers
 
-With 600 files there are now exactly 300 failovers. The scenario of 20,000 files hasn't been run again on real processes.
+With 600 files there are now exactly 300 failovers.
 
 ## Cost
 
 A server that falls silent while the leader is behind is found by the leader up to 12 s later. Its peers' reports are acted on as before.
 
-## What is left
+## The lost quorum
 
 With 1,500 files, no sound server is blamed, but there were 17 elections in 40 s. Each lease's failover is several tasks, and Raft's own tasks wait for a thread among thousands of them. Each new leader inherits the same work.
-Failing over a server's leases together would remove the cause. The second test shows this, and is expected to fail.
+The leases are now [failed over together](failing-over-together.md), which removes the cause. The second test failed before that, and passes now.

@@ -164,9 +164,26 @@ pub enum Command {
     ChangeConsumer(ChangeConsumer),
     /// The commits and claims that were waiting, each with the token that asked for it (T11).
     ConsumerSteps(Added<1>, Vec<(Option<TokenId>, super::ConsumerStep)>),
+    /// Commands that share one entry, each with the token that it depends on. Each succeeds or is refused by itself. No two
+    /// change the same file's leases, so the entry does no more to a file than any other (S19).
+    Group(Added<1>, Vec<(Option<TokenId>, Command)>),
 }
 
 impl Command {
+    /// The file whose leases this changes, if that is all that it does.
+    pub fn leased_file(&self) -> Option<FileId> {
+        match self {
+            Self::Grant { file, .. } | Self::HandOver { file, .. } => Some(*file),
+            Self::Close { lease, .. }
+            | Self::End { lease, .. }
+            | Self::Seal { lease, .. }
+            | Self::Skip(lease) => Some(lease.file),
+            Self::Release { progress, .. } => Some(progress.lease.file),
+            Self::ByToken(_, command) => command.leased_file(),
+            _ => None,
+        }
+    }
+
     /// Hands one lease over to one successor.
     pub fn hand_over(lease: LeaseId) -> Self {
         Self::HandOver { file: lease.file, leases: vec![lease.version], successors: 1 }
@@ -208,6 +225,8 @@ pub enum Answer {
     Consumer(Added<1>, Option<ConsumerState>),
     /// The outcome of each step, with the range that a claim got.
     ConsumerSteps(Added<1>, Vec<Result<Option<std::ops::Range<protocol::RecordNumber>>, Refusal>>),
+    /// The outcome of each command of a group.
+    Group(Added<1>, Vec<Result<(), Refusal>>),
 }
 
 /// What the leader has to look at again.
@@ -229,14 +248,24 @@ impl Catalog {
         let previous = std::mem::replace(&mut self.head.applied, index + self.head.lost_history.skipped);
         self.head.clock = proposal.since_epoch;
         self.head.uptime = self.head.uptime.max(proposal.uptime);
-        let authorised = proposal.token.map_or(Ok(()), |token| self.check_not_ended(token));
-        let answer = authorised.and_then(|()| self.execute(proposal.command, previous));
+        let answer = self.apply_command(proposal.token, proposal.command, previous);
+        Outcome { answer, changes: std::mem::take(&mut self.changes) }
+    }
+
+    fn apply_command(
+        &mut self,
+        token: Option<TokenId>,
+        command: Command,
+        previous: LogIndex,
+    ) -> Result<Answer, Refusal> {
+        let authorised = token.map_or(Ok(()), |token| self.check_not_ended(token));
+        let answer = authorised.and_then(|()| self.execute(command, previous));
         self.caller = None;
         self.note_time_of_day();
         self.follow_changed_files();
         self.number_changed_files();
         self.index_changed_grants();
-        Outcome { answer, changes: std::mem::take(&mut self.changes) }
+        answer
     }
 
     fn execute(&mut self, command: Command, previous: LogIndex) -> Result<Answer, Refusal> {
@@ -274,6 +303,10 @@ impl Catalog {
             Command::End { lease, reason, suspect } => self.end(lease, reason, suspect)?,
             Command::Seal { lease, decision, next } => self.seal(lease, &decision, next)?,
             Command::Skip(lease) => self.skip(lease)?,
+            Command::Group(_, commands) => {
+                let apply = |(token, command)| self.apply_command(token, command, previous).map(drop);
+                return Ok(Answer::Group(Added, commands.into_iter().map(apply).collect()));
+            }
 
             Command::Housekeeping(command) => return self.apply_housekeeping(command),
 

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use protocol::Refusal;
-use protocol::messages::chunkserver_control::{Fence, FenceReply};
+use protocol::messages::chunkserver_control::{Fence, FenceLeases, FenceReply};
 use store::Store;
 
 use crate::server::Server;
@@ -23,6 +24,14 @@ pub(crate) async fn handle_fence(server: Arc<Server>, request: Fence) -> Result<
     } else {
         report_restarted_replica(&server, &request).await
     }
+}
+
+pub(crate) async fn handle_fences(
+    server: Arc<Server>,
+    FenceLeases(_, requests): FenceLeases,
+) -> Result<Vec<Option<FenceReply>>, Refusal> {
+    let replies = join_all(requests.into_iter().map(|request| handle_fence(server.clone(), request))).await;
+    Ok(replies.into_iter().map(Result::ok).collect())
 }
 
 async fn report_live_replica(server: &Server, request: &Fence) -> Result<FenceReply, Refusal> {

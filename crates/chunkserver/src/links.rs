@@ -112,7 +112,7 @@ impl Links {
             if probe.should_report(is_silent == Ok(true)) {
                 runtime::cover("a silent disk is reported");
                 runtime::spawn(async move {
-                    drop(server.report_failure(lease, suspect, Cause::DiskSilent).await)
+                    server.report_failure(lease, suspect, Cause::DiskSilent).await;
                 });
             }
         };
@@ -144,7 +144,7 @@ impl Links {
     pub fn report_failure(&mut self, suspect: Incarnation, cause: Cause) {
         let (server, lease) = (self.server.clone(), self.lease);
         self.ending = Some(Task::spawn(async move {
-            while server.report_failure(lease, suspect, cause).await.is_err() {
+            while !server.report_failure(lease, suspect, cause).await {
                 runtime::sleep(RETRY_DELAY).await;
             }
         }));

@@ -8,15 +8,15 @@ use coordinator_client::CoordinatorClient;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::messages::data::{MAX_READ_BYTES, Read};
-use protocol::messages::heartbeat::{Cause, ReportFailure};
 use protocol::{Addr, DiskId, Handle, Incarnation, LeaseId, LogIndex, LogPosition, Refusal};
-use rpc::{CallError, Identity, MemoryBudget};
+use rpc::{Identity, MemoryBudget};
 use store::Store;
 use tokio::sync::Notify;
 
 use crate::authorizer::FileTokenAuthorizer;
 use crate::credits::Credits;
 use crate::disks::Disks;
+use crate::failure_reports::UnsentReports;
 use crate::heartbeat::HeartbeatState;
 use crate::leases::Leases;
 use crate::meter::AppendMeter;
@@ -30,6 +30,9 @@ pub(crate) const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A log position that was noted only in memory is saved within this time.
 const SAVE_DELAY_MAX: Duration = Duration::from_secs(30);
+
+/// A fence or a new lease prompts a save just when appends are waiting for the same disks. The save lets those go first.
+const SAVE_DELAY: Duration = Duration::from_millis(200);
 
 /// How often, at most, the newest log position is saved. Saving it for every new lease would cost the appends a sync
 /// each time.
@@ -51,6 +54,7 @@ pub(crate) struct Server {
     pub authorizer: Arc<FileTokenAuthorizer>,
     pub leases: Leases,
     pub peers: Peers,
+    pub unsent_reports: UnsentReports,
     pub heartbeat: HeartbeatState,
     pub repair: RepairState,
     pub meter: Mutex<AppendMeter>,
@@ -79,6 +83,7 @@ impl Server {
             authorizer: Arc::default(),
             leases: Leases::default(),
             peers: Peers::new(identity.clone(), &options.config),
+            unsent_reports: UnsentReports::default(),
             heartbeat: HeartbeatState::default(),
             repair: RepairState::new(identity.clone(), &options.config),
             meter: Mutex::new(AppendMeter::new(runtime::now())),
@@ -131,19 +136,6 @@ impl Server {
         if let Ok(replica) = self.leases.get(lease) {
             replica.quiesce().await;
         }
-    }
-
-    /// Reports that another replica has failed, so that the coordinator ends the lease.
-    pub async fn report_failure(
-        &self,
-        lease: LeaseId,
-        suspect: Incarnation,
-        cause: Cause,
-    ) -> Result<(), CallError> {
-        tracing::debug!(%lease, %suspect, ?cause, "reporting a replica's failure");
-        self.coordinators
-            .call(&ReportFailure { lease, reporter: self.incarnation, suspect, cause }, COORDINATOR_TIMEOUT)
-            .await
     }
 
     /// The newest position in the coordinator's log that this server has acted on (S19).
@@ -226,8 +218,11 @@ impl Server {
     pub async fn save_log_positions(self: Arc<Self>) {
         loop {
             let _ = runtime::timeout(SAVE_DELAY_MAX, self.log_position_unsaved.notified()).await;
+            if self.disks.iter().all(|store| store.level() == self.identity.level()) {
+                runtime::sleep(runtime::jitter(SAVE_DELAY)).await;
+            }
             self.save_identities().await;
-            runtime::sleep(SAVE_INTERVAL).await;
+            runtime::sleep(SAVE_INTERVAL - SAVE_DELAY).await;
         }
     }
 }

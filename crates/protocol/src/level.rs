@@ -92,6 +92,10 @@ pub enum Feature {
     #[error("consumers")]
     Consumers,
 
+    /// Many leases share each log entry and each call of a failover or a grant.
+    #[error("failing leases over together")]
+    LeaseGroups,
+
     /// Chunkservers save the log position of each confirmed change (S19).
     #[error("witnesses")]
     Witnesses,

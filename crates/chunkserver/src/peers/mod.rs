@@ -196,14 +196,14 @@ pub(crate) async fn watch(server: Arc<Server>, replica: Arc<Replica>, peer: Arc<
 
 /// Reports the peer's failures to the coordinator, until a report gets through. Appends carry on meanwhile, in case it
 /// is a false alarm and the coordinator is unreachable.
-async fn report_failures(server: &Server, replica: &Replica, peer: &Peer) {
+async fn report_failures(server: &Arc<Server>, replica: &Replica, peer: &Peer) {
     let mut failure = peer.link.failure.subscribe();
     while failure.changed().await.is_ok() && !replica.is_fenced() {
         let Some(cause) = *failure.borrow_and_update() else { continue };
         match server.report_failure(replica.lease, peer.link.peer.incarnation, cause).await {
             _ if cause == Cause::Late => {}
-            Ok(()) => return,
-            Err(_) => runtime::sleep(peer.link.schedule.interval).await,
+            true => return,
+            false => runtime::sleep(peer.link.schedule.interval).await,
         }
     }
 }

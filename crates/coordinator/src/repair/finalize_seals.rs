@@ -27,6 +27,8 @@ use crate::service::Leader;
 use crate::service::recovery::{NO_HOLDER, Resealing, follow_good_frames, reseal};
 
 const CONCURRENT_COPIES_PER_LEASE: usize = 4;
+/// So many seals begin to be finalized at once. Thousands would leave the leader and the disks no time for the appends.
+pub const STARTING_SEALS_MAX: usize = 128;
 
 pub async fn finalize_loop(leader: Arc<Leader>) {
     let start = |lease| {
@@ -65,7 +67,17 @@ impl PendingSeals {
 /// A seal may be reopened between its last entry and the end of its task, when no other task would be started for it.
 async fn keep_finalizing(leader: Arc<Leader>, lease: LeaseId) {
     loop {
-        finalize_seal(leader.clone(), lease).await;
+        runtime::sleep(leader.config.repair.finalize_delay).await;
+        let permit = leader.repair.starting_seals.acquire().await;
+        let mut finalizing = Box::pin(finalize_seal(leader.clone(), lease));
+        // A seal that is stuck, or has much to copy, mustn't keep the others' chunks from being read.
+        let patience =
+            leader.config.repair.tick_interval + leader.registry.read().lateness_allowance(runtime::now());
+        let is_done = runtime::timeout(patience, &mut finalizing).await.is_ok();
+        drop(permit);
+        if !is_done {
+            finalizing.await;
+        }
         if leader.read(|it| it.provisional(lease).is_none())
             || !leader.repair.pending_seals.lock().begin(lease)
         {
@@ -76,7 +88,6 @@ async fn keep_finalizing(leader: Arc<Leader>, lease: LeaseId) {
 
 async fn finalize_seal(leader: Arc<Leader>, lease: LeaseId) {
     let config = &leader.config.repair;
-    runtime::sleep(config.finalize_delay).await;
     let mut chunks = BTreeMap::<ChunkIndex, ChunkRecovery>::new();
     let timeouts = runtime::Backoff::new(config.adopt_timeout, config.request_timeout);
     let backoff = runtime::Backoff::new(config.tick_interval / 8, config.retry_interval / 2);

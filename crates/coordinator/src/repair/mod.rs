@@ -48,7 +48,7 @@ use protocol::Refusal;
 use protocol::messages::housekeeping::{Limits, RepairTotals, ReplicationStats};
 use rpc::{FairQueue, Identity, Pool};
 use runtime::Instant;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use self::audit::Audits;
 use self::budget::{Budget, Transfer};
@@ -74,6 +74,7 @@ pub(crate) struct Repair {
     pub strays: Mutex<Strays>,
     status_table: Mutex<Option<(Instant, Arc<DiskStatusTable>)>>,
     pending_seals: Mutex<PendingSeals>,
+    starting_seals: Semaphore,
     source_turns: SourceTurns,
     scheduler: Mutex<CopyScheduler>,
     scheduler_changed: Notify,
@@ -95,6 +96,7 @@ impl Repair {
             strays: Mutex::default(),
             status_table: Mutex::default(),
             pending_seals: Mutex::default(),
+            starting_seals: Semaphore::new(finalize_seals::STARTING_SEALS_MAX),
             source_turns: SourceTurns::default(),
             scheduler: Mutex::default(),
             scheduler_changed: Notify::new(),

@@ -7,11 +7,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::{Principal, Refusal};
+use protocol::{Principal, Refusal, TokenId};
 use rpc::{FairQueue, Turn};
 use tokio::sync::oneshot;
 
 use super::Leader;
+use super::group_commit::Proposer;
 use crate::catalog::{Answer, Command};
 
 /// How many of clients' commands may be in flight. It is enough to fill the log's batches on a slow disk.
@@ -51,57 +52,92 @@ impl Leader {
         command: Command,
         then: impl FnOnce(&Self) + Send + 'static,
     ) -> Result<Answer, Refusal> {
-        let (leader, principal) = (self.clone(), rpc::current_principal());
-        let (mut reply, answer) = oneshot::channel();
+        let (reply, answer) = oneshot::channel();
+        let answer = async { self.during_epoch(answer).await.and_then(Result::ok) };
+        let Some(principal) = rpc::current_principal() else {
+            self.submit(command, None, None, move |leader, outcome| {
+                then(leader);
+                let _ = reply.send(outcome);
+            });
+            return answer.await.unwrap_or(Err(Refusal::InDoubt));
+        };
+        let leader = self.clone();
         // The request's own task may be waiting for a thread, and mustn't hold a turn meanwhile.
         self.spawn(async move {
-            let outcome = leader.commit(command, principal, reply.closed()).await;
-            then(&leader);
-            let _ = reply.send(outcome);
+            let mut reply = reply;
+            let turn = tokio::select! {
+                biased;
+                turn = leader.proposal_turn(principal) => turn,
+                () = reply.closed() => Err(Refusal::Unavailable("the change was withdrawn".to_owned())),
+            };
+            let when_done = move |leader: &Self, outcome| {
+                then(leader);
+                let _ = reply.send(outcome);
+            };
+            match turn {
+                Ok(turn) => leader.submit(command, principal.token(), Some(turn), when_done),
+                Err(refusal) => when_done(&leader, Err(refusal)),
+            }
         });
         answer.await.unwrap_or(Err(Refusal::InDoubt))
     }
 
     /// Proposes a command without waiting or retrying, so it is only for those whose cause will be seen again.
     pub(super) fn propose_in_background(self: &Arc<Self>, command: Command) {
-        let leader = self.clone();
-        self.spawn(async move { drop(leader.propose(command).await) });
+        self.submit(command, None, None, |_, _| {});
     }
 
-    async fn commit(
+    /// Has a command committed, in an entry that it shares if it can. `when_done` isn't run if the leader epoch ends first.
+    pub(super) fn submit(
+        self: &Arc<Self>,
+        command: Command,
+        token: Option<TokenId>,
+        turn: Option<Turn>,
+        when_done: impl FnOnce(&Self, Result<Answer, Refusal>) + Send + 'static,
+    ) {
+        if let Some(queue) = self.group_queue(&command) {
+            let when_done =
+                |leader: &Self, outcome: Result<(), _>| when_done(leader, outcome.map(|()| Answer::Done));
+            return queue.push(command, Proposer { token, turn, when_done: Box::new(when_done) });
+        }
+        let leader = self.clone();
+        self.spawn(async move {
+            let committed = leader.commit(command, token).await;
+            if let (Some(mut turn), Ok((_, cost))) = (turn, &committed) {
+                turn.charge(*cost);
+                leader.apply_backpressure();
+            }
+            when_done(&leader, committed.and_then(|(answer, _)| answer));
+        });
+    }
+
+    /// Commits one entry, and follows its changes. Gives its answer, and how long it kept the log from other entries.
+    pub(super) async fn commit(
         &self,
         command: Command,
-        principal: Option<Principal>,
-        withdrawn: impl Future<Output = ()>,
-    ) -> Result<Answer, Refusal> {
-        self.check_history()?;
-        let turn = match principal {
-            Some(principal) => tokio::select! {
-                biased;
-                turn = self.proposal_turn(principal) => Some(turn?),
-                () = withdrawn => return Err(Refusal::Unavailable("the change was withdrawn".to_owned())),
-            },
-            None => None,
-        };
+        token: Option<TokenId>,
+    ) -> Result<(Result<Answer, Refusal>, Duration), Refusal> {
         let _under_way = self.proposals_under_way.subscribe();
         self.check_history()?;
-        let proposal = self.clock.stamp(command).authorised_by(principal.and_then(|it| it.token()));
-        let proposed = self.leadership.propose_with_cost(proposal).await;
+        let proposed =
+            self.leadership.propose_with_cost(self.clock.stamp(command).authorised_by(token)).await;
         if matches!(proposed, Err(Refusal::InDoubt)) {
             // It may yet be applied unnoticed, so what is in memory can't be trusted to match the catalog.
             self.step_down();
         }
         let (outcome, cost) = proposed?;
         let began = runtime::now();
-        outcome.changes.iter().for_each(|change| self.handle_change(change));
-        if let Some(mut turn) = turn {
-            turn.charge(cost + began.elapsed());
-            self.apply_backpressure();
+        let follow = || outcome.changes.iter().for_each(|change| self.handle_change(change));
+        if outcome.changes.len() > 1 {
+            self.leases.gathering_calls(follow)
+        } else {
+            follow()
         }
-        outcome.answer
+        Ok((outcome.answer, cost + began.elapsed()))
     }
 
     async fn proposal_turn(&self, principal: Principal) -> Result<Turn, Refusal> {
+        self.check_history()?;
         runtime::timeout(QUEUE_TIMEOUT, self.proposal_queue.turn(principal)).await.map_err(|_| {
             Refusal::Unavailable(format!(
                 "the coordinators' log had no room for this change in {} s; try again",
@@ -118,7 +154,7 @@ impl Leader {
         }
     }
 
-    fn apply_backpressure(&self) {
+    pub(super) fn apply_backpressure(&self) {
         self.proposal_queue.set_turns_max(in_flight_max(self.consensus.log_percent()));
         self.proposal_queue.set_backlog_max(BACKLOG_MIN + self.consensus.sync_time());
     }

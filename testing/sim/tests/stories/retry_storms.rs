@@ -376,7 +376,6 @@ fn a_leader_that_is_behind_with_one_servers_failovers_blames_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "no leader outlasts the failovers")] // Known bug H170
 fn a_leader_that_is_behind_with_one_servers_failovers_keeps_its_quorum() {
     let (leases, failovers) = failovers_after_a_death(1, 1500);
     assert!(failovers.expect("no leader outlasts the failovers") <= leases);

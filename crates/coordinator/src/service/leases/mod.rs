@@ -1,6 +1,7 @@
 //! The async side of leases. Every decision is the [`LeaseManager`](crate::lease::LeaseManager)'s, which the
 //! [`LeaseDriver`] owns.
 
+mod calls;
 mod driver;
 pub(super) mod requests;
 

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use protocol::messages::LONG_POLL;
 use protocol::messages::admin::{FailOver, Reason};
-use protocol::messages::heartbeat::{Close, Release, ReportFailure};
+use protocol::messages::heartbeat::{Close, Release, ReportFailure, ReportFailures};
 use protocol::messages::layout::{AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, LeaseOffer};
 use protocol::messages::width::Bucket;
 use protocol::{Access, FileId, LeaseId, Principal, Refusal, Rights, TokenId, Version};
@@ -162,6 +163,19 @@ pub async fn report_failure(leader: Arc<Leader>, report: ReportFailure) -> Resul
         Some(command) => unless_ended(leader.propose(command).await),
         None => leader.confirm().await,
     }
+}
+
+pub async fn report_failures(
+    leader: Arc<Leader>,
+    ReportFailures(_, reports): ReportFailures,
+) -> Result<Vec<bool>, Refusal> {
+    let outcomes = join_all(reports.into_iter().map(|report| report_failure(leader.clone(), report))).await;
+    // The caller looks for another leader only if the whole request is refused.
+    let is_accepted = |outcome| match outcome {
+        Err(refusal @ (Refusal::NotLeader { .. } | Refusal::InDoubt)) => Err(refusal),
+        outcome => Ok(outcome == Ok(())),
+    };
+    outcomes.into_iter().map(is_accepted).collect()
 }
 
 pub async fn cannot_reach(

@@ -1,0 +1,135 @@
+//! Committing many leases' commands in one entry of the log.
+//!
+//! A server's death ends thousands of leases, and an entry costs Raft far more than a command costs the catalog. A command
+//! never waits for company: an entry takes whatever has been queued when it is made.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use protocol::level::{Added, Feature};
+use protocol::{Refusal, TokenId};
+use rpc::Turn;
+use tokio::sync::{Notify, Semaphore};
+
+use super::Leader;
+use crate::catalog::{Answer, Command, Housekeeping};
+
+/// The most that an entry's commands may [weigh](weight). That keeps the catalog locked for a few milliseconds.
+const WEIGHT_MAX: usize = 1024;
+/// Once this many of a queue's entries are being committed, further commands wait, and so the next entry is larger.
+const ENTRIES_IN_FLIGHT_MAX: usize = 4;
+
+/// Repair has a queue of its own, so that no failover waits behind it.
+#[derive(Default)]
+pub(super) struct GroupQueues {
+    pub leases: GroupQueue,
+    pub repair: GroupQueue,
+}
+
+#[derive(Default)]
+pub(super) struct GroupQueue {
+    waiting: Mutex<VecDeque<(Command, Proposer)>>,
+    has_commands: Notify,
+}
+
+type Callback = Box<dyn FnOnce(&Leader, Result<(), Refusal>) + Send>;
+
+pub(super) struct Proposer {
+    pub token: Option<TokenId>,
+    /// A client's turn at the log, which is charged for its share of the entry.
+    pub turn: Option<Turn>,
+    pub when_done: Callback,
+}
+
+/// How many leases and chunks a command has. Only those that may share an entry are counted properly.
+fn weight(command: &Command) -> usize {
+    match command {
+        Command::Grant { terms: next, .. } | Command::Close { next, .. } => 1 + next.len(),
+        Command::Release { progress, next } => 1 + progress.chunks.len() + next.len(),
+        Command::Seal { decision, next, .. } => 1 + decision.chunks.len() + next.len(),
+        Command::Housekeeping(Housekeeping::FinalizeSeal { rows, .. }) => 1 + rows.len(),
+        Command::Housekeeping(Housekeeping::ChangeHolders(changes)) => 1 + changes.len(),
+        Command::ByToken(_, command) => weight(command),
+        _ => 1,
+    }
+}
+
+impl GroupQueue {
+    pub fn push(&self, command: Command, proposer: Proposer) {
+        self.waiting.lock().push_back((command, proposer));
+        self.has_commands.notify_one();
+    }
+
+    /// Takes the oldest commands, but only one for each file (S19).
+    fn take_group(&self) -> Vec<(Command, Proposer)> {
+        let mut waiting = self.waiting.lock();
+        let (mut group, mut deferred) = (Vec::new(), Vec::new());
+        let mut files = BTreeSet::new();
+        let mut total = 0;
+        while let Some(next) = waiting.pop_front_if(|it| total == 0 || total + weight(&it.0) <= WEIGHT_MAX) {
+            // Ending a lease raises no counter, and both of the other replicas ask for it.
+            let is_end = matches!(next.0, Command::End { .. });
+            if is_end || next.0.leased_file().is_none_or(|file| files.insert(file)) {
+                total += weight(&next.0);
+                group.push(next);
+            } else {
+                deferred.push(next);
+            }
+        }
+        deferred.into_iter().rev().for_each(|it| waiting.push_front(it));
+        if !waiting.is_empty() {
+            self.has_commands.notify_one();
+        }
+        group
+    }
+}
+
+impl Leader {
+    /// The queue for a command that may share its entry.
+    pub(super) fn group_queue(&self, command: &Command) -> Option<&GroupQueue> {
+        let queue = match command {
+            Command::Housekeeping(Housekeeping::ChangeHolders(_) | Housekeeping::FinalizeSeal { .. }) => {
+                Some(&self.groups.repair)
+            }
+            _ => command.leased_file().map(|_| &self.groups.leases),
+        };
+        queue.filter(|_| self.read(|catalog| catalog.has(Feature::LeaseGroups)))
+    }
+
+    pub(super) async fn commit_groups(self: Arc<Self>, pick: fn(&GroupQueues) -> &GroupQueue) {
+        let queue = pick(&self.groups);
+        let in_flight = Arc::new(Semaphore::new(ENTRIES_IN_FLIGHT_MAX));
+        loop {
+            queue.has_commands.notified().await;
+            let permit = in_flight.clone().acquire_owned().await;
+            let group = queue.take_group();
+            if !group.is_empty() {
+                let leader = self.clone();
+                self.spawn(async move {
+                    leader.commit_group(group).await;
+                    drop(permit);
+                });
+            }
+        }
+    }
+
+    async fn commit_group(&self, group: Vec<(Command, Proposer)>) {
+        let count = group.len();
+        if count > 1 {
+            runtime::cover("several leases share an entry");
+        }
+        let (commands, proposers): (Vec<_>, Vec<_>) =
+            group.into_iter().map(|(command, proposer)| ((proposer.token, command), proposer)).unzip();
+        let (outcomes, cost) = match self.commit(Command::Group(Added, commands), None).await {
+            Ok((Ok(Answer::Group(_, outcomes)), cost)) => (outcomes, cost),
+            Ok((other, _)) => unreachable!("a group was answered with {other:?}"),
+            Err(refusal) => (vec![Err(refusal); count], Default::default()),
+        };
+        for (Proposer { turn, when_done, .. }, outcome) in proposers.into_iter().zip(outcomes) {
+            turn.into_iter().for_each(|mut turn| turn.charge(cost / count as u32));
+            when_done(self, outcome);
+        }
+        self.apply_backpressure();
+    }
+}
