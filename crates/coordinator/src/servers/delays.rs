@@ -5,11 +5,11 @@
 //!
 //! No IO: time is an argument. Rates are in bytes a second, and delays in seconds.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use runtime::Instant;
 
+use super::number_map::NumberMap;
 use crate::catalog::{DiskNumber, ServerNumber};
 
 /// A primary's report counts for this long, which is a little over a heartbeat interval.
@@ -41,13 +41,13 @@ const SLOW_UNTIL: f64 = 3.5;
 
 #[derive(Default)]
 pub struct Delays {
-    disks: BTreeMap<DiskNumber, Disk>,
+    disks: NumberMap<DiskNumber, Disk>,
     typical_delay: f64,
 }
 
 struct Disk {
     /// The latest report of each primary.
-    reports: BTreeMap<ServerNumber, (Instant, Observation)>,
+    reports: Vec<(ServerNumber, Instant, Observation)>,
     /// What those reports amount to.
     observed: Option<Observation>,
     rate: f64,
@@ -92,7 +92,13 @@ impl Delays {
         seen: Observation,
         now: Instant,
     ) {
-        self.disks.entry(disk).or_default().reports.insert(primary, (now, seen));
+        let reports = &mut self.disks.get_or_default(disk).reports;
+        reports.retain(|(reporter, ..)| *reporter != primary);
+        reports.push((primary, now, seen));
+    }
+
+    pub fn forget(&mut self, disk: DiskNumber) {
+        self.disks.remove(&disk);
     }
 
     /// Moves each disk's slowness towards what the reports now say. `rates` lists every disk, and `elapsed` is the time
@@ -104,12 +110,7 @@ impl Delays {
         elapsed: Duration,
         now: Instant,
     ) {
-        let mut before = std::mem::take(&mut self.disks);
-        self.disks.extend(rates.map(|(number, rate)| {
-            let mut disk = before.remove(&number).unwrap_or_default();
-            disk.observe(rate as f64, now);
-            (number, disk)
-        }));
+        rates.for_each(|(disk, rate)| self.disks.get_or_default(disk).observe(rate as f64, now));
 
         let in_use = self.disks.values().filter_map(|disk| Some((disk.observed?.delay, disk.rate)));
         let (mut delays, mut rates): (Vec<_>, Vec<_>) = in_use.unzip();
@@ -122,7 +123,7 @@ impl Delays {
             delay_floor,
             delay_weight: busyness.max(1.0).powf(-BUSY_POWER),
         };
-        self.disks.values_mut().for_each(|disk| disk.learn(peers, elapsed.as_secs_f64()));
+        self.disks.iter_mut().for_each(|(_, disk)| disk.learn(peers, elapsed.as_secs_f64()));
     }
 
     /// The median disk's delay. It is zero while there are no appends.
@@ -152,7 +153,7 @@ impl Delays {
 
 impl Default for Disk {
     fn default() -> Self {
-        Self { reports: BTreeMap::new(), observed: None, rate: 0.0, lag: 0.0, slowness: 1.0, is_slow: false }
+        Self { reports: Vec::new(), observed: None, rate: 0.0, lag: 0.0, slowness: 1.0, is_slow: false }
     }
 }
 
@@ -160,8 +161,8 @@ impl Disk {
     /// Takes the median of the primaries' reports, so that one slow or lying primary condemns nobody.
     fn observe(&mut self, rate: f64, now: Instant) {
         self.rate = rate;
-        self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFETIME);
-        let reports = || self.reports.values().map(|(_, seen)| seen);
+        self.reports.retain(|(_, at, _)| now - *at < REPORT_LIFETIME);
+        let reports = || self.reports.iter().map(|(.., seen)| seen);
         let batches = reports().map(|seen| seen.batches).fold(0, u32::saturating_add);
         let delay = quantile(&mut Vec::from_iter(reports().map(|seen| seen.delay)), 0.5);
         self.observed = delay.map(|delay| Observation { batches, delay });

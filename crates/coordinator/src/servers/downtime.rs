@@ -47,7 +47,7 @@ impl ServerRegistry {
         let threshold = INTERVALS_BEFORE_RECORDING * self.config.heartbeat_interval;
         let is_silent = |state: &ServerState| state.downtime(now) > threshold;
         let are_most = |holds: &dyn Fn(&ServerState) -> bool| {
-            2 * self.states.values().filter(|state| holds(state)).count() > self.states.len()
+            2 * self.states.values().filter(|state| holds(state)).count() > self.states.keys().count()
         };
         let is_outage = are_most(&|state| state.missing);
         let has_ended = |number: &&ServerNumber| {

@@ -12,6 +12,7 @@ use protocol::{FileId, LeaseId, Offset, Version};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
+use super::number_map::NumberMap;
 use crate::catalog::DiskNumber;
 
 /// Bounds what a primary can claim, in bytes a second, so that the sums can't overflow.
@@ -80,7 +81,7 @@ impl LeaseRate {
 
 #[derive(Default)]
 struct Totals {
-    by_disk: FxHashMap<DiskNumber, DiskLoad>,
+    by_disk: NumberMap<DiskNumber, DiskLoad>,
     /// What each primary's disk sends to each secondary's.
     by_link: FxHashMap<(DiskNumber, DiskNumber), u64>,
     /// The leases that take appends and aren't ending, by disk and then by rate.
@@ -263,7 +264,7 @@ impl Totals {
         self.rate = self.rate.strict_add_signed(rate_change);
         self.lease_count = self.lease_count.strict_add_signed(sign);
         for (slot, &disk) in lease.disks.iter().enumerate() {
-            let load = self.by_disk.entry(disk).or_default();
+            let load = self.by_disk.get_or_default(disk);
             load.add(lease.rate, slot == 0, sign);
             if !lease.is_active {
                 load.leaving_rate = load.leaving_rate.strict_add_signed(rate_change);

@@ -98,13 +98,15 @@ impl ServerRegistry {
     /// A disk that has yet to report adds no device to a machine that has one. A new leader would otherwise widen files
     /// over devices that may not be there.
     fn count_devices(&self, disks: &[DiskNumber]) -> u32 {
-        let mut by_machine = BTreeMap::<_, BTreeSet<u64>>::new();
-        for disk in disks {
+        let device_of = |disk| {
             let entry = &self.disk_entries[disk];
-            let devices = by_machine.entry(self.states[&entry.server].machine).or_default();
-            devices.extend(entry.report.as_ref().map(|report| report.device));
-        }
-        by_machine.values().map(|devices| devices.len().max(1) as u32).sum()
+            (self.states[&entry.server].machine, entry.report.as_ref().map(|report| report.device))
+        };
+        let mut devices = Vec::from_iter(disks.iter().map(device_of));
+        devices.sort_unstable();
+        devices.dedup();
+        let machines = devices.chunk_by(|a, b| a.0 == b.0);
+        machines.map(|devices| devices.iter().filter(|it| it.1.is_some()).count().max(1) as u32).sum()
     }
 
     /// How many distinct devices can be given leases.

@@ -10,6 +10,7 @@ mod downtime;
 mod lateness;
 mod lease_rates;
 mod load;
+mod number_map;
 mod penalties;
 mod placement;
 mod planner;
@@ -23,7 +24,7 @@ use std::time::Duration;
 use protocol::messages::heartbeat::{DiskHealth, DiskReport, FailedDisk, Heartbeat, LateReplica};
 use protocol::{DiskId, Handle, LeaseId};
 use runtime::Instant;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 
 use self::copysets::Copysets;
 pub use self::delays::Delays;
@@ -32,6 +33,7 @@ use self::lateness::Lateness;
 pub use self::lateness::is_late;
 use self::lease_rates::LeaseRates;
 use self::load::Survey;
+use self::number_map::NumberMap;
 use self::penalties::FailureHistory;
 pub use self::placement::{Placement, PlacementRequest};
 use self::reach::Reach;
@@ -45,9 +47,9 @@ const FLAPPING_WINDOW: Duration = Duration::from_secs(20);
 pub struct ServerRegistry {
     config: Config,
     chunk_bytes: u64,
-    states: BTreeMap<ServerNumber, ServerState>,
+    states: NumberMap<ServerNumber, ServerState>,
     /// The disks that are present.
-    disk_entries: FxHashMap<DiskNumber, DiskEntry>,
+    disk_entries: NumberMap<DiskNumber, DiskEntry>,
     /// The disks whose last report had late replicas, so that a reader's request needn't look at every disk.
     with_late_replicas: BTreeSet<DiskNumber>,
     /// Silence before this says nothing about a server, since this leader wasn't listening, or couldn't yet be found.
@@ -131,8 +133,8 @@ impl ServerRegistry {
             lateness: Lateness::default(),
             config,
             chunk_bytes: catalog.chunk_size().bytes().into(),
-            states: BTreeMap::new(),
-            disk_entries: FxHashMap::default(),
+            states: NumberMap::default(),
+            disk_entries: NumberMap::default(),
             with_late_replicas: BTreeSet::new(),
             copysets: Copysets::default(),
             excluded: BTreeSet::new(),
@@ -225,6 +227,9 @@ impl ServerRegistry {
         for disk in before.iter().flat_map(|state| &state.server.disks) {
             if self.disk_entries.get(disk).is_some_and(|entry| entry.server == number) {
                 reports.extend(self.disk_entries.remove(disk).and_then(|entry| Some((*disk, entry.report?))));
+            }
+            if catalog.disk(*disk).state != DiskState::Present {
+                self.delays.forget(*disk);
             }
         }
         let Some(server) = catalog.server(number).cloned() else { return };

@@ -52,7 +52,7 @@ impl ServerRegistry {
             usable if usable + self.low_on_space.len() >= 3 => Err(Refusal::Full),
             usable => Err(Refusal::Unavailable(format!(
                 "appends need three healthy servers, and the cluster has {usable} (of {} in all); start more",
-                self.states.len()
+                self.states.keys().count()
             ))),
         }
     }

@@ -1,10 +1,13 @@
 //! Searching for the copyset that suits a new lease best.
 
+use std::cell::RefCell;
+
 use protocol::LeaseId;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
 
 use super::copysets::{RINGS, position};
+use super::delays::load_factor;
 use super::lease_rates::{DiskLoad, ReplicaDisks, links};
 use super::{Machine, PlacementRequest, ServerRegistry};
 use crate::catalog::{DiskNumber, ServerNumber};
@@ -39,6 +42,19 @@ pub struct Planner<'a> {
     /// How many replicas of the file's other leases each machine has, and each server.
     siblings_by_machine: FxHashMap<Machine, u32>,
     siblings_by_server: FxHashMap<ServerNumber, u32>,
+    mean_disk_rate: f64,
+    /// The servers that the present search has costed. It meets each in many copysets.
+    candidates: RefCell<FxHashMap<ServerNumber, Candidate>>,
+}
+
+/// What one server has to offer the next lease.
+#[derive(Clone, Copy)]
+struct Candidate {
+    /// Its cheapest disk, and what a replica costs there.
+    disk: DiskNumber,
+    cost: Cost,
+    primary_cost: f64,
+    is_avoided: bool,
 }
 
 /// What a choice costs. Each field decides only among choices that tie on those above it.
@@ -63,6 +79,8 @@ impl<'a> Planner<'a> {
             changed_links: FxHashMap::default(),
             siblings_by_machine: FxHashMap::default(),
             siblings_by_server: FxHashMap::default(),
+            mean_disk_rate: registry.mean_disk_rate(),
+            candidates: RefCell::default(),
         };
         let predecessor = |&version| lease_rates.lease(LeaseId { file, version });
         for lease in predecessors.iter().filter_map(predecessor).filter(|lease| !lease.is_replaced) {
@@ -87,21 +105,22 @@ impl<'a> Planner<'a> {
         };
         self.add_load(disks, self.rate, 1);
         self.add_sibling(disks);
+        self.candidates.get_mut().clear();
         disks
     }
 
     /// The delay to expect of the disk, with the leases that have been placed so far.
     pub fn expected_delay(&self, disk: DiskNumber) -> f64 {
-        self.registry.expected_delay(disk, self.load(disk).rate as f64)
+        self.delay_at(disk, self.load(disk).rate as f64)
     }
 
     fn search(&self) -> ReplicaDisks {
         let copysets = &self.registry.copysets;
         let anchor = |_| {
             let drawn = (0..DRAWS_PER_ANCHOR).map(|_| copysets.random_server());
-            cheapest(drawn.map(|server| (self.best_disk(server).0, server))).map(|(_, server)| server)
+            cheapest(drawn.map(|server| (self.candidate(server).cost, server))).map(|(_, server)| server)
         };
-        let avoids = |server| self.avoids(server);
+        let avoids = |server| self.candidate(server).is_avoided;
         let trios = (0..ANCHOR_COUNT).filter_map(anchor).flat_map(|server| copysets.around(server, avoids));
         let best =
             cheapest(trios.map(|servers| self.arrange(servers))).expect("three servers make a copyset");
@@ -117,33 +136,47 @@ impl<'a> Planner<'a> {
         cheapest([best].into_iter().chain(detours)).unwrap_or(best).1
     }
 
+    fn candidate(&self, server: ServerNumber) -> Candidate {
+        *self.candidates.borrow_mut().entry(server).or_insert_with(|| {
+            let (cost, disk) = self.best_disk(server);
+            Candidate { disk, cost, primary_cost: self.primary_cost(disk), is_avoided: self.avoids(server) }
+        })
+    }
+
+    fn delay_at(&self, disk: DiskNumber, rate: f64) -> f64 {
+        self.registry.delays.slowness(disk) * load_factor(rate, self.mean_disk_rate)
+    }
+
     /// Whether the copysets step round this server. To reject its copysets instead would leave its neighbours in too few
     /// to take their share of its load.
     fn avoids(&self, server: ServerNumber) -> bool {
         let registry = self.registry;
         let incarnation = registry.states[&server].server.incarnation;
         // As a sick disk's slowness is forgotten, it first has room for a light lease, so that is what tries it again.
-        let is_too_slow = |disk| registry.expected_delay(disk, 0.0) > registry.even_delay();
+        let is_too_slow = |disk| self.delay_at(disk, 0.0) > registry.even_delay();
         self.request.grantor.is_some_and(|(catalog, token)| catalog.lease_room_on(incarnation, token) == 0)
             || registry.disks_with_space(server).all(|disk| is_too_slow(disk) || registry.is_stalled(disk))
     }
 
     /// Takes each server's best disk, and puts first the one that makes the cheapest primary.
     fn arrange(&self, servers: [ServerNumber; 3]) -> (Cost, ReplicaDisks) {
-        let [a, b, c] = servers.map(|server| self.best_disk(server).1);
+        let [a, b, c] = servers.map(|server| self.candidate(server));
         let orders = [[a, b, c], [b, a, c], [c, a, b]].into_iter();
-        cheapest(orders.map(|disks| (self.lease_cost(disks), disks))).expect("there are three")
+        cheapest(orders.map(|trio| (self.lease_cost(trio), trio.map(|it| it.disk)))).expect("there are three")
     }
 
     /// The link between two machines fills up as a disk does, so what the primary already sends to a secondary counts
     /// twice on the secondary's disk.
-    fn lease_cost(&self, disks: ReplicaDisks) -> Cost {
-        let [first, second] = links(disks).map(|link| self.replica_cost(link.1, self.link_rate(link)));
-        let costs = [self.replica_cost(disks[0], 0), first, second];
+    fn lease_cost(&self, [primary, first, second]: [Candidate; 3]) -> Cost {
+        let as_secondary = |it: Candidate| match self.link_rate((primary.disk, it.disk)) {
+            0 => it.cost,
+            link_rate => self.replica_cost(it.disk, link_rate),
+        };
+        let costs = [primary.cost, as_secondary(first), as_secondary(second)];
         Cost {
-            unreachable_rank: self.unreachable_rank(disks[0]),
+            unreachable_rank: self.unreachable_rank(primary.disk),
             stalled_count: costs.iter().map(|cost| cost.stalled_count).sum(),
-            load: costs.iter().map(|cost| cost.load).sum::<f64>() + self.primary_cost(disks[0]),
+            load: costs.iter().map(|cost| cost.load).sum::<f64>() + primary.primary_cost,
         }
     }
 
@@ -166,7 +199,7 @@ impl<'a> Planner<'a> {
         let lease_count = load.lease_count + 1 + u64::from(failures);
         let weight = lease_count as f64 * LEASE_WEIGHT / registry.space_weight(disk);
         let rate = (load.rate + self.rate + extra_rate) as f64 + weight;
-        let delay = registry.expected_delay(disk, rate);
+        let delay = self.delay_at(disk, rate);
 
         let siblings = [self.siblings_by_machine.get(&state.machine), self.siblings_by_server.get(&server)];
         let sibling_count = siblings.into_iter().flatten().sum::<u32>();
@@ -185,7 +218,7 @@ impl<'a> Planner<'a> {
             .map(|disk| weight(self.load(disk)))
             .collect();
         let weight = (weights.iter().sum::<f64>() + self.rate as f64 + LEASE_WEIGHT) / weights.len() as f64;
-        PRIMARY_COST * self.registry.delays.slowness(disk) * weight / self.registry.mean_disk_rate()
+        PRIMARY_COST * self.registry.delays.slowness(disk) * weight / self.mean_disk_rate
     }
 
     fn unreachable_rank(&self, disk: DiskNumber) -> Option<usize> {
