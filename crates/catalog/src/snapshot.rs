@@ -1,6 +1,7 @@
 //! The catalog as a snapshot: every kind of part, and the table that each belongs to.
 
-use consensus::{BadPart, PartId, StateMachine};
+use bytes::Bytes;
+use consensus::{BadPart, PartId, PreparedPart, StateMachine};
 use protocol::level::{Feature, Level};
 use protocol::{FileId, LogIndex};
 
@@ -97,6 +98,14 @@ impl StateMachine for Catalog {
 
     fn restore_part(&mut self, id: PartId, bytes: &[u8]) -> Result<(), BadPart> {
         self.restore_from(id, bytes)
+    }
+
+    fn prepare_part(id: PartId, bytes: Bytes) -> PreparedPart<Self> {
+        let PartId(PAGE, file, page) = id else {
+            return Box::new(move |catalog| catalog.restore_part(id, &bytes));
+        };
+        let rows = page_format::decode(&bytes);
+        Box::new(move |catalog| catalog.restore_page((FileId(file), page as u32), rows?))
     }
 
     fn restored(&mut self) {

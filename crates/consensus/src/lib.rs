@@ -47,7 +47,7 @@ pub use leadership::Leadership;
 use member::Member;
 pub use messages::visit_requests;
 pub use restore::RestoreError;
-pub use state_machine::{BadPart, MAX_COMMAND_BYTES, PartId, StateMachine};
+pub use state_machine::{BadPart, MAX_COMMAND_BYTES, PartId, PreparedPart, StateMachine};
 pub use storage::{Backup, BackupHeader};
 
 /// One member of the cluster. It stops when the last clone is dropped.

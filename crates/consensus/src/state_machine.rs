@@ -1,5 +1,6 @@
 //! The trait for the replicated state machine, and the parts that its snapshots are made of.
 
+use bytes::Bytes;
 use protocol::LogIndex;
 use protocol::level::Level;
 use serde::de::DeserializeOwned;
@@ -36,6 +37,11 @@ pub trait StateMachine: Default + Clone + Send + Sync + 'static {
     /// Called on a default machine, for each part of a snapshot in ascending order of id.
     fn restore_part(&mut self, id: PartId, bytes: &[u8]) -> Result<(), BadPart>;
 
+    /// Does the work of [`restore_part`](Self::restore_part) that needs no machine, so that several threads can share it.
+    fn prepare_part(id: PartId, bytes: Bytes) -> PreparedPart<Self> {
+        Box::new(move |machine| machine.restore_part(id, &bytes))
+    }
+
     /// Called after the last part, to rebuild whatever is derived from them.
     fn restored(&mut self);
 
@@ -46,6 +52,9 @@ pub trait StateMachine: Default + Clone + Send + Sync + 'static {
         None
     }
 }
+
+/// What is left to do to restore a part.
+pub type PreparedPart<M> = Box<dyn FnOnce(&mut M) -> Result<(), BadPart> + Send>;
 
 /// Names a part of a snapshot: a kind, and two numbers whose meaning the machine chooses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -17,6 +17,8 @@ use crate::{MAX_COMMAND_BYTES, PartId, StateMachine};
 
 /// A layer is synced each time this much is written, which keeps the log's own syncs from queueing behind gigabytes.
 const SYNC_EVERY_BYTES: u64 = 4 << 20;
+/// Each is read, verified and decoded on a thread of its own.
+const BLOCKS_READ_AHEAD: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
@@ -112,7 +114,7 @@ impl LayerWriter {
     }
 }
 
-/// Reads several layers as one, holding a block of each at a time.
+/// Reads several layers as one, holding a few blocks of each at a time.
 pub struct MergeReader {
     /// From the bottom up.
     cursors: Vec<Cursor>,
@@ -123,6 +125,8 @@ struct Cursor {
     next_block: BlockAddress,
     length: u64,
     parts: VecDeque<Part>,
+    /// The blocks between those parts and `next_block`.
+    reading: VecDeque<runtime::Task<Result<VecDeque<Part>, StorageError>>>,
 }
 
 impl MergeReader {
@@ -136,7 +140,13 @@ impl MergeReader {
                 other => other?,
             };
             let next_block = BlockAddress::start_of(member, **number);
-            cursors.push(Cursor { file, next_block, length: *length, parts: VecDeque::new() });
+            cursors.push(Cursor {
+                file,
+                next_block,
+                length: *length,
+                parts: VecDeque::new(),
+                reading: VecDeque::new(),
+            });
         }
         Ok(Self { cursors })
     }
@@ -168,14 +178,27 @@ impl MergeReader {
 
 impl Cursor {
     async fn fill(&mut self) -> Result<(), StorageError> {
-        while self.parts.is_empty() && self.next_block.position < self.length {
+        while self.parts.is_empty() {
+            self.read_ahead().await?;
+            let Some(block) = self.reading.pop_front() else { break };
+            self.parts = block.await?;
+        }
+        Ok(())
+    }
+
+    async fn read_ahead(&mut self) -> Result<(), StorageError> {
+        while self.reading.len() < BLOCKS_READ_AHEAD && self.next_block.position < self.length {
             let address @ BlockAddress { file, position, .. } = self.next_block;
             let damaged =
-                || StorageError::Damaged(format!("snapshot layer {file} is damaged at byte {position}"));
+                move || StorageError::Damaged(format!("snapshot layer {file} is damaged at byte {position}"));
             let size = block::size(address, &self.file.read_at(position, HEADER_BYTES).await?)
                 .ok_or_else(damaged)?;
-            (self.parts, _) =
-                block::decode(address, &self.file.read_at(position, size).await?).ok_or_else(damaged)?;
+            let file = self.file.clone();
+            self.reading.push_back(runtime::on_disk_thread(async move {
+                let (parts, _) =
+                    block::decode(address, &file.read_at(position, size).await?).ok_or_else(damaged)?;
+                Ok(parts)
+            }));
             self.next_block = address.after(size);
         }
         Ok(())

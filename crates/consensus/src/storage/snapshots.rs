@@ -1,6 +1,7 @@
 //! The snapshot: a stack of layers, named by a manifest. Taking one writes only the parts that have changed.
 
 use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
@@ -14,10 +15,13 @@ use runtime::disk;
 use super::block::{self, BlockAddress};
 use super::directory::{LAYER, MANIFEST};
 use super::group::Group;
-use super::layer::{Layer, LayerWriter, MergeReader, pieces};
+use super::layer::{Layer, LayerWriter, MergeReader, Part, pieces};
 use super::{Directory, Log, StorageError};
 use crate::raft_types::{RaftId, SnapshotMeta};
 use crate::{Config, StateMachine};
+
+/// A start waits for every part of the snapshot to be decoded, which would take one thread many seconds.
+const RESTORE_THREADS: usize = 8;
 
 /// A state machine, and how much of the log it has applied.
 #[derive(Clone, Default)]
@@ -225,13 +229,22 @@ impl<M: StateMachine> Snapshots<M> {
         let mut reader = MergeReader::open(&self.directory, self.member, layers).await?;
         let mut machine = M::default();
         let level = layers.first().map_or(Level(0), |layer| layer.level);
-        while let Some(part) = reader.next().await? {
-            if let Some(Err(bad)) =
-                part.bytes.map(|bytes| level::at(level, || machine.restore_part(part.id, &bytes)))
+        let mut preparing = VecDeque::new();
+        loop {
+            while preparing.len() < RESTORE_THREADS
+                && let Some(piece) = reader.next_piece(RESTORE_THREADS * self.config.piece_bytes).await?
             {
-                // Its checksum holds, so every member would say the same. None may set its data aside.
-                let reason = format!("this program doesn't understand the snapshot's {:?}: {bad}", part.id);
-                return Err(io::Error::other(reason).into());
+                let prepare = |part: Part| Some((part.id, M::prepare_part(part.id, part.bytes?)));
+                let prepare_all = move || Vec::from_iter(piece.into_iter().filter_map(prepare));
+                preparing.push_back(runtime::on_disk_thread(async move { level::at(level, prepare_all) }));
+            }
+            let Some(prepared) = preparing.pop_front() else { break };
+            for (id, restore) in prepared.await {
+                if let Err(bad) = level::at(level, || restore(&mut machine)) {
+                    // Its checksum holds, so every member would say the same. None may set its data aside.
+                    let reason = format!("this program doesn't understand the snapshot's {id:?}: {bad}");
+                    return Err(io::Error::other(reason).into());
+                }
             }
         }
         machine.restored();
