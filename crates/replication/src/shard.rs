@@ -33,6 +33,9 @@ pub struct Shard<A, B> {
     config: Config,
     tick_interval: Duration,
     next_tick: Option<Instant>,
+    /// A tick visits only the primaries that have had a batch in flight since the last, unless this time has come.
+    next_idle_tick: Option<Instant>,
+    busy: BTreeSet<LeaseId>,
     leader_clock: LeaderClock,
 
     leases: BTreeMap<LeaseId, ActiveLease<A>>,
@@ -83,6 +86,8 @@ impl<A, B> Shard<A, B> {
             config,
             tick_interval,
             next_tick: None,
+            next_idle_tick: None,
+            busy: BTreeSet::new(),
             leader_clock: LeaderClock::default(),
             leases: BTreeMap::new(),
             as_of: LogIndex::default(),
@@ -143,7 +148,8 @@ impl<A, B> Shard<A, B> {
         }
         let primary = (slot == Some(lease.primary())).then(|| {
             self.out.push(Action::Connect(lease.clone()));
-            self.tick_by(now + IDLE_SLOWDOWN * self.tick_interval);
+            let idle_tick = *self.next_idle_tick.get_or_insert(now + IDLE_SLOWDOWN * self.tick_interval);
+            self.tick_by(idle_tick);
             Box::new(Primary::new(assignment, chunk_size, renewal.reply.frame_key, self.config, now))
         });
         let replica = Replica::new(lease.id, chunk_size, lease.first);
@@ -297,13 +303,19 @@ impl<A, B> Shard<A, B> {
             return;
         }
         let interval = self.tick_interval;
-        for lease in Vec::from_iter(self.leases.keys().copied()) {
-            if let Some(is_busy) =
-                self.with_primary(lease, |primary, _, out| primary.tick(interval, now, out))
-            {
-                self.tick_by(now + if is_busy { interval } else { IDLE_SLOWDOWN * interval });
-            }
+        let mut due = std::mem::take(&mut self.busy);
+        if self.next_idle_tick.take_if(|tick| *tick <= now).is_some() {
+            due.extend(self.leases.iter().filter(|(_, it)| it.primary.is_some()).map(|(lease, _)| *lease));
+            self.next_idle_tick = (!due.is_empty()).then(|| now + IDLE_SLOWDOWN * interval);
         }
+        due.retain(|lease| {
+            self.with_primary(*lease, |primary, _, out| primary.tick(interval, now, out)) == Some(true)
+        });
+        self.next_tick = self.next_idle_tick;
+        if !due.is_empty() {
+            self.next_tick = Some(now + interval);
+        }
+        self.busy = due;
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) should next be called.
@@ -316,6 +328,7 @@ impl<A, B> Shard<A, B> {
     pub fn poll_action(&mut self, now: Instant) -> Option<Action<A>> {
         while let Some(lease) = self.ready.pop_first() {
             self.with_primary(lease, |primary, replica, out| primary.advance(replica, now, out));
+            self.busy.insert(lease);
             self.tick_by(now + self.tick_interval);
         }
         self.out.actions.pop_front()

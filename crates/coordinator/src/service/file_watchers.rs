@@ -25,6 +25,10 @@ impl FileWatchers {
         signal.inspect(|signal| _ = signal.set(()));
     }
 
+    pub fn is_watched(&self, file: FileId) -> bool {
+        self.by_file.lock().get(&file).is_some_and(|signal| Arc::strong_count(signal) > 1)
+    }
+
     pub fn prune(&self) {
         self.by_file.lock().retain(|_, signal| Arc::strong_count(signal) > 1);
     }

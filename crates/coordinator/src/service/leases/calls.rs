@@ -72,6 +72,11 @@ impl Calls {
         }
     }
 
+    /// How many leases are being announced, handed over or failed over.
+    pub fn lease_count(&self) -> usize {
+        self.shares.len()
+    }
+
     pub fn cancel(&mut self, lease: LeaseId) {
         self.shares.remove(&lease);
     }
