@@ -380,3 +380,32 @@ fn a_leader_that_is_behind_with_one_servers_failovers_keeps_its_quorum() {
     let (leases, failovers) = failovers_after_a_death(1, 1500);
     assert!(failovers.expect("no leader outlasts the failovers") <= leases);
 }
+
+/// The leader takes a fixed number of steps in each second, so these times count its work.
+#[test]
+fn many_files_are_granted_and_failed_over_together() {
+    sim_runtime::run(0, move |world| async move {
+        let crowd = Crowd::without_clients(&world).await;
+        let story = async move {
+            let client = Client::connect(crowd.members()).await.unwrap();
+            let open = async |file| client.appender(&format!("/queues/{file}")).await.unwrap();
+            let appenders = join_all((0..600).map(open)).await;
+            let append_to_all = async || {
+                let began = runtime::now();
+                join_all(
+                    appenders.iter().map(async |it| it.append(&b"record"[..]).await.unwrap().await.unwrap()),
+                )
+                .await;
+                began.elapsed()
+            };
+            crowd.coordinators.iter().for_each(|it| it.set_cpu_quota(Some(COORDINATOR_CPU)));
+            let granting = append_to_all().await;
+            runtime::sleep(3 * SECOND).await;
+            crowd.servers[0].crash();
+            let failing_over = append_to_all().await;
+            println!("the grants took {granting:?}, and the failovers {failing_over:?}");
+            assert!(granting < 2 * SECOND && failing_over < SECOND);
+        };
+        world.machine("client").run(story).await;
+    });
+}
