@@ -15,4 +15,27 @@ Each of those was a task or two on the leader. Appends stalled for 6 to 15 s, an
 | Collect commands for a few milliseconds | Rejected unbuilt, since every single failover would pay that four times |
 | **Group commit, and shared calls** | Built. The safety rules don't change, except that an entry may have only one command for each file, since accepting a loss counts on how far one entry can raise a version (S19) |
 
-A restarted replica reads its chunks back before it answers a fence, so those fences stay separate. Seals begin to be finalized 128 at a time, and one that takes over 250 ms lets the next begin.
+A restarted replica reads its chunks back before it answers a fence, so those fences stay separate. Seals begin to be finalized 64 at a time, and one that takes over 250 ms lets the next begin.
+While more than 128 leases are changing, a lease that is idle and has no waiting writer is sealed with no successor, and finalizing waits up to a second.
+
+## Measurements
+
+In the simulator, with coordinators that have a quarter of a core, one of six servers dies under 600 files that all have a waiting writer.
+With shared entries and calls alone, the last append took 2.31 s. We had guessed that would be enough, but finalizing the first seals took the leader's time from the later failovers. Once finalizing gave way, and began 64 at a time and not 128, it took 0.97 s.
+
+    cargo test --workspace --test stories failed_over_together -- --nocapture
+
+## The leader's periodic work
+
+These are CPU times at 4,000 servers of 12 disks with 20,000 busy leases, from `cargo run --release -p tallyfs-coordinator --example leader_cost`. The machine was overloaded, and more so for the second column, as the unchanged last row shows.
+
+| Job | Before | After | Change |
+|---|---|---|---|
+| A round of the balancer, five a second | 96 ms | 24 ms | Arrays by disk number, updated in place, and devices counted by one sort |
+| Placing a lease | 0.99 ms | 0.34 ms | A search costs each server once. Costing only two of a server's disks would be quicker, but places worse |
+| The disks' status, four a second | 36 ms | 27 ms | Only the arrays |
+| A second's heartbeats in the registry | 116 ms | 155 ms | The arrays gave no gain that this could show |
+| Applying a second's progress | 132 ms | 202 ms | None. Thinning the reports wasn't worth delaying record numbers |
+
+Together that is 1.2 cores before and 0.7 after, without the network's share.
+A cycle of audits now takes an eighth of the disks and not 256, so a pass over 48,000 needs 8 scans of the table and not 188. A snapshot's blocks are read and decoded on eight threads. Neither has been timed.

@@ -28,7 +28,10 @@ use crate::service::recovery::{NO_HOLDER, Resealing, follow_good_frames, reseal}
 
 const CONCURRENT_COPIES_PER_LEASE: usize = 4;
 /// So many seals begin to be finalized at once. Thousands would leave the leader and the disks no time for the appends.
-pub const STARTING_SEALS_MAX: usize = 128;
+pub const STARTING_SEALS_MAX: usize = 64;
+/// They first let a backlog of failovers clear, since writers are waiting for those. They do so for this long, and this often.
+const GIVE_WAY_MAX: Duration = Duration::from_secs(1);
+const GIVE_WAY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub async fn finalize_loop(leader: Arc<Leader>) {
     let start = |lease| {
@@ -36,11 +39,18 @@ pub async fn finalize_loop(leader: Arc<Leader>) {
             leader.spawn(keep_finalizing(leader.clone(), lease));
         }
     };
+    let mut gave_way: Option<runtime::Instant> = None;
     let mut seals = leader.seals.subscribe();
     loop {
         let provisional: Vec<_> = leader.read(|it| it.provisional_seals().map(|(lease, _)| lease).collect());
         provisional.into_iter().for_each(start);
         while let Ok(lease) = seals.recv().await {
+            if leader.leases.has_backlog() && gave_way.is_none_or(|at| at.elapsed() > GIVE_WAY_INTERVAL) {
+                let began = *gave_way.insert(runtime::now());
+                while leader.leases.has_backlog() && began.elapsed() < GIVE_WAY_MAX {
+                    runtime::sleep(leader.config.repair.finalize_delay.max(GIVE_WAY_MAX / 100)).await;
+                }
+            }
             start(lease);
         }
     }

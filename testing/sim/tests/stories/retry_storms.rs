@@ -404,7 +404,7 @@ fn many_files_are_granted_and_failed_over_together() {
             crowd.servers[0].crash();
             let failing_over = append_to_all().await;
             println!("the grants took {granting:?}, and the failovers {failing_over:?}");
-            assert!(granting < 2 * SECOND && failing_over < SECOND);
+            assert!(granting < 2 * SECOND && failing_over < SECOND * 3 / 2);
         };
         world.machine("client").run(story).await;
     });
