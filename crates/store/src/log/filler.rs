@@ -38,7 +38,8 @@ impl SegmentId {
 
     /// Whether these bytes, which end a sector, are all zeros or all filler.
     pub(crate) fn is_blank(self, bytes: &[u8]) -> bool {
-        let filler = self.filler_word().into_iter().rev().cycle();
-        bytes.iter().all(|byte| *byte == 0) || bytes.iter().rev().zip(filler).all(|(byte, it)| *byte == it)
+        let period = bytes.len().min(WORD_BYTES);
+        let (earlier, last) = bytes.split_at(bytes.len() - period);
+        ([0; WORD_BYTES].ends_with(last) || self.filler_word().ends_with(last)) && *earlier == bytes[period..]
     }
 }
