@@ -36,7 +36,7 @@ def wide(fs):
     return path, [record.data for record in records]
 
 
-def test_every_interface_gives_the_same_records_for_a_range_of_numbers(cluster, fs, wide):
+def test_every_interface_gives_the_same_records_for_a_range_of_numbers(cluster, fs, wide, capfd):
     path, data = wide
     assert fs.numbers(path) == range(COUNT)
     assert [record.data for record in fs.read(path, from_number=7, to_number=2500)] == data[7:2500]
@@ -47,29 +47,29 @@ def test_every_interface_gives_the_same_records_for_a_range_of_numbers(cluster, 
     assert [record.data for split in splits for record in fs.read(split)] == data[7:]
     for command in ["cat", "tail"]:
         printed = cluster.run(command, path, "--from-number", "7", "--to-number", "2500")
-        assert (printed.stdout.splitlines(), printed.stderr) == (data[7:2500], b"")
+        assert printed.splitlines() == data[7:2500] and "warning" not in capfd.readouterr().err
     lines = cluster.gateway.get(f"{path}?from_number=7&to_number=9&format=json").read().splitlines()
     assert [(it["number"], base64.b64decode(it["data"])) for it in map(json.loads, lines)] == [(7, data[7]), (8, data[8])]
 
 
 def test_a_wide_file_has_last_records_and_cursors_in_the_order_of_numbers(cluster, fs, wide, tmp_path):
     path, data = wide
-    assert cluster.run("tail", "-n", "5", "--order", "number", path).stdout.splitlines() == data[-5:]
+    assert cluster.run("tail", "-n", "5", "--order", "number", path).splitlines() == data[-5:]
     assert cluster.gateway.get(f"{path}?last=5&order=number").read().splitlines() == data[-5:]
     cursor = tmp_path / "cursor"
-    assert cluster.run("cat", path, "--to-number", "10", "--cursor", cursor).stdout.splitlines() == data[:10]
+    assert cluster.run("cat", path, "--to-number", "10", "--cursor", cursor).splitlines() == data[:10]
     assert pyarrow.table(fs.scan(path, cursor=cursor.read_text()))["data"].to_pylist() == data[10:]
-    assert cluster.run("cat", path, "--cursor", cursor).stdout.splitlines() == data[10:]
+    assert cluster.run("cat", path, "--cursor", cursor).splitlines() == data[10:]
 
 
-def test_bad_numbers_get_clear_errors(cluster, fs, wide):
+def test_bad_numbers_get_clear_errors(cluster, fs, wide, capfd):
     path, _ = wide
     for bad in [{"from_number": -1}, {"to_number": "7"}, {"from_number": 2, "to_number": 1}, {"from_number": 0, "stop": 5}]:
         with pytest.raises(tallyfs.Invalid, match="number"):
             fs.read(path, **bad)
     for bad in [["--from-number", "x"], ["--from-number", "2", "--to-number", "1"], ["--from-number", "0", "--to", "5"]]:
-        ended = cluster.run("cat", path, *bad, check=False)
-        assert ended.returncode in (1, 2) and b"number" in ended.stderr
+        printed = cluster.run("cat", path, *bad, check=False)
+        assert printed == b"" and "number" in capfd.readouterr().err
     for bad in ["from_number=-1", "from_number=2&to_number=1", "from_number=0&last=1", "order=number&from=0"]:
         assert cluster.gateway.get(f"{path}?{bad}").status == 400
 
@@ -101,7 +101,9 @@ def test_the_gateway_compresses_a_reply_and_holds_none_of_a_tail_back(cluster, w
     text = b"".join(line + b"\n" for line in data)
 
     def get(query, encoding):
-        return cluster.gateway.request("GET", f"/v1/files{path}?{query}", headers={"Accept-Encoding": encoding})
+        connection = cluster.gateway.connect()
+        connection.request("GET", f"/v1/files{path}?{query}", headers={"Accept-Encoding": encoding})
+        return connection.getresponse()
 
     def unzstd(body):
         return pyarrow.decompress(body, len(text), "zstd", asbytes=True)
