@@ -30,6 +30,20 @@ A place in a wide file was a cursor with a position in each lease. Nobody could 
 
 The model's first version never ended, since a second seal and a reopening could undo each other for ever, with a leap each time.
 
+## What it costs
+
+`cargo run --release -p tallyfs-catalog --example numbering_cost` applies 20 minutes of the log of 300 files. Each lease lives for a minute, reports every second and fills two chunks. The machine was busy, so the times are rough, and the bytes are exact. Each time is the range of three runs.
+
+| The files | Time in `apply`, without numbers | With them | Bytes of snapshot added |
+|---|---|---|---|
+| Narrow | 0.48 to 0.60 s | 0.50 to 0.75 s | 20 for each file |
+| Four wide | 2 to 3 s | 3 to 4 s | 23 for each file |
+| Four wide, and all followed | 2 to 3 s | 3 s | 4.8 for each run, which is 143 for each chunk, or 0.5 GB a day |
+
+So numbering takes under 0.2% of one core. The last row misses the goal of 64 bytes a chunk by far, and is worse than the design's three bytes a run. Numbering followed leases less often would cut it in proportion, at the price of latency.
+
+Numbering an old catalog of 2.4 million chunks in 1.2 million leases took 361 entries, of 3.9 ms in the median and 5.8 ms at most. At that rate 47 million chunks take 7,000 entries and half a minute of `apply`, which wasn't run.
+
 ## The limits
 
 - If a quorum of the coordinators goes back to images so recent that no chunkserver can tell (S19), a followed wide file's last reports may be numbered again in another order. Closing that would take a round of witnesses for each page of runs.

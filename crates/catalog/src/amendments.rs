@@ -41,10 +41,15 @@ impl Catalog {
         file.amendments.push(Amendment { version: file.version, offsets, kind, retried });
     }
 
-    pub(super) fn has_given_up_in(&self, file: FileId, chunk: protocol::ChunkIndex) -> bool {
+    pub(super) fn has_given_up_in(
+        &self,
+        file: FileId,
+        chunks: std::ops::RangeInclusive<protocol::ChunkIndex>,
+    ) -> bool {
         let mut amendments = self.file(file).into_iter().flat_map(|file| file.amendments.iter());
         amendments.any(|it| {
-            it.kind == AmendmentKind::GivenUp && self.chunk_size().index_of(it.offsets.start) == chunk
+            it.kind == AmendmentKind::GivenUp
+                && chunks.contains(&self.chunk_size().index_of(it.offsets.start))
         })
     }
 
@@ -61,6 +66,7 @@ impl Catalog {
     fn amend_once(&mut self, file: FileId, offset: Offset, kind: AmendmentKind) {
         let is_same = |it: &Amendment| it.kind == kind && it.offsets.start == offset;
         if self.file(file).is_some_and(|file| !file.amendments.iter().any(is_same)) {
+            self.note_loss_in_pins(file, offset);
             self.raise_version(file);
             self.amend(file, offset..Offset(offset.0.saturating_add(1)), kind);
         }

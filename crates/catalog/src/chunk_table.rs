@@ -174,6 +174,11 @@ impl ChunkTable {
         pages.flat_map(move |(_, page)| &page[page.partition_point(|row| row.index < from)..])
     }
 
+    pub fn last_row_before(&self, file: FileId, end: ChunkIndex) -> Option<&Row> {
+        let pages = self.pages.range((file, 0)..=page_of(file, end));
+        pages.flat_map(|(_, page)| page.iter()).rfind(|row| row.index < end)
+    }
+
     /// Every row, a page at a time. This takes long enough that it belongs on a clone, and on a thread.
     pub fn pages(&self) -> impl Iterator<Item = (FileId, &[Row])> {
         self.pages.iter().map(|((file, _), page)| (*file, page.as_slice()))

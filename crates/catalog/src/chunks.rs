@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use protocol::messages::layout::{Layout, LayoutTail, LeaseList, Locate, UnsealedLease};
-use protocol::{Chunk, ChunkIndex, ClusterId, FileId, Holder, LeaseId, Offset, Refusal, Version};
+use protocol::{
+    Chunk, ChunkDigest, ChunkIndex, ClusterId, FileId, Holder, LeaseId, Offset, Refusal, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, DiskNumber, File, Grant, Holders, Row, Stage};
@@ -35,33 +37,35 @@ impl Catalog {
 
     /// Describes rows to a reader, with each one's holders in the order of `read_order`. Neighbours mostly share their
     /// holders, and looking those up is most of the work.
-    fn chunks<'a, K: Ord>(
+    fn chunks<K: Ord>(
         &self,
         file: FileId,
-        rows: impl Iterator<Item = &'a Row>,
+        rows: impl Iterator<Item = Row>,
         read_order: impl Fn(DiskNumber) -> K,
     ) -> Vec<Chunk> {
         let (mut disks, mut holders) = (Holders::default(), Vec::new());
-        let describe = |row: &Row| {
+        let describe = |row: Row| {
             if row.holders != disks {
                 let mut ordered: Vec<_> = row.holders.iter().collect();
                 ordered.sort_by_key(|disk| read_order(*disk));
                 disks = row.holders;
                 holders = ordered.into_iter().filter_map(|disk| self.holder(disk)).collect();
             }
-            self.chunk_with_holders(file, row, holders.clone())
+            self.chunk_with_holders(file, &row, holders.clone())
         };
         rows.map(describe).collect()
     }
 
     fn chunk_with_holders(&self, file: FileId, row: &Row, holders: Vec<Holder>) -> Chunk {
-        let handle = row.handle(file);
+        let handle = row.handle(self.source_of(file));
+        // No second seal cuts what a snapshot has, but one may be needed before anybody holds it.
+        let may_change = handle.lease.file == file || holders.is_empty();
         Chunk {
             handle,
             version: row.version,
             digest: row.digest(),
             holders,
-            provisional: self.provisional(handle.lease).is_some_and(|seal| row.index >= seal.first),
+            provisional: may_change && self.is_provisional(handle),
         }
     }
 
@@ -72,7 +76,7 @@ impl Catalog {
         locate: &Locate,
         read_order: impl Fn(DiskNumber) -> K,
     ) -> Result<Layout, Refusal> {
-        let file = self.live_file(locate.file)?;
+        let file = self.readable_file(locate.file)?;
         let from = locate.from.max(self.chunk_size().index_of(file.start));
         // A current exclusive lease is ahead of the frontier, and its limit may yet rise past `from`.
         let is_ahead = |grant: &&Grant| from < grant.lease.limit || file.next <= grant.lease.first;
@@ -83,7 +87,7 @@ impl Catalog {
         let unlisted = concurrent().nth(CONCURRENT_LEASES_PER_LAYOUT).map(|lease| lease.chunks.start);
         let unlisted = unlisted.filter(|start| *start <= until);
         let mut rows =
-            self.table.rows(locate.file, from).take_while(|row| row.index < unlisted.unwrap_or(until));
+            self.readable_rows(locate.file, from).take_while(|row| row.index < unlisted.unwrap_or(until));
         let chunks = self.chunks(locate.file, rows.by_ref().take(locate.limit as usize), read_order);
         let more = rows.next().map(|row| row.index).or(unlisted);
         let concurrent = concurrent().take(CONCURRENT_LEASES_PER_LAYOUT);
@@ -109,7 +113,7 @@ impl Catalog {
     }
 
     pub fn lease_list(&self, id: FileId) -> Result<LeaseList, Refusal> {
-        let file = self.live_file(id)?;
+        let file = self.readable_file(id)?;
         let describe = |grant: &Grant| UnsealedLease {
             lease: grant.lease.clone(),
             is_open: grant.is_serving(),
@@ -130,17 +134,38 @@ impl Catalog {
             None => self.table.remove(file, index),
         };
         let (before, after) = (before.map(|row| row.digest()), row.map(|row| row.digest()));
-        if before != after {
-            let totals = &mut self.file_mut(file).totals;
-            before.inspect(|digest| totals.subtract(digest));
-            after.inspect(|digest| totals.add(digest));
-            let owner = self.ledgers.names.owner(&file);
-            self.ledgers.chunks.resize(owner, before.is_some().into(), after.is_some().into());
-            if let Some(end) = self.concurrent_record_at(file, index).map(|record| record.lease.chunks.end) {
-                let record = Arc::make_mut(&mut self.concurrent[&(file, end)]);
-                record.payload_bytes -= before.map_or(0, |digest| digest.retained_bytes());
-                record.payload_bytes += after.map_or(0, |digest| digest.retained_bytes());
-            }
+        if before == after {
+            return;
+        }
+        let owner = self.ledgers.names.owner(&file);
+        self.ledgers.chunks.resize(owner, before.is_some().into(), after.is_some().into());
+        if index < self.end_of_held_chunks(file) {
+            self.pins.count_held_chunks(file, i64::from(after.is_some()) - i64::from(before.is_some()));
+        } else {
+            self.count_in_totals(file, index, before, after);
+        }
+    }
+
+    /// Takes a row that is being trimmed out of its file's totals, and leaves it in the table for the file's snapshots (T13).
+    pub(super) fn hold_row(&mut self, file: FileId, row: &Row) {
+        self.count_in_totals(file, row.index, Some(row.digest()), None);
+        self.pins.count_held_chunks(file, 1);
+    }
+
+    fn count_in_totals(
+        &mut self,
+        file: FileId,
+        index: ChunkIndex,
+        before: Option<ChunkDigest>,
+        after: Option<ChunkDigest>,
+    ) {
+        let totals = &mut self.file_mut(file).totals;
+        before.inspect(|digest| totals.subtract(digest));
+        after.inspect(|digest| totals.add(digest));
+        if let Some(end) = self.concurrent_record_at(file, index).map(|record| record.lease.chunks.end) {
+            let record = Arc::make_mut(&mut self.concurrent[&(file, end)]);
+            record.payload_bytes -= before.map_or(0, |digest| digest.retained_bytes());
+            record.payload_bytes += after.map_or(0, |digest| digest.retained_bytes());
         }
     }
 }

@@ -161,6 +161,8 @@ pub enum Command {
     /// `NoteLoss` for a frame that may have been acknowledged, at which readers are to stop. It follows this prefix of its chunk.
     NoteAcknowledgedLoss(Added<1>, protocol::Handle, protocol::ChunkDigest),
     Numbering(Added<1>, super::Numbering),
+    CreateSnapshot(protocol::messages::snapshots::CreateSnapshot),
+    RemoveSnapshot(protocol::messages::snapshots::RemoveSnapshot),
     ChangeConsumer(ChangeConsumer),
     /// The commits and claims that were waiting, each with the token that asked for it (T11).
     ConsumerSteps(Added<1>, Vec<(Option<TokenId>, super::ConsumerStep)>),
@@ -339,6 +341,8 @@ impl Catalog {
             Command::NoteLoss(file) => self.note_loss(file),
             Command::NoteAcknowledgedLoss(_, handle, prefix) => self.note_acknowledged_loss(handle, &prefix),
             Command::Numbering(_, command) => self.apply_numbering(command)?,
+            Command::CreateSnapshot(request) => return self.create_snapshot(&request),
+            Command::RemoveSnapshot(request) => self.remove_snapshot(&request),
             Command::Reopen(_, reopen) => self.reopen(&reopen)?,
             Command::ChangeConsumer(request) => {
                 return self.apply_once(request.nonce, |catalog| catalog.change_consumer(&request));

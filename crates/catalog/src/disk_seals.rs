@@ -125,6 +125,7 @@ impl Catalog {
             old_end..ChunkOrdinal::start_of(end.limit),
             records > old_end.ordinal.into(),
         );
+        self.cut_pins(lease, end.index..end.limit, end.digest);
         let version = self.raise_version(file);
         self.provisional.insert(lease, self.reopened_seal(reopen, version));
         // The frames are as old as their neighbours, and retention goes by that.
@@ -149,7 +150,7 @@ impl Catalog {
             );
         }
         // The chunk can be sealed a second time again, and a replica that was once marked could then bring a void (T5).
-        if self.has_given_up_in(file, end.index) {
+        if self.has_given_up_in(file, end.index..=end.index) {
             self.tally_give_up(lease, ChunkOrdinal::start_of(end.index));
         }
         self.changes.push(Change::Sealed(lease));

@@ -30,6 +30,7 @@ mod page_format;
 mod parts;
 mod path_index;
 mod path_limits;
+mod pins;
 mod producers;
 mod quotas;
 mod request_dedup;
@@ -144,6 +145,7 @@ pub struct Catalog {
     ledgers: quotas::Ledgers,
     table: ChunkTable,
     tallies: tallies::Tallies,
+    pins: pins::Pins,
     indices: Indices,
     /// The token whose request is being applied.
     caller: quotas::Owner,

@@ -134,7 +134,7 @@ impl Catalog {
     }
 
     /// The first chunk that no lease of ours covers.
-    fn first_unleased_chunk(&self, id: FileId) -> ChunkIndex {
+    pub(super) fn first_unleased_chunk(&self, id: FileId) -> ChunkIndex {
         let next = self.file(id).expect("it is a file").next;
         self.leases_of(id).map(|grant| grant.lease.limit).fold(next, ChunkIndex::max)
     }

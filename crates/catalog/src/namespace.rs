@@ -336,8 +336,11 @@ impl Catalog {
         self.ancestors(id).any(|above| above == ancestor)
     }
 
-    /// A node's path, for messages. What is in the trash goes by the path that it had.
+    /// A node's path, for messages. What is in the trash or in a snapshot goes by the path that it had.
     pub fn path_of(&self, id: FileId) -> String {
+        if let Some(pin) = self.pins.get(id) {
+            return pin.path.to_string();
+        }
         let name = |id| match &self.node(id)?.location {
             NodeLocation::Root => Some(""),
             NodeLocation::In { name, .. } => Some(&**name),
@@ -403,14 +406,14 @@ impl Catalog {
     }
 
     pub(super) fn file_info(&self, id: FileId, file: &File) -> FileInfo {
-        let last = self.table.rows(id, ChunkIndex(0)).next_back();
+        let last = self.last_readable_row(id);
         let mut end = last.map_or(file.start, |row| self.chunk_size().end_of(row.index, &row.digest()));
         let mut totals = file.totals;
         for grant in self.leases_of(id).filter(|grant| grant.open_chunk.length > 0) {
             totals.add(&grant.open_chunk);
             end = end.max(grant.commit);
         }
-        let last_concurrent = self.concurrent_records(id, ChunkIndex(0)).next_back();
+        let last_concurrent = self.concurrent_records(id, self.end_of_held_chunks(id)).next_back();
         let wide_until = last_concurrent.map(|record| self.chunk_size().start_of(record.lease.chunks.end));
         let end = Some(end).filter(|end| wide_until.is_none_or(|wide_until| *end > wide_until));
         let Totals { chunks, records, payload_bytes, saved_bytes, .. } = totals;

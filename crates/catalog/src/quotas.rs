@@ -231,18 +231,33 @@ impl Catalog {
 
     /// Charges a node's name, and any chunks that it has, to the caller from now on.
     pub(super) fn charge_node_to_caller(&mut self, id: FileId) {
-        let chunks = self.file(id).map_or(0, |file| file.totals.chunks) + self.tallies.quota_units(id);
+        let chunks = self.chunk_quota_units(id);
         let owner = self.ledgers.names.refund(&id, 1);
         self.ledgers.names.charge(id, self.caller, 1);
         self.ledgers.chunks.resize(owner, chunks, 0);
         self.ledgers.chunks.resize(self.caller, 0, chunks);
     }
 
+    /// What a file counts for against the quota on chunks.
+    pub(super) fn chunk_quota_units(&self, id: FileId) -> u64 {
+        self.file(id).map_or(0, |file| file.totals.chunks)
+            + self.pins.held_chunks(id)
+            + self.tallies.quota_units(id)
+    }
+
+    pub(super) fn check_room_for_chunks(&self, more: u64) -> Result<(), Refusal> {
+        if more == 0 { Ok(()) } else { self.check_more_chunks(self.caller, more) }
+    }
+
     fn check_chunks_of(&self, owner: Owner) -> Result<(), Refusal> {
+        self.check_more_chunks(owner, 1)
+    }
+
+    fn check_more_chunks(&self, owner: Owner, more: u64) -> Result<(), Refusal> {
         let remedy = "trim files, or remove them and empty the trash";
         self.ledgers
             .chunks
-            .check(self.ledgers.quotas.chunks, owner, 1, "chunks", remedy)
+            .check(self.ledgers.quotas.chunks, owner, more, "chunks", remedy)
             .map_err(Refusal::Invalid)
     }
 

@@ -40,6 +40,10 @@ pub const RESTARTS: u8 = 43;
 pub const TALLY: u8 = 50;
 pub const RUN_PAGE: u8 = 51;
 pub const UNVISITED_FILES: u8 = 52;
+pub const USER_SNAPSHOT: u8 = 53;
+pub const PIN: u8 = 54;
+pub const PIN_SOURCE: u8 = 55;
+pub const PIN_RELEASE: u8 = 56;
 pub const CONSUMER: u8 = 60;
 
 impl StateMachine for Catalog {
@@ -72,6 +76,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.mount_points), &mut parts);
         Table::save(catalog.of(|it| &it.namespace), &mut parts);
         Table::save(catalog.of(|it| &it.answers), &mut parts);
+        Table::save(catalog.of(|it| &it.pins), &mut parts);
         Table::save(catalog.of(|it| &it.tallies), &mut parts);
         Table::save(catalog.of(|it| &it.consumers), &mut parts);
         Table::save(catalog.of(|it| &it.tokens), &mut parts);
@@ -122,6 +127,7 @@ impl Catalog {
             MOUNT_POINT => self.mount_points.restore(id, bytes)?,
             NODE => self.namespace.restore(id, bytes)?,
             ANSWER | ANSWER_OWNER => self.answers.restore(id, bytes)?,
+            USER_SNAPSHOT | PIN | PIN_SOURCE | PIN_RELEASE => self.pins.restore(id, bytes)?,
             TALLY | RUN_PAGE | UNVISITED_FILES => self.tallies.restore(id, bytes)?,
             CONSUMER => self.consumers.restore(id, bytes)?,
             TOKEN | WRITER_KEY => self.tokens.restore(id, bytes)?,
@@ -154,11 +160,11 @@ impl Catalog {
         self.leases().for_each(|grant| indices.insert_lease(grant));
         for (id, node) in self.namespace.nodes() {
             self.ledgers.names.recharge(&id, node.location.quota_units());
-            let chunks =
-                node.file.as_ref().map_or(0, |file| file.totals.chunks) + self.tallies.quota_units(id);
+            let chunks = self.chunk_quota_units(id);
             self.ledgers.chunks.resize(self.ledgers.names.owner(&id), 0, chunks);
         }
         self.leases.keys().for_each(|lease| self.ledgers.leases.recharge(lease, 1));
+        self.recharge_for_snapshots();
         self.indices = indices;
         self.batches.reindex();
         self.leases.clone().keys().for_each(|lease| self.index_leases_of(lease.file));

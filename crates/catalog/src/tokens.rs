@@ -106,7 +106,9 @@ impl Catalog {
             Access::Anyone => true,
             Access::Path(needed, path) => covers(needed, path),
             Access::Move(from, to) => covers(Rights::ADMIN, from) && covers(Rights::ADMIN, to),
-            Access::File(_, file) if self.node(file).is_none() => return Err(Refusal::Removed),
+            Access::File(_, file) if self.node(self.source_of(file)).is_none() => {
+                return Err(Refusal::Removed);
+            }
             Access::File(needed, file) => rights.cover_one_of(needed) && self.is_in_scope(file, scope),
             Access::Somewhere(needed) => rights.cover_one_of(needed),
             Access::Observer => covers(Rights::READ, &FilePath::root()),
@@ -129,7 +131,10 @@ impl Catalog {
         lifetime: Duration,
     ) -> Result<FileToken, Refusal> {
         self.authorise(key, Access::File(Rights::ANY, file), now)?;
-        self.live_file(file)?;
+        // A snapshot's chunks are read under the id of their source, which may have been removed (T13).
+        if !self.pins.is_source(file) {
+            self.readable_file(file)?;
+        }
         let token = self.authenticate(key, now)?;
         let until = token.expires.map_or(now + lifetime, |expires| expires.min(now + lifetime));
         let signing_key =

@@ -52,13 +52,17 @@ impl Catalog {
         Some(&record.lease).filter(|lease| lease.version == grant.lease.id.version)
     }
 
-    /// The concurrent leases whose ranges end after `from`, in order.
+    /// The concurrent leases whose ranges end after `from`, in order. This takes a pin's id too.
     pub(super) fn concurrent_records(
         &self,
         file: FileId,
         from: ChunkIndex,
     ) -> impl DoubleEndedIterator<Item = &ConcurrentRecord> {
-        let records = self.concurrent.range((file, from)..=(file, ChunkIndex(u32::MAX)));
+        let everything = ChunkIndex(0)..ChunkIndex(u32::MAX);
+        let chunks = self.pins.get(file).map_or(everything, |pin| pin.extent.chunks().clone());
+        let (file, from) = (self.source_of(file), from.max(chunks.start));
+        // A pin ends between two leases.
+        let records = self.concurrent.range((file, from)..=(file, from.max(chunks.end)));
         records.map(|(_, record)| &**record).filter(move |record| record.lease.chunks.end > from)
     }
 
@@ -215,12 +219,19 @@ impl Catalog {
         Ok(())
     }
 
-    /// Forgets the concurrent leases whose ranges end at or before `until`, once they have been trimmed away.
-    pub(super) fn forget_concurrent_leases(&mut self, file: FileId, until: ChunkIndex) {
-        let trimmed = self.concurrent.range((file, ChunkIndex(0))..=(file, until)).map(|(key, _)| *key);
+    /// Forgets the concurrent leases whose ranges end among these indices, once they have been trimmed away and no snapshot has them.
+    pub(super) fn forget_concurrent_leases(
+        &mut self,
+        file: FileId,
+        ends: std::ops::RangeInclusive<ChunkIndex>,
+    ) {
+        let trimmed = self
+            .concurrent
+            .range((file, *ends.start())..=(file, *ends.end().max(ends.start())))
+            .map(|(key, _)| *key);
         for key in trimmed.collect::<Vec<_>>() {
-            let version = self.concurrent[&key].lease.version;
-            if self.lease(LeaseId { file, version }).is_none() {
+            let ConcurrentLease { version, ref chunks, .. } = self.concurrent[&key].lease;
+            if self.lease(LeaseId { file, version }).is_none() && !self.pins.overlap(file, chunks) {
                 self.concurrent.remove(&key);
             }
         }

@@ -25,6 +25,8 @@ use crate::{Config, Error};
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
+    /// The name of the snapshots in which it looks files up.
+    pub(crate) snapshot: Option<Arc<str>>,
 }
 
 /// The state that all clones of a [`Client`] share.
@@ -121,7 +123,7 @@ impl Client {
             primary_checks: WeakMap::default(),
             replica_selector: ReplicaSelector::default(),
         };
-        Self { shared: Arc::new(shared) }
+        Self { shared: Arc::new(shared), snapshot: None }
     }
 
     /// The limits and timeouts that this client was made with.
@@ -135,6 +137,9 @@ impl Client {
     /// If it fails, it may still have made the empty file. Calling it again is safe.
     pub async fn open(&self, path: &str, create: bool) -> Result<Opened, Error> {
         let path: FilePath = path.parse()?;
+        if let Some(name) = &self.snapshot {
+            return self.open_in_snapshot(path, name).await;
+        }
         let open = |create| Open { path: path.clone(), create };
         match self.shared.coordinators.call(&open(None), self.config().timeout).await {
             Err(CallError::Refused(Refusal::NoFile { seen, .. })) if create => {
@@ -151,7 +156,10 @@ impl Client {
 
     /// Describes the file or directory at `path`.
     pub async fn stat(&self, path: &str) -> Result<Entry, Error> {
-        self.call(&Stat { path: path.parse()? }).await
+        match &self.snapshot {
+ Some(name) => self.stat_in_snapshot(path.parse()?, name).await,
+ None => self.call(&Stat { path: path.parse()? }).await,
+}
     }
 
     /// The id of the file or directory at `path`, if there is one.
@@ -165,6 +173,7 @@ impl Client {
     /// Lists a directory's entries, in order of name. A large directory is fetched a page at a time, so the list is
     /// not a snapshot.
     pub async fn list(&self, path: &str) -> Result<Vec<Entry>, Error> {
+        self.refuse_in_snapshot("listed by directory; use `list_snapshot_files`")?;
         let mut request = List { path: path.parse()?, after: None };
         let mut entries = Vec::new();
         loop {
@@ -261,6 +270,7 @@ impl Client {
     }
 
     async fn send_change_as<R: Request>(&self, purpose: Purpose, request: &R) -> Result<R::Reply, Error> {
+        self.refuse_in_snapshot("changed")?;
         match self.shared.coordinators.call_as(purpose, request, self.config().timeout).await {
             Err(error @ CallError::Refused(_)) if error.is_in_doubt() => {
                 Err(Error::Unknown(error.to_string()))

@@ -72,6 +72,7 @@ mod lines;
 mod locations;
 mod parse_time;
 mod read;
+mod snapshots;
 mod trash;
 mod width;
 
@@ -90,6 +91,7 @@ pub use parse_time::parse_time;
 pub use protocol::messages::housekeeping::TrashEntry;
 pub use protocol::messages::namespace::{Entry, FileInfo, Opened};
 pub use protocol::messages::numbers::FileNumbers;
+pub use protocol::messages::snapshots::SnapshotInfo;
 pub use protocol::messages::width::{Bucket, WidthInfo, WidthLimits};
 pub use protocol::pack::{Compression, NewRecord};
 pub use protocol::{Addr, ChunkSize, ClusterId, FileId, Offset, RecordNumber, Sequence, Token, WriterId};

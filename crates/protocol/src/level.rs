@@ -116,6 +116,10 @@ pub enum Feature {
     #[error("reads by time")]
     Times,
 
+    /// Files can be pinned as they are, and trims then leave their rows in the table (T13).
+    #[error("snapshots")]
+    Snapshots,
+
     /// A disk that was given to its clone goes back to the process that had it.
     #[error("giving a disk back")]
     DisplacedDisks,

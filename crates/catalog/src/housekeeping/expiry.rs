@@ -47,7 +47,7 @@ impl Catalog {
         let barrier = self.leases_of(file).next().map_or(ChunkIndex(u32::MAX), |grant| {
             if grant.stage.is_open() { grant.lease.unrecorded } else { grant.lease.first }
         });
-        let rows = self.table.rows(file, ChunkIndex(0)).take_while(|row| row.index < barrier);
+        let rows = self.untrimmed_rows(file, ChunkIndex(0)).take_while(|row| row.index < barrier);
         let mut last_of_lease: Option<&Row> = None;
         let mut passed_bytes = 0;
         let mut until = None;

@@ -22,6 +22,7 @@ pub use holders::{AdoptReceipt, HolderChange, ReplicaState};
 pub use holdings::Holdings;
 pub use lease_copies::{LEASE_COPIES_MAX, LeaseCopy};
 pub use provisional_seals::Reseal;
+pub(super) use retention::DroppedChunks;
 pub(super) use trash::PURGING;
 
 use super::{Answer, Catalog, DiskNumber, Row, Uptime};

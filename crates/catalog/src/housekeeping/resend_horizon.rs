@@ -69,13 +69,14 @@ impl Catalog {
             .find(|chunks| self.last_row_below(file, chunks.end, |_| true).is_some_and(|last| !is_old(last)))
             .map_or(old.index + 1, |chunks| chunks.start);
         // Below a chunk that is too new, the leases that overlap its own may be as new.
-        let first_kept = self.table.rows(file, old_until).next().map_or(unread, |row| row.index.min(unread));
+        let first_kept =
+            self.untrimmed_rows(file, old_until).next().map_or(unread, |row| row.index.min(unread));
         Ok(self.chunk_size().start_of(old_until.min(self.start_of_overlap(file, first_kept))))
     }
 
     /// A time before which nothing was stored in chunk `from` or above it, if the table shows one.
     fn stored_since(&self, file: FileId, from: ChunkIndex, now: Uptime) -> Option<Uptime> {
-        let first = self.table.rows(file, from).next();
+        let first = self.untrimmed_rows(file, from).next();
         let unsealed = self.leases_of(file).map(|grant| &grant.lease).find(|lease| lease.limit > from);
         let starts = first.map(|row| row.index).into_iter().chain(unsealed.map(|lease| lease.first));
         let Some(lowest) = starts.min() else { return Some(now) };
@@ -118,7 +119,7 @@ impl Catalog {
         let (mut low, mut high, mut found) = (0, end.0, None);
         while low < high {
             let middle = low.midpoint(high);
-            match self.table.rows(file, ChunkIndex(middle)).next() {
+            match self.untrimmed_rows(file, ChunkIndex(middle)).next() {
                 Some(row) if row.index.0 < high && is_old(row) => {
                     low = row.index.0 + 1;
                     found = Some(row);

@@ -17,7 +17,7 @@ pub(super) const ROW_TIME_RESOLUTION: Duration = Duration::from_secs(1);
 const TRIMMED_GAPS_MAX: usize = 2 * MAX_WIDTH as usize;
 
 /// Chunks that one command has taken out of the table.
-pub(super) struct DroppedChunks {
+pub(crate) struct DroppedChunks {
     /// How many more chunks the command may drop.
     pub chunks_left: u32,
     pub replicas: Vec<(DiskNumber, Handle, DiscardMode)>,
@@ -68,7 +68,11 @@ impl Catalog {
     /// A skipped lease at the front of the file goes whole or not at all, since its end isn't known (S12).
     fn droppable_skipped_lease(&self, file: FileId, keep: Keep, now: Uptime) -> Option<&Grant> {
         let grant = self.leases_of(file).next().filter(|grant| grant.stage == Stage::Skipped)?;
-        let next = self.table.rows(file, ChunkIndex(0)).next();
+        // Without the lease, nothing would keep the replicas of its open chunk, which a snapshot may have a part of (T13).
+        if self.pins.cover(file, grant.lease.unrecorded) {
+            return None;
+        }
+        let next = self.untrimmed_rows(file, ChunkIndex(0)).next();
         let is_droppable = match keep {
             Keep::From(offset) => self.chunk_size().start_of(grant.lease.limit) <= offset,
             Keep::Within(retention) => {
@@ -82,7 +86,7 @@ impl Catalog {
     }
 
     fn oldest_droppable_chunk(&self, file: FileId, keep: Keep, now: Uptime) -> Option<Row> {
-        let row = *self.table.rows(file, ChunkIndex(0)).next()?;
+        let row = *self.untrimmed_rows(file, ChunkIndex(0)).next()?;
         // A lease that was skipped may yet put chunks before this one, and the start mustn't pass them (S12).
         let is_first = self.leases_of(file).all(|grant| row.index < grant.lease.unrecorded);
         let is_droppable = match keep {
@@ -112,32 +116,32 @@ impl Catalog {
 
     pub(super) fn drop_oldest(&mut self, file: FileId, keep: Keep, dropped: &mut DroppedChunks) {
         while dropped.chunks_left > 0 {
-            let (until, records_end) = if let Some(row) =
-                self.oldest_droppable_chunk(file, keep, self.uptime())
-            {
-                // A chunk that is still provisional has stale replicas too.
-                let (handle, mut disks) = (row.handle(file), Vec::from_iter(row.holders.iter()));
-                let replicas = self.provisional(handle.lease).into_iter().flat_map(|seal| seal.disks);
-                disks.extend(replicas.filter(|disk| !row.holders.contains(*disk)));
-                self.note_gap_before(file, row.index);
-                dropped.replicas.extend(disks.into_iter().map(|disk| (disk, handle, DiscardMode::Delete)));
-                if self.is_lost(file, &row) {
+            let (until, records_end) =
+                if let Some(row) = self.oldest_droppable_chunk(file, keep, self.uptime()) {
+                    self.note_gap_before(file, row.index);
+                    if self.is_lost(file, &row) {
+                        self.note_loss(file);
+                    }
+                    self.tally_trimmed_chunk(file, &row);
+                    self.pins.count_trimmed_bytes(file, row.digest().length);
+                    match self.pins.cover(file, row.index) {
+                        true => self.hold_row(file, &row),
+                        false => self.drop_row(file, &row, dropped),
+                    }
+                    (row.index + 1, self.records_end(&row))
+                } else if let Some(grant) = self.droppable_skipped_lease(file, keep, self.uptime()) {
+                    let Lease { id, first, limit, .. } = grant.lease;
+                    self.note_gap_before(file, first);
                     self.note_loss(file);
-                }
-                self.tally_trimmed_chunk(file, &row);
-                self.set_row(file, row.index, None);
-                (row.index + 1, self.records_end(&row))
-            } else if let Some(grant) = self.droppable_skipped_lease(file, keep, self.uptime()) {
-                let Lease { id, first, limit, .. } = grant.lease;
-                self.note_gap_before(file, first);
-                self.note_loss(file);
-                self.tally_trimmed_lease(id, limit);
-                self.drop_skipped_lease(id);
-                (limit, self.chunk_size().start_of(limit))
-            } else {
-                break;
-            };
+                    self.tally_trimmed_lease(id, limit);
+                    self.drop_skipped_lease(id);
+                    (limit, self.chunk_size().start_of(limit))
+                } else {
+                    break;
+                };
             let start = self.chunk_size().start_of(until);
+            // The leases that are kept for snapshots needn't be looked at again.
+            let from = self.end_of_held_chunks(file);
             // Once a concurrent lease is forgotten, nothing else would refuse the offset after its last record (W7).
             let ended = self.concurrent.get(&(file, until)).map(|record| record.lease.clone());
             self.file_mut(file).start = start;
@@ -150,10 +154,19 @@ impl Catalog {
                     &lease.overlaps,
                 );
             }
-            self.forget_concurrent_leases(file, until);
+            self.forget_concurrent_leases(file, from..=until);
             self.number_file(file);
             dropped.chunks_left -= 1;
         }
+    }
+
+    pub(crate) fn drop_row(&mut self, file: FileId, row: &Row, dropped: &mut DroppedChunks) {
+        // A chunk that is still provisional has stale replicas too.
+        let (handle, mut disks) = (row.handle(file), Vec::from_iter(row.holders.iter()));
+        let replicas = self.provisional(handle.lease).into_iter().flat_map(|seal| seal.disks);
+        disks.extend(replicas.filter(|disk| !row.holders.contains(*disk)));
+        dropped.replicas.extend(disks.into_iter().map(|disk| (disk, handle, DiscardMode::Delete)));
+        self.set_row(file, row.index, None);
     }
 
     /// If `index` is the next chunk to be trimmed and a concurrent lease's first, remembers the gap below it.

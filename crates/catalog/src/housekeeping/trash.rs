@@ -73,7 +73,7 @@ impl Catalog {
 
     /// Whether a `Purge` would free anything.
     pub fn can_purge(&self) -> bool {
-        self.next_to_purge(FileId(0)).is_some()
+        self.pins.next_release().is_some() || self.next_to_purge(FileId(0)).is_some()
     }
 
     /// Looks from `from` to the end and then round again, so that a purge seldom passes the same waiting entry twice.
@@ -83,12 +83,12 @@ impl Catalog {
         marked(from, FileId(u64::MAX)).chain(marked(FileId(0), from)).find(|id| self.is_ready_for_purge(*id))
     }
 
-    /// A directory stays whole until the leases under it have ended. A file stays until its leases are sealed, though it
-    /// loses its chunks before that.
+    /// A directory stays whole until the leases under it have ended. A file stays until its leases are sealed and its
+    /// snapshots are gone, though it loses its chunks before that.
     fn is_ready_for_purge(&self, id: FileId) -> bool {
         match self.leases_of(id).next() {
-            None => !self.has_leased_entries(id),
-            Some(_) => self.can_trim(id, Keep::From(Offset(u64::MAX)), self.uptime()),
+            None if !self.pins.is_source(id) => !self.has_leased_entries(id),
+            _ => self.can_trim(id, Keep::From(Offset(u64::MAX)), self.uptime()),
         }
     }
 
@@ -117,6 +117,7 @@ impl Catalog {
             }
         }
         let mut dropped = DroppedChunks::with_limit(chunks_max);
+        self.release_held_chunks(&mut dropped);
         let mut last = FileId(0);
         while dropped.chunks_left > 0
             && let Some(id) = self.next_to_purge(last)
@@ -141,7 +142,10 @@ impl Catalog {
         let child = self.children(id, None).next();
         if let Some(child) = child {
             self.mark_for_purge(child);
-        } else if self.leases_of(id).next().is_none() && self.table.rows(id, ChunkIndex(0)).next().is_none() {
+        } else if self.leases_of(id).next().is_none()
+            && self.table.rows(id, ChunkIndex(0)).next().is_none()
+            && !self.pins.is_source(id)
+        {
             let node = self.namespace.remove(id);
             self.head.file_count -= u64::from(node.file.is_some());
             self.forget_tally(id);
@@ -149,7 +153,7 @@ impl Catalog {
             self.retentions.set(id, None);
             self.width_rules.set(id, None);
             self.revisions.forget_node(id);
-            self.forget_concurrent_leases(id, ChunkIndex(u32::MAX));
+            self.forget_concurrent_leases(id, ChunkIndex(0)..=ChunkIndex(u32::MAX));
         }
     }
 }

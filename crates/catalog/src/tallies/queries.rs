@@ -2,11 +2,11 @@
 
 use protocol::level::Feature;
 use protocol::messages::numbers::{
-    AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, ListRuns, LiveLease, RUNS_PER_PAGE_MAX, Run,
-    RunPage,
+    AwaitNumberOf, AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, ListRuns, LiveLease, NumberOf,
+    RUNS_PER_PAGE_MAX, Run, RunPage,
 };
 use protocol::messages::width::MAX_WIDTH;
-use protocol::{ClusterId, FileId, LeaseId, Offset, RecordNumber, Refusal, Version};
+use protocol::{ChunkIndex, ClusterId, FileId, LeaseId, Offset, RecordNumber, Refusal, Version};
 
 use super::view::CatalogFile;
 use super::{FileView, Standing, Tally};
@@ -15,10 +15,18 @@ use crate::{Catalog, Stage};
 /// A cursor has a position in each of a file's leases, and this leaves as many again for closed and for skipped ones.
 const RANGES_MAX: usize = 4 * MAX_WIDTH as usize;
 
+/// A lease, and the records of its range from some record on.
+type LeaseRest = (Version, std::ops::Range<ChunkOrdinal>);
+
 impl Catalog {
     fn tally_for_reader(&self, file: FileId) -> Result<(&Tally, CatalogFile<'_>), Refusal> {
         self.require(Feature::Numbers)?;
-        self.live_file(file)?;
+        self.readable_file(file)?;
+        if self.pins.get(file).is_some_and(|pin| pin.may_have_void) {
+            return Err(Refusal::Invalid(
+                "an operator has given up on a record of this snapshot, so it can no longer be read by number".to_owned(),
+            ));
+        }
         Ok((self.tallies.get(file), CatalogFile { catalog: self, file }))
     }
 
@@ -111,6 +119,50 @@ impl Catalog {
             },
         );
         Ok(is_numbered.then(|| tally.next()))
+    }
+
+    /// Where the leases that are waiting begin, and the range of each unsettled lease's records that have no numbers. `None`
+    /// if any other record may lack one.
+    pub(crate) fn unnumbered_parts(&self, file: FileId) -> Option<(Option<ChunkIndex>, Vec<LeaseRest>)> {
+        let (tally, view) = (self.tallies.get(file), CatalogFile { catalog: self, file });
+        let rest = |(lease, next): (Version, ChunkOrdinal)| {
+            let end = view.lease_after(lease, next.chunk).map(|(_, first)| ChunkOrdinal::start_of(first));
+            (lease, next..end.unwrap_or(ChunkOrdinal::MAX))
+        };
+        let waiting = tally.waiting(&view).next().map(|(_, first)| first);
+        (!self.tallies.is_behind(file) && !tally.has_passed_a_lease())
+            .then(|| (waiting, tally.unsettled().map(rest).collect()))
+    }
+
+    /// What is known of the number of a record that has been acknowledged (T4).
+    pub fn number_of_ordinal(&self, request: &AwaitNumberOf) -> Result<Option<NumberOf>, Refusal> {
+        let &AwaitNumberOf { lease: LeaseId { file, version }, first, ordinal, .. } = request;
+        let (tally, view) = self.tally_for_reader(file)?;
+        if let Some(live) = tally.lease_with_base().filter(|it| it.lease == version) {
+            return Ok(Some(NumberOf::Run { ordinals: 0..u64::MAX, first: live.base }));
+        }
+        let (mut chunk, mut rest) = (first, ordinal);
+        for counted in view.chunks(first).take_while(|it| it.lease == version) {
+            let Some(later) = rest.checked_sub(counted.records.into()) else { break };
+            (chunk, rest) = (counted.index + 1, later);
+        }
+        // Ordinals count from the lease's first record, which nobody can do past a trim or a void.
+        let is_trimmed = self.chunk_size().start_of(first) < self.readable_file(file)?.start;
+        if is_trimmed || self.has_given_up_in(file, first..=chunk) || rest >= u32::MAX.into() {
+            return Ok(Some(NumberOf::Unknown));
+        }
+        let at = |ordinal| ChunkOrdinal { chunk, ordinal };
+        let number = tally.lowest_among(&[at(rest as u32)..at(rest as u32 + 1)], &view);
+        let is_settled = || {
+            !tally.unsettled().any(|(lease, _)| lease == version)
+                && tally.waiting(&view).next().is_none_or(|(lease, _)| version < lease)
+        };
+        Ok(match tally.runs_from(number, &view).next() {
+            Some(run) => {
+                Some(NumberOf::Run { ordinals: ordinal..ordinal + u64::from(run.count), first: number })
+            }
+            None => is_settled().then_some(NumberOf::Unknown),
+        })
     }
 
     /// The highest offset that the catalog knows not to be past a record of a lease.

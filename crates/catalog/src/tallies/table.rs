@@ -113,7 +113,12 @@ impl Tallies {
         Update { has_news: entry.tally.next() != next_before, ended_bases: work.ended_bases }
     }
 
-    pub(super) fn remove(&mut self, file: FileId) {
+    /// Gives a pin its source's numbers as they are now. The two share their pages of runs in memory (T13).
+    pub fn insert_frozen_copy(&mut self, source: FileId, pin: FileId) {
+        self.by_file.insert(pin, Arc::new(Entry { tally: self.get(source).frozen(), ..Entry::default() }));
+    }
+
+    pub fn remove(&mut self, file: FileId) {
         self.by_file.remove(&file);
         self.followed.remove(&file);
         self.behind.remove(&file);

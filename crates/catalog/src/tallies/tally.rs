@@ -401,6 +401,21 @@ impl Tally {
         FileNumbers { first, trimmed_below: self.trimmed_below, next: self.next }
     }
 
+    /// A copy that has these runs, and will never number anything more.
+    pub(super) fn frozen(&self) -> Self {
+        Self {
+            begun: Version(u32::MAX),
+            frontier: ChunkIndex(u32::MAX),
+            unsettled: Vec::new(),
+            ..self.clone()
+        }
+    }
+
+    /// Whether the file has gone on past a lease that was reopened or destroyed, and has yet to come back to it.
+    pub(super) fn has_passed_a_lease(&self) -> bool {
+        self.unsettled.iter().any(|it| !it.is_in_turn())
+    }
+
     pub fn next(&self) -> RecordNumber {
         self.next
     }

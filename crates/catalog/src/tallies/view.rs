@@ -19,7 +19,7 @@ impl From<&Row> for CountedChunk {
 
 impl FileView for CatalogFile<'_> {
     fn chunks(&self, from: ChunkIndex) -> impl Iterator<Item = CountedChunk> {
-        self.catalog.table().rows(self.file, from).map(CountedChunk::from)
+        self.catalog.readable_rows(self.file, from).map(|row| CountedChunk::from(&row))
     }
 
     fn lease_after(&self, past: Version, from: ChunkIndex) -> Option<(Version, ChunkIndex)> {
@@ -30,7 +30,7 @@ impl FileView for CatalogFile<'_> {
 
     fn lease_at(&self, chunk: ChunkIndex) -> Option<Version> {
         let mut unsealed = self.catalog.leases_of(self.file).filter(|it| it.lease.unrecorded == chunk);
-        let row = self.catalog.table().row(self.file, chunk);
+        let row = self.chunks(chunk).next().filter(|row| row.index == chunk);
         row.map(|row| row.lease).or_else(|| Some(unsealed.next_back()?.lease.id.version))
     }
 
@@ -44,7 +44,8 @@ impl FileView for CatalogFile<'_> {
         if let Some(grant) = catalog.lease(id) {
             return self.standing_of(grant);
         }
-        let row = catalog.provisional(id).and_then(|seal| catalog.table().rows(self.file, seal.first).next());
+        let row =
+            catalog.provisional(id).and_then(|seal| catalog.untrimmed_rows(self.file, seal.first).next());
         match row.filter(|row| row.lease == version) {
             Some(row) => Standing::Undecided {
                 from: row.index,

@@ -147,6 +147,7 @@ impl Client {
     /// Coordinators that restart without one of their members elect no leader for longer than a call's timeout, and a
     /// writer that starts meanwhile is as patient as one that was running.
     async fn open_for_appending(&self, path: &str, options: &AppendOptions) -> Result<Opened, Error> {
+        self.refuse_in_snapshot("appended to")?;
         let began = runtime::now();
         let opened = self.open(path, options.create).await;
         let time_left = options.give_up_after.saturating_sub(began.elapsed());

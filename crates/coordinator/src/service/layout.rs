@@ -79,7 +79,7 @@ impl Leader {
         self: Arc<Self>,
         request: ListAmendments,
     ) -> Result<Vec<Amendment>, Refusal> {
-        self.read(|catalog| Ok(catalog.live_file(request.file)?.amendments.to_vec()))
+        self.read(|catalog| Ok(catalog.readable_file(request.file)?.amendments.to_vec()))
     }
 
     pub async fn find_resend_horizon(self: Arc<Self>, request: FindResendHorizon) -> Result<Offset, Refusal> {
@@ -103,7 +103,7 @@ impl Leader {
         let deadline = runtime::now() + LONG_POLL;
         loop {
             let changed = self.file_watchers.changed(file);
-            let version = self.read(|catalog| catalog.live_file(file).map(|file| file.version))?;
+            let version = self.read(|catalog| catalog.readable_file(file).map(|file| file.version))?;
             if version > past || runtime::timeout_at(deadline, changed).await.is_err() {
                 return Ok(version);
             }

@@ -27,11 +27,16 @@ impl Leader {
                 found => found,
             })?,
         };
+        Ok(self.opened(file))
+    }
+
+    pub(super) fn opened(&self, file: FileId) -> Opened {
         let cluster = self.cluster();
         self.read(|catalog| {
-            let lost_through = catalog.file(file).map(|file| file.lost_through).unwrap_or_default();
-            let amended = catalog.file(file).map(|file| file.amended()).unwrap_or_default().into();
-            Ok(Opened { cluster, file, chunk_size: catalog.chunk_size(), lost_through, amended })
+            let found = catalog.file(file).or_else(|| catalog.readable_file(file).ok());
+            let lost_through = found.map(|file| file.lost_through).unwrap_or_default();
+            let amended = found.map(|file| file.amended()).unwrap_or_default().into();
+            Opened { cluster, file, chunk_size: catalog.chunk_size(), lost_through, amended }
         })
     }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use protocol::level::{Added, Feature};
 use protocol::messages::LONG_POLL;
-use protocol::messages::numbers::{AwaitNumbered, AwaitRuns, FindNumber, ListRuns, RunPage};
+use protocol::messages::numbers::{
+    AwaitNumberOf, AwaitNumbered, AwaitRuns, FindNumber, ListRuns, NumberOf, RunPage,
+};
 use protocol::{FileId, RecordNumber, Refusal};
 use rpc::WeakMap;
 use runtime::Instant;
@@ -53,6 +55,13 @@ impl Leader {
         request: AwaitNumbered,
     ) -> Result<Option<RecordNumber>, Refusal> {
         self.await_numbers(request.file, |catalog| catalog.end_if_numbered(&request)).await
+    }
+
+    pub async fn await_number_of(
+        self: Arc<Self>,
+        request: AwaitNumberOf,
+    ) -> Result<Option<NumberOf>, Refusal> {
+        self.await_numbers(request.lease.file, |catalog| catalog.number_of_ordinal(&request)).await
     }
 
     pub async fn find_number(self: Arc<Self>, request: FindNumber) -> Result<RecordNumber, Refusal> {

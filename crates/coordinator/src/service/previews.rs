@@ -15,7 +15,7 @@ use crate::catalog::{Catalog, Grant};
 
 /// How long a preview waits for primaries to report, which is within what its caller allows.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
-const PRIMARIES_ASKED_AT_ONCE: usize = 32;
+pub(super) const PRIMARIES_ASKED_AT_ONCE: usize = 32;
 
 impl Leader {
     pub async fn preview_drop(self: Arc<Self>, change: PreviewDrop) -> Result<DropPreview, Refusal> {
@@ -76,7 +76,7 @@ impl Leader {
         }
     }
 
-    async fn ask_commit_mark(&self, lease: LeaseId, deadline: Instant) -> Option<Offset> {
+    pub(super) async fn ask_commit_mark(&self, lease: LeaseId, deadline: Instant) -> Option<Offset> {
         let grant = self.read(|catalog| catalog.lease(lease).cloned());
         let grant = grant.filter(|grant| grant.stage.is_open() && runtime::now() < deadline)?;
         let request = Tail { lease, from: grant.commit, max_bytes: 0, wait: false };

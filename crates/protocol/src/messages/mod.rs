@@ -7,6 +7,7 @@
 //! | [`batches`] | client | coordinator | 221… |
 //! | [`producers`] | client | coordinator | 225 |
 //! | [`numbers`] | client | coordinator | 230… |
+//! | [`snapshots`] | client | coordinator | 234… |
 //! | [`consumers`] | client | coordinator | 250… |
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
@@ -89,6 +90,7 @@ pub mod reach;
 pub mod recovery;
 pub mod relay;
 pub mod replication;
+pub mod snapshots;
 pub mod tokens;
 pub mod traffic;
 pub mod upgrade;
@@ -139,6 +141,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     recovery::visit(visitor);
     replication::visit(visitor);
     visitor.visit::<replication::Fetch>();
+    snapshots::visit(visitor);
     tokens::visit(visitor);
     traffic::visit(visitor);
     housekeeping::visit(visitor);

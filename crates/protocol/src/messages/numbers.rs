@@ -8,13 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use super::LONG_POLL;
 use crate::level::Added;
-use crate::{ChunkIndex, ClusterId, FileId, Offset, RecordNumber, Rights, Version};
+use crate::{ChunkIndex, ClusterId, FileId, LeaseId, Offset, RecordNumber, Rights, Version};
 
 requests! {
     230: ListRuns => RunPage, |it| File(Rights::READ, it.file), reads super::LAYOUT_BYTES;
     231: AwaitRuns => RunPage, |it| File(Rights::READ, it.0.file), waits LONG_POLL, reads super::LAYOUT_BYTES;
     232: AwaitNumbered => Option<RecordNumber>, |it| File(Rights::READ, it.file), waits LONG_POLL, reads 0;
     233: FindNumber => RecordNumber, |it| File(Rights::READ, it.file), reads 0;
+    239: AwaitNumberOf => Option<NumberOf>, |it| File(Rights::APPEND, it.lease.file), waits LONG_POLL, reads 0;
 }
 
 /// The most runs that a page has.
@@ -155,4 +156,25 @@ pub struct FindNumber {
     pub added: Added<1>,
     pub file: FileId,
     pub among: Vec<Range<ChunkOrdinal>>,
+}
+
+/// A writer asks for the number of a record that has been acknowledged, and has a wide file numbered meanwhile (T3, T4).
+///
+/// Answers at once if the lease has a base, otherwise once the record is in a run, and with `None` when the long poll times out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitNumberOf {
+    pub added: Added<1>,
+    pub lease: LeaseId,
+    /// The lease's first chunk.
+    pub first: ChunkIndex,
+    /// How many records come before it in its lease.
+    pub ordinal: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NumberOf {
+    /// The lease's acknowledged records with these ordinals have consecutive numbers. For a base, that is all of them.
+    Run { ordinals: Range<u64>, first: RecordNumber },
+    /// Some of the lease has been trimmed or lost since.
+    Unknown,
 }

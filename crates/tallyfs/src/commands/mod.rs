@@ -26,6 +26,7 @@ mod restore;
 mod retention;
 mod rm;
 mod server;
+mod snapshot;
 mod stat;
 mod status;
 mod tail;
@@ -63,6 +64,8 @@ pub enum Command {
     Undelete(undelete::Undelete),
     #[command(subcommand)]
     Trash(trash::Trash),
+    #[command(subcommand)]
+    Snapshot(snapshot::Snapshot),
     Trim(trim::Trim),
     Retention(retention::Retention),
     Width(width::Width),
@@ -123,6 +126,7 @@ impl Command {
             Self::Mv(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Rm(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Undelete(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Snapshot(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Trash(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Trim(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Retention(command) => block_on(FEW_THREADS, command.run(global)),

@@ -26,10 +26,15 @@ use protocol::messages::layout::{
 };
 use protocol::messages::members::{FindLeader, GetMembers};
 use protocol::messages::namespace::{Creation, List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
-use protocol::messages::numbers::{AwaitNumbered, AwaitRuns, ChunkOrdinal, FindNumber, ListRuns};
 use protocol::messages::places::{FindFrame, FindTime, Target};
+use protocol::messages::numbers::{
+    AwaitNumberOf, AwaitNumbered, AwaitRuns, ChunkOrdinal, FindNumber, ListRuns,
+};
 use protocol::messages::producers::RegisterProducer;
 use protocol::messages::reach::{Echo, Identify};
+use protocol::messages::snapshots::{
+    CreateSnapshot, ListSnapshotFiles, ListSnapshots, OpenInSnapshot, RemoveSnapshot, SnapshotInfo,
+};
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
 use protocol::messages::upgrade::GetLevel;
 use protocol::messages::width::{self, GetWidth, WidthLimits};
@@ -124,6 +129,23 @@ pub fn all() -> Result<Vec<Flood>> {
         FindNumber => {
             let among = vec![ChunkOrdinal::default()..ChunkOrdinal::MAX; 256];
             it.call(FindNumber { added: Default::default(), file: data_file(it), among }).await
+        };
+        AwaitNumberOf => {
+            it.call(AwaitNumberOf { added: Default::default(), lease: lease(it).id, first: lease(it).first, ordinal: 0 }).await
+        };
+        CreateSnapshot => take_snapshot(it).await;
+        RemoveSnapshot => {
+            let SnapshotInfo { path, id, .. } = take_snapshot(it).await?;
+            it.call(RemoveSnapshot { added: Default::default(), path, id }).await
+        };
+        ListSnapshots => it.call(ListSnapshots { added: Default::default(), within: path(FULL_PAGE), after: None }).await;
+        OpenInSnapshot => {
+            let SnapshotInfo { path, name, .. } = take_snapshot(it).await?;
+            it.call(OpenInSnapshot { added: Default::default(), path, name }).await
+        };
+        ListSnapshotFiles => {
+            let SnapshotInfo { path, name, .. } = take_snapshot(it).await?;
+            it.call(ListSnapshotFiles { added: Default::default(), path, name, after: FileId(0) }).await
         };
         FindResendHorizon => {
             it.call(FindResendHorizon { file: data_file(it), offset: Offset(u64::MAX), window: Duration::from_secs(120) }).await
@@ -322,6 +344,19 @@ async fn claim(sender: &Sender) -> Option<ClaimRange> {
         wait: false,
     };
     sender.call(request.clone()).await.map(|_| request)
+}
+
+async fn take_snapshot(sender: &Sender) -> Option<SnapshotInfo> {
+    let (path, node) = create(sender).await?;
+    sender
+        .call(CreateSnapshot {
+            added: Default::default(),
+            nonce: nonce(),
+            path,
+            node,
+            name: nonce().to_string(),
+        })
+        .await
 }
 
 fn any_file(sender: &Sender) -> FileId {

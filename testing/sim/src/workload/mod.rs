@@ -6,6 +6,7 @@ mod numbered_readers;
 mod numbers;
 pub(crate) mod readers;
 mod scripted_reader;
+mod snapshots;
 mod stale_reader;
 pub(crate) mod windows;
 mod writers;
@@ -32,6 +33,9 @@ pub(crate) fn start(cluster: &Rc<Cluster>) {
         }));
     }
     cluster.operator.spawn(stale_reader::run(cluster.clone()));
+    if cluster.random().one_in(3) {
+        act(cluster, &cluster.operator, "taker of snapshots", snapshots::run(cluster.clone()));
+    }
 }
 
 /// Starts the workload again after a liveness phase, on fresh client processes, or else for the first time.
@@ -46,23 +50,28 @@ fn start_actors(cluster: &Rc<Cluster>, node: &Node) {
     let shared = cluster.client();
     let client = || if cluster.random().one_in(4) { cluster.client() } else { shared.clone() };
     for _ in 0..cluster.settings.writers_per_client {
-        act(cluster, node, "writer", writers::run(cluster.clone(), client()));
+        act(cluster, &node.machine, "writer", writers::run(cluster.clone(), client()));
     }
     for _ in 0..cluster.settings.readers_per_client {
-        act(cluster, node, "reader", readers::run(cluster.clone(), client()));
+        act(cluster, &node.machine, "reader", readers::run(cluster.clone(), client()));
     }
     if cluster.random().one_in(3) {
-        act(cluster, node, "waiter for numbers", numbers::run(cluster.clone(), client()));
+        act(cluster, &node.machine, "waiter for numbers", numbers::run(cluster.clone(), client()));
     }
     if cluster.random().one_in(2) {
-        act(cluster, node, "namespace user", namespace::run(cluster.clone(), client()));
+        act(cluster, &node.machine, "namespace user", namespace::run(cluster.clone(), client()));
     }
 }
 
 /// Runs an actor, which counts as busy until it ends or its process dies.
-fn act(cluster: &Rc<Cluster>, node: &Node, name: &'static str, work: impl Future<Output = ()> + 'static) {
+fn act(
+    cluster: &Rc<Cluster>,
+    machine: &sim_runtime::Machine,
+    name: &'static str,
+    work: impl Future<Output = ()> + 'static,
+) {
     cluster.history.borrow_mut().busy.push(name);
-    let (job, cluster) = (node.machine.spawn(work), cluster.clone());
+    let (job, cluster) = (machine.spawn(work), cluster.clone());
     cluster.world.clone().spawn(async move {
         job.await;
         let busy = &mut cluster.history.borrow_mut().busy;

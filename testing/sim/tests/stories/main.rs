@@ -31,6 +31,7 @@ mod rolled_back_coordinators;
 mod rotten_logs;
 mod shared_addresses;
 mod slow_sources;
+mod snapshots;
 mod stale_leader_hints;
 mod starved_coordinators;
 mod times;

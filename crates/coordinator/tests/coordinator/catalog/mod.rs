@@ -14,6 +14,7 @@ mod moves;
 mod namespace;
 mod numbers;
 mod old_images;
+mod pins;
 mod placement;
 mod resend_horizon;
 mod retention;

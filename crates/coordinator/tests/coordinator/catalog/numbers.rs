@@ -55,17 +55,19 @@ impl Log {
         self.apply_housekeeping(Housekeeping::FinalizeSeal { lease, rows }).unwrap();
     }
 
-    pub fn reopen_to(&mut self, lease: LeaseId, to: u64) {
+    pub fn try_reopen_to(&mut self, lease: LeaseId, to: u64) {
         let end = self.reopenable_end(lease).unwrap();
         let late = LateFrames { chunks: records(end.index, to), was_committed: false };
-        self.apply(Command::Reopen(Added, Reopen { lease, end, disk: self.number(2), late })).unwrap();
+        if self.apply(Command::Reopen(Added, Reopen { lease, end, disk: self.number(2), late })).is_err() {
+            return;
+        }
         let handles = Vec::from_iter(self.provisional_rows(lease).iter().map(|row| row.handle(lease.file)));
         for handle in handles {
             (0..2).for_each(|disk| _ = self.add_holder(handle, self.adopt_receipt(disk), 5).unwrap());
         }
     }
 
-    fn skip(&mut self, lease: LeaseId) {
+    pub fn skip(&mut self, lease: LeaseId) {
         self.end(lease).unwrap();
         self.apply(Command::Skip(lease)).unwrap();
     }
@@ -78,7 +80,7 @@ impl Log {
         self.apply(Command::Numbering(Added, command)).unwrap();
     }
 
-    fn page(&self, file: FileId, from: u64, limit: u32) -> RunPage {
+    pub fn page(&self, file: FileId, from: u64, limit: u32) -> RunPage {
         self.run_page(ClusterId(1), &ListRuns { added: Added, file, from: RecordNumber(from), limit })
             .unwrap()
     }
@@ -263,7 +265,7 @@ fn a_reopened_seals_records_are_numbered_at_the_end_once_no_lease_has_a_base() {
     log.finalize_seal(first);
     let second = log.grant(file);
     log.report_to(second, 500_200);
-    log.reopen_to(first, 1100);
+    log.try_reopen_to(first, 1100);
     assert_eq!(log.lease_before_late_records(file), None);
     log.finalize_seal(first);
     assert_eq!((log.tally(file).as_str(), log.base(file)), ("0..3 0:0, 3..5 500:0", Some(3)));

@@ -1,0 +1,102 @@
+//! Taking, listing, opening and removing users' snapshots (T13).
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use protocol::level::Added;
+use protocol::messages::namespace::{Entry, Opened};
+use protocol::messages::numbers::AwaitNumbered;
+use protocol::messages::snapshots::{
+    CREATE_WAIT, CreateSnapshot, ListSnapshotFiles, ListSnapshots, OpenInSnapshot, RemoveSnapshot,
+    SnapshotInfo,
+};
+use protocol::{FileId, FilePath, LeaseId, Refusal, TokenId};
+use runtime::Instant;
+use tokio::sync::Semaphore;
+
+use super::Leader;
+use super::changes::nonce_reused;
+use super::previews::PRIMARIES_ASKED_AT_ONCE;
+use crate::catalog::{Answer, Catalog, Command};
+
+impl Leader {
+    pub async fn create_snapshot(
+        self: Arc<Self>,
+        request: CreateSnapshot,
+        token: Option<TokenId>,
+    ) -> Result<SnapshotInfo, Refusal> {
+        if self.answer_to(request.nonce).is_none() {
+            // The log entry gives any refusal again, and remembers it for a late copy of the request (S22).
+            let files = self.read(Catalog::clone).files_for_snapshot(&request).unwrap_or_default();
+            let (deadline, turns) = (runtime::now() + CREATE_WAIT, Semaphore::new(PRIMARIES_ASKED_AT_ONCE));
+            try_join_all(files.into_iter().map(|file| self.number_all_acknowledged(file, &turns, deadline)))
+                .await?;
+        }
+        let Answer::File(id) =
+            self.propose_once(request.nonce, Command::CreateSnapshot(request).by(token)).await?
+        else {
+            return Err(nonce_reused());
+        };
+        let removed = || Refusal::Invalid("the snapshot was taken, and has already been removed".to_owned());
+        self.read(Catalog::clone).snapshot_info(id).ok_or_else(removed)
+    }
+
+    /// Waits until each record that the file's leases have committed by now is in a run.
+    async fn number_all_acknowledged(
+        self: &Arc<Self>,
+        file: FileId,
+        turns: &Semaphore,
+        deadline: Instant,
+    ) -> Result<(), Refusal> {
+        let version = self.read(|catalog| catalog.file(file).map(|it| it.version)).unwrap_or_default();
+        let mut wanted = AwaitNumbered { added: Added, file, version, marks: Vec::new() };
+        while runtime::now() < deadline {
+            for lease in self.read(|catalog| leases_without_marks(catalog, &wanted)) {
+                let _turn = turns.acquire().await;
+                wanted
+                    .marks
+                    .extend(self.ask_commit_mark(lease, deadline).await.map(|mark| (lease.version, mark)));
+            }
+            match self.await_numbers(file, |catalog| catalog.end_if_numbered(&wanted)).await {
+                Ok(None) => {}
+                // A file that has been removed meanwhile won't be in the snapshot.
+                Ok(Some(_)) | Err(Refusal::Removed) => return Ok(()),
+                Err(refusal) => return Err(refusal),
+            }
+        }
+        Err(Refusal::Unavailable(format!(
+            "no snapshot was taken, since a lease of {} has yet to report or to be sealed; see `tallyfs status`, and try again",
+            self.read(|catalog| catalog.path_of(file))
+        )))
+    }
+
+    pub async fn remove_snapshot(self: Arc<Self>, request: RemoveSnapshot) -> Result<(), Refusal> {
+        self.propose_change(Command::RemoveSnapshot(request)).await.map(drop)
+    }
+
+    pub async fn list_snapshots(
+        self: Arc<Self>,
+        request: ListSnapshots,
+    ) -> Result<Vec<SnapshotInfo>, Refusal> {
+        self.query(move |catalog| catalog.list_snapshots(&request)).await
+    }
+
+    pub async fn open_in_snapshot(self: Arc<Self>, request: OpenInSnapshot) -> Result<Opened, Refusal> {
+        self.read(|catalog| catalog.resolve_in_snapshot(&request.path, &request.name))
+            .map(|pin| self.opened(pin))
+    }
+
+    pub async fn list_snapshot_files(
+        self: Arc<Self>,
+        request: ListSnapshotFiles,
+    ) -> Result<Vec<(FilePath, Entry)>, Refusal> {
+        self.query(move |catalog| catalog.list_snapshot_files(&request)).await?
+    }
+}
+
+fn leases_without_marks(catalog: &Catalog, wanted: &AwaitNumbered) -> Vec<LeaseId> {
+    let leases =
+        catalog.leases_of(wanted.file).filter(|grant| grant.is_serving()).map(|grant| grant.lease.id);
+    let has_mark = |lease: &LeaseId| wanted.marks.iter().any(|(version, _)| *version == lease.version);
+    leases.filter(|lease| lease.version <= wanted.version && !has_mark(lease)).collect()
+}
