@@ -3,9 +3,9 @@
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use protocol::messages::heartbeat::{Assignment, Phase};
-use protocol::{ChunkIndex, Incarnation, Lease, LeaseId};
+use protocol::{ChunkIndex, Incarnation, LeaseId};
 
-use super::{Catalog, Grant, Indices, Stage};
+use super::{Catalog, Grant, Stage};
 
 /// One server's leases at one position of the log. Two of these share the pages in which they don't differ.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -28,12 +28,12 @@ pub struct AssignmentChanges {
 
 impl Catalog {
     pub fn leases_on(&self, incarnation: Incarnation) -> impl Iterator<Item = &Grant> {
-        let leases = self.indices.assignments.get(&incarnation).into_iter().flat_map(|set| set.0.keys());
-        leases.map(|lease| &*self.leases[lease])
+        let leases = self.leases.on_server(incarnation).into_iter().flat_map(|set| set.0.keys());
+        leases.map(|lease| &*self.leases[*lease])
     }
 
     pub fn lease_count_on(&self, incarnation: Incarnation) -> usize {
-        self.indices.assignments.get(&incarnation).map_or(0, |set| set.0.len())
+        self.leases.on_server(incarnation).map_or(0, AssignmentSet::count)
     }
 
     pub fn assignments(&self, incarnation: Incarnation) -> Vec<Assignment> {
@@ -41,7 +41,7 @@ impl Catalog {
     }
 
     pub fn assignment_set(&self, incarnation: Incarnation) -> AssignmentSet {
-        self.indices.assignments.get(&incarnation).cloned().unwrap_or_default()
+        self.leases.on_server(incarnation).cloned().unwrap_or_default()
     }
 
     pub fn assignment_changes(&self, incarnation: Incarnation, since: &AssignmentSet) -> AssignmentChanges {
@@ -49,42 +49,36 @@ impl Catalog {
         for difference in since.0.diff(&self.assignment_set(incarnation).0) {
             match difference {
                 DiffItem::Add(lease, _) | DiffItem::Update { new: (lease, _), .. } => {
-                    changes.new_or_changed.push(assignment(&self.leases[lease]));
+                    changes.new_or_changed.push(assignment(&self.leases[*lease]));
                 }
                 DiffItem::Remove(lease, _) => changes.sealed.push(*lease),
             }
         }
         changes
     }
+}
 
-    /// Brings the index up to date with the grants that a command has changed.
-    pub(super) fn index_changed_grants(&mut self) {
-        for lease in std::mem::take(&mut self.changed_grants) {
-            self.leases.get(&lease).inspect(|grant| self.indices.insert_lease(grant));
-        }
+impl AssignmentSet {
+    pub(super) fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) fn is_up_to_date(&self, grant: &Grant) -> bool {
+        self.0.get(&grant.lease.id) == Some(&Mutable::of(grant))
+    }
+
+    pub(super) fn insert(&mut self, grant: &Grant) {
+        self.0.insert(grant.lease.id, Mutable::of(grant));
+    }
+
+    pub(super) fn remove(&mut self, lease: LeaseId) {
+        self.0.remove(&lease);
     }
 }
 
-impl Indices {
-    /// Leaves the pages alone if they have the grant as it is.
-    pub(super) fn insert_lease(&mut self, grant: &Grant) {
-        let Lease { id, ref replicas, unrecorded, limit, .. } = grant.lease;
-        let mutable = Mutable { phase: phase(grant.stage), unrecorded, limit };
-        for replica in replicas {
-            if self.assignments.get(&replica.incarnation).and_then(|set| set.0.get(&id)) != Some(&mutable) {
-                self.assignments.entry(replica.incarnation).or_default().0.insert(id, mutable);
-            }
-        }
-    }
-
-    pub(super) fn remove_lease(&mut self, lease: &Lease) {
-        for replica in &lease.replicas {
-            let set = &mut self.assignments[&replica.incarnation].0;
-            set.remove(&lease.id);
-            if set.is_empty() {
-                self.assignments.remove(&replica.incarnation);
-            }
-        }
+impl Mutable {
+    fn of(Grant { lease, stage, .. }: &Grant) -> Self {
+        Self { phase: phase(*stage), unrecorded: lease.unrecorded, limit: lease.limit }
     }
 }
 

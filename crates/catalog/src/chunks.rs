@@ -1,7 +1,5 @@
 //! A file's chunks: putting them in the table, and describing them to readers.
 
-use std::sync::Arc;
-
 use protocol::messages::layout::{Layout, LayoutTail, LeaseList, Locate, UnsealedLease};
 use protocol::{
     Chunk, ChunkDigest, ChunkIndex, ClusterId, FileId, Holder, LeaseId, Offset, Refusal, Version,
@@ -28,11 +26,11 @@ pub struct Provisional {
 
 impl Catalog {
     pub fn provisional(&self, lease: LeaseId) -> Option<&Provisional> {
-        self.provisional.get(&lease)
+        self.provisional.get(lease)
     }
 
     pub fn provisional_seals(&self) -> impl Iterator<Item = (LeaseId, &Provisional)> {
-        self.provisional.iter().map(|(lease, seal)| (*lease, seal))
+        self.provisional.iter()
     }
 
     /// Describes rows to a reader, with each one's holders in the order of `read_order`. Neighbours mostly share their
@@ -163,9 +161,8 @@ impl Catalog {
         before.inspect(|digest| totals.subtract(digest));
         after.inspect(|digest| totals.add(digest));
         if let Some(end) = self.concurrent_record_at(file, index).map(|record| record.lease.chunks.end) {
-            let record = Arc::make_mut(&mut self.concurrent[&(file, end)]);
-            record.payload_bytes -= before.map_or(0, |digest| digest.retained_bytes());
-            record.payload_bytes += after.map_or(0, |digest| digest.retained_bytes());
+            let [before, after] = [before, after].map(|it| it.map_or(0, |digest| digest.retained_bytes()));
+            self.concurrent.resize(file, end, before, after);
         }
     }
 }

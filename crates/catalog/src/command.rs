@@ -266,7 +266,7 @@ impl Catalog {
         self.note_time_of_day();
         self.follow_changed_files();
         self.number_changed_files();
-        self.index_changed_grants();
+        self.leases.finish_entry();
         answer
     }
 

@@ -43,7 +43,7 @@ impl Catalog {
 
     /// Counts a lease that has just been fenced, or is about to be released, and has the leader log it.
     pub(super) fn record_lease_end(&mut self, lease: LeaseId) {
-        let grant = self.leases[&lease].clone();
+        let grant = self.leases[lease].clone();
         match grant.stage {
             Stage::Ending { reason, .. } if reason != Reason::Removed => {
                 self.record_failover(lease, reason, grant.suspect().map(|replica| replica.addr.clone()));

@@ -1,7 +1,5 @@
 //! Granting leases, each with a range of chunks of its own (S1, W1).
 
-use std::sync::Arc;
-
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{
     ChunkDigest, ChunkIndex, ConcurrentLease, FileId, Incarnation, Lease, LeaseId, LogPosition, Refusal,
@@ -86,7 +84,7 @@ impl Catalog {
             let overlaps = self.current_leases(file).map(|other| other.lease.id.version).collect();
             let lease = ConcurrentLease { version: id.version, chunks: first..limit, overlaps };
             let record = ConcurrentRecord { lease, granted: self.uptime(), payload_bytes: 0 };
-            self.concurrent.insert((file, limit), Arc::new(record));
+            self.concurrent.insert(file, record);
             self.advance_frontier(file, limit);
         }
         let lease = Lease { id, replicas, first, unrecorded: first, limit };
@@ -105,8 +103,7 @@ impl Catalog {
             succession: Succession { group: vec![id.version], successors: 1 },
             copies: Vec::new(),
         };
-        self.indices.insert_lease(&grant);
-        self.leases.insert(id, Arc::new(grant));
+        self.leases.insert(grant);
         self.head.last_grant = self.head.epoch.map(|_| self.log_position());
         Ok(id)
     }

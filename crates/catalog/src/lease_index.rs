@@ -60,7 +60,7 @@ impl Catalog {
 
     /// A file in the trash that was at `path` or beneath it, and may still take an append (S3).
     pub fn leased_file_removed_from(&self, path: &FilePath) -> Option<FileId> {
-        let trash = &self.indices.leases.leased_trash;
+        let trash = &self.lease_index.leased_trash;
         let with_a_directory = trash
             .at_or_above(path)
             .filter_map(|(top, depth)| self.resolve_from(top, path.names().skip(depth)));
@@ -68,10 +68,10 @@ impl Catalog {
     }
 
     pub fn lease_counts(&self) -> LeaseCounts {
-        let LeaseIndex { open_counts, open_total, wide, .. } = &self.indices.leases;
+        let LeaseIndex { open_counts, open_total, wide, .. } = &self.lease_index;
         LeaseCounts {
             open: *open_total,
-            unsealed: self.leases.len() as u64 - open_total,
+            unsealed: self.leases.count() as u64 - open_total,
             open_files: open_counts.len() as u64,
             wide_files: wide.len() as u64,
         }
@@ -79,19 +79,19 @@ impl Catalog {
 
     /// The files that have several leases which take appends, widest first, and how many each has.
     pub fn wide_files(&self) -> impl Iterator<Item = (FileId, u32)> {
-        self.indices.leases.wide.iter().map(|&(Reverse(width), file)| (file, width))
+        self.lease_index.wide.iter().map(|&(Reverse(width), file)| (file, width))
     }
 
     /// The leases that have ended, and aren't sealed.
     pub fn unsealed_leases(&self) -> impl Iterator<Item = &Grant> {
-        let leases = self.indices.leases.unsealed.iter().flat_map(|file| self.leases_of(*file));
+        let leases = self.lease_index.unsealed.iter().flat_map(|file| self.leases_of(*file));
         leases.filter(|grant| !grant.stage.is_open())
     }
 
     /// The files that are being appended to and have used over half of their chunk indices or versions, each with the
     /// percentage.
     pub fn files_short_of_indices(&self) -> impl ExactSizeIterator<Item = (FileId, u64)> {
-        self.indices.leases.short_of_indices.iter().map(|file| (*file, self.percent_of_indices_used(*file)))
+        self.lease_index.short_of_indices.iter().map(|file| (*file, self.percent_of_indices_used(*file)))
     }
 
     /// As of the file's newest lease, or 0 if it has none.
@@ -103,7 +103,7 @@ impl Catalog {
 
     fn leased_entries(&self, directory: FileId) -> impl Iterator<Item = FileId> + use<'_> {
         let entries = (directory, FileId(0))..=(directory, FileId(u64::MAX));
-        self.indices.leases.leased.range(entries).map(|(_, entry)| *entry)
+        self.lease_index.leased.range(entries).map(|(_, entry)| *entry)
     }
 }
 
@@ -142,11 +142,11 @@ impl Catalog {
         let open = self.leases_of(id).filter(|grant| grant.stage.is_open()).count() as u32;
         let has_unsealed = self.leases_of(id).any(|grant| !grant.stage.is_open());
         let serving = self.leases_of(id).filter(|grant| grant.is_serving()).count() as u32;
-        self.indices.leases.set_counts(id, open, serving, has_unsealed);
+        self.lease_index.set_counts(id, open, serving, has_unsealed);
         if open > 0 && self.percent_of_indices_used(id) >= 50 {
-            self.indices.leases.short_of_indices.insert(id);
+            self.lease_index.short_of_indices.insert(id);
         } else {
-            self.indices.leases.short_of_indices.remove(&id);
+            self.lease_index.short_of_indices.remove(&id);
         }
         if self.live_leases(id).next().is_some() {
             self.list_as_leased(id);
@@ -156,7 +156,7 @@ impl Catalog {
     }
 
     pub(super) fn list_as_leased(&mut self, mut id: FileId) {
-        let index = &mut self.indices.leases;
+        let index = &mut self.lease_index;
         // A damaged snapshot may have a lease whose file, or a directory above it, is missing.
         while let Some(node) = self.namespace.get(id) {
             match &node.location {
@@ -174,9 +174,9 @@ impl Catalog {
     pub(super) fn unlist_as_leased(&mut self, id: FileId) -> bool {
         match self.namespace[id].location {
             NodeLocation::Root => false,
-            NodeLocation::Trash { ref path, .. } => self.indices.leases.leased_trash.remove(path, id),
+            NodeLocation::Trash { ref path, .. } => self.lease_index.leased_trash.remove(path, id),
             NodeLocation::In { directory, .. } => {
-                let was_listed = self.indices.leases.leased.remove(&(directory, id)).is_some();
+                let was_listed = self.lease_index.leased.remove(&(directory, id)).is_some();
                 if was_listed && !self.has_leased_entries(directory) {
                     self.unlist_as_leased(directory);
                 }

@@ -89,17 +89,16 @@ impl Stage {
 
 impl Catalog {
     pub fn lease(&self, id: LeaseId) -> Option<&Grant> {
-        self.leases.get(&id).map(Arc::as_ref)
+        self.leases.get(id).map(Arc::as_ref)
     }
 
     pub fn leases(&self) -> impl Iterator<Item = &Grant> {
-        self.leases.values().map(Arc::as_ref).inspect(|_| super::count_visit())
+        self.leases.iter().inspect(|_| super::count_visit())
     }
 
     /// The file's unsealed leases, in the order of their grants and so of their ranges.
     pub fn leases_of(&self, file: FileId) -> impl DoubleEndedIterator<Item = &Grant> {
-        let id = |version| LeaseId { file, version: Version(version) };
-        self.leases.range(id(0)..=id(u32::MAX)).map(|(_, grant)| &**grant)
+        self.leases.of_file(file)
     }
 
     /// How many racks a lease is in. If that is fewer than it could be, the chunks that it finishes will need spreading.
@@ -183,7 +182,7 @@ impl Catalog {
         until: ChunkIndex,
         next: Vec<LeaseTerms>,
     ) -> Result<(), Refusal> {
-        let grant = self.leases.get(&id).filter(|grant| grant.is_serving()).ok_or(Refusal::NoLease)?.clone();
+        let grant = self.leases.get(id).filter(|grant| grant.is_serving()).ok_or(Refusal::NoLease)?.clone();
         let is_in_range = grant.lease.first < until && until <= grant.lease.limit;
         if !is_in_range || self.chunk_size().start_of(until) < grant.commit {
             return Err(Refusal::Invalid(format!("lease {id} can't be closed at chunk {until}")));
@@ -219,11 +218,11 @@ impl Catalog {
             )));
         };
         self.record_finished(progress.lease, chunks);
-        if self.leases[&progress.lease].stage.is_open() {
+        if self.leases[progress.lease].stage.is_open() {
             self.record_lease_end(progress.lease);
         }
         self.raise_version(progress.lease.file);
-        let unrecorded = self.leases[&progress.lease].lease.unrecorded;
+        let unrecorded = self.leases[progress.lease].lease.unrecorded;
         let successors = self.remove_lease(progress.lease, unrecorded, next);
         self.note_hand_over(successors);
         Ok(())
@@ -295,8 +294,8 @@ impl Catalog {
 
     pub(super) fn skip(&mut self, id: LeaseId) -> Result<(), Refusal> {
         self.transition_lease(id, |stage| matches!(stage, Stage::Ending { .. }), Stage::Skipped)?;
-        self.advance_frontier(id.file, self.leases[&id].lease.limit);
-        if !self.leases[&id].is_closed {
+        self.advance_frontier(id.file, self.leases[id].lease.limit);
+        if !self.leases[id].is_closed {
             self.note_lease_end(id.file);
         }
         self.raise_version(id.file);
@@ -306,20 +305,18 @@ impl Catalog {
     /// Forgets a skipped lease that has been trimmed away. Audits find whatever is left of its replicas.
     pub(super) fn drop_skipped_lease(&mut self, id: LeaseId) {
         self.raise_version(id.file);
-        self.remove_lease(id, self.leases[&id].lease.limit, Vec::new());
+        self.remove_lease(id, self.leases[id].lease.limit, Vec::new());
     }
 
     /// Forgets a sealed lease whose chunks stop short of `until`. Unless it had ended already, this grants
     /// the successors that are due, and returns them.
     fn remove_lease(&mut self, id: LeaseId, until: ChunkIndex, next: Vec<LeaseTerms>) -> Vec<LeaseId> {
-        let grant = self.leases[&id].clone();
+        let grant = self.leases.remove(id);
         // A lease that had ended may have shown readers records that its seal dropped, so W7 still needs its range.
         let was_never_read = until == grant.lease.first && grant.stage.is_open();
         if was_never_read && self.concurrent_lease(&grant).is_some() {
-            self.concurrent.remove(&(id.file, grant.lease.limit));
+            self.concurrent.remove(id.file, grant.lease.limit);
         }
-        self.leases.remove(&id);
-        self.indices.remove_lease(&grant.lease);
         let owner = self.ledgers.leases.refund(&id, 1);
         self.advance_frontier(id.file, until);
         if grant.stage == Stage::Skipped {
@@ -363,8 +360,7 @@ impl Catalog {
     }
 
     pub(super) fn grant_mut(&mut self, id: LeaseId) -> &mut Grant {
-        self.changed_grants.push(id);
-        Arc::make_mut(&mut self.leases[&id])
+        self.leases.get_mut(id)
     }
 }
 

@@ -19,6 +19,7 @@ mod failover_stats;
 mod grants;
 mod housekeeping;
 mod lease_index;
+mod lease_table;
 mod leases;
 mod level;
 mod losses;
@@ -49,7 +50,6 @@ mod width;
 mod work_tests;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use imbl::OrdMap;
@@ -57,7 +57,7 @@ use protocol::level::{Hint, Level, Since};
 use protocol::messages::admin::Failover;
 use protocol::messages::housekeeping::{Limits, Retention};
 use protocol::messages::width::WidthLimits;
-use protocol::{ChunkIndex, ChunkSize, DiskId, FileId, Incarnation, LeaderEpoch, LeaseId, LogIndex};
+use protocol::{ChunkSize, DiskId, FileId, Incarnation, LeaderEpoch, LogIndex};
 use serde::{Deserialize, Serialize};
 
 pub use assignments::{AssignmentChanges, AssignmentSet};
@@ -129,11 +129,9 @@ pub struct Catalog {
     batches: batches::Batches,
     consumers: consumers::Consumers,
     producers: producers::Producers,
-    /// Every lease that isn't sealed.
-    leases: OrdMap<LeaseId, Arc<Grant>>,
-    /// Every concurrent lease that is unsealed or has chunks, by the end of its range.
-    concurrent: OrdMap<(FileId, ChunkIndex), Arc<width::ConcurrentRecord>>,
-    provisional: OrdMap<LeaseId, Provisional>,
+    leases: lease_table::Leases,
+    concurrent: lease_table::ConcurrentLeases,
+    provisional: lease_table::ProvisionalSeals,
     /// For each disk, the last entry that told it to discard a replica of a chunk that is in the table (S20).
     last_discards: OrdMap<DiskNumber, LogIndex>,
     retentions: rules::Rules<Retention, { snapshot::RETENTION }>,
@@ -146,12 +144,12 @@ pub struct Catalog {
     table: ChunkTable,
     tallies: tallies::Tallies,
     pins: pins::Pins,
-    indices: Indices,
+    /// Derived from the leases and the namespace, and so not in a snapshot.
+    lease_index: lease_index::LeaseIndex,
     /// The token whose request is being applied.
     caller: quotas::Owner,
     /// What the command being applied has done so far.
     changes: Vec<Change>,
-    changed_grants: Vec<LeaseId>,
 }
 
 /// The catalog's counters and small values, which are one part of a snapshot.
@@ -183,13 +181,6 @@ struct Head {
     /// The latest disks to have moved, oldest first, each with the silent process that it was taken from.
     displaced: Since<1, VecDeque<(DiskId, Incarnation)>>,
     clock_differences: Since<1, times::ClockDifferences>,
-}
-
-/// Derived from the rest, and so not in a snapshot.
-#[derive(Clone, Debug, Default, PartialEq)]
-struct Indices {
-    leases: lease_index::LeaseIndex,
-    assignments: OrdMap<Incarnation, AssignmentSet>,
 }
 
 /// Marks a visit to a node or a lease, so that tests can count the work of a request.

@@ -163,14 +163,13 @@ impl Catalog {
     /// so none counts as a live replica (S10). Its commit mark still holds: disks that fall short of it leave the
     /// lease unsealed, with an alarm, since nothing says whether its chunks were trimmed or are out of reach.
     fn abandon_lease(&mut self, id: LeaseId, limit: Option<ChunkIndex>) {
-        let grant = Arc::make_mut(&mut self.leases[&id]);
-        self.indices.remove_lease(&grant.lease);
+        let mut grant = Arc::unwrap_or_clone(self.leases.remove(id));
         for (placeholder, replica) in (0..).map(Incarnation).zip(&mut grant.lease.replicas) {
             replica.incarnation = placeholder;
         }
         grant.lease.limit = limit.unwrap_or(grant.lease.limit);
         grant.stage = Stage::Skipped;
-        self.indices.insert_lease(grant);
+        self.leases.insert(grant);
         self.index_leases_of(id.file);
     }
 }

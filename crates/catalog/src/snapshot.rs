@@ -7,7 +7,7 @@ use protocol::{FileId, LogIndex};
 
 use super::chunk_table::PageId;
 use super::parts::{Diff, PartBytes, Parts, Table, differences, encode, restore_entry};
-use super::{Catalog, Indices, Outcome, Proposal, Row, page_format};
+use super::{Catalog, Outcome, Proposal, Row, page_format};
 
 pub const HEAD: u8 = 0;
 pub const EPOCH: u8 = 1;
@@ -86,11 +86,11 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.revisions), &mut parts);
         Table::save(catalog.of(|it| &it.producers), &mut parts);
         parts.add_map(EPOCH, catalog.of(|it| &it.epochs));
-        parts.add_map(LEASE, catalog.of(|it| &it.leases));
-        parts.add_map(PROVISIONAL, catalog.of(|it| &it.provisional));
+        Table::save(catalog.of(|it| &it.leases), &mut parts);
+        Table::save(catalog.of(|it| &it.provisional), &mut parts);
         parts.add_map(LAST_DISCARD, catalog.of(|it| &it.last_discards));
         parts.add_value(PLANNED_MOVES, catalog.of(|it| &it.planned_move_count));
-        parts.add_map(CONCURRENT_LEASE, catalog.of(|it| &it.concurrent));
+        Table::save(catalog.of(|it| &it.concurrent), &mut parts);
         parts.add_map(BATCH, catalog.of(|it| &it.batches.by_claim));
         parts.add_map(STAMP, catalog.of(|it| &it.old_images.stamps));
         parts.add_map(OLD_IMAGES, catalog.of(|it| &it.old_images.by_lease));
@@ -137,11 +137,11 @@ impl Catalog {
             REVISION => self.revisions.restore(id, bytes)?,
             PRODUCER => self.producers.restore(id, bytes)?,
             EPOCH => restore_entry(&mut self.epochs, id, bytes)?,
-            LEASE => restore_entry(&mut self.leases, id, bytes)?,
-            PROVISIONAL => restore_entry(&mut self.provisional, id, bytes)?,
+            LEASE => self.leases.restore(id, bytes)?,
+            PROVISIONAL => self.provisional.restore(id, bytes)?,
             LAST_DISCARD => restore_entry(&mut self.last_discards, id, bytes)?,
             PLANNED_MOVES => self.planned_move_count = bytes.decode()?,
-            CONCURRENT_LEASE => restore_entry(&mut self.concurrent, id, bytes)?,
+            CONCURRENT_LEASE => self.concurrent.restore(id, bytes)?,
             BATCH => restore_entry(&mut self.batches.by_claim, id, bytes)?,
             STAMP => restore_entry(&mut self.old_images.stamps, id, bytes)?,
             OLD_IMAGES => restore_entry(&mut self.old_images.by_lease, id, bytes)?,
@@ -156,18 +156,16 @@ impl Catalog {
         self.namespace.count_paths();
         self.answers.reindex();
         self.consumers.charges().for_each(|(owner, units)| self.ledgers.names.resize(owner, 0, units));
-        let mut indices = Indices::default();
-        self.leases().for_each(|grant| indices.insert_lease(grant));
         for (id, node) in self.namespace.nodes() {
             self.ledgers.names.recharge(&id, node.location.quota_units());
             let chunks = self.chunk_quota_units(id);
             self.ledgers.chunks.resize(self.ledgers.names.owner(&id), 0, chunks);
         }
-        self.leases.keys().for_each(|lease| self.ledgers.leases.recharge(lease, 1));
+        let leases = Vec::from_iter(self.leases().map(|grant| grant.lease.id));
+        leases.iter().for_each(|lease| self.ledgers.leases.recharge(lease, 1));
         self.recharge_for_snapshots();
-        self.indices = indices;
         self.batches.reindex();
-        self.leases.clone().keys().for_each(|lease| self.index_leases_of(lease.file));
+        leases.iter().for_each(|lease| self.index_leases_of(lease.file));
     }
 
     /// The table sizes an array by the disk numbers in its rows, so those are checked before it sees them.

@@ -48,7 +48,7 @@ impl Catalog {
 
     /// `None` for an exclusive lease.
     pub fn concurrent_lease(&self, grant: &Grant) -> Option<&ConcurrentLease> {
-        let record = self.concurrent.get(&(grant.lease.id.file, grant.lease.limit))?;
+        let record = self.concurrent.ending_at(grant.lease.id.file, grant.lease.limit)?;
         Some(&record.lease).filter(|lease| lease.version == grant.lease.id.version)
     }
 
@@ -62,8 +62,8 @@ impl Catalog {
         let chunks = self.pins.get(file).map_or(everything, |pin| pin.extent.chunks().clone());
         let (file, from) = (self.source_of(file), from.max(chunks.start));
         // A pin ends between two leases.
-        let records = self.concurrent.range((file, from)..=(file, from.max(chunks.end)));
-        records.map(|(_, record)| &**record).filter(move |record| record.lease.chunks.end > from)
+        let records = self.concurrent.ending_within(file, from..=chunks.end);
+        records.filter(move |record| record.lease.chunks.end > from)
     }
 
     /// The concurrent lease whose range has this chunk.
@@ -225,14 +225,11 @@ impl Catalog {
         file: FileId,
         ends: std::ops::RangeInclusive<ChunkIndex>,
     ) {
-        let trimmed = self
-            .concurrent
-            .range((file, *ends.start())..=(file, *ends.end().max(ends.start())))
-            .map(|(key, _)| *key);
-        for key in trimmed.collect::<Vec<_>>() {
-            let ConcurrentLease { version, ref chunks, .. } = self.concurrent[&key].lease;
-            if self.lease(LeaseId { file, version }).is_none() && !self.pins.overlap(file, chunks) {
-                self.concurrent.remove(&key);
+        let trimmed =
+            self.concurrent.ending_within(file, ends).map(|it| (it.lease.version, it.lease.chunks.clone()));
+        for (version, chunks) in trimmed.collect::<Vec<_>>() {
+            if self.lease(LeaseId { file, version }).is_none() && !self.pins.overlap(file, &chunks) {
+                self.concurrent.remove(file, chunks.end);
             }
         }
     }

@@ -7,7 +7,7 @@ use protocol::messages::housekeeping::{Keep, PreviewDrop, Retention, SetRetentio
 use protocol::messages::layout::Locate;
 use protocol::messages::namespace::{Creation, List, Remove, Rename};
 use protocol::messages::width::SetWidth;
-use protocol::{FilePath, LogIndex, Nonce, Offset, ReplicaSlot, Version};
+use protocol::{ChunkIndex, FilePath, LogIndex, Nonce, Offset, ReplicaSlot, Version};
 
 use super::*;
 

@@ -154,7 +154,7 @@ impl Catalog {
             if open_chunk.length > 0 {
                 self.record_finished(lease, &[open_chunk]);
             }
-            self.leases.remove(&lease);
+            self.leases.remove(lease);
         }
         let before = self.file_mut(file).totals.records;
         self.drop_oldest(file, keep, dropped);

@@ -97,7 +97,7 @@ impl Catalog {
             let (rows, size) = (self.provisional_rows(lease), self.chunk_size());
             let until = size.start_of(rows.last().map_or(handle.index, |row| row.index) + 1);
             self.note_cut_batches(lease.file, size.end_of(handle.index, &digest)..until);
-            let mut asked = self.provisional[&lease].disks.into_iter().zip(reseal.verified);
+            let mut asked = self.own_disks(lease).into_iter().zip(reseal.verified);
             if asked.any(|(disk, verified)| verified.is_none() && !self.is_destroyed(disk)) {
                 self.tally_seal_without_a_disk(lease);
             }
@@ -114,8 +114,7 @@ impl Catalog {
             self.note_disk_seal(lease, reseal.verified.iter().flatten().count(), end);
         }
         let version = self.raise_version(lease.file);
-        let seal = &mut self.provisional[&lease];
-        seal.version = version;
+        let seal = self.provisional.seal_again(lease, version);
         let holders = seal.disks.into_iter().zip(reseal.verified).filter(|(_, it)| *it == Some(digest));
         let row =
             Row::new(handle, version, digest, holders.map(|(disk, _)| disk).collect(), before.finished());
@@ -129,7 +128,7 @@ impl Catalog {
         if !self.provisional_rows(lease).iter().all(is_confirmed) {
             return Err(stale_command("a chunk's holders changed after they confirmed it"));
         }
-        self.provisional.remove(&lease);
+        self.provisional.finalize(lease);
         self.number_file(lease.file);
         Ok(())
     }

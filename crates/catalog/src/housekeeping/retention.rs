@@ -143,7 +143,7 @@ impl Catalog {
             // The leases that are kept for snapshots needn't be looked at again.
             let from = self.end_of_held_chunks(file);
             // Once a concurrent lease is forgotten, nothing else would refuse the offset after its last record (W7).
-            let ended = self.concurrent.get(&(file, until)).map(|record| record.lease.clone());
+            let ended = self.concurrent.ending_at(file, until).map(|record| record.lease.clone());
             self.file_mut(file).start = start;
             self.file_mut(file).trimmed_to = if ended.is_some() { start } else { records_end };
             if let Some(lease) = ended {

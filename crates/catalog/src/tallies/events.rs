@@ -49,7 +49,7 @@ impl Catalog {
     /// Ends a log entry by numbering each file whose leases it has changed (T2).
     pub(crate) fn number_changed_files(&mut self) {
         let mut files = self.changed_files(0);
-        files.extend(self.changed_grants.iter().map(|lease| lease.file));
+        files.extend(self.leases.changed().iter().map(|lease| lease.file));
         files.sort_unstable();
         files.dedup();
         files.into_iter().for_each(|file| self.number_file(file));

@@ -77,7 +77,10 @@ fn no_snapshot_is_taken_while_acknowledged_records_are_in_a_skipped_lease() {
         replicas.iter().for_each(|replica| replica.stop(Stop::PowerCut));
         heal_and_lose_heartbeats(cluster);
         let error = client.create_snapshot(PATH, "nightly").await.unwrap_err();
-        assert!(matches!(&error, Error::Unavailable(why) if why.contains("a lease of /queues/0")), "{error:?}");
+        assert!(
+            matches!(&error, Error::Unavailable(why) if why.contains("a lease of /queues/0")),
+            "{error:?}"
+        );
         replicas.iter().for_each(|replica| replica.restart());
         sleep(20 * SECOND).await;
         client.create_snapshot(PATH, "nightly").await.unwrap();
