@@ -10,11 +10,12 @@ use futures::future::{BoxFuture, Either, Shared};
 use protocol::{Offset, Sequence};
 use tokio::sync::{Semaphore, oneshot, watch};
 
+use super::Receipt;
 use super::writer::Outcome;
 use crate::{AppendError, Error};
 
-/// A frame's offset, or why it has none.
-pub type FrameOutcome = Result<Offset, AppendError>;
+/// Where a frame is stored, or why it may not be.
+pub type FrameOutcome = Result<Receipt, AppendError>;
 /// The outcome of a pack, which all its records share.
 pub type SharedOutcome = Shared<BoxFuture<'static, FrameOutcome>>;
 
@@ -50,17 +51,26 @@ impl Ack {
     pub fn is_packed_with(&self, other: &Self) -> bool {
         self.first == other.first
     }
+
+    /// Like awaiting it, for a program that also wants the record's [number](crate::Appender::number_of).
+    pub async fn receipt(mut self) -> Result<Receipt, AppendError> {
+        std::future::poll_fn(|context| self.poll_receipt(context)).await
+    }
+
+    fn poll_receipt(&mut self, context: &mut Context<'_>) -> Poll<FrameOutcome> {
+        let outcome = match &mut self.outcome {
+            Either::Left(own) => Pin::new(own).poll(context).map(or_stopped),
+            Either::Right(shared) => Pin::new(shared).poll(context),
+        };
+        outcome.map_ok(|frame| frame.advanced_by(self.sequence.0 - self.first.0))
+    }
 }
 
 impl Future for Ack {
     type Output = Result<Offset, AppendError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let outcome = match &mut self.outcome {
-            Either::Left(own) => Pin::new(own).poll(context).map(or_stopped),
-            Either::Right(shared) => Pin::new(shared).poll(context),
-        };
-        outcome.map_ok(|frame| frame + (self.sequence.0 - self.first.0))
+        self.poll_receipt(context).map_ok(|receipt| receipt.offset)
     }
 }
 
@@ -113,7 +123,7 @@ impl PendingAcks {
     pub fn complete(&mut self, ack: AckSender, outcome: Outcome, cause: Option<&Error>) {
         let cause = || cause.expect("a failure has a cause").clone();
         let outcome = match outcome {
-            Outcome::Acknowledged(offset) => Ok(offset),
+            Outcome::Acknowledged(receipt) => Ok(receipt),
             Outcome::Refused => Err(AppendError::Refused(cause())),
             Outcome::Unknown => Err(AppendError::Unknown(cause())),
         };

@@ -14,6 +14,7 @@ use rpc::{CallError, Connection, Payload};
 use runtime::Instant;
 use tokio::sync::Notify;
 
+use super::Receipt;
 use super::acks::AckSender;
 use super::flood::Flood;
 use super::offers::OfferPicker;
@@ -47,6 +48,8 @@ pub struct SentRequest {
     writer: WriterId,
     request_id: RequestId,
     at: Instant,
+    /// What the receipts of its frames have in common.
+    receipt: Receipt,
 }
 
 impl LeaseSender {
@@ -113,7 +116,8 @@ impl LeaseSender {
                         out.share(payload);
                     }
                 };
-                let sent = SentRequest { writer, request_id: batch.request_id, at: now };
+                let receipt = Receipt { lease: lease.id.version, lease_start: lease.first, ..Receipt::default() };
+ let sent = SentRequest { writer, request_id: batch.request_id, at: now, receipt };
                 connection
                     .send_then(&request, batch.bytes, write, on_reply(sent))
                     .map_err(|error| (sent, error))
@@ -145,7 +149,8 @@ impl LeaseSender {
                     self.last_coordinator_error = None;
                     self.last_primary_error = None;
                 }
-                Reply::Stored(offsets)
+                let receipt = |(nth, offset)| Receipt { offset, ordinal: ordinals.get(nth).copied(), ..sent.receipt };
+                Reply::Stored(offsets.into_iter().enumerate().map(receipt).collect())
             }
             Err(error) => self.handle_failure(error, now, config),
         };

@@ -5,7 +5,7 @@
 //! [`route`] is what the client knows of that lease. [`lease_sender`] drives the three and sends the requests, [`acks`]
 //! gives the application its outcomes, and [`supervisor`] handles timeouts and failover. [`flood`] moves a busy lease
 //! to a separate connection. [`file_sender`] puts each writer on one of its file's leases, which [`offers`] picks.
-//! [`numbered`] sends batches that another process may send too.
+//! [`numbered`] sends batches that another process may send too, and [`receipts`] finds acknowledged records' numbers.
 
 mod acks;
 mod file_sender;
@@ -17,6 +17,7 @@ mod offers;
 mod packer;
 mod primary_check;
 mod queue;
+mod receipts;
 mod route;
 mod supervisor;
 #[cfg(test)]
@@ -44,6 +45,7 @@ pub(crate) use self::file_sender::FileSenders;
 pub use self::numbered::NumberedOutcome;
 use self::packer::{Admitted, Packer};
 pub(crate) use self::primary_check::PrimaryCheck;
+pub use self::receipts::Receipt;
 use crate::{AppendError, Bucket, Client, Error};
 
 /// What a record counts for against [`AppendOptions::max_outstanding_bytes`] beyond its payload, so that the number
@@ -113,6 +115,7 @@ pub struct Appender {
     /// The writer id that the primary stores. Under a token, it is derived from the packer's and the token.
     writer: WriterId,
     room_bytes: usize,
+    known_numbers: tokio::sync::Mutex<receipts::KnownNumbers>,
 }
 
 /// A valid record that has room in its appender's queue, and is yet to be [submitted](Appender::submit). Dropping it frees
@@ -141,7 +144,7 @@ impl Client {
         let room_bytes = options.max_outstanding_bytes.clamp(1, Semaphore::MAX_PERMITS);
         let sender = FileSender::get(self, &opened, options.bucket);
         let packer = Arc::new(Packer::new(sender.clone(), writer, room_bytes, &options));
-        Ok(Appender { sender, packer, writer: stored_writer, room_bytes })
+        Ok(Appender { sender, packer, writer: stored_writer, room_bytes, known_numbers: Default::default() })
     }
 
     /// Coordinators that restart without one of their members elect no leader for longer than a call's timeout, and a

@@ -270,7 +270,7 @@ fn bad_claim(what: &str) -> Error {
 async fn offsets_of(acks: Vec<oneshot::Receiver<FrameOutcome>>) -> Result<Vec<Offset>, AppendError> {
     let mut offsets = Vec::with_capacity(acks.len());
     for ack in acks {
-        offsets.push(acks::or_stopped(ack.await)?);
+        offsets.push(acks::or_stopped(ack.await)?.offset);
     }
     Ok(offsets)
 }

@@ -89,7 +89,11 @@ impl Harness {
 }
 
 fn stored(offsets: &[u64]) -> Reply {
-    Reply::Stored(offsets.iter().copied().map(Offset).collect())
+    Reply::Stored(offsets.iter().copied().map(receipt_at).collect())
+}
+
+fn receipt_at(offset: u64) -> super::Receipt {
+    super::Receipt { offset: Offset(offset), ..Default::default() }
 }
 
 fn resent(look_back_to: u64) -> Kind {
@@ -137,7 +141,7 @@ fn a_hand_over_duplicates_nothing_though_its_refusal_overtakes_an_acknowledgemen
     harness.reply(&late, Reply::Refused);
     assert!(harness.send(0).is_none());
     harness.reply(&taken, stored(&[40]));
-    assert_eq!(harness.outcomes, [(0, Outcome::Acknowledged(Offset(40)))]);
+    assert_eq!(harness.outcomes, [(0, Outcome::Acknowledged(receipt_at(40)))]);
     assert_eq!(harness.send(0).unwrap().records(), [(1, Kind::Record)]);
 }
 
@@ -262,7 +266,7 @@ impl Primaries {
             return Reply::Refused;
         }
         let offsets = sent.headers.iter().map(|header| {
-            Offset(*self.taken.entry(header.sequence.0).or_insert_with(|| {
+            receipt_at(*self.taken.entry(header.sequence.0).or_insert_with(|| {
                 self.file.push(*header);
                 self.file.len() as u64 - 1
             }))
@@ -329,7 +333,7 @@ proptest! {
         for (index, (sequence, outcome)) in (0..).zip(harness.outcomes) {
             prop_assert_eq!(sequence, index);
             match outcome {
-                Outcome::Acknowledged(offset) => {
+                Outcome::Acknowledged(super::Receipt { offset, .. }) => {
                     prop_assert_eq!(primaries.file[offset.0 as usize].sequence.0, sequence);
                     acknowledged.push(offset);
                 }

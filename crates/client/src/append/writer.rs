@@ -9,6 +9,8 @@ use protocol::frame::{Header, Kind};
 use protocol::messages::batches::FirstRecord;
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 use protocol::{ChunkSize, Offset, Sequence, WriterId};
+
+use super::Receipt;
 use runtime::Instant;
 
 use super::framing::Frame;
@@ -96,8 +98,8 @@ pub struct RequestId(u64);
 /// The result of one append request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
-    /// The records are committed, at these offsets.
-    Stored(Vec<Offset>),
+    /// The records are committed, with a receipt for each frame.
+    Stored(Vec<Receipt>),
     /// The primary stored none of the records.
     Refused,
     /// The records may or may not be stored, as when the connection is lost.
@@ -107,7 +109,7 @@ pub enum Reply {
 /// The final result of one record, over all the requests that carried it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    Acknowledged(Offset),
+    Acknowledged(Receipt),
     Refused,
     Unknown,
 }
@@ -266,7 +268,7 @@ impl<T> Writer<T> {
         let Some(index) = request_id.0.checked_sub(self.first_request_id) else { return };
         let request = &mut self.inflight[index as usize];
         let reply = match reply {
-            Reply::Stored(offsets) if offsets.len() != request.places.clone().count() => Reply::InDoubt,
+            Reply::Stored(receipts) if receipts.len() != request.places.clone().count() => Reply::InDoubt,
             reply => reply,
         };
         self.has_failed_request |= !matches!(reply, Reply::Stored(_));
@@ -275,9 +277,9 @@ impl<T> Writer<T> {
         while let Some(request) = self.inflight.pop_front_if(|request| request.reply.is_some()) {
             self.first_request_id += 1;
             match request.reply {
-                Some(Reply::Stored(offsets)) if request.places.start <= self.oldest => {
-                    for offset in offsets.into_iter().skip((self.oldest - request.places.start) as usize) {
-                        complete(self.pop().ack, Outcome::Acknowledged(offset));
+                Some(Reply::Stored(receipts)) if request.places.start <= self.oldest => {
+                    for receipt in receipts.into_iter().skip((self.oldest - request.places.start) as usize) {
+                        complete(self.pop().ack, Outcome::Acknowledged(receipt));
                     }
                 }
                 Some(Reply::Refused) => {}

@@ -10,7 +10,7 @@ mod late_disks;
 mod late_first_copies;
 mod lost_coordinators;
 mod lost_frames;
-mod operator;
+pub(crate) mod operator;
 pub(crate) mod permanent;
 mod read_errors;
 mod schedules;

@@ -93,7 +93,7 @@ async fn wind_down(cluster: &Cluster, client: &Client, file: &QueueFile, time: D
     runtime::sleep(time).await;
 }
 
-pub(super) async fn trim(cluster: &Cluster, client: &Client, file: &QueueFile) {
+pub(crate) async fn trim(cluster: &Cluster, client: &Client, file: &QueueFile) {
     let end = cluster.wire_state.borrow_mut().file(file.id).end_before(cluster.world.now());
     let from = Offset(cluster.random().below(end.0 as usize) as u64);
     cluster.release(file, from);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use client::{Ack, AppendError, AppendOptions, Appender, Bucket, Client, Compression, Error, NewRecord};
+use futures::TryFutureExt;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::frame::LEVEL_0_RECORD_BYTES;
@@ -42,6 +43,7 @@ pub(super) async fn run(cluster: Rc<Cluster>, client: Client) {
 
 async fn write_bursts(cluster: &Cluster, appender: &Appender, bursts: usize) {
     let (random, mut outcomes) = (cluster.random(), FuturesUnordered::new());
+    let wants_numbers = random.one_in(4);
     for _ in (0..bursts).take_while(|_| !cluster.is_liveness_phase.get() && !appender.is_closed()) {
         let mut rest =
             runtime::sleep(cluster.settings.burst_interval.mul_f64(random.below(200) as f64 / 100.0));
@@ -58,8 +60,18 @@ async fn write_bursts(cluster: &Cluster, appender: &Appender, bursts: usize) {
             let record = NewRecord { key: key.as_deref(), headers: &headers, value: &data };
             // A key may not fit beside a record that fills its chunk, and none is taken at level 0.
             let record = if appender.try_reserve(record).is_some() { record } else { NewRecord::of(&data) };
-            outcomes
-                .extend(appender.append_record(record).await.map(|ack| cluster.track(appender, record, ack)));
+            let Ok(ack) = appender.append_record(record).await else { continue };
+            let outcome = cluster.track_receipt(appender, record, ack);
+            outcomes.push(async move {
+                if let Ok(receipt) = outcome.await
+                    && wants_numbers
+                    && let Ok(Some(number)) = appender.number_of(receipt).await
+                    && !cluster.may_have_lost_history.get()
+                {
+                    runtime::cover("a writer learns a record's number");
+                    crate::promises::one_number::on_number(cluster, appender.file(), number, receipt.offset);
+                }
+            });
         }
     }
     outcomes.count().await;
@@ -121,14 +133,23 @@ impl Cluster {
         sent: NewRecord<'_>,
         ack: Ack,
     ) -> impl Future<Output = Result<Offset, AppendError>> + use<'a> {
+        self.track_receipt(appender, sent, ack).map_ok(|receipt| receipt.offset)
+    }
+
+    fn track_receipt<'a>(
+        &'a self,
+        appender: &Appender,
+        sent: NewRecord<'_>,
+        ack: Ack,
+    ) -> impl Future<Output = Result<client::Receipt, AppendError>> + use<'a> {
         let (file, record) =
             (appender.file(), RecordId { writer: appender.writer(), sequence: ack.sequence() });
         let id = self.history.borrow_mut().send(file, record, sent, self.world.now());
         async move {
-            let outcome = ack.await;
+            let outcome = ack.receipt().await;
             tracing::trace!(%file, ?outcome, "{record}");
             match outcome {
-                Ok(offset) => {
+                Ok(client::Receipt { offset, .. }) => {
                     never_false::on_outcome(self, file, record, offset);
                     self.history.borrow_mut().acknowledged_count += 1;
                 }

@@ -219,3 +219,29 @@ fn old_records_are_numbered_when_the_upgrade_is_finalized() {
         assert_eq!(count_numbered(cluster, &client).await, 8);
     });
 }
+
+#[test]
+fn a_writer_learns_a_narrow_files_numbers_at_once_and_a_wide_files_within_a_heartbeat() {
+    for width in [1, 2] {
+        let mut settings = Settings::plain(CHUNK_BYTES);
+        settings.client.pack_bytes = 1 << 10;
+        tell_on(settings, async move |cluster, client| {
+            client.set_width_limits(PATH, Some(WidthLimits { min: width, max: width })).await.unwrap();
+            let appender = client.appender(PATH).await.unwrap();
+            let (mut numbers, mut waits) = (Vec::new(), Vec::new());
+            for round in 0..6 {
+                if round == 3 {
+                    leaps_at_rest(cluster).await;
+                }
+                for ack in [appender.append("a").await.unwrap(), appender.append("b").await.unwrap()] {
+                    let (receipt, acknowledged) = (ack.receipt().await.unwrap(), runtime::now());
+                    numbers.push(appender.number_of(receipt).await.unwrap().unwrap().0);
+                    waits.extend(Some(acknowledged.elapsed()).filter(|wait| !wait.is_zero()));
+                }
+            }
+            assert_eq!(numbers, Vec::from_iter(0..12));
+            let (count, longest) = if width == 1 { (2, SECOND / 50) } else { (6, 2 * SECOND) };
+            assert!(waits.len() == count && waits.iter().all(|wait| *wait < longest), "{waits:?}");
+        });
+    }
+}
