@@ -174,9 +174,14 @@ impl ChunkTable {
         pages.flat_map(move |(_, page)| &page[page.partition_point(|row| row.index < from)..])
     }
 
-    pub fn last_row_before(&self, file: FileId, end: ChunkIndex) -> Option<&Row> {
-        let pages = self.pages.range((file, 0)..=page_of(file, end));
-        pages.flat_map(|(_, page)| page.iter()).rfind(|row| row.index < end)
+    pub fn rows_within(
+        &self,
+        file: FileId,
+        indices: std::ops::Range<ChunkIndex>,
+    ) -> impl DoubleEndedIterator<Item = &Row> {
+        let pages =
+            self.pages.range(page_of(file, indices.start)..=page_of(file, indices.end.max(indices.start)));
+        pages.flat_map(|(_, page)| page.iter()).filter(move |row| indices.contains(&row.index))
     }
 
     /// Every row, a page at a time. This takes long enough that it belongs on a clone, and on a thread.

@@ -166,6 +166,11 @@ impl ProvisionalSeals {
         self.0.iter().map(|(lease, seal)| (*lease, seal))
     }
 
+    pub fn first_of(&self, file: FileId) -> Option<&Provisional> {
+        let (lease, seal) = self.0.get_next(&LeaseId { file, version: Version(0) })?;
+        (lease.file == file).then_some(seal)
+    }
+
     pub fn insert(&mut self, lease: LeaseId, seal: Provisional) {
         self.0.insert(lease, seal);
     }

@@ -314,7 +314,8 @@ impl Catalog {
         let grant = self.leases.remove(id);
         // A lease that had ended may have shown readers records that its seal dropped, so W7 still needs its range.
         let was_never_read = until == grant.lease.first && grant.stage.is_open();
-        if was_never_read && self.concurrent_lease(&grant).is_some() {
+        let is_pinned = self.pins.overlap(id.file, &(grant.lease.first..grant.lease.limit));
+        if was_never_read && !is_pinned && self.concurrent_lease(&grant).is_some() {
             self.concurrent.remove(id.file, grant.lease.limit);
         }
         let owner = self.ledgers.leases.refund(&id, 1);

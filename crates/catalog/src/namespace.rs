@@ -406,7 +406,7 @@ impl Catalog {
     }
 
     pub(super) fn file_info(&self, id: FileId, file: &File) -> FileInfo {
-        let last = self.last_readable_row(id);
+        let last = self.last_readable_row(id, |_| true);
         let mut end = last.map_or(file.start, |row| self.chunk_size().end_of(row.index, &row.digest()));
         let mut totals = file.totals;
         for grant in self.leases_of(id).filter(|grant| grant.open_chunk.length > 0) {

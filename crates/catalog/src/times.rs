@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use protocol::level::Feature;
 use protocol::messages::places::{FindTime, TimeCandidates};
-use protocol::{ChunkIndex, FileId, LeaseId, Refusal, TimeOfDay, Version};
+use protocol::{ChunkIndex, FileId, Refusal, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Row, Uptime};
@@ -73,9 +73,9 @@ impl Catalog {
     pub fn find_time(&self, request: &FindTime, now: TimeOfDay) -> Result<TimeCandidates, Refusal> {
         self.require(Feature::Times)?;
         let &FindTime { file, time, .. } = request;
-        let start = self.chunk_size().index_of(self.live_file(file)?.start);
-        let is_earlier = |row: &&Row| self.head.clock_differences.time_of(row.finished()) < time;
-        let last_earlier = self.table.rows(file, start).rfind(is_earlier).map(|row| row.index);
+        let start = self.chunk_size().index_of(self.readable_file(file)?.start);
+        let is_earlier = |row: &Row| self.head.clock_differences.time_of(row.finished()) < time;
+        let last_earlier = self.last_readable_row(file, is_earlier).map(|row| row.index);
 
         let mut chunks = Vec::new();
         if let Some(own) = last_earlier.and_then(|index| self.concurrent_record_at(file, index)) {
@@ -83,16 +83,16 @@ impl Catalog {
             let lower = self.concurrent_records(file, from).map(|record| &record.lease);
             let lower = lower.take_while(|lease| lease.version < own.lease.version);
             for lease in lower.filter(|lease| !own.lease.is_preceded_by(lease.version)) {
-                let rows =
-                    self.table.rows(file, lease.chunks.start).take_while(|row| row.index < lease.chunks.end);
+                let rows = self
+                    .readable_rows(file, lease.chunks.start)
+                    .take_while(|row| row.index < lease.chunks.end);
                 let first = rows.filter(is_earlier).last().map_or(lease.chunks.start, |row| row.index + 1);
                 chunks.push(first.max(start)..lease.chunks.end);
             }
         }
         chunks.push(last_earlier.map_or(start, |index| index + 1)..ChunkIndex(u32::MAX));
 
-        let leases = LeaseId { file, version: Version(0) }..=LeaseId { file, version: Version(u32::MAX) };
-        let first_provisional = self.provisional.range(leases).next().map(|(_, seal)| seal.first);
+        let first_provisional = self.provisional.first_of(file).map(|seal| seal.first);
         Ok(TimeCandidates { now, chunks, first_provisional })
     }
 }

@@ -157,9 +157,9 @@ impl Client {
     /// Describes the file or directory at `path`.
     pub async fn stat(&self, path: &str) -> Result<Entry, Error> {
         match &self.snapshot {
- Some(name) => self.stat_in_snapshot(path.parse()?, name).await,
- None => self.call(&Stat { path: path.parse()? }).await,
-}
+            Some(name) => self.stat_in_snapshot(path.parse()?, name).await,
+            None => self.call(&Stat { path: path.parse()? }).await,
+        }
     }
 
     /// The id of the file or directory at `path`, if there is one.

@@ -76,7 +76,7 @@ mod snapshots;
 mod trash;
 mod width;
 
-pub use append::{Ack, Receipt, AppendOptions, Appender};
+pub use append::{Ack, AppendOptions, Appender, Receipt};
 // For the gateway and the Python package.
 #[doc(hidden)]
 pub use append::{NumberedOutcome, Reservation};

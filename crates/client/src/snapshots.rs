@@ -82,7 +82,9 @@ impl Client {
     }
 
     pub(crate) fn refuse_in_snapshot(&self, participle: &str) -> Result<(), Error> {
-        self.snapshot.as_ref().map_or(Ok(()), |_| Err(Error::Invalid(format!("a snapshot can't be {participle}"))))
+        self.snapshot
+            .as_ref()
+            .map_or(Ok(()), |_| Err(Error::Invalid(format!("a snapshot can't be {participle}"))))
     }
 
     pub(crate) async fn open_in_snapshot(&self, path: FilePath, name: &str) -> Result<Opened, Error> {
@@ -91,7 +93,12 @@ impl Client {
 
     /// A snapshot keeps only files, so this fails for a directory.
     pub(crate) async fn stat_in_snapshot(&self, path: FilePath, name: &str) -> Result<Entry, Error> {
-        let request = ListSnapshotFiles { added: Added, path: path.clone(), name: name.to_owned(), after: Default::default() };
+        let request = ListSnapshotFiles {
+            added: Added,
+            path: path.clone(),
+            name: name.to_owned(),
+            after: Default::default(),
+        };
         let found = self.call(&request).await?.into_iter().find(|(its_path, _)| *its_path == path);
         found.map(|(_, entry)| entry).ok_or_else(|| protocol::Refusal::IsADirectory(path).into())
     }

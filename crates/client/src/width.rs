@@ -1,6 +1,5 @@
 //! How many leases a file may have at once.
 
-use protocol::messages::namespace::Stat;
 use protocol::messages::width::{GetWidth, SetWidth, WidthInfo, WidthLimits};
 
 use crate::{Client, Error, ReadOptions, Start};
@@ -12,8 +11,7 @@ impl Client {
         if matches!(from, Start::Cursor(_)) {
             return None;
         }
-        let entry =
-            self.call_within(&Stat { path: path.parse().ok()? }, self.config().ping_interval).await.ok()?;
+        let entry = runtime::timeout(self.config().ping_interval, self.stat(path)).await.ok()?.ok()?;
         entry.file?.was_wide.then_some(
             "the file is or was wide, so its offsets aren't in order of time: newer records may have lower \
              offsets. To get what is new, keep a cursor, and never compare offsets",

@@ -51,6 +51,7 @@ pub struct Options {
     #[serde(default)]
     allow_repeats: bool,
     order: Option<Order>,
+    snapshot: Option<String>,
     #[serde(default)]
     format: Format,
 }
@@ -59,6 +60,7 @@ impl Options {
     fn into_read_options(self, give_up_after: Duration) -> Result<ReadOptions, Failure> {
         let Self {
             at: _,
+            snapshot: _,
             from,
             to,
             last,
@@ -162,11 +164,12 @@ pub async fn handle(
     State(shared): State<Arc<Shared>>,
     Target(path): Target,
     Admitted { session, deadline, request_claim }: Admitted,
-    Parameters(options): Parameters<Options>,
+    Parameters(mut options): Parameters<Options>,
     version: Version,
     request_headers: HeaderMap,
 ) -> Result<Response, Failure> {
     check_can_show_failure(version)?;
+    let client = session.client.at_snapshot(options.snapshot.take().as_deref());
     let Options { at, follow, format, cursors, .. } = options;
     if at.is_some() && options != (Options { at, format, ..Options::default() }) {
         return Err(Failure::bad("'at' gives one record, and takes no other parameter but 'format'"));
@@ -181,7 +184,7 @@ pub async fn handle(
         // Records hold anything, crawled pages included, and a browser must not run them.
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     ];
-    let (client, path) = (&session.client, path.as_str());
+    let path = path.as_str();
     if let Some(offset) = at {
         let mut body = Vec::new();
         format.write(&deadline.run("fetching the record", client.read_at(path, offset)).await?, &mut body);

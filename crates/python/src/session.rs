@@ -1,7 +1,7 @@
 //! The native half of the Python `FileSystem`: a cluster's address and token, and a client for it in each process
 //! that uses it.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
 use client::{
@@ -27,12 +27,14 @@ pub fn dev_cluster(py: Python<'_>) -> PyResult<String> {
     Ok(latest.map_or(local::DEFAULT_COORDINATOR.to_owned(), |(_, manifest)| manifest.cluster))
 }
 
+#[derive(Clone)]
 #[pyclass(frozen, module = "tallyfs._native")]
 pub struct Session {
     coordinators: Vec<Addr>,
     timeout: Option<Duration>,
     token: Option<Token>,
-    client: Mutex<Option<ProcessLocal<Client>>>,
+    client: Arc<Mutex<Option<ProcessLocal<Client>>>>,
+    snapshot: Option<String>,
 }
 
 impl Session {
@@ -51,11 +53,12 @@ impl Session {
     /// This process's client, made on first use.
     fn client(&self, runtime: ProcessRuntime) -> Client {
         let mut cached = lock(&self.client);
-        cached.as_ref().and_then(ProcessLocal::get).cloned().unwrap_or_else(|| {
+        let client = cached.as_ref().and_then(ProcessLocal::get).cloned().unwrap_or_else(|| {
             let client = self.new_client();
             *cached = Some(ProcessLocal::new(runtime, client.clone()));
             client
-        })
+        });
+        client.at_snapshot(self.snapshot.as_deref())
     }
 
     pub fn run<T>(&self, py: Python<'_>, work: impl AsyncFnOnce(Client) -> Result<T, Error>) -> PyResult<T> {
@@ -76,7 +79,13 @@ impl Session {
             .map(str::parse::<Token>)
             .transpose()
             .map_err(|bad| raise(Error::Invalid(bad.to_string())))?;
-        Ok(Self { coordinators, token, timeout: timeout.map(seconds).transpose()?, client: Mutex::new(None) })
+        Ok(Self {
+            coordinators,
+            token,
+            timeout: timeout.map(seconds).transpose()?,
+            client: Arc::default(),
+            snapshot: None,
+        })
     }
 
     fn reach(&self, py: Python<'_>) -> PyResult<()> {
@@ -226,6 +235,24 @@ impl Session {
         self.run(py, async |client| client.set_width_limits(path, limits).await)
     }
 
+    fn at_snapshot(&self, name: String) -> Self {
+        Self { snapshot: Some(name), ..self.clone() }
+    }
+
+    fn create_snapshot(&self, py: Python<'_>, path: &str, name: &str) -> PyResult<SnapshotFields> {
+        self.run(py, async |client| client.create_snapshot(path, name).await.map(snapshot_fields))
+    }
+
+    fn snapshots(&self, py: Python<'_>, path: &str) -> PyResult<Vec<SnapshotFields>> {
+        self.run(py, async |client| {
+            Ok(client.list_snapshots(path).await?.into_iter().map(snapshot_fields).collect())
+        })
+    }
+
+    fn remove_snapshot(&self, py: Python<'_>, path: &str, name: &str) -> PyResult<()> {
+        self.run(py, async |client| client.remove_snapshot(path, name).await)
+    }
+
     fn make_directory(&self, py: Python<'_>, path: &str) -> PyResult<()> {
         self.run(py, async |client| client.make_directory(path).await)
     }
@@ -348,6 +375,14 @@ fn split_text(split: &Split) -> String {
 
 fn parse_split(json: &str) -> PyResult<Split> {
     serde_json::from_str(json).map_err(|error| raise(Error::Invalid(format!("that is not a split: {error}"))))
+}
+
+/// The arguments for a Python `Snapshot`.
+type SnapshotFields = (String, String, f64, u64, u64, u64, u64);
+
+fn snapshot_fields(it: client::SnapshotInfo) -> SnapshotFields {
+    let created = it.created.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+    (it.path.to_string(), it.name, created, it.files, it.records, it.stored_bytes, it.held_bytes)
 }
 
 /// The arguments for a Python `Entry`.

@@ -11,6 +11,7 @@ Every wait releases the GIL, and ends on Ctrl-C.
 
 from __future__ import annotations
 
+import copy
 import json
 import os
 import warnings
@@ -27,7 +28,7 @@ from .errors import (
 )  # fmt: skip
 
 __all__ = [
-    "connect", "FileSystem", "Appender", "Ack", "Reader", "Record", "Split", "Scan", "Entry", "WidthLimits",
+    "connect", "FileSystem", "Appender", "Ack", "Reader", "Record", "Split", "Scan", "Entry", "Snapshot", "WidthLimits",
     "AmbiguousOffset", "AppenderFailed", "Lost", "Missed", "WideFileWarning",
     "Denied", "Error", "Exists", "Invalid", "NotFound", "Refused", "Trimmed", "Unhealthy", "Unknown", "Unreachable",
 ]  # fmt: skip
@@ -65,8 +66,11 @@ class FileSystem:
     def __init__(self, coordinators: list[str], timeout: float | None = None, token: str | None = None) -> None:
         self._settings = (coordinators, timeout, token)
         self._session = _native.Session(*self._settings)
+        self._snapshot: str | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
+        if self._snapshot is not None:
+            return FileSystem.at_snapshot, (FileSystem(*self._settings), self._snapshot)
         return FileSystem, self._settings
 
     def __repr__(self) -> str:
@@ -101,6 +105,7 @@ class FileSystem:
         number_order: bool = False,
         frames: bool = False,
         allow_repeats: bool = False,
+        snapshot: str | None = None,
     ) -> Reader:
         """The records of a file or a split, each once.
 
@@ -118,23 +123,24 @@ class FileSystem:
         `since` and `until` bound the read by when the cluster took each record, and windows that meet give each record once.
         A time is a datetime, a date in UTC, seconds since 1970, a timedelta for that long ago, or text such as "2h".
         """
+        fs = self.at_snapshot(snapshot)
         places = dict(start=start, stop=stop, last=last, cursor=cursor, stop_cursor=stop_cursor)
         places |= _numbers(from_number, to_number)
         places |= window(since, until)
         flags = dict(follow=follow, seek=seek, offset_order=offset_order, number_order=number_order, frames=frames)
         if isinstance(source, Split):
-            if any(flags.values()) or any(place is not None for place in places.values()):
+            if snapshot is not None or any(flags.values()) or any(place is not None for place in places.values()):
                 raise Invalid("a split is read whole, with no options but allow_repeats")
-            return self._session.read_split(source._text(allow_repeats))
+            return fs._session.read_split(source._text(allow_repeats))
         if (start, last, cursor, from_number, since).count(None) < 4:
             raise Invalid("give only one of start, last, cursor, from_number and since")
         if (stop, stop_cursor, to_number, until).count(None) < 3:
             raise Invalid("give only one of stop, stop_cursor, to_number and until")
         if seek and start is None and stop is None:
             raise Invalid("seek needs start or stop")
-        reader = self._session.read(source, {**places, **flags, "allow_repeats": allow_repeats})
+        reader = fs._session.read(source, {**places, **flags, "allow_repeats": allow_repeats})
         if (cursor, from_number, to_number, since, until) == (None,) * 5 and not number_order:
-            self._warn_of_order(source)
+            fs._warn_of_order(source)
         return reader
 
     def _warn_of_order(self, path: str, stacklevel: int = 3) -> None:
@@ -159,13 +165,15 @@ class FileSystem:
         since: Time | None = None,
         until: Time | None = None,
         number_order: bool = False,
+        snapshot: str | None = None,
     ) -> list[Split]:
         """Divides all that has been acknowledged, in a file or beneath a directory, into parts of about `target_bytes`.
 
         With `from_number`, `to_number` or `number_order`, which are as for `read`, each is a range of numbers.
         With `since` or `until`, they cover only that window of time.
         """
-        return self._splits(path, target_bytes, _numbers(from_number, to_number), window(since, until), number_order)
+        fs = self.at_snapshot(snapshot)
+        return fs._splits(path, target_bytes, _numbers(from_number, to_number), window(since, until), number_order)
 
     def _splits(self, path: str, target_bytes: int, numbers: dict[str, int], times: dict[str, str], number_order: bool) -> list[Split]:
         if numbers or number_order:
@@ -191,6 +199,7 @@ class FileSystem:
         number_order: bool = False,
         columns: Iterable[str] | None = None,
         allow_repeats: bool = False,
+        snapshot: str | None = None,
     ) -> Scan:
         """A file or a directory as it is now, or a split, for anything that takes an Arrow stream.
 
@@ -198,23 +207,24 @@ class FileSystem:
         Its `columns` are `offset`, `writer` and `seq` (uint64) and `data` (binary), and `number` if it is by numbers. It
         can also have `time`, `key`, `headers` and `path`. The other arguments are as for `read`.
         """
+        fs = self.at_snapshot(snapshot)
         numbers, times = _numbers(from_number, to_number), window(since, until)
         names = _COLUMNS if columns is None else tuple(columns)
-        self._session.check_columns(list(names))
+        fs._session.check_columns(list(names))
         if isinstance(source, Split):
-            if cursor is not None or numbers or times or number_order:
+            if snapshot is not None or cursor is not None or numbers or times or number_order:
                 raise Invalid("a split is read whole, with no options but allow_repeats and columns")
             splits, is_numbered = [source], source.from_number is not None
         elif cursor is None:
             is_numbered = bool(numbers) or number_order or "number" in names
-            splits = self._splits(source, _WHOLE_FILE, numbers, times, is_numbered)
+            splits = fs._splits(source, _WHOLE_FILE, numbers, times, is_numbered)
         elif numbers or times or number_order:
             raise Invalid("a scan from a cursor takes its place and its order from that, and not from numbers or times")
         else:
-            return Scan(self, (), self._session.end_cursor(source, cursor), (source, cursor), allow_repeats, names)
+            return Scan(fs, (), fs._session.end_cursor(source, cursor), (source, cursor), allow_repeats, names)
         if columns is None and is_numbered:
             names += ("number",)
-        return Scan(self, tuple(splits), _allow_repeats=allow_repeats, columns=names)
+        return Scan(fs, tuple(splits), _allow_repeats=allow_repeats, columns=names)
 
     def stat(self, path: str) -> Entry:
         """Describes a file or directory."""
@@ -223,6 +233,29 @@ class FileSystem:
     def ls(self, path: str = "/") -> list[Entry]:
         """A directory's entries, in order of name."""
         return [Entry(**fields) for fields in self._session.entries(path)]
+
+    def create_snapshot(self, path: str, name: str) -> Snapshot:
+        """Keeps a file, or all the files beneath a directory, with every record that has been acknowledged. Nothing is copied."""
+        return Snapshot(*self._session.create_snapshot(path, name))
+
+    def snapshots(self, path: str = "/") -> list[Snapshot]:
+        """The snapshots that were taken of `path`, or of anything beneath it."""
+        return [Snapshot(*fields) for fields in self._session.snapshots(path)]
+
+    def remove_snapshot(self, path: str, name: str) -> None:
+        """Removes the snapshot that was taken of `path`. The records that only it kept are deleted for good."""
+        self._session.remove_snapshot(path, name)
+
+    def at_snapshot(self, name: str | None) -> FileSystem:
+        """A view that reads files as they were in the snapshot with this name, and changes nothing.
+
+        It is what the `snapshot` argument of `read`, `scan` and `splits` uses. With None, it is this file system itself.
+        """
+        if name is None:
+            return self
+        view = copy.copy(self)
+        view._session, view._snapshot = self._session.at_snapshot(name), name
+        return view
 
     def width_limits(self, path: str) -> WidthLimits:
         """How many leases a file, or each file beneath a directory, may have at once. `stat` has its present width."""
@@ -346,6 +379,20 @@ class Entry:
         if self._stop is None:
             raise AmbiguousOffset(f"{self.name} is wide, so no offset is its end; resume from a reader's cursor instead")
         return self._stop
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """A snapshot of a file or a directory. Its counts include duplicates."""
+
+    path: str
+    name: str
+    created: float
+    files: int
+    records: int
+    stored_bytes: int
+    held_bytes: int
+    """The part of `stored_bytes` that has been trimmed or purged since, and is kept only for snapshots."""
 
 
 @dataclass(frozen=True)

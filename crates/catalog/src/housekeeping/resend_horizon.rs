@@ -103,7 +103,7 @@ impl Catalog {
             return index;
         };
         let lowest = own.overlaps.iter().copied().min().unwrap_or(own.version);
-        let below = self.concurrent.ending_within(file, ChunkIndex(0)..=own.chunks.end).rev();
+        let below = self.concurrent.ending_within(self.source_of(file), ChunkIndex(0)..=own.chunks.end).rev();
         let overlapping = below.map(|record| &record.lease).take_while(|lease| lease.version >= lowest);
         overlapping.last().map_or(index, |lease| lease.chunks.start)
     }

@@ -1,5 +1,7 @@
 //! What readers see of snapshots. The functions that take a file's id take a pin's too.
 
+use std::ops::Range;
+
 use protocol::level::Feature;
 use protocol::messages::namespace::Entry;
 use protocol::messages::snapshots::{ENTRIES_PER_PAGE, ListSnapshotFiles, ListSnapshots, SnapshotInfo};
@@ -40,24 +42,32 @@ impl Catalog {
         self.untrimmed_rows(id, from).copied().chain(pinned)
     }
 
-    pub(crate) fn last_readable_row(&self, id: FileId) -> Option<Row> {
+    /// The last of those rows that `is_wanted`, searching from the end.
+    pub(crate) fn last_readable_row(&self, id: FileId, is_wanted: impl Fn(&Row) -> bool) -> Option<Row> {
         let Some(pin) = self.pins.get(id) else {
-            return self.untrimmed_rows(id, ChunkIndex(0)).next_back().copied();
+            return self.untrimmed_rows(id, ChunkIndex(0)).copied().rfind(is_wanted);
         };
-        let last_of_each = pin.extent.stretches().filter_map(|(whole, cut)| {
-            let last_whole =
-                || self.table.last_row_before(pin.source, whole.end).filter(|row| whole.start <= row.index);
-            cut.and_then(|cut| self.row_of_cut(pin.source, cut)).or_else(|| last_whole().copied())
-        });
-        last_of_each.last()
+        let stretches = Vec::from_iter(pin.extent.stretches());
+        stretches
+            .into_iter()
+            .flat_map(|(whole, cut)| self.rows_of_stretch(pin.source, whole, cut))
+            .rfind(is_wanted)
     }
 
     fn pinned_rows(&self, pin: &Pin, from: ChunkIndex) -> impl Iterator<Item = Row> {
-        pin.extent.stretches().filter(move |(whole, _)| from <= whole.end).flat_map(move |(whole, cut)| {
-            let rows = self.table.rows(pin.source, from.max(whole.start));
-            let rows = rows.take_while(move |row| row.index < whole.end).copied();
-            rows.chain(cut.and_then(|cut| self.row_of_cut(pin.source, cut)))
+        let stretches = pin.extent.stretches().filter(move |(whole, _)| from <= whole.end);
+        stretches.flat_map(move |(whole, cut)| {
+            self.rows_of_stretch(pin.source, from.max(whole.start)..whole.end, cut)
         })
+    }
+
+    fn rows_of_stretch(
+        &self,
+        file: FileId,
+        whole: Range<ChunkIndex>,
+        cut: Option<&Cut>,
+    ) -> impl DoubleEndedIterator<Item = Row> {
+        self.table.rows_within(file, whole).copied().chain(cut.and_then(|cut| self.row_of_cut(file, cut)))
     }
 
     /// A chunk that is still open is read from its lease's disks, as a follower would read it (S15).

@@ -116,8 +116,9 @@ impl LeaseSender {
                         out.share(payload);
                     }
                 };
-                let receipt = Receipt { lease: lease.id.version, lease_start: lease.first, ..Receipt::default() };
- let sent = SentRequest { writer, request_id: batch.request_id, at: now, receipt };
+                let receipt =
+                    Receipt { lease: lease.id.version, lease_start: lease.first, ..Receipt::default() };
+                let sent = SentRequest { writer, request_id: batch.request_id, at: now, receipt };
                 connection
                     .send_then(&request, batch.bytes, write, on_reply(sent))
                     .map_err(|error| (sent, error))
@@ -141,7 +142,7 @@ impl LeaseSender {
             return;
         }
         let reply = match reply {
-            Ok(Appended { offsets, commit, commit_tag, .. }) => {
+            Ok(Appended { offsets, commit, commit_tag, ordinals }) => {
                 self.route.handle_commit_mark(TaggedCommit { mark: commit, tag: commit_tag }, now);
                 self.flood.handle_reply(commit, sent.at, self.queue.wire_bytes(), now, config);
                 if !offsets.is_empty() {
@@ -149,7 +150,8 @@ impl LeaseSender {
                     self.last_coordinator_error = None;
                     self.last_primary_error = None;
                 }
-                let receipt = |(nth, offset)| Receipt { offset, ordinal: ordinals.get(nth).copied(), ..sent.receipt };
+                let receipt =
+                    |(nth, offset)| Receipt { offset, ordinal: ordinals.get(nth).copied(), ..sent.receipt };
                 Reply::Stored(offsets.into_iter().enumerate().map(receipt).collect())
             }
             Err(error) => self.handle_failure(error, now, config),

@@ -23,7 +23,11 @@ pub struct Receipt {
 impl Receipt {
     /// The receipt of a later record of the same pack.
     pub(super) fn advanced_by(self, records: u64) -> Self {
-        Self { offset: self.offset + records, ordinal: self.ordinal.map(|it| it.saturating_add(records)), ..self }
+        Self {
+            offset: self.offset + records,
+            ordinal: self.ordinal.map(|it| it.saturating_add(records)),
+            ..self
+        }
     }
 }
 
@@ -60,8 +64,13 @@ impl Appender {
                     "the record is stored, but its number is waiting for a lease to be sealed; see `tallyfs status`".to_owned(),
                 ));
             }
-            match client.call(&AwaitNumberOf { added: Added, lease, first: receipt.lease_start, ordinal }).await? {
-                Some(NumberOf::Run { ordinals, first }) => *known = KnownNumbers { lease: lease.version, ordinals, first },
+            match client
+                .call(&AwaitNumberOf { added: Added, lease, first: receipt.lease_start, ordinal })
+                .await?
+            {
+                Some(NumberOf::Run { ordinals, first }) => {
+                    *known = KnownNumbers { lease: lease.version, ordinals, first }
+                }
                 Some(NumberOf::Unknown) => return Ok(None),
                 None => {}
             }

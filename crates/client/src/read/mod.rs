@@ -120,6 +120,9 @@ impl Client {
     /// cluster, and
     /// [`Error::AmbiguousOffset`] or [`Error::AmbiguousLast`] where the file was wide.
     pub async fn reader(&self, path: &str, options: ReadOptions) -> Result<Reader, Error> {
+        if options.follow {
+            self.refuse_in_snapshot("followed, since it never grows")?;
+        }
         self.reader_of(self.open(path, false).await?, path, options).await
     }
 

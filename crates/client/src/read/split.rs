@@ -165,6 +165,14 @@ impl Client {
 
     /// The path itself if it is a file's, and otherwise the paths of all the files beneath it, in order.
     pub async fn files_at(&self, path: &str) -> Result<Vec<String>, Error> {
+        if let Some(name) = &self.snapshot {
+            return Ok(self
+                .list_snapshot_files(path, name)
+                .await?
+                .iter()
+                .map(|(path, _)| path.to_string())
+                .collect());
+        }
         let (mut files, mut unvisited) = (Vec::new(), vec![(path.to_owned(), self.stat(path).await?)]);
         while let Some((path, entry)) = unvisited.pop() {
             if entry.file.is_some() {

@@ -62,6 +62,9 @@ pub struct Cat {
     /// has accepted.
     #[arg(long)]
     allow_repeats: bool,
+    /// Read the file as it was in this snapshot, of it or of a directory above it
+    #[arg(long, value_name = "NAME")]
+    snapshot: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -76,7 +79,15 @@ impl Cat {
         let mut printer = Printer::new(format, self.frames);
         if let Some(offset) = self.at {
             printer
-                .print(&global.cluster.connect().await?.read_at(self.path.as_str(), offset).await?)
+                .print(
+                    &global
+                        .cluster
+                        .connect()
+                        .await?
+                        .at_snapshot(self.snapshot.as_deref())
+                        .read_at(self.path.as_str(), offset)
+                        .await?,
+                )
                 .map_err(Unwritable)?;
             return printer.flush();
         }
@@ -100,7 +111,7 @@ impl Cat {
             allow_repeats: self.allow_repeats,
             ..global.cluster.read_options()
         };
-        let client = global.cluster.connect().await?;
+        let client = global.cluster.connect().await?.at_snapshot(self.snapshot.as_deref());
         let reader = client.reader(self.path.as_str(), options.clone()).await;
         let instead = "go back to --from 0 or an offset that was accepted, keep the place with --cursor FILE, and stop \
                        with --to-cursor FILE. For one record, use --at";

@@ -56,6 +56,9 @@ pub struct Tail {
     /// has accepted.
     #[arg(long)]
     allow_repeats: bool,
+    /// Read the file as it was in this snapshot, of it or of a directory above it
+    #[arg(long, value_name = "NAME")]
+    snapshot: Option<String>,
     /// [default: lines]
     #[arg(long)]
     format: Option<Format>,
@@ -110,7 +113,7 @@ impl Tail {
             offset_order: self.order == Some(Order::Offset),
             ..global.cluster.read_options()
         };
-        let client = global.cluster.connect().await?;
+        let client = global.cluster.connect().await?.at_snapshot(self.snapshot.as_deref());
         let reader = client.reader(self.path.as_str(), options.clone()).await;
         let instead =
             "go back to --from 0 or an offset that was accepted, and keep the place with --cursor FILE";

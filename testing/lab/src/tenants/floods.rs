@@ -26,10 +26,10 @@ use protocol::messages::layout::{
 };
 use protocol::messages::members::{FindLeader, GetMembers};
 use protocol::messages::namespace::{Creation, List, ListFiles, MakeDirectory, Open, Remove, Rename, Stat};
-use protocol::messages::places::{FindFrame, FindTime, Target};
 use protocol::messages::numbers::{
     AwaitNumberOf, AwaitNumbered, AwaitRuns, ChunkOrdinal, FindNumber, ListRuns,
 };
+use protocol::messages::places::{FindFrame, FindTime, Target};
 use protocol::messages::producers::RegisterProducer;
 use protocol::messages::reach::{Echo, Identify};
 use protocol::messages::snapshots::{

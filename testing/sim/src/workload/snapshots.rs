@@ -32,8 +32,17 @@ pub(super) async fn run(cluster: Rc<Cluster>) {
             _ if snapshots.is_empty() => {}
             (0, nth) => drop(client.remove_snapshot(DIRECTORY, &snapshots.remove(nth).name).await),
             // The first file is always left whole.
-            (1 | 2, _) if cluster.files().len() > 1 && !cluster.is_liveness_phase.get() && cluster.random().one_in(3) => {
-                crate::nemesis::operator::trim(&cluster, &client, &cluster.files().pop().expect("there is one")).await;
+            (1 | 2, _)
+                if cluster.files().len() > 1
+                    && !cluster.is_liveness_phase.get()
+                    && cluster.random().one_in(3) =>
+            {
+                crate::nemesis::operator::trim(
+                    &cluster,
+                    &client,
+                    &cluster.files().pop().expect("there is one"),
+                )
+                .await;
             }
             (_, nth) => drop(snapshots[nth].check(&cluster, &client).await),
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use client::{Ack, AppendError, AppendOptions, Appender, Bucket, Client, Compression, Error, NewRecord};
-use futures::TryFutureExt;
 use futures::StreamExt;
+use futures::TryFutureExt;
 use futures::stream::FuturesUnordered;
 use protocol::frame::LEVEL_0_RECORD_BYTES;
 use protocol::{FileId, Offset, Sequence, WriterId};

@@ -16,7 +16,10 @@ use crate::witnesses::set_retention;
 async fn read_snapshot(client: &Client, path: &str) -> Result<String, Error> {
     let client = client.at_snapshot("nightly");
     let letters = read_letters(&client, path, ReadOptions::default()).await?;
-    assert_eq!(read_letters(&client, path, ReadOptions { number_order: true, ..ReadOptions::default() }).await?, letters);
+    assert_eq!(
+        read_letters(&client, path, ReadOptions { number_order: true, ..ReadOptions::default() }).await?,
+        letters
+    );
     Ok(letters)
 }
 

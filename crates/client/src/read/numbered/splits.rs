@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use protocol::messages::namespace::Stat;
 use protocol::{Offset, RecordNumber};
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +30,7 @@ impl SourceFile {
         if end > self.file_numbers().await?.next {
             end = end.min(self.end_number().await?);
         }
-        let info = self.call(&Stat { path: path.parse()? }).await?.file;
+        let info = self.client.stat(path).await?.file;
         let record_bytes = info.map_or(1.0, |info| info.stored_bytes() as f64 / info.records.max(1) as f64);
         let (mut starts, mut next, mut delivered_from) = (vec![(first, 0)], first, Offset(u64::MAX));
         while next < end {
