@@ -1674,6 +1674,10 @@ The stories are unchanged and still run. Each mutant now names an existing test 
 
 `the_alarm_names_the_old_image_and_the_command_that_seals_without_the_rest` and one more story in `old_images.rs` demanded that a reader get "ab" and no error after the give-up. They now demand "ab" and `Lost` at that very offset, and "ab" with no error when repeats are allowed. Their faults are unchanged.
 
+## A read that begins among records that came back
+
+The simulator's last checks demanded that a reader from an offset within a reopened range drop the resent copies of the records before that offset, which was the bug. They now accept `OutOfOrder` from such a reader, and only if it has delivered a later record of the same writer. A read that allows repeats must then miss nothing.
+
 ## Tests that met packs and compression
 
 Writers now pack and compress by default, so repeated bytes no longer fill anything, and a record no longer takes 48 bytes and its own length from its offset on.

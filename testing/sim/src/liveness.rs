@@ -302,7 +302,7 @@ impl LivenessPhase<'_> {
         let unless_past_hole = |from, outcome: Result<(), Error>| {
             match outcome.as_ref().err().and_then(|error| at_rest.cause_of(error, from)) {
                 Some(Hole::Void) => runtime::cover("a void stops a reader"),
-                Some(Hole::Trim) => has_late_record.set(true),
+                Some(Hole::Trim | Hole::PutBack) => has_late_record.set(true),
                 None => return outcome,
             }
             Ok(())

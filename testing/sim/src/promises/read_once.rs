@@ -205,9 +205,10 @@ pub(crate) fn on_read_to_cursor(cluster: &Cluster, giver: usize, read: usize) {
 }
 
 pub(crate) fn file_at_rest<'a>(cluster: &Cluster, file: FileId, contents: &'a Contents) -> FileAtRest<'a> {
-    let Exemptions { voids, trimmed_below, .. } = exemptions(cluster, file, contents);
+    let Exemptions { voids, trimmed_below, reopened, .. } = exemptions(cluster, file, contents);
     let bounds = cluster.wire_state.borrow_mut().file(file).stored_resends.clone();
-    FileAtRest { contents, bounds, voids, released_below: trimmed_below }
+    let reopened = reopened.into_iter().map(|(offsets, _)| offsets).collect();
+    FileAtRest { contents, bounds, voids, released_below: trimmed_below, reopened }
 }
 
 fn exemptions(cluster: &Cluster, file: FileId, contents: &Contents) -> Exemptions {

@@ -13,6 +13,8 @@ use super::Contents;
 pub(crate) enum Hole {
     Void,
     Trim,
+    /// A reopened seal has put it back before the reader's start, where it doesn't count (S16).
+    PutBack,
 }
 
 /// A file as its replicas hold it, once nothing changes it any more.
@@ -22,6 +24,7 @@ pub(crate) struct FileAtRest<'a> {
     pub bounds: BTreeMap<Offset, Offset>,
     pub voids: Vec<Range<Offset>>,
     pub released_below: Offset,
+    pub reopened: Vec<Range<Offset>>,
 }
 
 impl FileAtRest<'_> {
@@ -34,8 +37,12 @@ impl FileAtRest<'_> {
         let (Error::MayRepeat { offset } | Error::OutOfOrder { offset }) = *error else { return None };
         let (record, &bound) = (self.contents.get(&offset)?, self.bounds.get(&offset)?);
         let earlier = || self.contents.range(..offset).filter(|(_, other)| other.writer == record.writer);
-        if earlier().any(|(_, other)| other == record) {
-            return None;
+        if let Some((copy, _)) = earlier().rfind(|(_, other)| *other == record) {
+            let is_hidden =
+                *copy < from && self.reopened.iter().any(|it| it.contains(copy) && it.contains(&from));
+            let is_late = earlier().any(|(at, other)| *at >= from && other.sequence > record.sequence);
+            return (is_hidden && is_late && matches!(error, Error::OutOfOrder { .. }))
+                .then_some(Hole::PutBack);
         }
         let has_void = |above, below| self.voids.iter().any(|void| above < void.end && void.start < below);
         if matches!(error, Error::MayRepeat { .. }) {
@@ -64,6 +71,7 @@ mod tests {
             bounds: [(Offset(30), Offset(10))].into(),
             voids: vec![Offset(void)..Offset(void + 5)],
             released_below: Offset(0),
+            reopened: vec![Offset(10)..Offset(25)],
         };
         file.cause_of(&stop(Offset(30)), Offset(from))
     }
@@ -78,6 +86,9 @@ mod tests {
         assert_eq!(cause([0, 2, 1], 25, 0, late), None, "the void is after the later record");
         assert_eq!(cause([0, 2, 1], 5, 0, late), None, "the void is before the first send");
         assert_eq!(cause([1, 2, 1], 15, 0, late), None, "the first copy is there");
+
+        assert_eq!(cause([1, 2, 1], 35, 15, late), Some(Hole::PutBack));
+        assert_eq!(cause([1, 2, 1], 35, 21, late), None, "the later record is before the start");
 
         assert_eq!(cause([0, 1, 2], 25, 0, may_repeat), Some(Hole::Void));
         assert_eq!(cause([0, 1, 2], 15, 20, may_repeat), None, "the void is before the start");
