@@ -106,3 +106,13 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} turns away {{ $value | humanizePercentage }} of appends"}
+      - alert: TallyfsConsumerNearRetention
+        expr: max by (consumer, path) (tallyfs_consumer_retention_used_ratio) > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Retention is about to drop records of {{ $labels.path }} that {{ $labels.consumer }} hasn't had"}
+      - alert: TallyfsConsumerOvertaken
+        expr: max(tallyfs_consumers_overtaken) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} consumers have stopped, since their next records were trimmed"}

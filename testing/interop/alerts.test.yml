@@ -26,3 +26,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "Leases have kept failing for half an hour"}
+  - name: a consumer that retention is about to overtake is named, even when the lead moves
+    interval: 1m
+    input_series:
+      - {series: 'tallyfs_consumer_retention_used_ratio{instance="a",consumer="c",path="/q"}', values: 0.5 0.9 0.9 stale}
+      - {series: 'tallyfs_consumer_retention_used_ratio{instance="b",consumer="c",path="/q"}', values: _x3 0.9x9}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TallyfsConsumerNearRetention, exp_alerts: []}
+      - eval_time: 7m
+        alertname: TallyfsConsumerNearRetention
+        exp_alerts:
+          - exp_labels: {severity: ticket, consumer: c, path: /q}
+            exp_annotations: {summary: "Retention is about to drop records of /q that c hasn't had"}

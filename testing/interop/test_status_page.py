@@ -134,6 +134,14 @@ def test_hostile_names_are_only_ever_text_and_can_be_browsed(page, cluster):
     photograph(page, "hostile")
 
 
+def test_the_page_shows_a_consumers_lag(page, cluster, path):
+    cluster.run("append", path, input=b"x\n" * 5000)
+    cluster.run("consumer", "seek", "<b>idle</b>", path, "--to-number", "1", "--create")
+    page.goto(cluster.http)
+    expect(page.locator("#consumers tr", has_text="<b>idle</b>")).to_contain_text("4,999 records")
+    photograph(page, "consumers")
+
+
 def test_a_large_directory_comes_a_page_at_a_time(page, cluster):
     for number in range(130):
         assert cluster.gateway.post(f"/many/{number:03}", b"record\n").status == 200

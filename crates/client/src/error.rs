@@ -3,6 +3,7 @@
 //! Some variants repeat a [`Refusal`]'s rather than wrap it. Most refusals are for the client itself to act on,
 //! and the wire's list of them can then change without breaking a caller's `match`.
 
+use protocol::messages::consumers::Superseded;
 use protocol::{BadPath, FilePath, Offset, Refusal};
 use rpc::CallError;
 
@@ -170,6 +171,41 @@ pub enum Error {
         offset: Offset,
     },
 
+    /// The file has no consumer of this name.
+    #[error("{path} has no consumer named {name}; see `tallyfs consumer list`")]
+    NoConsumer {
+        /// The name that was asked for.
+        name: String,
+        /// The file.
+        path: FilePath,
+    },
+    /// The consumer has since been opened by another process, moved or removed (T11).
+    #[error("{}", Superseded::Fenced)]
+    Fenced,
+    /// A pool's batch has gone to another worker, since its claim wasn't renewed in time (T12).
+    #[error("{}", Superseded::ClaimLapsed)]
+    ClaimLapsed,
+    /// Records that the consumer hadn't committed have been trimmed.
+    #[error(
+        "records that consumer {name} hadn't committed have been trimmed; to go on without them, run it once with gaps \
+         allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library), or move it with `tallyfs consumer seek`"
+    )]
+    Overtaken {
+        /// The consumer's name.
+        name: String,
+    },
+    /// A consumer has come to a leap in the file's numbers, at which records may have been lost (T5).
+    #[error(
+        "records may be missing or repeated from number {at} on, since {cause}; to go on, run the consumer once with \
+         gaps allowed (`--allow-gaps`, or `allow_gaps` over HTTP and in a library)"
+    )]
+    ConsumerGap {
+        /// The leap's first number.
+        at: protocol::RecordNumber,
+        /// Why the numbers leap.
+        cause: protocol::messages::numbers::LeapCause,
+    },
+
     /// There is no token, or it is unknown, expired or revoked.
     #[error("{0}")]
     Unauthenticated(String),
@@ -285,6 +321,8 @@ impl From<Refusal> for Error {
             Refusal::Trimmed { start } => Self::Trimmed { start },
             Refusal::Unauthenticated(reason) => Self::Unauthenticated(reason),
             Refusal::Forbidden(reason) => Self::Forbidden(reason),
+            Refusal::Superseded(_, Superseded::Fenced) => Self::Fenced,
+            Refusal::Superseded(_, Superseded::ClaimLapsed) => Self::ClaimLapsed,
             Refusal::Full => Self::Full,
             other => Self::Unavailable(other.to_string()),
         }

@@ -60,6 +60,23 @@
 //! }
 //! # Ok(()) }
 //! ```
+//!
+//! # Consuming
+//!
+//! A [`Consumer`] has the cluster keep its place, and can share a file's records with other workers.
+//!
+//! ```no_run
+//! # use tallyfs_client::{Client, ConsumeOptions, Error, Record};
+//! # async fn crawl(_: &[Record]) -> Result<(), Error> { Ok(()) }
+//! # async fn example(client: Client) -> Result<(), Error> {
+//! let options = ConsumeOptions { shared: true, follow: true, ..ConsumeOptions::default() };
+//! let mut consumer = client.consumer("crawlers", "/crawl/urls", options).await?;
+//! while let Some(batch) = consumer.next().await? {
+//!     crawl(&batch.records).await?;
+//!     batch.commit().await?;
+//! }
+//! # Ok(()) }
+//! ```
 
 #![deny(missing_docs)]
 
@@ -67,6 +84,7 @@ mod append;
 mod change;
 mod client;
 mod config;
+mod consume;
 mod error;
 mod lines;
 mod locations;
@@ -84,10 +102,12 @@ pub use bytes::Bytes;
 pub use change::Change;
 pub use client::Client;
 pub use config::Config;
+pub use consume::{Batch, BatchReceipt, ConsumeOptions, Consumer};
 pub use error::{AppendError, Error, ErrorKind};
 pub use lines::{Line, LineSplitter};
 pub use locations::{ChunkState, Location};
 pub use parse_time::parse_time;
+pub use protocol::messages::consumers::ConsumerInfo;
 pub use protocol::messages::housekeeping::TrashEntry;
 pub use protocol::messages::namespace::{Entry, FileInfo, Opened};
 pub use protocol::messages::numbers::FileNumbers;

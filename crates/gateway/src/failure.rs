@@ -56,7 +56,8 @@ impl From<Error> for Failure {
                      use 'at'"
                 ));
             }
-            Error::BadEpoch(BadEpoch::Fenced) => StatusCode::CONFLICT,
+            Error::Overtaken { .. } | Error::ConsumerGap { .. } => StatusCode::GONE,
+            Error::BadEpoch(BadEpoch::Fenced) | Error::Fenced | Error::ClaimLapsed => StatusCode::CONFLICT,
             Error::BadEpoch(BadEpoch::Unknown) => StatusCode::GONE,
             Error::Unauthenticated(_) => StatusCode::UNAUTHORIZED,
             Error::Forbidden(_) => StatusCode::FORBIDDEN,

@@ -6,6 +6,7 @@
 
 mod append;
 mod batch;
+mod consumers;
 mod failure;
 mod json;
 mod label;
@@ -146,6 +147,9 @@ fn routes(shared: Arc<Shared>) -> Router {
         .route("/v1/otlp/{*path}", post(append::handle::<otlp::Export>))
         .route_layer(from_fn_with_state(shared.clone(), metrics::count))
         .route("/v1/producers/{*name}", post(producers::handle))
+        .route("/v1/consumers/", get(consumers::list))
+        .route("/v1/consumers/{*path}", get(consumers::list).post(consumers::next_batch))
+        .route("/v1/batches/{receipt}/{action}", post(consumers::finish_batch))
         .route("/metrics", get(metrics::handle))
         .route("/health", get(health).options(health))
         // This is HAProxy's default health check.

@@ -153,7 +153,7 @@ enum Order {
 /// As `tallyfs cat` prints them.
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Format {
+pub enum Format {
     #[default]
     Lines,
     Raw,
@@ -178,13 +178,8 @@ pub async fn handle(
     // A space is harmless only before a line of JSON, so a tail that has an end doesn't get one.
     let sends_keepalives = follow && format == Format::Json && (cursors || options.to.is_none());
     let claims = [shared.reads.claim(session.owner, 1)?, request_claim];
-    let headers = [
-        (header::CONTENT_TYPE, format.content_type()),
-        (header::CACHE_CONTROL, "no-store"),
-        // Records hold anything, crawled pages included, and a browser must not run them.
-        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-    ];
     let path = path.as_str();
+    let headers = format.headers();
     if let Some(offset) = at {
         let mut body = Vec::new();
         format.write(&deadline.run("fetching the record", client.read_at(path, offset)).await?, &mut body);
@@ -351,6 +346,15 @@ impl Pieces {
 }
 
 impl Format {
+    pub fn headers(self) -> [(header::HeaderName, &'static str); 3] {
+        [
+            (header::CONTENT_TYPE, self.content_type()),
+            (header::CACHE_CONTROL, "no-store"),
+            // Records hold anything, crawled pages included, and a browser must not run them.
+            (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        ]
+    }
+
     fn content_type(self) -> &'static str {
         match self {
             Self::Lines => "text/plain; charset=utf-8",
@@ -359,7 +363,7 @@ impl Format {
         }
     }
 
-    fn write(self, record @ Record { data, .. }: &Record, out: &mut Vec<u8>) {
+    pub fn write(self, record @ Record { data, .. }: &Record, out: &mut Vec<u8>) {
         match self {
             Self::Raw => out.extend_from_slice(data),
             Self::Lines => {

@@ -8,6 +8,7 @@ import { bar, bytes, count, fill, link, make, name, quiet, row, some, table, tim
 const INTERVAL_MS = 1000;
 const SPANS = [30, 60, 120, 240, 600];
 const FAILOVERS_SHOWN = 8;
+const CONSUMERS_SHOWN = 10;
 
 /** By second. A new leader has no past to tell of, so the page keeps what it has seen. */
 const samples = new Map();
@@ -122,6 +123,19 @@ function showBusiest(files, widest) {
   fill("busiest", files.length ? files.map(line) : quiet("No appends lately."));
 }
 
+function showConsumers(consumers) {
+  const line = (it) => [
+    make("span", name(it.name), it.shared && make("span.tag", "shared")),
+    name(it.path),
+    some(it.lag_records, "record"),
+    it.lag_records ? time(it.lag_s) : "–",
+    it.overtaken ? "overtaken" : it.retention_percent == null ? "–" : `${it.retention_percent}% used`,
+  ];
+  const rows = (consumers?.worst ?? []).slice(0, CONSUMERS_SHOWN).map(line);
+  fill("consumer-count", consumers?.count > rows.length && `the furthest behind of ${count(consumers.count)}`);
+  fill("consumers", rows.length ? table(["Name", "File", "Lag", "Age", "Retention"], rows) : quiet("None so far."));
+}
+
 function show(overview) {
   document.body.classList.toggle("stale", Boolean(overview.error));
   showMembers(overview.members ?? [], overview.versions ?? {});
@@ -135,6 +149,7 @@ function show(overview) {
   showServers(servers);
   showRepair(overview.repair);
   showFailovers(overview);
+  showConsumers(overview.consumers);
   showBusiest(overview.traffic.busiest, overview.status.widest_files);
 }
 

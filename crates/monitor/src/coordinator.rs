@@ -86,6 +86,7 @@ async fn scrape(stats: CoordinatorStats, observer: &Observer) -> Scrape {
             overview.is_history_lost,
         );
         overview.repair.as_ref().inspect(|repair| describe_repair(&mut scrape, repair));
+        overview.lags.as_ref().inspect(|lags| crate::consumers::describe_lags(&mut scrape, lags));
         overview.upgrade.as_ref().inspect(|upgrade| describe_upgrade(&mut scrape, upgrade));
     }
     scrape

@@ -7,6 +7,7 @@
 
 mod browsers;
 mod chunkserver;
+mod consumers;
 mod coordinator;
 mod http;
 mod overview;
@@ -15,5 +16,6 @@ mod scrape;
 
 pub use crate::browsers::AllowedHosts;
 pub use crate::chunkserver::watch_chunkserver;
+pub use crate::consumers::describe_consumer;
 pub use crate::coordinator::watch_coordinator;
 pub use crate::scrape::Scrape;

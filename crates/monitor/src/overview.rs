@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coordinator_client::CoordinatorClient;
+use protocol::level::{Added, Feature};
 use protocol::messages::admin::{ClusterStatus, Status};
+use protocol::messages::consumers::{GetLagReport, LagReport};
 use protocol::messages::housekeeping::{GetRepairInfo, ListServers, RepairInfo, ServerInfo};
 use protocol::messages::members::{ListMembers, Member};
 use protocol::messages::recovery::GetLoss;
@@ -33,6 +35,7 @@ pub struct Overview {
     pub repair: Option<RepairInfo>,
     pub traffic: Traffic,
     pub upgrade: Option<Upgrade>,
+    pub lags: Option<LagReport>,
 }
 
 impl Observer {
@@ -70,6 +73,8 @@ impl Observer {
             self.ask(GetTraffic),
             self.ask(GetUpgrade),
         );
+        let has_consumers = upgrade.as_ref().is_ok_and(|upgrade| upgrade.level.has(Feature::Consumers));
+        let lags = if has_consumers { self.ask(GetLagReport(Added)).await.ok() } else { None };
         let overview = Arc::new(Overview {
             status,
             is_history_lost: matches!(loss, Ok(Some(_))),
@@ -78,6 +83,7 @@ impl Observer {
             repair: repair.ok(),
             traffic: traffic.unwrap_or_default(),
             upgrade: upgrade.ok(),
+            lags,
         });
         latest.insert((runtime::now(), overview)).1.clone()
     }

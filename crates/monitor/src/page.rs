@@ -42,7 +42,8 @@ pub fn routes(observer: Arc<Observer>) -> Router {
 }
 
 async fn overview(State(observer): State<Arc<Observer>>) -> (StatusCode, Json<Value>) {
-    let Overview { status, members, servers, repair, traffic, upgrade, .. } = &*observer.overview().await;
+    let Overview { status, members, servers, repair, traffic, upgrade, lags, .. } =
+        &*observer.overview().await;
     let status = match status {
         Ok(status) => status,
         Err(error) => {
@@ -57,6 +58,9 @@ async fn overview(State(observer): State<Arc<Observer>>) -> (StatusCode, Json<Va
         "members": members,
         "servers": Value::from_iter(servers.iter().map(describe_server)),
         "repair": repair,
+        "consumers": lags.as_ref().map(|lags| {
+            json!({ "count": lags.count, "worst": Value::from_iter(lags.worst.iter().map(crate::describe_consumer)) })
+        }),
         "versions": Value::from_iter(nodes.map(|node| (&*node.addr, node.version()))),
         "traffic": {
             "samples": Value::from_iter(traffic.samples.iter().map(describe_sample)),

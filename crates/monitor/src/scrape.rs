@@ -51,6 +51,15 @@ impl Scrape {
         self.add(name, help, Rows::new(MetricType::Gauge, label, values));
     }
 
+    pub(crate) fn labelled_gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        rows: impl Iterator<Item = (Labels, f64)>,
+    ) {
+        self.add(name, help, Rows(MetricType::Gauge, rows.collect()));
+    }
+
     pub fn counters<K: fmt::Display>(
         &mut self,
         (name, label): (&str, &'static str),

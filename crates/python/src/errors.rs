@@ -12,6 +12,8 @@ mod class {
     pyo3::import_exception!(tallyfs.errors, AmbiguousOffset);
     pyo3::import_exception!(tallyfs.errors, NotFound);
     pyo3::import_exception!(tallyfs.errors, Exists);
+    pyo3::import_exception!(tallyfs.errors, Fenced);
+    pyo3::import_exception!(tallyfs.errors, ClaimLapsed);
     pyo3::import_exception!(tallyfs.errors, Denied);
     pyo3::import_exception!(tallyfs.errors, Trimmed);
     pyo3::import_exception!(tallyfs.errors, Missed);
@@ -32,6 +34,11 @@ pub fn raise(error: Error) -> PyErr {
         Error::AmbiguousOffset { .. } | Error::AmbiguousLast => class::AmbiguousOffset::new_err(message),
         Error::NotFound(_) | Error::Removed | Error::Replaced(_) => class::NotFound::new_err(message),
         Error::AppenderFailed(_) => class::AppenderFailed::new_err(message),
+        Error::NoConsumer { .. } => class::NotFound::new_err(message),
+        Error::Fenced => class::Fenced::new_err(message),
+        Error::ClaimLapsed => class::ClaimLapsed::new_err(message),
+        Error::Overtaken { .. } => class::Trimmed::new_err(message),
+        Error::ConsumerGap { .. } => class::Lost::new_err(message),
         Error::Exists(_) => class::Exists::new_err(message),
         Error::Unauthenticated(_) | Error::Forbidden(_) => class::Denied::new_err(message),
         Error::Trimmed { .. } | Error::NumberTrimmed { .. } => class::Trimmed::new_err(message),

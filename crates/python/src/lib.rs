@@ -5,6 +5,7 @@
 
 mod append;
 mod columns;
+mod consume;
 mod errors;
 mod exit;
 mod interrupts;
@@ -22,6 +23,8 @@ mod _native {
 
     #[pymodule_export]
     use crate::append::{Ack, Appender};
+    #[pymodule_export]
+    use crate::consume::{Batch, Consumer, list_consumers, open_consumer, remove_consumer, seek_consumer};
     #[pymodule_export]
     use crate::exit::{flush_all, skip_flush_at_exit};
     #[pymodule_export]

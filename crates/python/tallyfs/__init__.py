@@ -20,17 +20,19 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from . import _exit, _interrupts, _native  # noqa: F401 (the native half calls the first two, even as Python shuts down)
-from ._native import Ack, Appender, Reader, Record
-from ._times import Time, window
+from ._native import Ack, Appender, Batch, Consumer, Reader, Record
+from ._times import Time, as_text, window
 from .errors import (
     AmbiguousOffset, AppenderFailed, Denied, Error, Exists, Invalid, Lost, Missed, NotFound, Refused, Trimmed,
     Unhealthy, Unknown, Unreachable, WideFileWarning,
+    ClaimLapsed, Fenced,
 )  # fmt: skip
 
 __all__ = [
     "connect", "FileSystem", "Appender", "Ack", "Reader", "Record", "Split", "Scan", "Entry", "Snapshot", "WidthLimits",
     "AmbiguousOffset", "AppenderFailed", "Lost", "Missed", "WideFileWarning",
     "Denied", "Error", "Exists", "Invalid", "NotFound", "Refused", "Trimmed", "Unhealthy", "Unknown", "Unreachable",
+    "Consumer", "Batch", "ConsumerInfo", "ClaimLapsed", "Fenced",
 ]  # fmt: skip
 
 _WHOLE_FILE = 2**63
@@ -257,6 +259,30 @@ class FileSystem:
         view._session, view._snapshot = self._session.at_snapshot(name), name
         return view
 
+    def consumer(
+        self, name: str, path: str, *, shared: bool = False, batch: int = 500, follow: bool = False, allow_gaps: bool = False
+    ) -> Consumer:
+        """A file's records in batches of up to `batch`, from the place that the cluster keeps under `name`. Commit each batch.
+
+        With `shared`, every worker of that name gets other batches. Otherwise this takes the name over. It stops at the end
+        of the file, unless `follow` is set. `allow_gaps` goes on past records that were trimmed or lost, instead of raising.
+        """
+        return _native.open_consumer(self._session, name, path, dict(shared=shared, batch=batch, follow=follow, allow_gaps=allow_gaps))
+
+    def consumers(self, path: str = "/") -> list[ConsumerInfo]:
+        """The consumers of a file, or of all the files beneath a directory."""
+        return [ConsumerInfo(**fields) for fields in _native.list_consumers(self._session, path)]
+
+    def seek_consumer(self, name: str, path: str, to: int | Time, *, create: bool = False) -> int:
+        """Moves a consumer to a number, a time, "beginning" or "end", and returns its new place. This fences whoever has it open."""
+        if isinstance(to, int) and not 0 <= to < 2**64:
+            raise Invalid(f"{to} is not a record's number")
+        return _native.seek_consumer(self._session, name, path, to if isinstance(to, int) else as_text("to", to), create)
+
+    def remove_consumer(self, name: str, path: str) -> None:
+        """Removes a consumer, and forgets its place."""
+        _native.remove_consumer(self._session, name, path)
+
     def width_limits(self, path: str) -> WidthLimits:
         """How many leases a file, or each file beneath a directory, may have at once. `stat` has its present width."""
         return WidthLimits(*self._session.width_limits(path))
@@ -393,6 +419,25 @@ class Snapshot:
     stored_bytes: int
     held_bytes: int
     """The part of `stored_bytes` that has been trimmed or purged since, and is kept only for snapshots."""
+
+
+@dataclass(frozen=True)
+class ConsumerInfo:
+    """A consumer, and how far behind it is."""
+
+    name: str
+    path: str
+    lag_records: int
+    lag_s: float
+    """The age of the first record that it hasn't committed."""
+    place: int
+    """The lowest number that it hasn't committed."""
+    shared: bool
+    unfinished_batches: int
+    retention_percent: int | None
+    """Its lag as a percentage of what the file's retention rule keeps."""
+    overtaken: bool
+    """Records that it hadn't committed have been trimmed."""
 
 
 @dataclass(frozen=True)

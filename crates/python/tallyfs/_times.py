@@ -9,10 +9,10 @@ Time = str | datetime | date | timedelta | float
 
 def window(since: Time | None, until: Time | None) -> dict[str, str]:
     """The bounds that were given, each as the text that the native half reads."""
-    return {name: _text(name, time) for name, time in [("since", since), ("until", until)] if time is not None}
+    return {name: as_text(name, time) for name, time in [("since", since), ("until", until)] if time is not None}
 
 
-def _text(name: str, time: Time) -> str:
+def as_text(name: str, time: Time) -> str:
     try:
         if isinstance(time, str):
             return time

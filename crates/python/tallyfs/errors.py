@@ -25,6 +25,14 @@ class Exists(Error, FileExistsError):
     """The name is taken."""
 
 
+class Fenced(Error):
+    """The consumer has since been opened by another process, moved or removed, so this one can commit nothing more."""
+
+
+class ClaimLapsed(Error):
+    """A pool's batch has gone to another worker. This worker can go on to its next batch."""
+
+
 class Denied(Error, PermissionError):
     """The token is missing, has ended, or doesn't allow that."""
 

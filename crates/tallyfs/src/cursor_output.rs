@@ -13,8 +13,6 @@ use crate::signals;
 
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Signals this close to the first count as the same request.
-const SAME_STOP_WINDOW: Duration = Duration::from_secs(2);
 /// How long the reason for giving up may take to write.
 const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The size of the output buffer. The cursor can't be saved until what is buffered has been written, so a slow consumer needs that to be little.
@@ -47,8 +45,7 @@ pub async fn print_and_save(reader: &mut Reader, format: Format, mut file: Curso
 
 /// A stop waits for its consumer, since one that pauses looks like one that is stuck. So a later signal ends the process.
 async fn exit_if_stopped_again() -> Result<()> {
-    // One request often comes as two signals: `timeout` sends one to its child, and one to the process group.
-    runtime::sleep(SAME_STOP_WINDOW).await;
+    runtime::sleep(signals::SAME_STOP_WINDOW).await;
     let stopped_again = signals::stop_requested()?;
     // On the same stream the notice could land inside a record. It has its own thread because stderr may be stuck.
     if is_stderr_apart_from_stdout() {

@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod batch_input;
 mod bounds;
 mod cluster;
 mod commands;

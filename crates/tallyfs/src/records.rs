@@ -22,6 +22,31 @@ impl Format {
     pub fn choose(asked: Option<Self>, json: bool) -> Self {
         asked.unwrap_or(if json { Self::Json } else { Self::Lines })
     }
+
+    /// `json_line` is scratch space.
+    pub fn write(
+        self,
+        record: &Record,
+        kinds: bool,
+        json_line: &mut Vec<u8>,
+        out: &mut impl Write,
+    ) -> io::Result<()> {
+        let Record { offset, data, kind, .. } = record;
+        let kind = kinds.then_some(kind.name());
+        match self {
+            Self::Raw => out.write_all(data),
+            Self::Lines => {
+                kind.map_or(Ok(()), |kind| write!(out, "{offset}\t{kind}\t"))?;
+                out.write_all(data)?;
+                out.write_all(b"\n")
+            }
+            Self::Json => {
+                json_line.clear();
+                record.write_json(kinds, json_line);
+                out.write_all(json_line)
+            }
+        }
+    }
 }
 
 /// Stdout without the standard library's line buffer, which would make the count run ahead of the kernel.
@@ -95,21 +120,6 @@ impl Printer {
     }
 
     pub fn print(&mut self, record: &Record) -> io::Result<()> {
-        let Record { offset, data, kind, .. } = record;
-        let kind = self.kinds.then_some(kind.name());
-        let out = &mut self.stdout;
-        match self.format {
-            Format::Raw => out.write_all(data),
-            Format::Lines => {
-                kind.map_or(Ok(()), |kind| write!(out, "{offset}\t{kind}\t"))?;
-                out.write_all(data)?;
-                out.write_all(b"\n")
-            }
-            Format::Json => {
-                self.json_line.clear();
-                record.write_json(self.kinds, &mut self.json_line);
-                out.write_all(&self.json_line)
-            }
-        }
+        self.format.write(record, self.kinds, &mut self.json_line, &mut self.stdout)
     }
 }

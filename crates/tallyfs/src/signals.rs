@@ -1,7 +1,13 @@
 //! Being asked to stop.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
+
+/// Signals this close to the first count as the same request, since `timeout` sends one to its child, and one to the
+/// process group.
+pub const SAME_STOP_WINDOW: Duration = Duration::from_secs(2);
 
 /// From this call on, Ctrl-C and SIGTERM no longer end the process, but resolve the future.
 pub fn stop_requested() -> Result<impl Future<Output = ()> + Send + Unpin + 'static> {
@@ -12,6 +18,13 @@ pub fn stop_requested() -> Result<impl Future<Output = ()> + Send + Unpin + 'sta
             _ = terminate.recv() => {}
         }
     }))
+}
+
+/// Waits for a second request to stop, just after the first has come.
+pub async fn stopped_again() -> Result<()> {
+    runtime::sleep(SAME_STOP_WINDOW).await;
+    stop_requested()?.await;
+    Ok(())
 }
 
 /// Like [`stop_requested`], and SIGHUP is ignored too. Tools send that to have a daemon reload, and not to kill it.

@@ -11,6 +11,8 @@ use protocol::messages::width::Bucket;
 use protocol::pack::NewRecord;
 use protocol::{FileId, Offset, Sequence, WriterId};
 
+use crate::promises::commit_once::{ConsumerHistory, ConsumerKey};
+
 #[derive(Default)]
 pub(crate) struct History {
     files: BTreeMap<FileId, FileHistory>,
@@ -22,6 +24,7 @@ pub(crate) struct History {
     pub closers: BTreeMap<FileId, WriterId>,
     /// The writers that keep to a bucket.
     pub buckets: BTreeMap<WriterId, Bucket>,
+    pub consumers: BTreeMap<ConsumerKey, ConsumerHistory>,
     /// The clients' tasks that have yet to finish, by name.
     pub busy: Vec<&'static str>,
 }

@@ -61,6 +61,7 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
         if seed >= FIRST_SECURED_SEED || seed % 16 == 15 {
             settings.secure(world.random());
         }
+        settings.consumers_per_client = (seed / 3 % 3) as usize;
         if seed % 3 == 2 {
             settings.cluster.level = Level::OLDEST.into();
         }

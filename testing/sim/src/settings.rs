@@ -32,6 +32,7 @@ pub struct Settings {
 
     pub writers_per_client: usize,
     pub readers_per_client: usize,
+    pub consumers_per_client: usize,
     /// The most bytes in a record, and the most records in a burst.
     pub record_bytes: usize,
     pub burst_records: usize,
@@ -67,6 +68,7 @@ impl Settings {
             disk: DiskLatency::default(),
             writers_per_client: 0,
             readers_per_client: 0,
+            consumers_per_client: 0,
             record_bytes: 1,
             burst_records: 1,
             burst_interval: Duration::ZERO,
@@ -100,6 +102,7 @@ impl Settings {
             },
             writers_per_client: random.between(1..=3),
             readers_per_client: random.between(1..=2),
+            consumers_per_client: 0,
             burst_records: random.spread(1..=12),
             burst_interval: randomizer.time_ms(150, 1500),
             safety_phase_duration: randomizer.time_ms(4000, 16_000),

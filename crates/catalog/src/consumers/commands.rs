@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use protocol::level::{Added, Feature};
 use protocol::messages::consumers::{
-    BATCH_BYTES, BATCH_RECORDS_MAX, ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerEpoch,
+    BATCH_RECORDS_MAX, ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerEpoch,
     ConsumerHandle, ConsumerId, ConsumerName, ConsumerState, KnownTrim, Superseded,
 };
 use protocol::{Access, FileId, Nonce, RecordNumber, Refusal, Rights, TokenId};
@@ -180,7 +180,9 @@ impl Catalog {
     fn range_length(&self, request: &ClaimRange) -> Result<u64, Refusal> {
         let file = self.file_info(request.consumer.file, self.live_file(request.consumer.file)?);
         let record_bytes = (file.payload_bytes / file.records.max(1)).max(1);
-        Ok(u64::from(request.records_max.min(BATCH_RECORDS_MAX)).min(BATCH_BYTES / record_bytes).max(1))
+        Ok(u64::from(request.records_max.min(BATCH_RECORDS_MAX))
+            .min(u64::from(request.bytes) / record_bytes)
+            .max(1))
     }
 
     /// The refusal is a passing one, since every commit makes room.

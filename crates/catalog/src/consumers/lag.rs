@@ -102,7 +102,8 @@ impl Catalog {
         let lag_records = (claimed + count_from(consumer.place.next()) + unnumbered).min(records);
 
         let place = consumer.place.lowest_unfinished();
-        let chunk = self.first_run_from(file, place).map(|run| run.start.chunk);
+        let chunk =
+            self.records_from(file, place).next().filter(|_| lag_records > 0).map(|record| record.chunk);
         let row =
             chunk.and_then(|chunk| self.table.rows(file, chunk).next().filter(|row| row.index == chunk));
         let lag = row.and_then(|row| now.since(row.finished() + Duration::from_secs(1))).unwrap_or_default();

@@ -3,7 +3,7 @@
 use protocol::level::Feature;
 use protocol::messages::numbers::{
     AwaitNumberOf, AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, ListRuns, LiveLease, NumberOf,
-    RUNS_PER_PAGE_MAX, Run, RunPage,
+    RUNS_PER_PAGE_MAX, RunPage,
 };
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{ChunkIndex, ClusterId, FileId, LeaseId, Offset, RecordNumber, Refusal, Version};
@@ -57,9 +57,13 @@ impl Catalog {
         })
     }
 
-    /// Where the first stored record from a number on is.
-    pub fn first_run_from(&self, file: FileId, from: RecordNumber) -> Option<Run> {
-        self.tallies.get(file).runs_from(from, &CatalogFile { catalog: self, file }).next()
+    /// The first stored record from a number on, and then where each lease's unnumbered records would begin.
+    pub fn records_from(&self, file: FileId, from: RecordNumber) -> impl Iterator<Item = ChunkOrdinal> {
+        let (tally, view) = (self.tallies.get(file), CatalogFile { catalog: self, file });
+        let numbered = tally.runs_from(from, &view).next().map(|run| run.start);
+        let waiting_max = if numbered.is_some() { 0 } else { MAX_WIDTH as usize };
+        let waiting = tally.waiting(&view).take(waiting_max).map(|(_, first)| ChunkOrdinal::start_of(first));
+        numbered.into_iter().chain(tally.unsettled().map(|(_, next)| next)).chain(Vec::from_iter(waiting))
     }
 
     /// Whether a reader may have had every number below this one, from the catalog or from a base (T4).

@@ -24,8 +24,6 @@ requests! {
 /// A claim that hasn't been renewed for this long may be given to another worker (T12).
 pub const CLAIM_TIMEOUT: Duration = Duration::from_secs(30);
 pub const BATCH_RECORDS_MAX: u32 = 1_000_000;
-/// A batch ends once it holds this much. A pool's ranges are sized for it by the file's average record.
-pub const BATCH_BYTES: u64 = 64 << 20;
 const NAME_BYTES_MAX: usize = 255;
 
 /// A consumer's name. Each file has names of its own.
@@ -140,6 +138,8 @@ pub struct ClaimRange {
     /// Names the claim. A repeat gets the same range, for as long as the claim holds it.
     pub claim: Nonce,
     pub records_max: u32,
+    /// A new range is sized to hold no more than this, going by the file's average record.
+    pub bytes: u32,
     /// Where the worker stops. Without it, ranges go as far as the catalog has numbered the file.
     pub until: Option<RecordNumber>,
     /// Whether to wait for a range, for up to a long poll.

@@ -44,7 +44,7 @@ pub struct Cat {
     /// Go on from the place saved in this file, if there is one, and save the new place: each run gets only what is new
     ///
     /// As with tail, the place covers the records that have been read from the output, whether or not they were then
-    /// dealt with. For a job that may fail, give it a copy of the file, and keep the copy only if the job succeeds.
+    /// dealt with. For a job that may fail, use `consume`.
     #[arg(long, value_name = "FILE", conflicts_with = "frames")]
     cursor: Option<PathBuf>,
     /// Stop where the reader that saved this file had got to

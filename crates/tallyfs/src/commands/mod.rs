@@ -8,6 +8,8 @@ mod cat;
 mod certify;
 mod chunkserver;
 mod completions;
+mod consume;
+mod consumer;
 mod coordinator;
 mod demo;
 mod dev;
@@ -56,6 +58,9 @@ pub enum Command {
     Append(append::Append),
     Cat(cat::Cat),
     Tail(tail::Tail),
+    Consume(consume::Consume),
+    #[command(subcommand)]
+    Consumer(consumer::Consumer),
     Ls(ls::Ls),
     Stat(stat::Stat),
     Mkdir(mkdir::Mkdir),
@@ -120,6 +125,8 @@ impl Command {
             Self::Append(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Cat(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Tail(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Consume(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Consumer(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Ls(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Stat(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Mkdir(command) => block_on(FEW_THREADS, command.run(global)),

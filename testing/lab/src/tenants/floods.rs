@@ -340,6 +340,7 @@ async fn claim(sender: &Sender) -> Option<ClaimRange> {
         consumer,
         claim: nonce(),
         records_max: 1,
+        bytes: 1,
         until: None,
         wait: false,
     };

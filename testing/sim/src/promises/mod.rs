@@ -13,6 +13,8 @@
 //!
 //! [`old_formats`] checks that the previous release could read all that is sent or stored until an upgrade is finalized.
 //!
+//! [`commit_once`] checks consumers and pools.
+//!
 //! The rules that need only what clients saw are in the `checker` crate, and [`read_once`] applies them. Those here need
 //! the wiretap or the disks.
 
@@ -23,6 +25,7 @@ macro_rules! require {
     };
 }
 
+pub(crate) mod commit_once;
 pub(crate) mod never_false;
 pub(crate) mod no_denial;
 pub(crate) mod old_formats;

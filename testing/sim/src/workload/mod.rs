@@ -1,5 +1,6 @@
 //! What the clients do during the safety phase. All of it goes into the history.
 
+mod consumers;
 mod cursors;
 mod namespace;
 mod numbered_readers;
@@ -57,6 +58,9 @@ fn start_actors(cluster: &Rc<Cluster>, node: &Node) {
     }
     if cluster.random().one_in(3) {
         act(cluster, &node.machine, "waiter for numbers", numbers::run(cluster.clone(), client()));
+    }
+    for _ in 0..cluster.settings.consumers_per_client {
+        act(cluster, &node.machine, "consumer", consumers::run(cluster.clone(), client()));
     }
     if cluster.random().one_in(2) {
         act(cluster, &node.machine, "namespace user", namespace::run(cluster.clone(), client()));

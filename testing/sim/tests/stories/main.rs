@@ -4,6 +4,7 @@ mod absent_coordinators;
 mod accepted_losses;
 mod buckets;
 mod cloned_disks;
+mod consumers;
 mod crowded_seals;
 mod dead_disks;
 mod ended_tokens;

@@ -24,12 +24,13 @@ use crate::catalog::{Answer, Catalog, Command, ConsumerStep};
 pub(super) struct Consumers {
     steps: StepQueue,
     deadlines: Mutex<ClaimDeadlines>,
+    stamps: lag::StampCache,
 }
 
 impl Consumers {
     pub fn new(elected: Instant) -> Self {
         let deadlines = Mutex::new(ClaimDeadlines::new(elected));
-        Self { steps: StepQueue::default(), deadlines }
+        Self { steps: StepQueue::default(), deadlines, stamps: Mutex::default() }
     }
 }
 

@@ -77,7 +77,8 @@ impl Log {
             added: Added,
             consumer,
             claim: Nonce(claim),
-            records_max: 4,
+            records_max: 5,
+            bytes: 4 * 52,
             until: None,
             wait: false,
         };

@@ -1,0 +1,155 @@
+//! The records that a consumer gives out together, and how they are committed.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use protocol::frame::crc;
+use protocol::level::Added;
+use protocol::messages::consumers::{CommitRange, ConsumerEpoch, ConsumerHandle, ConsumerId, RenewClaim};
+use protocol::{FileId, Nonce, RecordNumber};
+
+use super::claim::Claim;
+use super::{RETRY_DELAY, is_passing};
+use crate::{Client, Error, Record};
+
+/// Consecutive records of a file, from a [`Consumer`](crate::Consumer).
+///
+/// In a pool, no other worker gets them while this exists and its process can reach the cluster. If it is dropped without a
+/// commit, they go to another worker after 30 s.
+pub struct Batch {
+    /// In the order of their numbers. A duplicate leaves a gap in those.
+    pub records: Vec<Record>,
+    /// An [`Error::Undecodable`] for each pack among the batch's numbers that had to be left out. Report them.
+    pub skipped: Vec<Error>,
+    pub(super) _reservations: Vec<Box<dyn Send + Sync>>,
+    pub(super) client: Client,
+    pub(super) receipt: BatchReceipt,
+    pub(super) claim: Mutex<Option<Claim>>,
+    pub(super) committed: Arc<AtomicU64>,
+    pub(super) retries_without_limit: bool,
+}
+
+impl Batch {
+    /// The numbers that it covers. A pool's batch has the same ones each time that it is given out, so its output can be named
+    /// by the first.
+    pub fn numbers(&self) -> Range<RecordNumber> {
+        self.receipt.numbers()
+    }
+
+    /// What another process needs to [commit](Client::commit) the batch.
+    pub fn receipt(&self) -> &BatchReceipt {
+        &self.receipt
+    }
+
+    /// Says that the batch has been dealt with, so that it never comes again. Unless the consumer is shared, this commits all
+    /// of its earlier batches too.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Fenced`] or [`Error::ClaimLapsed`] if it wasn't committed, because the records are now somebody else's.
+    /// [`Error::Unknown`] if it may have been committed.
+    pub async fn commit(&self) -> Result<(), Error> {
+        let mut doubt = None;
+        loop {
+            match self.client.commit(&self.receipt).await {
+                Ok(()) => break,
+                Err(error) if self.retries_without_limit && is_passing(&error) => {
+                    doubt = doubt.or(Some(error).filter(|error| !error.is_transient()));
+                    runtime::sleep(RETRY_DELAY).await;
+                }
+                Err(error) if is_passing(&error) => return Err(error),
+                Err(error) => {
+                    self.claim.lock().take();
+                    return Err(doubt.unwrap_or(error));
+                }
+            }
+        }
+        self.note_committed();
+        Ok(())
+    }
+
+    /// Gives a pool's batch back, so that the next worker to ask gets it at once.
+    pub async fn release(&self) {
+        let claim = self.claim.lock().take();
+        if let Some(claim) = claim {
+            claim.release().await;
+        }
+    }
+
+    pub(super) fn note_committed(&self) {
+        self.claim.lock().take();
+        self.committed.fetch_max(self.numbers().end.0, Ordering::SeqCst);
+    }
+}
+
+impl fmt::Debug for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Batch")
+            .field("numbers", &self.numbers())
+            .field("records", &self.records.len())
+            .finish()
+    }
+}
+
+/// Names one batch of one consumer. It can be turned into text and back.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BatchReceipt(CommitRange);
+
+impl BatchReceipt {
+    pub(super) fn new(consumer: ConsumerHandle, numbers: Range<RecordNumber>, claim: Option<Nonce>) -> Self {
+        Self(CommitRange { added: Added, consumer, numbers, claim })
+    }
+
+    pub(super) fn numbers(&self) -> Range<RecordNumber> {
+        self.0.numbers.clone()
+    }
+}
+
+/// The text has a checksum, since a receipt with a wrong number in it could commit records that nobody has seen.
+impl fmt::Display for BatchReceipt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let CommitRange { consumer: ConsumerHandle { file, id, epoch }, numbers, claim, .. } = &self.0;
+        let fields =
+            [file.0, id.0, epoch.0, numbers.start.0, numbers.end.0].into_iter().chain(claim.map(|it| it.0));
+        let text = Vec::from_iter(fields.map(|field| format!("{field:x}"))).join("-");
+        write!(f, "{text}-{:08x}", crc(text.as_bytes()))
+    }
+}
+
+impl FromStr for BatchReceipt {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let parse = || {
+            let fields: Vec<_> =
+                text.split('-').map(|it| u64::from_str_radix(it, 16).ok()).collect::<Option<_>>()?;
+            let &[file, id, epoch, start, end, ref claim @ .., _] = &fields[..] else { return None };
+            let consumer =
+                ConsumerHandle { file: FileId(file), id: ConsumerId(id), epoch: ConsumerEpoch(epoch) };
+            let receipt = Self::new(
+                consumer,
+                RecordNumber(start)..RecordNumber(end),
+                claim.first().copied().map(Nonce),
+            );
+            Some(receipt).filter(|receipt| receipt.to_string() == text)
+        };
+        parse().ok_or_else(|| Error::Invalid("that is not a batch's receipt, or only part of one".to_owned()))
+    }
+}
+
+impl Client {
+    /// Like [`Batch::commit`], for a batch that another process was given.
+    pub async fn commit(&self, receipt: &BatchReceipt) -> Result<(), Error> {
+        self.send_change(&receipt.0).await
+    }
+
+    /// Keeps the claim on a pool's batch for another 30 s, or with `release` lets it lapse now. A [`Batch`] does this itself.
+    pub async fn renew_claim(&self, receipt: &BatchReceipt, release: bool) -> Result<(), Error> {
+        let CommitRange { added, consumer, claim: Some(claim), .. } = receipt.0 else { return Ok(()) };
+        self.call(&RenewClaim { added, consumer, claim, release }).await
+    }
+}

@@ -1,0 +1,156 @@
+//! Finding consumers by name, and opening, listing, moving and removing them.
+
+use protocol::level::Added;
+use protocol::messages::consumers::{
+    ChangeConsumer, ConsumerChange, ConsumerInfo, ConsumerName, ConsumerState, GetConsumer, ListConsumers,
+};
+use protocol::{FilePath, Nonce, RecordNumber};
+
+use crate::{Client, Error, Opened, ReadOptions, Reader, Start};
+
+/// How often a change is tried, if somebody else opens the consumer each time between the look and the request.
+const TRIES_MAX: usize = 64;
+
+pub(super) struct NamedConsumer {
+    pub client: Client,
+    pub name: ConsumerName,
+    pub path: FilePath,
+    opened: Opened,
+}
+
+fn parse_name(name: &str) -> Result<ConsumerName, Error> {
+    name.parse().map_err(|error| Error::Invalid(format!("{error}")))
+}
+
+impl NamedConsumer {
+    pub async fn new(client: &Client, name: &str, path: &str) -> Result<Self, Error> {
+        let name = parse_name(name)?;
+        Ok(Self {
+            client: client.clone(),
+            name,
+            path: path.parse()?,
+            opened: client.open(path, false).await?,
+        })
+    }
+
+    pub async fn state(&self) -> Result<Option<ConsumerState>, Error> {
+        self.client.call(&GetConsumer { added: Added, file: self.opened.file, name: self.name.clone() }).await
+    }
+
+    /// Each request is bound to the epoch that this caller saw, so a copy of it that arrives late changes nothing (S22).
+    pub async fn change(&self, change: ConsumerChange) -> Result<Option<ConsumerState>, Error> {
+        for _ in 0..TRIES_MAX {
+            let state = self.state().await?;
+            let (nonce, seen) = (Nonce(runtime::random()), state.map(|it| it.handle.epoch));
+            let request = ChangeConsumer {
+                added: Added,
+                nonce,
+                file: self.opened.file,
+                name: self.name.clone(),
+                seen,
+                change,
+            };
+            let outcome = match (change, state) {
+                (ConsumerChange::Open { is_shared: true }, Some(ConsumerState { is_shared: true, .. })) => {
+                    Ok(state)
+                }
+                (ConsumerChange::Open { .. }, _) => self.client.call(&request).await,
+                (_, Some(_)) => self.client.send_change(&request).await,
+                (_, None) => Err(Error::NoConsumer { name: self.name.to_string(), path: self.path.clone() }),
+            };
+            if outcome != Err(Error::Fenced) {
+                return outcome;
+            }
+        }
+        Err(Error::Fenced)
+    }
+
+    pub async fn reader(&self, options: ReadOptions) -> Result<Reader, Error> {
+        self.client
+            .reader_of(self.opened.clone(), self.path.as_str(), options)
+            .await
+            .map_err(|error| self.explain(error))
+    }
+
+    /// The number that follows every record which has been acknowledged.
+    pub async fn end(&self) -> Result<RecordNumber, Error> {
+        Ok(self.client.numbers_of(self.opened.clone()).await?.end)
+    }
+
+    /// Puts a reader's error in a consumer's terms, since the ways to go on are different.
+    pub fn explain(&self, error: Error) -> Error {
+        match error {
+            Error::NumberTrimmed { .. } | Error::Trimmed { .. } => self.overtaken(),
+            Error::Leapt { from, cause, .. } => Error::ConsumerGap { at: from, cause },
+            other => other,
+        }
+    }
+
+    pub fn overtaken(&self) -> Error {
+        Error::Overtaken { name: self.name.to_string() }
+    }
+}
+
+impl Client {
+    /// Lists the consumers of the file at `path`, or of all the files beneath it, in order of path and name.
+    pub async fn list_consumers(&self, path: &str) -> Result<Vec<ConsumerInfo>, Error> {
+        let mut request = ListConsumers { added: Added, path: path.parse()?, name: None, from: None };
+        let mut consumers = Vec::new();
+        loop {
+            let page = self.call(&request).await?;
+            consumers.extend(page.consumers);
+            request.from = page.next;
+            if request.from.is_none() {
+                consumers.sort_by(|a, b| (&a.path, &a.name).cmp(&(&b.path, &b.name)));
+                return Ok(consumers);
+            }
+        }
+    }
+
+    /// Describes one consumer, or fails with [`Error::NoConsumer`].
+    pub async fn consumer_info(&self, name: &str, path: &str) -> Result<ConsumerInfo, Error> {
+        let NamedConsumer { name, path, .. } = NamedConsumer::new(self, name, path).await?;
+        let request =
+            ListConsumers { added: Added, path: path.clone(), name: Some(name.clone()), from: None };
+        self.call(&request).await?.consumers.pop().ok_or(Error::NoConsumer { name: name.to_string(), path })
+    }
+
+    /// Moves a consumer to the file's beginning or end, to a number or to a time, and returns its new place. Whoever has it open
+    /// can commit nothing more. With `create`, a consumer that doesn't exist is made first.
+    pub async fn seek_consumer(
+        &self,
+        name: &str,
+        path: &str,
+        to: Start,
+        create: bool,
+    ) -> Result<RecordNumber, Error> {
+        let named = NamedConsumer::new(self, name, path).await?;
+        let number = match to {
+            Start::Beginning => None,
+            Start::Time(time) => Some(self.number_at_time_of(named.opened.clone(), time).await?),
+            Start::End => Some(named.end().await?),
+            Start::Number(number) => match named.end().await? {
+                end if end < number => {
+                    return Err(Error::Invalid(format!(
+                        "number {number} is beyond the end of {path}, which is {end}"
+                    )));
+                }
+                _ => Some(number),
+            },
+            _ => {
+                return Err(Error::Invalid(
+                    "a consumer moves to the beginning, the end, a number or a time".to_owned(),
+                ));
+            }
+        };
+        if create && named.state().await?.is_none() {
+            named.change(ConsumerChange::Open { is_shared: false }).await?;
+        }
+        Ok(named.change(ConsumerChange::Seek(number)).await?.ok_or(Error::Fenced)?.place)
+    }
+
+    /// Removes a consumer, and forgets its place.
+    pub async fn remove_consumer(&self, name: &str, path: &str) -> Result<(), Error> {
+        NamedConsumer::new(self, name, path).await?.change(ConsumerChange::Remove).await.map(drop)
+    }
+}

@@ -1,0 +1,306 @@
+//! Reading a file under a name, so that the cluster keeps the place (T11), alone or in a pool of workers (T12).
+//!
+//! A [`Consumer`] fills each [`batch`] from a numbered reader. In a pool it first gets a [`claim`] on the batch's numbers.
+//! [`manage`] opens, lists, moves and removes consumers.
+
+mod batch;
+mod claim;
+mod filling;
+mod manage;
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use protocol::RecordNumber;
+use protocol::messages::consumers::{BATCH_RECORDS_MAX, Claimed, ConsumerChange, ConsumerState};
+use runtime::Instant;
+
+pub use self::batch::{Batch, BatchReceipt};
+use self::claim::Claim;
+use self::filling::Filling;
+use self::manage::NamedConsumer;
+use crate::{Client, Error, ReadOptions, Reader, Start, Stop};
+
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A consumer that hasn't looked for this long makes sure that it hasn't been fenced, before it gives out a batch.
+const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The settings of one [`Consumer`], for [`Client::consumer`].
+#[derive(Clone, Debug)]
+pub struct ConsumeOptions {
+    /// Join a pool of workers that share the name, each of which gets other batches. Otherwise this consumer takes the name
+    /// over, and whoever had it can commit nothing more.
+    pub shared: bool,
+    /// The most records in a batch, up to a million. The default is 500.
+    pub batch_records: u32,
+    /// A batch also ends once it holds this much, which a pool estimates from the file's average record. The default is 64 MiB.
+    pub batch_bytes: u32,
+    /// At the end of the file, wait for more records. A follower also retries any transient failure without limit.
+    pub follow: bool,
+    /// Go on past records that have been trimmed or lost, where the consumer would otherwise stop with an error.
+    pub allow_gaps: bool,
+    /// How long to retry a read without progress before returning an error, unless `follow` is set. The default is 30 s.
+    pub give_up_after: Duration,
+}
+
+impl Default for ConsumeOptions {
+    fn default() -> Self {
+        let give_up_after = ReadOptions::default().give_up_after;
+        Self {
+            shared: false,
+            batch_records: 500,
+            batch_bytes: 64 << 20,
+            follow: false,
+            allow_gaps: false,
+            give_up_after,
+        }
+    }
+}
+
+/// Gives a file's records in batches, from the place that the cluster keeps under a name. A record comes again, to the next
+/// consumer of that name, until a batch with it has been [committed](Batch::commit).
+///
+/// [`Client::consumer`] makes one. It is bound to the file, not to its path.
+pub struct Consumer {
+    named: NamedConsumer,
+    state: ConsumerState,
+    options: ConsumeOptions,
+    /// Where the batch that is being filled begins.
+    from: RecordNumber,
+    /// Where a worker that doesn't follow the file stops, once it has looked.
+    end: Option<RecordNumber>,
+    reader: Option<Reader>,
+    filling: Filling,
+    claim: Option<Claim>,
+    /// Each claim that is being renewed holds a clone.
+    live_claims: Arc<()>,
+    /// How far a lone consumer's batches have been committed.
+    committed: Arc<AtomicU64>,
+    fence_checked: Instant,
+}
+
+impl Client {
+    /// Opens the consumer of this name on a file. A new one starts at the file's oldest record.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::NotFound`] if there is no such file, and [`Error::Invalid`] for a bad name, at the quota on names, or if the name
+    /// is that of a pool with unfinished batches and [`shared`](ConsumeOptions::shared) isn't set.
+    pub async fn consumer(&self, name: &str, path: &str, options: ConsumeOptions) -> Result<Consumer, Error> {
+        if !(1..=BATCH_RECORDS_MAX).contains(&options.batch_records) {
+            return Err(Error::Invalid(format!("a batch has 1 to {BATCH_RECORDS_MAX} records")));
+        }
+        let named = NamedConsumer::new(self, name, path).await?;
+        let state = named.change(ConsumerChange::Open { is_shared: options.shared }).await?;
+        let state = state.ok_or(Error::Fenced)?;
+        Ok(Consumer {
+            named,
+            state,
+            options,
+            from: state.place,
+            end: None,
+            reader: None,
+            filling: Filling::default(),
+            claim: None,
+            live_claims: Arc::default(),
+            committed: Arc::new(state.place.0.into()),
+            fence_checked: runtime::now(),
+        })
+    }
+}
+
+impl Consumer {
+    /// Waits for the next batch. Unless it follows the file, it gives `None` after the last record that had been acknowledged
+    /// when this was first called.
+    ///
+    /// A pool's worker then first waits for the other workers' batches, and takes over any whose claims lapse. It doesn't wait
+    /// while it has an uncommitted batch itself, since the others would be waiting for that.
+    ///
+    /// Cancelling this loses nothing, and after an error it can be called again.
+    pub async fn next(&mut self) -> Result<Option<Batch>, Error> {
+        loop {
+            match self.next_batch(true).await {
+                Err(error) if self.options.follow && is_passing(&error) => {
+                    tracing::debug!(%error, "a consumer tries again");
+                    runtime::sleep(RETRY_DELAY).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Gives one batch of a consumer that doesn't follow its file, and waits for up to `wait` if there is none yet. It doesn't
+    /// wait for other workers. This is for the gateway, which keeps nothing between requests.
+    #[doc(hidden)]
+    pub async fn poll(&mut self, wait: Duration) -> Result<Option<Batch>, Error> {
+        let deadline = runtime::now() + wait;
+        let batch = self.next_batch(false).await?;
+        if batch.is_some() || deadline <= runtime::now() {
+            return Ok(batch);
+        }
+        self.options.follow = true;
+        self.reader = None;
+        self.end = None;
+        runtime::timeout_at(deadline, self.next_batch(true)).await.unwrap_or(Ok(None))
+    }
+
+    /// Gives back any claim that a cancelled call of [`next`](Self::next) was getting. If the consumer is only dropped, such a
+    /// claim lapses after 30 s.
+    pub async fn close(mut self) {
+        self.release_claim().await;
+    }
+
+    async fn next_batch(&mut self, may_wait: bool) -> Result<Option<Batch>, Error> {
+        loop {
+            if self.options.shared && !self.get_claim(may_wait).await? {
+                return Ok(None);
+            }
+            let has_more = match self.options.shared {
+                true => self.fill_claimed_range().await.map(|()| true)?,
+                false => self.fill(None).await?,
+            };
+            let until = self.reader.as_ref().and_then(Reader::next_number).unwrap_or(self.from);
+            let numbers =
+                self.claim.as_ref().and_then(Claim::numbers).unwrap_or(self.from..until.max(self.from));
+            if !numbers.is_empty() {
+                self.check_state().await?;
+            }
+            let receipt =
+                BatchReceipt::new(self.state.handle, numbers.clone(), self.claim.as_ref().map(Claim::nonce));
+            if !self.filling.records.is_empty() || !self.filling.skipped.is_empty() {
+                return Ok(Some(self.take_batch(receipt)));
+            }
+            // Duplicates take numbers too, and nobody else would commit them (T1).
+            let is_caught_up = self.committed.load(Ordering::SeqCst) == self.from.0;
+            if !numbers.is_empty() && (self.options.shared || is_caught_up) {
+                match self.named.client.commit(&receipt).await {
+                    Ok(()) | Err(Error::ClaimLapsed) => self.take_batch(receipt).note_committed(),
+                    Err(error) => return Err(error),
+                }
+            }
+            if !has_more {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Returns false at the reader's end.
+    async fn fill(&mut self, stop: Option<RecordNumber>) -> Result<bool, Error> {
+        let reader = match &mut self.reader {
+            Some(reader) => reader,
+            None => {
+                let options = ReadOptions {
+                    from: Start::Number(self.from),
+                    to: stop.map(Stop::Number),
+                    follow: self.options.follow && stop.is_none(),
+                    give_up_after: self.options.give_up_after,
+                    at_least_once: true,
+                    allow_repeats: self.options.allow_gaps,
+                    skip_trimmed_below: match self.options.allow_gaps {
+                        true => RecordNumber(u64::MAX),
+                        false => self.state.known_trim.below,
+                    },
+                    ..ReadOptions::default()
+                };
+                self.reader.insert(self.named.reader(options).await?)
+            }
+        };
+        let limits = Some(&self.options).filter(|_| stop.is_none());
+        self.filling
+            .fill(reader, limits, self.named.client.config())
+            .await
+            .map_err(|error| self.named.explain(error))
+    }
+
+    /// A worker that can't read its range gives it back, since another may be able to.
+    async fn fill_claimed_range(&mut self) -> Result<(), Error> {
+        let stop = self.claim.as_ref().and_then(Claim::numbers).map(|numbers| numbers.end);
+        let filled = self.fill(stop).await;
+        if filled.is_err() {
+            self.release_claim().await;
+        }
+        filled.map(drop)
+    }
+
+    /// Returns false if there is no range to be had.
+    async fn get_claim(&mut self, may_wait: bool) -> Result<bool, Error> {
+        // Finding a wide file's end can take a heartbeat, so a caller that may not wait first tries without it.
+        let mut needs_end = !self.options.follow && may_wait;
+        loop {
+            if needs_end && self.end.is_none() {
+                self.end = Some(self.named.end().await?);
+            }
+            let wait = may_wait && (self.options.follow || Arc::strong_count(&self.live_claims) == 1);
+            let claim = self.claim.get_or_insert_with(|| Claim::new(&self.named.client, self.state.handle));
+            match claim.ask(&self.options, self.end, wait, &self.live_claims).await? {
+                Claimed::Range(numbers) => {
+                    self.from = numbers.start;
+                    self.fence_checked = runtime::now();
+                    return Ok(true);
+                }
+                Claimed::Nothing if wait => {}
+                Claimed::Nothing if self.end.is_none() => needs_end = true,
+                Claimed::Nothing | Claimed::Finished => {
+                    self.claim = None;
+                    return Ok(false);
+                }
+            }
+        }
+    }
+
+    async fn release_claim(&mut self) {
+        if let Some(claim) = self.claim.take() {
+            self.reader = None;
+            self.filling = Filling::default();
+            claim.release().await;
+        }
+    }
+
+    /// Among the numbers that were partly trimmed before the consumer began, its reader passes over whatever is gone. So there
+    /// it has to see that nothing more has been trimmed (T6). The check for a fence only saves wasted work.
+    async fn check_state(&mut self) -> Result<(), Error> {
+        let known_trim = self.state.known_trim;
+        let may_have_skipped = self.from < known_trim.below && !self.options.allow_gaps;
+        if may_have_skipped || self.fence_checked.elapsed() >= FENCE_CHECK_INTERVAL {
+            let state =
+                self.named.state().await?.filter(|it| it.handle == self.state.handle).ok_or(Error::Fenced)?;
+            if may_have_skipped && known_trim.start < state.file_start {
+                self.release_claim().await;
+                return Err(self.named.overtaken());
+            }
+            self.fence_checked = runtime::now();
+        }
+        Ok(())
+    }
+
+    fn take_batch(&mut self, receipt: BatchReceipt) -> Batch {
+        let Filling { records, skipped, reservations, .. } = std::mem::take(&mut self.filling);
+        self.from = receipt.numbers().end;
+        if self.options.shared {
+            self.reader = None;
+        }
+        Batch {
+            records,
+            skipped,
+            _reservations: reservations,
+            client: self.named.client.clone(),
+            receipt,
+            claim: self.claim.take().into(),
+            committed: self.committed.clone(),
+            retries_without_limit: self.options.follow,
+        }
+    }
+}
+
+/// Whether a consumer that follows its file should try again. All of its requests are safe to repeat.
+fn is_passing(error: &Error) -> bool {
+    error.is_transient() || matches!(error, Error::Unknown(_))
+}
+
+impl fmt::Debug for Consumer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Consumer").field("name", &self.named.name).field("path", &self.named.path).finish()
+    }
+}

@@ -1,0 +1,123 @@
+//! A consumer misses no record, none that it has committed comes again, and only one client commits each (T11, T12).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use client::{Batch, Error, Record};
+use protocol::{FileId, Offset, RecordNumber};
+
+use super::{Contents, read_once};
+use crate::Cluster;
+use crate::history::RecordId;
+
+/// One name on one file.
+pub(crate) type ConsumerKey = (FileId, &'static str);
+
+#[derive(Default)]
+pub(crate) struct ConsumerHistory {
+    /// When a client was told that each number was committed.
+    confirmed: BTreeMap<RecordNumber, Duration>,
+    confirmed_records: BTreeSet<RecordId>,
+    /// For each record, how many commits have been sent and not refused.
+    sent_commits: BTreeMap<RecordId, u32>,
+    /// When the latest lone consumer to have been opened began its opening.
+    last_opening: Duration,
+}
+
+fn id_of(record: &Record) -> RecordId {
+    RecordId { writer: record.writer, sequence: record.sequence }
+}
+
+fn number_of(record: &Record) -> RecordNumber {
+    record.number.expect("a consumer's records have numbers")
+}
+
+fn with_history<T>(cluster: &Cluster, key: ConsumerKey, work: impl FnOnce(&mut ConsumerHistory) -> T) -> T {
+    work(cluster.history.borrow_mut().consumers.entry(key).or_default())
+}
+
+pub(crate) fn on_opening(cluster: &Cluster, key: ConsumerKey, began: Duration, is_shared: bool) {
+    with_history(cluster, key, |history| {
+        if !is_shared {
+            history.last_opening = history.last_opening.max(began);
+        }
+    });
+}
+
+/// Judges a batch whose consumer was opened, or whose worker asked for it, no earlier than `asked`.
+pub(crate) fn on_batch(cluster: &Cluster, key @ (file, name): ConsumerKey, batch: &Batch, asked: Duration) {
+    for record in &batch.records {
+        read_once::on_delivery(cluster, file, record);
+        let number = number_of(record);
+        require!(batch.numbers().contains(&number), "number {number} is outside its {batch:?}");
+        let confirmed = with_history(cluster, key, |history| history.confirmed.get(&number).copied());
+        require!(
+            confirmed.is_none_or(|confirmed| asked <= confirmed) || cluster.may_have_lost_history.get(),
+            "number {number} of file {file} came again after consumer {name} had committed it"
+        );
+    }
+}
+
+/// Commits a batch, and judges the outcome. `opened` is when a lone consumer's opening returned.
+pub(crate) async fn commit(
+    cluster: &Cluster,
+    key @ (file, name): ConsumerKey,
+    batch: &Batch,
+    opened: Option<Duration>,
+) -> Result<(), Error> {
+    let is_fenced = with_history(cluster, key, |history| {
+        batch.records.iter().for_each(|record| *history.sent_commits.entry(id_of(record)).or_default() += 1);
+        opened.is_some_and(|opened| opened < history.last_opening)
+    });
+    let outcome = batch.commit().await;
+    let may_repeat = may_have_lost_a_first_copy(cluster, file);
+    with_history(cluster, key, |history| match &outcome {
+        Err(Error::Unknown(_)) => {}
+        Err(_) => batch
+            .records
+            .iter()
+            .for_each(|record| *history.sent_commits.entry(id_of(record)).or_default() -= 1),
+        Ok(()) if cluster.may_have_lost_history.get() => {}
+        Ok(()) => {
+            require!(!is_fenced, "consumer {name} of file {file} committed after another had taken its name");
+            for record in &batch.records {
+                let is_new_number =
+                    history.confirmed.insert(number_of(record), cluster.world.now()).is_none();
+                let is_new_record = history.confirmed_records.insert(id_of(record));
+                require!(
+                    is_new_number && (is_new_record || may_repeat),
+                    "consumer {name} of file {file} committed {} twice, the second time as number {}",
+                    id_of(record),
+                    number_of(record)
+                );
+            }
+        }
+    });
+    outcome
+}
+
+/// A consumer is given a record's second copy if the first may be gone (T9), and a leap can give a record a second number (T5).
+fn may_have_lost_a_first_copy(cluster: &Cluster, file: FileId) -> bool {
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let file = wire_state.file(file);
+    file.released_below > Offset(0) || !file.given_up.is_empty() || !file.amendments.is_empty()
+}
+
+/// Judges a consumer that has reached the end of its file.
+pub(crate) fn at_the_end(
+    cluster: &Cluster,
+    key @ (file, name): ConsumerKey,
+    contents: &Contents,
+    lag_records: u64,
+) {
+    let acknowledged = cluster.wire_state.borrow_mut().file(file).acknowledged.clone();
+    with_history(cluster, key, |history| {
+        for (offset, record) in contents.iter().filter(|(offset, _)| acknowledged.contains_key(offset)) {
+            require!(
+                history.sent_commits.get(record).is_some_and(|count| *count > 0),
+                "consumer {name} of file {file} missed {record}, at offset {offset}"
+            );
+        }
+    });
+    require!(lag_records == 0, "consumer {name} of file {file} is at the end, with a lag of {lag_records}");
+}

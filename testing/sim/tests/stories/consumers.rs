@@ -1,0 +1,285 @@
+//! Consumers (T11) and pools (T12). The checker `commit_once` judges the first story.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Batch, Client, ConsumeOptions, Consumer, Error, Start, Stop, WidthLimits};
+use futures::future::{join, join_all};
+use protocol::level::Added;
+use protocol::messages::admin::{FailOver, Status};
+use protocol::messages::consumers::{CLAIM_TIMEOUT, ChangeConsumer, CommitRange, ConsumerChange};
+use protocol::{ChunkIndex, Nonce, RecordNumber};
+use tallyfs_sim::{Cluster, QueueFile, Settings};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn tell(seed: u64, settings: fn() -> Settings, story: impl AsyncFnOnce(Rc<Cluster>) + Send + 'static) {
+    sim_runtime::run(seed, move |world| async move {
+        let cluster = Cluster::start(&world, settings()).await;
+        runtime::sleep(3 * SECOND).await;
+        cluster.operator.clone().run(async move { story(cluster).await }).await;
+    });
+}
+
+fn plain() -> Settings {
+    Settings::plain(16 << 10)
+}
+
+async fn append(client: &Client, path: &str, count: usize) {
+    let appender = client.appender(path).await.unwrap();
+    for _ in 0..count {
+        let noise = Vec::from_iter((0..125).flat_map(|_| runtime::random().to_le_bytes()));
+        appender.append(noise).await.unwrap().await.unwrap();
+    }
+}
+
+async fn open(client: &Client, path: &str, shared: bool) -> Consumer {
+    client
+        .consumer("c", path, ConsumeOptions { shared, batch_records: 4, ..ConsumeOptions::default() })
+        .await
+        .unwrap()
+}
+
+async fn next(consumer: &mut Consumer) -> Batch {
+    consumer.next().await.unwrap().unwrap()
+}
+
+async fn count_to_the_end(mut consumer: Consumer) -> Result<u64, Error> {
+    let mut count = 0;
+    while let Some(batch) = consumer.next().await? {
+        count += batch.records.len() as u64;
+        batch.commit().await?;
+    }
+    Ok(count)
+}
+
+#[test]
+fn consumers_and_workers_that_are_killed_200_times_miss_nothing_while_a_wide_files_servers_and_the_leader_fail()
+ {
+    tell(
+        1,
+        || Settings { clients: 6, ..plain() },
+        async |cluster| {
+            let (client, file, random) =
+                (cluster.operator_client(), cluster.files().remove(0), cluster.random());
+            client.set_width_limits(&file.path, Some(WidthLimits { min: 3, max: 4 })).await.unwrap();
+            let start = |nth: usize| {
+                let (cluster, file) = (cluster.clone(), file.clone());
+                drop(cluster.clone().clients[nth].machine.spawn(async move {
+                    loop {
+                        cluster.consume_for_a_while(&cluster.client(), &file, nth >= 2).await;
+                        runtime::sleep(SECOND).await;
+                    }
+                }));
+            };
+            let is_over = Cell::new(false);
+            let write = async |_| {
+                let appender = cluster.client().appender(&file.path).await.unwrap();
+                while !is_over.get() {
+                    cluster.append(&appender, vec![7; 200].into()).await.unwrap().await.unwrap();
+                    runtime::sleep(SECOND / 5).await;
+                }
+            };
+            let kill = async {
+                (0..6).for_each(start);
+                for round in 0..10 {
+                    let server =
+                        cluster.lease(file.id).map(|lease| cluster.replicas(&lease)[round % 3].clone());
+                    let victim =
+                        server.filter(|_| round % 2 == 1).unwrap_or_else(|| cluster.leader().clone());
+                    victim.stop(tallyfs_sim::Stop::PowerCut);
+                    for nth_kill in 0..20 {
+                        runtime::sleep(SECOND * 2 / 5).await;
+                        let nth = random.below(6);
+                        cluster.clients[nth].machine.crash();
+                        start(nth);
+                        if nth_kill == 10 {
+                            victim.restart();
+                        }
+                    }
+                }
+                is_over.set(true);
+            };
+            join(join_all((0..4).map(write)), kill).await;
+            cluster.clients.iter().for_each(|node| node.machine.crash());
+            let records = client.stat(&file.path).await.unwrap().file.unwrap().records;
+            for consumer in client.list_consumers("/").await.unwrap() {
+                assert!(
+                    consumer.lag_records < records / 2,
+                    "{consumer:?} did little of {records} under the faults"
+                );
+            }
+            cluster.run_liveness_phase().await;
+            for mark in [
+                "a consumer is fenced",
+                "a lapsed claim goes to another worker",
+                "a lapsed claim's commit is refused",
+            ] {
+                assert!(cluster.world.coverage().contains_key(mark), "{mark}");
+            }
+        },
+    );
+}
+
+#[test]
+fn a_slow_worker_keeps_its_batch_through_an_election_and_a_dropped_batch_comes_again_with_the_same_bounds() {
+    tell(1, plain, async |cluster| {
+        let client = cluster.client();
+        append(&client, "/q", 10).await;
+        let (mut slow, mut other) = (open(&client, "/q", true).await, open(&client, "/q", true).await);
+        let kept = next(&mut slow).await;
+        let dropped = next(&mut slow).await.numbers();
+        next(&mut other).await.commit().await.unwrap();
+        assert!(slow.next().await.unwrap().is_none(), "a worker doesn't wait for its own batch");
+
+        cluster.leader().stop(tallyfs_sim::Stop::Crash);
+        let began = runtime::now();
+        let again = next(&mut other).await;
+        assert_eq!(again.numbers(), dropped);
+        assert!((CLAIM_TIMEOUT..CLAIM_TIMEOUT + 5 * SECOND).contains(&began.elapsed()));
+        again.commit().await.unwrap();
+        assert!(runtime::timeout(2 * CLAIM_TIMEOUT, other.next()).await.is_err());
+        kept.commit().await.unwrap();
+        assert!(other.next().await.unwrap().is_none());
+    });
+}
+
+#[test]
+fn a_new_consumer_gets_all_that_a_trim_has_left_of_a_wide_file_and_an_older_one_is_told_of_the_trim() {
+    tell(1, plain, async |cluster| {
+        let client = cluster.operator_client();
+        for (path, shared) in [("/single", false), ("/pool", true)] {
+            let file = QueueFile { path: path.to_owned(), id: client.open(path, true).await.unwrap().file };
+            client.set_width_limits(path, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
+            let mut follower = client
+                .consumer("f", path, ConsumeOptions { follow: true, ..Default::default() })
+                .await
+                .unwrap();
+            let following = async { while follower.next().await.is_ok() {} };
+            let appending = async {
+                for _ in 0..3 {
+                    join_all((0..12).map(async |_| append(&cluster.client(), path, 3).await)).await;
+                    runtime::sleep(2 * SECOND).await;
+                }
+            };
+            futures::future::select(Box::pin(following), Box::pin(appending)).await;
+            for lease in Vec::from_iter(cluster.leaders_catalog().leases_of(file.id).map(|it| it.lease.id)) {
+                client.change(&FailOver { lease }).await.unwrap();
+            }
+            runtime::sleep(3 * SECOND).await;
+            let trim = async || {
+                let first =
+                    cluster.leaders_catalog().table().rows(file.id, ChunkIndex(0)).next().unwrap().index;
+                let until = cluster.chunk_size().start_of(first + 1);
+                cluster.release(&file, until);
+                let trim = client.prepare_trim(path, &Stop::Seek(until)).await.unwrap();
+                assert_eq!(client.change(&trim).await, Ok(until));
+                client.stat(path).await.unwrap().file.unwrap()
+            };
+
+            let older = open(&client, path, shared).await;
+            trim().await;
+            assert!(matches!(count_to_the_end(older).await, Err(Error::Overtaken { .. })));
+            client.seek_consumer("c", path, Start::Beginning, false).await.unwrap();
+            let moved = open(&client, path, shared).await;
+            let left = trim().await;
+            assert!(left.numbers.is_some_and(|it| it.first < it.trimmed_below), "{left:?}");
+            assert_eq!(count_to_the_end(moved).await, Err(Error::Overtaken { name: "c".into() }), "{left:?}");
+            assert!(client.consumer_info("c", path).await.unwrap().is_overtaken);
+
+            let options = ConsumeOptions { shared, allow_gaps: true, ..ConsumeOptions::default() };
+            assert_eq!(
+                count_to_the_end(client.consumer("c", path, options).await.unwrap()).await,
+                Ok(left.records)
+            );
+            client.remove_consumer("c", path).await.unwrap();
+            assert_eq!(count_to_the_end(open(&client, path, shared).await).await, Ok(left.records));
+        }
+    });
+}
+
+#[test]
+fn lag_in_time_is_the_age_of_the_first_uncommitted_record_even_in_an_open_chunk() {
+    tell(1, plain, async |cluster| {
+        let client = cluster.client();
+        for _ in 0..3 {
+            append(&client, "/q", 4).await;
+            runtime::sleep(3 * SECOND).await;
+        }
+        let mut consumer = open(&client, "/q", false).await;
+        for expected in [(12, 9), (8, 6), (4, 3), (0, 0)] {
+            let info = client.consumer_info("c", "/q").await.unwrap();
+            assert_eq!((info.lag_records, info.lag.as_secs_f64().round() as u64), expected);
+            if let Some(batch) = consumer.next().await.unwrap() {
+                batch.commit().await.unwrap();
+            }
+        }
+    });
+}
+
+/// How long each of twenty seals takes beside `count` consumers that each commit every 2 s, and the entries and commits meanwhile.
+async fn seals_beside_commits(cluster: &Cluster, count: u64) -> (Vec<Duration>, u64, u64) {
+    let (operator, file) = (cluster.operator_client(), cluster.files().remove(0));
+    let clients = Vec::from_iter((0..count.div_ceil(100)).map(|_| cluster.client()));
+    append(&operator, &file.path, 10).await;
+    let open = async |nth: u64| {
+        runtime::sleep(2 * SECOND * nth as u32 / count as u32).await;
+        let (name, change) =
+            (format!("{count}-{nth}").parse().unwrap(), ConsumerChange::Open { is_shared: false });
+        let request = ChangeConsumer {
+            added: Added,
+            nonce: Nonce(runtime::random()),
+            file: file.id,
+            name,
+            seen: None,
+            change,
+        };
+        clients[nth as usize % clients.len()].call(&request).await.unwrap().unwrap().handle
+    };
+    let consumers = join_all((0..count).map(open)).await;
+    let (is_over, commits) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(0)));
+    for (nth, consumer) in consumers.into_iter().enumerate() {
+        let (client, is_over, commits) =
+            (clients[nth % clients.len()].clone(), is_over.clone(), commits.clone());
+        let mut due = runtime::now() + 2 * SECOND * nth as u32 / count as u32;
+        drop(cluster.operator.spawn(async move {
+            for number in (0..).map(RecordNumber).take_while(|_| !is_over.get()) {
+                runtime::sleep_until(due).await;
+                client
+                    .call(&CommitRange { added: Added, consumer, numbers: number..number + 1, claim: None })
+                    .await
+                    .unwrap();
+                commits.update(|count| count + 1);
+                due = due + 2 * SECOND;
+            }
+        }));
+    }
+    let first_entry = cluster.leaders_catalog().info().index.0;
+    let mut seals = Vec::new();
+    for _ in 0..20 {
+        runtime::sleep(SECOND / 10).await;
+        append(&operator, &file.path, 1).await;
+        operator.change(&FailOver { lease: cluster.lease(file.id).unwrap().id }).await.unwrap();
+        append(&operator, &file.path, 1).await;
+        seals.push(operator.call(&Status).await.unwrap().failovers[0].sealed_after.unwrap());
+    }
+    is_over.set(true);
+    seals.sort();
+    (seals, cluster.leaders_catalog().info().index.0 - first_entry, commits.get())
+}
+
+#[test]
+#[ignore = "a measurement, in simulated time"]
+fn measure_seals_beside_10000_consumers() {
+    tell(1, plain, async |cluster| {
+        for count in [0, 10_000] {
+            let began = runtime::now();
+            let (seals, entries, commits) = seals_beside_commits(&cluster, count).await;
+            println!(
+                "{count} consumers, {:?}: {commits} commits, {entries} entries, seals {seals:?}",
+                began.elapsed()
+            );
+        }
+    });
+}
