@@ -96,6 +96,10 @@ pub enum Feature {
     #[error("failing leases over together")]
     LeaseGroups,
 
+    /// On flash, long extents stay in a disk's log, and are listed on the disk instead of in memory.
+    #[error("writing once on flash")]
+    Shelf,
+
     /// Chunkservers save the log position of each confirmed change (S19).
     #[error("witnesses")]
     Witnesses,

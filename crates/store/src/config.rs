@@ -20,12 +20,15 @@ pub struct Config {
     /// A segment is left in the log for this long, so that a burst isn't written twice while it lasts, and a file that
     /// is soon removed never is.
     pub drain_delay: Duration,
-    /// Once appends have stopped for this long, the whole log is drained.
+    /// Once appends have stopped for this long, all that isn't to stay in the log is drained.
     pub idle_timeout: Duration,
     /// A segment that has bytes of a removed replica is drained after this long, even if appends are queueing.
     pub erase_delay: Duration,
     /// How much of what was last appended stays in memory, for readers at the tail.
     pub cache_bytes: usize,
+    /// How much stays in memory until it is drained, but at most four times `cache_bytes`. The more there is, the fewer seeks
+    /// the drain makes.
+    pub run_bytes: usize,
     /// A run of short extents is drained from memory once it has this many, so that one write and one sync save that many
     /// reads. They are short if this many fit in `transfer_bytes`.
     pub run_extents: usize,
@@ -52,13 +55,14 @@ pub struct Config {
 }
 
 impl Config {
-    /// The limits for each of a server's disks, if together they are to take the memory that one does alone.
+    /// The limits for each of a server's disks. Up to four take the memory that one does alone, and each further one a quarter of that.
     pub fn shared_by(self, disk_count: usize) -> Self {
         Self {
             segment_bytes: self.segment_bytes / disk_count.min(4) as u64,
             log_sharer_count: disk_count as u64,
             log_extents: self.log_extents / disk_count,
-            cache_bytes: self.cache_bytes / disk_count,
+            cache_bytes: self.cache_bytes / disk_count.min(4),
+            run_bytes: self.run_bytes / disk_count.min(4),
             ..self
         }
     }
@@ -75,6 +79,10 @@ impl Config {
 
     pub(crate) fn segment_bytes_on(&self, space: Space) -> u64 {
         self.segment_bytes.min(space.total_bytes / 100).max(1)
+    }
+
+    pub(crate) fn short_extent_bytes(&self) -> usize {
+        self.transfer_bytes / self.run_extents
     }
 
     /// How much of a replica a scan or a copy holds in memory at a time.
@@ -95,6 +103,7 @@ impl Default for Config {
             idle_timeout: Duration::from_secs(3),
             erase_delay: Duration::from_secs(60 * 60),
             cache_bytes: 64 << 20,
+            run_bytes: 256 << 20,
             run_extents: 32,
             transfer_bytes: 256 << 10,
             reserve_bytes: 256 << 10,

@@ -38,6 +38,8 @@ pub struct Disk {
     pub lengths: tokio::sync::Mutex<Lengths>,
     pub lengths_syncs: DirectorySyncs,
     pub saving_identity: tokio::sync::Mutex<()>,
+    pub changing_shelf: tokio::sync::Mutex<()>,
+    pub reading_lists: tokio::sync::RwLock<()>,
     /// Held while the incomplete segments are read again.
     pub reread_backoff: tokio::sync::Mutex<Backoff>,
     pub log_passes: LogPasses,
@@ -122,6 +124,8 @@ impl Disk {
             lengths: lengths.into(),
             lengths_syncs: DirectorySyncs::default(),
             saving_identity: tokio::sync::Mutex::default(),
+            reading_lists: tokio::sync::RwLock::default(),
+            changing_shelf: tokio::sync::Mutex::default(),
             reread_backoff: Backoff::new(runtime::now()).into(),
             log_passes: LogPasses::default(),
             claims,
@@ -255,7 +259,7 @@ impl Disk {
         .await
     }
 
-    fn give_turns(self: &Arc<Self>) {
+    pub fn give_turns(self: &Arc<Self>) {
         loop {
             let mut state = self.state();
             let Some((waiter, grant)) = state.queue.poll_turn(runtime::now()) else { return };

@@ -10,7 +10,7 @@ use runtime::disk::{self, Mode};
 use crate::identity::Identity;
 use crate::layout::{QUARANTINE, ReplicaName, replica_at};
 use crate::log::Extent;
-use crate::recovery::read_contents;
+use crate::recovery::{Indexes, read_contents};
 use crate::span::{self, Place, Span};
 use crate::{OpenError, log_home};
 
@@ -110,8 +110,9 @@ pub async fn inspect_frames(
 /// Where each of a disk's replicas is, in order of handle. It reads none of them.
 pub async fn inspect_layout(dir: &Path) -> Result<Vec<ReplicaLayout>, InspectError> {
     let home = log_home::find(dir).await?;
-    let contents =
-        read_contents(dir, &home).await.map_err(|error| InspectError::Io { path: dir.to_owned(), error })?;
+    let contents = read_contents(dir, &home, Indexes::All)
+        .await
+        .map_err(|error| InspectError::Io { path: dir.to_owned(), error })?;
     let segment_of =
         |extent: &Extent| contents.log.get(extent.segment).expect("it is live").path.to_path_buf();
     let layouts = contents.replicas.all().map(|replica| ReplicaLayout {

@@ -21,6 +21,8 @@ pub const INCOMING: &str = "incoming-";
 pub(crate) const SUMS: &str = "sums";
 pub(crate) const OLD_SUMS: &str = "before";
 pub(crate) const FREE: &str = "free";
+pub(crate) const LIST: &str = ".extents";
+pub(crate) const TENANTS: &str = ".tenants";
 const PARTIAL: &str = ".partial";
 
 /// The name of a replica's file. Of two names for one chunk, the greater is the newer.
@@ -117,12 +119,20 @@ impl SegmentId {
     pub(crate) fn free_path(self, dir: &Path) -> PathBuf {
         self.path(dir).with_added_extension(FREE)
     }
+
+    pub(crate) fn tenants_path(self, dir: &Path) -> PathBuf {
+        dir.join(LOG).join(format!("{self}{TENANTS}"))
+    }
 }
 
 impl fmt::Display for SegmentId {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{:08x}-{:016x}", self.number, self.salt)
     }
+}
+
+pub(crate) fn list_path(dir: &Path, handle: Handle) -> PathBuf {
+    dir.join(LOG).join(format!("{handle}{LIST}"))
 }
 
 pub fn identity_path(dir: &Path) -> PathBuf {

@@ -47,6 +47,11 @@ impl Lengths {
         self.recorded.get(&handle).copied().unwrap_or(0)
     }
 
+    /// Whether a replica's record durably shows its whole length.
+    pub fn covers(&self, replica: &Replica) -> bool {
+        self.get(replica.name.handle) >= replica.length && !self.unsynced.contains_key(&replica.name.handle)
+    }
+
     pub fn handles(&self) -> impl Iterator<Item = Handle> {
         self.recorded.keys().copied()
     }
@@ -169,7 +174,7 @@ async fn covers_drained(disk: &Disk) -> bool {
         let handle = it.name.handle;
         it.name != ReplicaName::first(handle)
             || it.extents().last().map_or(0, |last| last.end()) >= it.length
-            || lengths.get(handle) >= it.length && !lengths.unsynced.contains_key(&handle)
+            || lengths.covers(it)
     };
     state.replicas.all().all(is_covered)
 }

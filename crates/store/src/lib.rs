@@ -1,7 +1,7 @@
 //! The replicas on one disk. `docs/reference/chunk-format.md` has the layout.
 //!
 //! Every append goes into one log, in commit groups that all the disk's replicas share, and is drained into its
-//! replica's own file when the disk has time. A replica's handle and version are in its file's name. The store knows
+//! replica's own file unless the disk is flash. A replica's handle and version are in its file's name. The store knows
 //! nothing of leases or of other servers: it is told what to append, which version to take and what to delete, and it
 //! says that a thing is done only once a power cut could no longer undo it.
 //!

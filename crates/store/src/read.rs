@@ -15,6 +15,7 @@ use crate::disk::{Disk, State};
 use crate::scan::reread_log_for;
 use crate::span::{self, FailedRead, Place, Span};
 use crate::state::{Access, Class, Replica};
+use crate::upkeep::shelve;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Source {
@@ -63,14 +64,21 @@ pub async fn read_until(
     source: Source,
     deadline: Option<runtime::Instant>,
 ) -> PartialRead {
-    let planned = {
-        let state = disk.state();
-        state
-            .replicas
-            .get(handle)
-            .map(|replica| replica.spans(positions, source == Source::Cache, &state.log))
+    let mut spans = loop {
+        if let state = disk.state()
+            && let Some(replica) = state.replicas.get(handle)
+        {
+            if !replica.is_paged_out() {
+                break replica.spans(positions, source == Source::Cache, &state.log);
+            }
+        } else {
+            return PartialRead::failed(StoreError::NoReplica);
+        }
+        // Boxed, since it is rare, and every read would carry room for it.
+        if let Err(error) = Box::pin(shelve::page_in(disk, handle)).await {
+            return PartialRead::failed(error);
+        }
     };
-    let Some(mut spans) = planned else { return PartialRead::failed(StoreError::NoReplica) };
     let mut pieces = Vec::new();
     while let Some(next) = spans.front() {
         if let Place::Memory(bytes) = &next.place {
@@ -82,7 +90,8 @@ pub async fn read_until(
         let is_short =
             read.pieces.last().is_none_or(|last| last.len() < taken[read.pieces.len() - 1].length as usize);
         // Pieces from the log are slices of a buffer that has other replicas' bytes between them.
-        let is_scattered = read.pieces.len() > 1;
+        let is_scattered =
+            span::covered_bytes(&taken) > taken.iter().map(|it| it.length as usize).sum::<usize>() / 8 * 9;
         pieces.extend(if is_scattered { vec![read.joined()] } else { read.pieces });
         if read.error.is_some() || is_short || deadline.is_some_and(|it| runtime::now() >= it) {
             return PartialRead { pieces, error: read.error, unreadable_bytes: read.unreadable_bytes };
@@ -231,7 +240,7 @@ async fn read_spans(disk: &Disk, spans: &[Span], mode: Mode) -> PartialRead {
 }
 
 /// A read takes no lock, so the file's name may change under it. It then tries the name that the file is being given.
-async fn open_replica(disk: &Disk, handle: Handle, mode: Mode) -> Result<Arc<dyn File>, StoreError> {
+pub async fn open_replica(disk: &Disk, handle: Handle, mode: Mode) -> Result<Arc<dyn File>, StoreError> {
     let mut tried = Vec::new();
     loop {
         let names = {

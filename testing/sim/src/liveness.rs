@@ -220,10 +220,23 @@ impl LivenessPhase<'_> {
             let files: Vec<_> = disks.flat_map(Volume::files).collect();
             // The log of a disk that has been lost is for an operator to remove.
             let homes = Vec::from_iter(server.disks.iter().map(|disk| server.log_home(disk).0));
+            let is_partial = |handle| {
+                let mut names = files.iter().filter_map(|(path, _)| {
+                    store::replica_at(path).and(store::ReplicaName::parse(path.file_name()?.to_str()?))
+                });
+                names.any(|name| name.handle == handle && !name.is_whole)
+            };
+            let may_stay = |path: &PathBuf| {
+                let bytes = server.volumes().find_map(|disk| disk.read(path)).unwrap_or_default();
+                let mut extents =
+                    SegmentId::at(path).into_iter().flat_map(|id| store::extents_in_segment(id, &bytes));
+                extents.any(|(handle, _)| is_partial(handle))
+            };
             let is_left_over = |(path, length): &&(PathBuf, usize)| {
                 SegmentId::at(path).is_some()
                     && *length > 0
                     && homes.iter().any(|home| path.starts_with(home))
+                    && !(saved_on_three::has_found_flash(self.cluster) && may_stay(path))
                     || path.to_string_lossy().contains(store::INCOMING)
             };
             if let Some((path, _)) = files.iter().find(is_left_over)

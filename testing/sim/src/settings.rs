@@ -29,6 +29,8 @@ pub struct Settings {
     pub client: client::Config,
     pub network: Conditions,
     pub disk: DiskLatency,
+    /// Zero for flash.
+    pub seek_time: Duration,
 
     pub writers_per_client: usize,
     pub readers_per_client: usize,
@@ -66,6 +68,7 @@ impl Settings {
             client: client::Config { pack_bytes: 0, ..client::Config::default() },
             network: Conditions::default(),
             disk: DiskLatency::default(),
+            seek_time: Duration::ZERO,
             writers_per_client: 0,
             readers_per_client: 0,
             consumers_per_client: 0,
@@ -100,6 +103,7 @@ impl Settings {
                 call: Duration::from_micros(2)..=randomizer.time_us(10, 1000),
                 sync: Duration::from_micros(50)..=randomizer.time_us(500, 30_000),
             },
+            seek_time: Duration::from_micros(*random.pick(&[0, 2500])),
             writers_per_client: random.between(1..=3),
             readers_per_client: random.between(1..=2),
             consumers_per_client: 0,

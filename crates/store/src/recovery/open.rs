@@ -18,12 +18,12 @@ use super::Recovered;
 use crate::disk::{Claim, Disk, State, remove_leftover};
 use crate::identity::Identity;
 use crate::layout::{
-    CHUNKS, FREE, IDENTITY, INCOMING, LENGTHS, LOCK, LOG, OLD_SUMS, QUARANTINE, RESERVE, ReplicaName, STAMP,
-    SUMS, SegmentId,
+    CHUNKS, FREE, IDENTITY, INCOMING, LENGTHS, LIST, LOCK, LOG, OLD_SUMS, QUARANTINE, RESERVE, ReplicaName,
+    STAMP, SUMS, SegmentId, TENANTS,
 };
 use crate::lengths::{self, Lengths};
 use crate::log::Patch;
-use crate::state::{Damage, Log, Replicas, Segment, Stage};
+use crate::state::{Damage, Listing, Log, Replicas, Segment, Stage};
 use crate::upkeep::{compact, health};
 use crate::{Config, OpenError, log_home, quarantine};
 
@@ -35,6 +35,13 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const CONCURRENT_CALLS: usize = 16;
 /// A number beyond this is damage, and counting on from it could wrap round to a segment that is still there.
 const SEGMENT_NUMBER_MAX: u32 = u32::MAX / 2;
+
+/// Which segments' indexes are read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Indexes {
+    All,
+    Unshelved,
+}
 
 /// What a disk's directory holds.
 pub struct Contents {
@@ -176,7 +183,7 @@ async fn sync_partial_files(dir: &Path) -> io::Result<()> {
 }
 
 async fn read_patched_contents(dir: &Path, log_home: &Path) -> io::Result<Contents> {
-    let (mut contents, mut has_changed) = (read_contents(dir, log_home).await?, false);
+    let (mut contents, mut has_changed) = (read_contents(dir, log_home, Indexes::Unshelved).await?, false);
     for (segment, patches) in contents.patches.drain(..) {
         has_changed |= super::write_patches(log_home, segment, patches).await;
     }
@@ -189,11 +196,11 @@ async fn read_patched_contents(dir: &Path, log_home: &Path) -> io::Result<Conten
         disk::sync_dir(&dir.join(CHUNKS)).await?;
         has_changed = true;
     }
-    if has_changed { read_contents(dir, log_home).await } else { Ok(contents) }
+    if has_changed { read_contents(dir, log_home, Indexes::Unshelved).await } else { Ok(contents) }
 }
 
 /// Lists the replicas' files, and lays the log's extents over them. It changes nothing.
-pub async fn read_contents(dir: &Path, log_home: &Path) -> io::Result<Contents> {
+pub async fn read_contents(dir: &Path, log_home: &Path, indexes: Indexes) -> io::Result<Contents> {
     let log = Log::new(runtime::now());
     let (lengths, leftovers) = Lengths::load(dir).await?;
     let mut contents = Contents {
@@ -211,9 +218,12 @@ pub async fn read_contents(dir: &Path, log_home: &Path) -> io::Result<Contents> 
     };
     let file_lengths = contents.find_files(dir).await?;
     contents.missing = contents.lengths.handles().filter(|it| contents.replicas.get(*it).is_none()).collect();
-    let last_lacking_table = contents.find_extents(log_home).await?;
+    let last_lacking_table = contents.find_extents(log_home, indexes).await?;
     for (name, file_bytes) in file_lengths {
         let replica = contents.replicas.get_mut(name.handle).expect("each file has been entered");
+        if replica.is_paged_out() {
+            continue;
+        }
         let began_in =
             replica.extents().first().filter(|first| first.position == 0).map(|first| first.segment);
         if !name.is_whole && last_lacking_table.is_some_and(|last| began_in.is_none_or(|began| began <= last))
@@ -259,8 +269,29 @@ impl Contents {
         Ok(newest)
     }
 
+    /// Moves the marked ones of `segments` to the shelf, and leaves each replica that has a list paged out.
+    fn find_shelf(&mut self, dir: &Path, entries: &[Entry], segments: &mut BTreeMap<u32, (SegmentId, u64)>) {
+        for Entry { name, .. } in entries {
+            let marked = name.strip_suffix(TENANTS).and_then(SegmentId::parse);
+            let listed =
+                name.strip_suffix(LIST).and_then(|handle| self.replicas.get_mut(handle.parse().ok()?));
+            if let Some(id) = marked
+                && let Some(&(_, bytes)) = segments.get(&id.number).filter(|(found, _)| *found == id)
+            {
+                runtime::cover("a start passes over a shelved segment");
+                segments.remove(&id.number);
+                self.log.insert_shelved(id, bytes);
+            } else if let Some(replica) = listed.filter(|it| !it.name.is_whole) {
+                replica.listing = Listing::PagedOut;
+                self.log.shelf.to_review.insert(replica.name.handle);
+            } else if marked.is_some() || name.contains(LIST) {
+                self.leftovers.push(dir.join(LOG).join(name));
+            }
+        }
+    }
+
     /// Returns the number of the last segment that lacks a table.
-    async fn find_extents(&mut self, dir: &Path) -> io::Result<Option<u32>> {
+    async fn find_extents(&mut self, dir: &Path, indexes: Indexes) -> io::Result<Option<u32>> {
         let entries = disk::list(&dir.join(LOG)).await?;
         let (mut segments, mut recycled) = (BTreeMap::new(), Vec::new());
         for entry in &entries {
@@ -285,6 +316,20 @@ impl Contents {
                     _ => {}
                 }
             }
+        }
+        // Without its record, only its extents show how long a replica is.
+        let mut listed =
+            entries.iter().filter_map(|it| self.replicas.get(it.name.strip_suffix(LIST)?.parse().ok()?));
+        let lacks_length = listed
+            .any(|it| it.name == ReplicaName::first(it.name.handle) && self.lengths.get(it.name.handle) == 0);
+        if lacks_length {
+            let is_of_shelf = |it: &&Entry| it.name.ends_with(TENANTS) || it.name.contains(LIST);
+            let mut names: Vec<_> = entries.iter().filter(is_of_shelf).map(|it| &it.name).collect();
+            // No segment may stay marked without the lists.
+            names.sort_by_key(|name| name.contains(LIST));
+            self.damaged_indexes.extend(names.into_iter().map(|name| dir.join(LOG).join(name)));
+        } else if indexes == Indexes::Unshelved {
+            self.find_shelf(dir, &entries, &mut segments);
         }
         let read_index = |(id, bytes)| {
             let dir = dir.to_owned();
@@ -321,7 +366,9 @@ impl Contents {
                 }
             }
             for (handle, extent) in recovered.unverifiable {
-                if let Some(replica) = self.replicas.get_mut(handle).filter(|it| !it.name.is_whole) {
+                if let Some(replica) =
+                    self.replicas.get_mut(handle).filter(|it| !it.name.is_whole && !it.is_paged_out())
+                {
                     replica.hidden_end = replica.hidden_end.max(extent.end());
                 }
             }

@@ -2,19 +2,23 @@
 
 mod appends;
 mod backoff;
+mod cache;
+mod drain_orders;
 mod free_files;
 mod health;
+mod medium;
 mod meter;
 mod news;
 mod queue;
 mod replicas;
 mod segments;
-mod short_run;
+mod shelf;
 #[cfg(test)]
 mod tests;
 mod watchdog;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::path::PathBuf;
 
 use protocol::{ChunkDigest, Handle, Version};
@@ -24,11 +28,14 @@ use runtime::disk::Space;
 use self::appends::Appends;
 pub use self::appends::{Append, Run};
 pub use self::backoff::Backoff;
+use self::cache::RunLimits;
+pub use self::drain_orders::{DrainOrder, RunReason};
+use self::medium::Medium;
 use self::meter::LoadMeter;
 pub use self::queue::{Class, Grant, Queue};
 pub use self::replicas::{Damage, Replica, Replicas, Verified};
-pub use self::segments::{DrainOrder, Log, Segment, Stage};
-use self::short_run::RunLimits;
+pub use self::segments::{Log, Segment, Stage};
+pub use self::shelf::Listing;
 use self::watchdog::Watchdog;
 pub use self::watchdog::{Access, Liveness, TICK_INTERVAL};
 use crate::append::GroupWrite;
@@ -93,6 +100,9 @@ pub struct State<W> {
     /// A replica that grows past this has the file for its lease's next chunk created, so that no append waits for that.
     busy_replica_bytes: u32,
     run_limits: RunLimits,
+    /// Runs are being drained, and appends are to wait for those before they overflow memory.
+    holds_appends_to_runs: bool,
+    pub medium: Medium,
     /// Replicas whose empty files are to be created, and those whose files are durable and have yet to be used.
     files_to_create: BTreeSet<Handle>,
     unused_files: BTreeSet<Handle>,
@@ -137,6 +147,7 @@ impl<W> State<W> {
         now: Instant,
     ) -> Self {
         Self {
+            medium: if log.shelf.is_empty() { Medium::default() } else { Medium::FLASH },
             identity,
             replicas,
             log,
@@ -150,7 +161,11 @@ impl<W> State<W> {
             started_group_count: 0,
             appended: Vec::new(),
             busy_replica_bytes: 4 * config.transfer_bytes as u32,
-            run_limits: RunLimits::new(config),
+            run_limits: RunLimits {
+                extent_bytes: config.short_extent_bytes(),
+                total_bytes: config.run_bytes.min(config.cache_bytes.saturating_mul(4)),
+            },
+            holds_appends_to_runs: false,
             files_to_create: BTreeSet::new(),
             unused_files: BTreeSet::new(),
             locked: BTreeSet::new(),
@@ -325,7 +340,8 @@ impl<W> State<W> {
 
     /// The next commit group, if one should be written now. This is the one place where appends are batched and ordered.
     pub fn poll_write(&mut self, now: Instant) -> Option<(GroupId, u64, GroupWrite)> {
-        let limit_bytes = self.queue.group_limit(self.appends.waiting_bytes(), now)?;
+        let limit_bytes =
+            self.queue.group_limit(self.appends.waiting_bytes(), now).filter(|_| !self.awaits_memory())?;
         // After a failed write, the next group must go to a new segment, which it does once that failure is confirmed.
         if self.groups.iter().any(|group| group.is_exclusive || group.result.is_some()) {
             return None;
@@ -369,6 +385,7 @@ impl<W> State<W> {
 
     fn confirm(&mut self, extents: &[(Handle, Extent)], now: Instant) {
         let (mut bytes, mut oldest) = (0, now);
+        let was_short_of_memory = self.is_short_of_memory();
         for &(handle, extent) in extents {
             let (mut digest, mut frames) = (None::<ChunkDigest>, Vec::new());
             while let Some(append) = self.appends.pop_durable(handle, extent.end()) {
@@ -390,11 +407,25 @@ impl<W> State<W> {
                 scanned_bytes: None,
                 expires: now + VERIFIED_LIFETIME,
             });
-            self.replicas.cache(handle, extent, frames, self.run_limits, now);
+            self.replicas.cache(handle, extent, frames, self.run_limits(), now);
             bytes += u64::from(extent.length);
             self.has_news |= self.appends.finish_closing(handle);
         }
+        self.has_news |= !was_short_of_memory && self.is_short_of_memory();
         self.meter.record(now, bytes, now - oldest);
+    }
+
+    /// These bytes of a locked replica's run are durable in its file. An extent that they end within stays in the run.
+    pub fn handle_run_drained(&mut self, handle: Handle, Range { start, end }: Range<u32>, now: Instant) {
+        let (replica, log) = self.locked_replica(handle);
+        replica.release_extents(|it| start <= it.position && it.end() <= end, log);
+        let kept = replica.extents().iter().find(|it| it.end() > end).map_or(u32::MAX, |it| it.position);
+        if let Some(run) = &mut replica.run {
+            run.drained_end = end;
+            run.began = now;
+        }
+        self.replicas.drop_run_before(handle, kept);
+        self.is_active = true;
     }
 
     pub fn tidy_log(&mut self, config: &Config, now: Instant) {
@@ -456,6 +487,9 @@ impl<W> State<W> {
     /// A cut that has waited for the lock is made now, unless a seal or a copy has settled the replica's length meanwhile.
     pub fn unlock(&mut self, handle: Handle) {
         self.locked.remove(&handle);
+        if let Some(replica) = self.replicas.get_mut(handle) {
+            replica.unlock_count = replica.unlock_count.wrapping_add(1);
+        }
         let is_settled = self.shrinking.remove(&handle);
         if let Some(position) = self.due_cuts.remove(&handle).filter(|_| !is_settled) {
             self.cut_torn_end(handle, position);
@@ -541,7 +575,7 @@ impl<W> State<W> {
 
     /// Whether a partial replica's file has all of its bytes, and will never need more.
     pub fn is_drained(&self, replica: &Replica) -> bool {
-        let is_in_file = !replica.name.is_whole && replica.extents().is_empty();
+        let is_in_file = !replica.name.is_whole && replica.extents().is_empty() && !replica.is_paged_out();
         is_in_file
             && !replica.may_be_short()
             && !replica.is_being_removed

@@ -52,6 +52,9 @@ const WINDOW_FACTOR_MAX: usize = 5;
 /// Nobody waits for a routine copy, so beside appends it gets a turn only while the window has less than this in flight.
 const REPAIR_WINDOW_FACTOR_MAX: usize = 2;
 const IDLE_WINDOW_FACTOR_MAX: usize = 32;
+/// How long one write of a run takes. Each costs a spinning disk two seeks besides, so shorter ones would fall behind.
+const RUN_TURN_TIME: Duration = Duration::from_millis(25);
+const RUN_FACTOR_MAX: usize = 16;
 
 /// What a read or a write is for, if it isn't an append.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +65,8 @@ pub enum Class {
     Tail,
     /// A seal, which such readers wait for.
     Seal,
+    /// The drain of a run from memory. It makes one request at a time, which may be longer than the window.
+    Run,
     /// Any other reader.
     Scan,
     Repair,
@@ -70,8 +75,8 @@ pub enum Class {
 }
 
 impl Class {
-    pub const ALL: [Self; 7] =
-        [Self::Rescue, Self::Tail, Self::Seal, Self::Scan, Self::Repair, Self::Drain, Self::Scrub];
+    pub const ALL: [Self; 8] =
+        [Self::Rescue, Self::Tail, Self::Seal, Self::Run, Self::Scan, Self::Repair, Self::Drain, Self::Scrub];
 
     /// Classes that are waiting together get bytes in inverse proportion to this.
     ///
@@ -80,6 +85,7 @@ impl Class {
         match self {
             Self::Seal if is_rescue_waiting => 16,
             Self::Rescue | Self::Tail | Self::Seal => 1,
+            Self::Run => 0,
             Self::Scan => 2,
             Self::Repair => 4,
             Self::Drain => 8,
@@ -144,6 +150,8 @@ impl SyncTime {
 
 pub struct Queue<W> {
     floor_bytes: usize,
+    /// Nothing may start, so that a read can be timed.
+    pub is_paused: bool,
     /// The bytes of each commit group in flight.
     groups: VecDeque<usize>,
     /// When the drive began on the first of those.
@@ -173,6 +181,7 @@ impl<W> Queue<W> {
         let first_guess = 4.0 * floor_bytes as f64 / GROUP_TIME_MIN.as_secs_f64();
         Self {
             floor_bytes,
+            is_paused: false,
             groups: VecDeque::new(),
             group_began: Instant::BOOT,
             group_rate: Rate(first_guess),
@@ -210,7 +219,7 @@ impl<W> Queue<W> {
 
     /// The size at which a commit group is full, if one should be written now.
     pub fn group_limit(&self, waiting_bytes: usize, now: Instant) -> Option<usize> {
-        if waiting_bytes == 0 || self.allowance.is_some_and(|bytes| bytes <= 0) {
+        if waiting_bytes == 0 || self.is_paused || self.allowance.is_some_and(|bytes| bytes <= 0) {
             return None;
         }
         if self.sync_time.is_stale(now) {
@@ -254,6 +263,10 @@ impl<W> Queue<W> {
                 self.bare_sync_time.record(sample, now);
             }
         }
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        self.groups.is_empty() && self.window_bytes_in_flight == 0
     }
 
     pub fn is_taking_appends(&self, now: Instant) -> bool {
@@ -309,7 +322,8 @@ impl<W> Queue<W> {
     pub fn poll_turn(&mut self, now: Instant) -> Option<(W, Grant)> {
         let waiting_classes =
             Class::ALL.into_iter().filter(|class| !self.waiting[*class as usize].is_empty());
-        let class = waiting_classes.min_by_key(|class| self.served[*class as usize])?;
+        let class =
+            waiting_classes.min_by_key(|class| self.served[*class as usize]).filter(|_| !self.is_paused)?;
         let factor_max = match class {
             _ if !self.is_taking_appends(now) => IDLE_WINDOW_FACTOR_MAX,
             Class::Repair => REPAIR_WINDOW_FACTOR_MAX,
@@ -319,8 +333,14 @@ impl<W> Queue<W> {
         let window_bytes = window_bytes.clamp(self.floor_bytes, factor_max * self.floor_bytes);
 
         let wanted_bytes = self.waiting[class as usize].front()?.1;
-        let bytes = wanted_bytes.min(window_bytes.saturating_sub(self.window_bytes_in_flight));
-        if bytes < wanted_bytes.min(self.floor_bytes.max(window_bytes / 3)) {
+        let bytes = wanted_bytes.min(match class {
+            Class::Run => self
+                .group_rate
+                .bytes_in(RUN_TURN_TIME)
+                .clamp(self.floor_bytes, RUN_FACTOR_MAX * self.floor_bytes),
+            _ => window_bytes.saturating_sub(self.window_bytes_in_flight),
+        });
+        if class != Class::Run && bytes < wanted_bytes.min(self.floor_bytes.max(window_bytes / 3)) {
             return None;
         }
         let (waiter, _) = self.waiting[class as usize].pop_front()?;
@@ -334,7 +354,12 @@ impl<W> Queue<W> {
         let in_flight_bytes = self.window_bytes_in_flight;
         Some((
             waiter,
-            Grant { bytes, in_flight_bytes, is_limited: 2 * in_flight_bytes > window_bytes, at: now },
+            Grant {
+                bytes,
+                in_flight_bytes,
+                is_limited: class != Class::Run && 2 * in_flight_bytes > window_bytes,
+                at: now,
+            },
         ))
     }
 

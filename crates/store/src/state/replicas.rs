@@ -1,24 +1,18 @@
 //! The table of the disk's replicas: where each one's bytes are, and what is known to be wrong with it.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::{ChunkDigest, ChunkIndex, Handle, LeaseId, Version};
 use runtime::Instant;
 
+use super::cache::{Cache, MemoryRun};
 use super::segments::Log;
-use super::short_run::{RunLimits, ShortRun};
+use super::shelf::Listing;
 use crate::layout::ReplicaName;
 use crate::log::Extent;
 use crate::span::{Place, Span};
-
-/// Recent bytes are dropped at this age, so that an idle server holds none.
-const CACHE_LIFETIME: Duration = Duration::from_secs(10);
-/// What it takes to keep one piece in memory, besides its bytes.
-const CACHE_OVERHEAD_BYTES: usize = 128;
 
 /// Why a replica is listed as damaged, from the weakest evidence to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,11 +54,18 @@ pub struct Replica {
     pub verified: Option<Verified>,
     /// How often damage has been noted in this chunk's replica, so that work which began before can tell.
     pub damage_count: u32,
-    /// In order of position. All the other bytes below `length` are in its file.
+    /// In order of position. All the other bytes below `length` are in its file, unless it is paged out.
     extents: Vec<Extent>,
     /// Its last bytes, each piece with its position.
-    recent: VecDeque<(u32, Bytes)>,
-    short_run: Option<Box<ShortRun>>,
+    pub(super) recent: VecDeque<(u32, Bytes)>,
+    pub run: Option<Box<MemoryRun>>,
+    /// How often it has been unlocked, so that work which lets go of the lock can tell whether anybody else has had it.
+    pub unlock_count: u32,
+    /// Its file is known to be at least this long, since extents have been drained up to here.
+    pub(super) drained_end: u32,
+    pub listing: Listing,
+    /// The numbers of the segments that may have its bytes, whether or not those are still live.
+    pub segments: Range<u32>,
 }
 
 impl Replica {
@@ -72,24 +73,26 @@ impl Replica {
         &self.extents
     }
 
-    pub fn has_recent_bytes(&self) -> bool {
-        !self.bytes_in_memory().is_empty()
+    pub fn is_paged_out(&self) -> bool {
+        self.listing == Listing::PagedOut
     }
 
-    /// The longer of the two stretches at its end that are in memory.
-    fn bytes_in_memory(&self) -> &VecDeque<(u32, Bytes)> {
-        let is_longer = |run: &&ShortRun| self.recent.front().is_none_or(|(start, _)| run.start() < *start);
-        self.short_run.as_deref().filter(is_longer).map_or(&self.recent, |run| &run.pieces)
+    /// Gives up its extents, which stay live.
+    pub(super) fn page_out(&mut self) -> Vec<Extent> {
+        self.listing = Listing::PagedOut;
+        std::mem::take(&mut self.extents)
     }
 
-    fn count_extents_from(&self, position: u32) -> usize {
-        self.extents.len() - self.extents.partition_point(|earlier| earlier.position < position)
+    /// Takes back an extent that was paged out, except for what a seal has cut off since.
+    pub(super) fn restore(&mut self, extent: Extent, log: &mut Log) {
+        if extent.position < self.length {
+            self.recover(extent.within(0..self.length), log);
+        }
     }
 
-    /// The bytes of its short run, each piece with its position. A seal may have cut some off since they were appended.
-    pub fn short_run(&self) -> VecDeque<(u32, Bytes)> {
-        let pieces = self.short_run.iter().flat_map(|run| &run.pieces).filter(|(at, _)| *at < self.length);
-        pieces.map(|(at, piece)| (*at, piece.slice(..piece.len().min((self.length - at) as usize)))).collect()
+    pub(super) fn note_segment(&mut self, number: u32) {
+        let start = if self.segments.is_empty() { number } else { self.segments.start.min(number) };
+        self.segments = start..self.segments.end.max(number + 1);
     }
 
     pub fn may_be_short(&self) -> bool {
@@ -119,6 +122,7 @@ impl Replica {
     fn insert(&mut self, at: usize, extent: Extent, log: &mut Log) {
         let begins_run = self.extents[..at].last().is_none_or(|earlier| earlier.segment != extent.segment);
         self.extents.insert(at, extent);
+        self.note_segment(extent.segment);
         log.add_live(extent);
         // It may also have come between two extents of another segment.
         for first in self.extents[at..].iter().take(2).filter(|_| begins_run) {
@@ -156,7 +160,10 @@ impl Replica {
 
     /// Lets go of the extents whose bytes are now durable in its file.
     pub fn release_extents(&mut self, is_drained: impl Fn(&Extent) -> bool, log: &mut Log) {
-        self.extents.extract_if(.., |extent| is_drained(extent)).for_each(|it| log.release(it));
+        for extent in self.extents.extract_if(.., |extent| is_drained(extent)) {
+            self.drained_end = self.drained_end.max(extent.end());
+            log.release(extent);
+        }
         self.extents.shrink_to(2 * self.extents.len());
     }
 
@@ -189,6 +196,7 @@ impl Replica {
 
     /// Where the bytes at these positions are. With `from_memory`, recent ones come from there.
     pub fn spans(&self, positions: Range<u32>, from_memory: bool, log: &Log) -> VecDeque<Span> {
+        assert!(!self.is_paged_out(), "a replica is paged in before it is read");
         let (handle, end) = (self.name.handle, positions.end.min(self.length));
         let recent = self.bytes_in_memory();
         let recent_start = recent.front().filter(|_| from_memory).map_or(end, |(start, _)| end.min(*start));
@@ -229,15 +237,11 @@ impl Replica {
 
 #[derive(Default)]
 pub struct Replicas {
-    table: BTreeMap<Handle, Replica>,
+    pub(super) table: BTreeMap<Handle, Replica>,
     damaged: BTreeMap<Handle, Damage>,
     /// A replica has joined or left `damaged` since that list was last saved.
     pub has_unsaved_damage: bool,
-    /// The pieces in all replicas' `recent`, oldest first, each with its size.
-    cached: VecDeque<(Handle, usize, Instant)>,
-    cached_bytes: usize,
-    /// The memory of all their short runs.
-    run_bytes: usize,
+    pub(super) cache: Cache,
     entered_count: u64,
 }
 
@@ -280,7 +284,11 @@ impl Replicas {
             damage_count,
             extents: Vec::new(),
             recent: VecDeque::new(),
-            short_run: None,
+            run: None,
+            unlock_count: 0,
+            drained_end: 0,
+            listing: Listing::Unlisted,
+            segments: 0..0,
         };
         self.table.insert(name.handle, replica);
     }
@@ -289,97 +297,15 @@ impl Replicas {
         self.has_unsaved_damage |= self.damaged.remove(&handle).is_some();
         self.drop_run_before(handle, u32::MAX);
         if let Some(replica) = self.table.remove(&handle) {
+            if replica.listing != Listing::Unlisted {
+                log.shelf.obsolete_lists.push((handle, replica.is_paged_out()));
+            }
             for extent in replica.extents {
                 log.release(extent);
                 log.get_mut(extent.segment).removed_bytes += u64::from(extent.length);
             }
-            log.note_removed(handle);
+            log.note_removed(handle, replica.segments);
         }
-    }
-
-    /// Keeps the frames of a replica's newest extent in memory. They join its short run, or else end it.
-    pub fn cache(
-        &mut self,
-        handle: Handle,
-        extent: Extent,
-        frames: Vec<Bytes>,
-        limits: RunLimits,
-        now: Instant,
-    ) {
-        let replica = self.table.get(&handle).expect("an open replica is listed");
-        let start = replica.short_run.as_ref().map_or(extent.position, |run| run.start());
-        let is_short =
-            (extent.end() - start) as usize <= replica.count_extents_from(start) * limits.extent_bytes;
-        let joins_run =
-            is_short && self.run_bytes + frames.iter().map(memory_of).sum::<usize>() <= limits.total_bytes;
-        if !joins_run {
-            self.drop_run_before(handle, u32::MAX);
-        }
-        let replica = self.table.get_mut(&handle).expect("an open replica is listed");
-        let mut position = extent.position;
-        for piece in frames.into_iter().filter(|piece| !piece.is_empty()) {
-            let (length, memory_bytes) = (piece.len(), memory_of(&piece));
-            if joins_run {
-                let run = replica
-                    .short_run
-                    .get_or_insert_with(|| Box::new(ShortRun { pieces: VecDeque::new(), grown: now }));
-                run.pieces.push_back((position, piece.clone()));
-                run.grown = now;
-                self.run_bytes += memory_bytes;
-            }
-            replica.recent.push_back((position, piece));
-            position += length as u32;
-            self.cached.push_back((handle, memory_bytes, now));
-            self.cached_bytes += memory_bytes;
-        }
-    }
-
-    /// Drops the pieces of a replica's short run that begin before `position`.
-    pub fn drop_run_before(&mut self, handle: Handle, position: u32) {
-        let Some(replica) = self.table.get_mut(&handle) else { return };
-        let Some(run) = &mut replica.short_run else { return };
-        while let Some((_, piece)) = run.pieces.pop_front_if(|(start, _)| *start < position) {
-            self.run_bytes -= memory_of(&piece);
-        }
-        replica.short_run.take_if(|run| run.pieces.is_empty());
-    }
-
-    /// The replicas whose short runs have `due_extents` or more, with the most first. Any other run is dropped once it
-    /// has stopped growing.
-    pub fn poll_short_runs(&mut self, due_extents: Option<usize>, now: Instant) -> Vec<Handle> {
-        let (mut due, mut expired) = (Vec::new(), Vec::new());
-        for (handle, replica) in &self.table {
-            let Some(run) = &replica.short_run else { continue };
-            let extent_count = replica.count_extents_from(run.start());
-            if due_extents.is_some_and(|due| extent_count >= due) {
-                due.push((Reverse(extent_count), *handle));
-            } else if now - run.grown > CACHE_LIFETIME {
-                expired.push(*handle);
-            }
-        }
-        expired.into_iter().for_each(|handle| self.drop_run_before(handle, u32::MAX));
-        due.sort_unstable();
-        due.into_iter().map(|(_, handle)| handle).collect()
-    }
-
-    /// Drops the oldest recent frames, and returns them so that they can be freed at leisure.
-    pub fn trim_cache(&mut self, bytes_max: usize, now: Instant) -> Vec<Bytes> {
-        let (mut dropped, bytes_max) = (Vec::new(), bytes_max.saturating_sub(self.run_bytes));
-        while let Some((handle, bytes, _)) = self
-            .cached
-            .pop_front_if(|(.., since)| self.cached_bytes > bytes_max || now - *since > CACHE_LIFETIME)
-        {
-            self.cached_bytes -= bytes;
-            let Some(replica) = self.table.get_mut(&handle) else { continue };
-            dropped.extend(replica.recent.pop_front().map(|(_, piece)| piece));
-            if replica.recent.is_empty() {
-                replica.recent.shrink_to_fit();
-            }
-        }
-        if self.cached.is_empty() {
-            self.cached.shrink_to_fit();
-        }
-        dropped
     }
 
     pub fn damaged(&self) -> impl Iterator<Item = Handle> {
@@ -415,8 +341,4 @@ impl Replicas {
         *damage = Damage::Unverifiable;
         Some(*handle)
     }
-}
-
-fn memory_of(piece: &Bytes) -> usize {
-    piece.len() + CACHE_OVERHEAD_BYTES
 }

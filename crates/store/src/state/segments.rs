@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use runtime::Instant;
 use super::Backoff;
 use super::appends::Run;
 use super::free_files::FreeFiles;
+use super::shelf::Shelf;
 use crate::Config;
 use crate::append::{GroupWrite, GroupWriter, Room};
 use crate::layout::SegmentId;
@@ -29,6 +31,8 @@ pub enum Stage {
     Open,
     Closed,
     Indexed,
+    /// It is on the shelf, so it may have live extents that aren't counted here.
+    Shelved,
     /// It may have extents that a bad sector hides, or that have been cut off, so it is neither indexed nor drained (S10).
     Incomplete,
 }
@@ -51,6 +55,8 @@ pub struct Segment {
     pub runs: Vec<(Handle, u32)>,
     pub closed: Instant,
     pub has_read_error: bool,
+    /// It has been taken off the shelf to be drained.
+    pub is_unshelved: bool,
     /// Why it was incomplete when it was last read.
     pub doubt: Option<Doubt>,
     /// Its file is a recycled one and still has old bytes, which have to be gone by then.
@@ -77,6 +83,7 @@ impl Segment {
             runs: Vec::new(),
             closed: now,
             has_read_error: false,
+            is_unshelved: false,
             doubt: None,
             old_bytes_due: None,
             writer: None,
@@ -100,7 +107,7 @@ impl Segment {
         (Table::group_bytes(table_bytes, self.live_bytes as usize) + LEAD_BYTES) as u64
     }
 
-    fn is_due_for_erasing(&self, config: &Config, now: Instant) -> bool {
+    pub fn is_due_for_erasing(&self, config: &Config, now: Instant) -> bool {
         self.has_removed_since.is_some_and(|since| now - since >= config.erase_delay)
     }
 
@@ -111,13 +118,6 @@ impl Segment {
     fn is_dead(&self) -> bool {
         self.is_settled() && self.live_extents == 0 && Arc::strong_count(&self.path) == 1
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DrainOrder {
-    pub segment: u32,
-    /// The log is over a limit, so appends may go no faster than the drain.
-    pub is_forced: bool,
 }
 
 pub struct Log {
@@ -134,8 +134,9 @@ pub struct Log {
     last_number: u32,
     /// Replicas that have been removed, each with the last segment that may still have its extents.
     removed: BTreeMap<Handle, u32>,
-    /// Some have been removed since the segments were last searched for them.
-    has_new_removals: bool,
+    /// The segments of those that have been removed since the last search for them.
+    new_removals: Vec<Range<u32>>,
+    pub shelf: Shelf,
     last_group: Instant,
     head_opened: Instant,
 }
@@ -152,7 +153,8 @@ impl Log {
             revision: 0,
             last_number: 0,
             removed: BTreeMap::new(),
-            has_new_removals: false,
+            new_removals: Vec::new(),
+            shelf: Shelf::default(),
             last_group: now,
             head_opened: now,
         }
@@ -173,6 +175,21 @@ impl Log {
     pub fn insert(&mut self, segment: Segment) {
         self.last_number = self.last_number.max(segment.id.number);
         self.segments.insert(segment.id.number, segment);
+    }
+
+    /// Enters a segment that a start has found on the shelf.
+    pub fn insert_shelved(&mut self, id: SegmentId, bytes: u64) {
+        self.last_number = self.last_number.max(id.number);
+        self.shelf.insert_marked(id, bytes);
+    }
+
+    /// Leaves a segment to the shelf alone.
+    pub fn forget(&mut self, number: u32) {
+        self.segments.remove(&number);
+    }
+
+    pub fn last_number(&self) -> u32 {
+        self.last_number
     }
 
     /// Numbers rise, so that a start knows which segment came first.
@@ -224,6 +241,7 @@ impl Log {
     }
 
     pub fn release(&mut self, extent: Extent) {
+        self.shelf.release(extent);
         let segment = self.get_mut(extent.segment);
         segment.live_bytes -= u64::from(extent.length);
         segment.live_extents -= 1;
@@ -231,14 +249,17 @@ impl Log {
         self.revision += u64::from(segment.live_extents == 0);
     }
 
-    pub fn note_removed(&mut self, handle: Handle) {
+    pub fn note_removed(&mut self, handle: Handle, segments: Range<u32>) {
         self.removed.insert(handle, self.last_number);
-        self.has_new_removals = true;
+        self.new_removals.push(segments);
     }
 
     /// Starts the clock of each segment that has come to hold bytes of a removed replica.
     pub fn find_removed_bytes(&mut self, now: Instant) {
-        if mem::take(&mut self.has_new_removals) {
+        if !self.new_removals.is_empty() {
+            mem::take(&mut self.new_removals)
+                .into_iter()
+                .for_each(|it| self.shelf.start_erase_clocks(it, now));
             for segment in self.segments.values_mut().filter(|it| it.has_removed_since.is_none()) {
                 let is_removed =
                     |(handle, _): &(Handle, u32)| self.removed.get(handle) >= Some(&segment.id.number);
@@ -387,37 +408,16 @@ impl Log {
 
     /// Whether the log is idle and has segments to drain, none of which would fit.
     pub fn lacks_room_to_drain(&self, config: &Config, free_bytes: u64, now: Instant) -> bool {
-        let live = self.all().filter(|segment| segment.is_settled() && segment.live_extents > 0);
-        self.is_idle(config, now) && live.map(|segment| segment.live_bytes).min() > Some(free_bytes)
+        self.is_idle(config, now)
+            && self.drainable().map(|segment| segment.live_bytes).min() > Some(free_bytes)
     }
 
-    /// The segment to drain next. `age_min` is how old one must be if the log is within its limits, or `None` if the disk
-    /// has no time to spare.
-    pub fn next_to_drain(
-        &self,
-        config: &Config,
-        free_bytes: u64,
-        age_min: Option<Duration>,
-        now: Instant,
-    ) -> Option<DrainOrder> {
-        let live = || self.all().filter(|segment| segment.is_settled() && segment.live_extents > 0);
-        let ready =
-            || live().filter(|segment| segment.backoff.retry_at <= now && segment.live_bytes <= free_bytes);
-        let live_share = |segment: &&Segment| segment.live_bytes * 16 / segment.bytes.max(1);
-        let (bytes, live_bytes, live_extents) = live().fold((0, 0, 0), |(bytes, live_bytes, extents), it| {
-            (bytes + it.bytes, live_bytes + it.live_bytes, extents + it.live_extents)
-        });
+    pub fn live_bytes(&self) -> u64 {
+        let unshelved = self.all().filter(|segment| segment.stage != Stage::Shelved);
+        unshelved.map(|segment| segment.live_bytes).sum::<u64>() + self.shelf.usage.1
+    }
 
-        let (segment, is_forced) = if live_extents > config.log_extents {
-            (ready().max_by_key(|segment| segment.live_extents)?, true)
-        } else if bytes > config.log_bytes || bytes.saturating_sub(live_bytes) > free_bytes {
-            (ready().min_by_key(live_share)?, true)
-        } else if let Some(due) = ready().find(|segment| segment.is_due_for_erasing(config, now)) {
-            (due, false)
-        } else {
-            let age_min = age_min?;
-            (ready().filter(|segment| now - segment.closed >= age_min).min_by_key(live_share)?, false)
-        };
-        Some(DrainOrder { segment: segment.id.number, is_forced })
+    pub fn drainable(&self) -> impl Iterator<Item = &Segment> {
+        self.all().filter(|segment| segment.is_settled() && segment.live_extents > 0)
     }
 }

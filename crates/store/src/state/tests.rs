@@ -99,8 +99,8 @@ fn the_drain_takes_the_segment_that_does_most_for_the_limit_that_the_log_is_over
         ("no room", 4800, 12, 399, Some(0), None),
     ] {
         let config = Config { log_bytes, log_extents, ..Config::default() };
-        let order = log.next_to_drain(&config, free_bytes, age_min.map(Duration::from_secs), now);
-        assert_eq!(order.map(|order| (order.segment, order.is_forced)), expected, "{case}");
+        let order = log.next_to_drain(&config, free_bytes, age_min.map(Duration::from_secs), false, now);
+        assert_eq!(order.map(|order| (order.segments[0], order.is_forced)), expected, "{case}");
     }
 }
 

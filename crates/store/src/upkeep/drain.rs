@@ -2,14 +2,12 @@
 //!
 //! A segment is read in order, and each replica's share of it is then verified and written as one run. The drain never
 //! waits for a replica's lock, since appends may be waiting for the drain.
-//!
-//! Runs of short extents don't wait for their segment. They are drained from memory, since each would cost a seek to read.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -24,84 +22,39 @@ use crate::log::Extent;
 use crate::read::{Share, read_shares};
 use crate::receive::Draft;
 use crate::state::{Access, Class, DrainOrder, Replica, Stage};
-use crate::{Config, StoreError, append, lengths, scan};
+use crate::{StoreError, append, lengths, scan};
 
 /// How many replicas' files may be being written at once, so that their syncs overlap.
 const CONCURRENT_REPLICAS: usize = 8;
 /// How many health checks pass, at the least, before a segment that couldn't be emptied is tried again.
 pub const RETRY_CHECKS: u32 = 10;
-/// A round of short runs may take this fraction of the time since the last one, which bounds what they cost appends.
-const ROUND_DIVISOR: u32 = 3;
 
 /// Drains segments whenever the log calls for it, for as long as the store is open.
 pub async fn run(disk: Arc<Disk>) {
-    let mut last_round = runtime::now();
     loop {
         let poll = |state: &mut State| {
-            let now = runtime::now();
-            let age_min = match state.log.is_idle(&disk.config, now) {
-                true => Some(Duration::ZERO),
-                false => (!state.queue.has_backlog(now)).then_some(disk.config.drain_delay),
-            };
-            // Readers wait for a seal, which has its replica locked. After a restart, that may take all of the disk's time.
-            let age_min = age_min.filter(|_| state.locked.is_empty());
-            let order = state.log.next_to_drain(&disk.config, state.space.free_bytes, age_min, now);
-            order.filter(|_| !state.has_failed())
+            state.next_to_drain(&disk.config, runtime::now()).filter(|_| !state.has_failed())
         };
         // Appends stay held from one forced drain to the next, or the log would grow by what they take in between.
         let order = poll(&mut disk.state());
-        disk.state().queue.hold_appends_to_drain(order.is_some_and(|order| order.is_forced));
+        disk.state().queue.hold_appends_to_drain(order.as_ref().is_some_and(|order| order.is_forced));
         append::submit(&disk);
-        if let Some(DrainOrder { segment, is_forced }) = order {
-            if is_forced {
+        if let Some(order) = order {
+            if order.is_forced {
                 runtime::cover("a drain holds up appends");
             }
-            let _ = drain_segment(&disk, segment, if is_forced { Class::Tail } else { Class::Drain }).await;
+            let _ = drain_segments(&disk, order).await;
         } else if runtime::timeout(disk.config.idle_timeout, disk.until_log_work(poll)).await.is_ok() {
             continue;
         }
-        let is_forced = order.is_some_and(|order| order.is_forced);
-        let due = due_short_runs(&mut disk.state(), &disk.config, is_forced);
-        drain_short_runs(&disk, due, last_round.elapsed() / ROUND_DIVISOR).await;
-        last_round = runtime::now();
         rename_drained_replicas(&disk).await;
-    }
-}
-
-/// The replicas whose short runs are to be drained now. It also drops the runs that have stopped growing.
-fn due_short_runs(state: &mut State, config: &Config, is_drain_forced: bool) -> Vec<Handle> {
-    // This frees no segment, so it must leave the room that draining one takes.
-    let has_room = state.check_writable().is_ok() && state.space.free_bytes > 2 * state.log.segment_bytes;
-    // Appends that are held for a forced drain would have to wait for this too.
-    let may_drain = has_room && !is_drain_forced;
-    state.replicas.poll_short_runs(may_drain.then_some(config.run_extents), runtime::now())
-}
-
-/// Drains the short runs that are due, one at a time, for as long as is allowed. Unlike segments, they are drained even while
-/// appends are queueing, since that is when they would stay in the log for longest.
-async fn drain_short_runs(disk: &Arc<Disk>, due: Vec<Handle>, time_allowed: Duration) {
-    let began = runtime::now();
-    for handle in due.into_iter().take_while(|_| began.elapsed() <= time_allowed) {
-        let share = disk
-            .state()
-            .replicas
-            .get(handle)
-            .map(|it| Share { generation: it.generation, pieces: it.short_run() });
-        let Some(share) = share else { continue };
-        let (Some((start, _)), Some((last, piece))) = (share.pieces.front(), share.pieces.back()) else {
-            continue;
-        };
-        let (start, end) = (*start, last + piece.len() as u32);
-        runtime::cover("short extents are drained from memory");
-        let is_in_share = move |extent: &Extent| start <= extent.position && extent.end() <= end;
-        // What this leaves in the log is drained with its segment.
-        let _ = drain_share(disk, Class::Drain, handle, share, is_in_share).await;
-        disk.change(|state| state.replicas.drop_run_before(handle, end));
     }
 }
 
 /// Drains all that has been appended so far, except what follows a gap.
 pub async fn drain_all(disk: Arc<Disk>) -> Result<(), StoreError> {
+    let _alone = disk.changing_shelf.lock().await;
+    super::shelve::unshelve_all(&disk).await?;
     let segments: Vec<_> = disk.change(|state| {
         state.log.close_head(runtime::now());
         state.log.all().filter(|segment| segment.live_bytes > 0).map(|segment| segment.id.number).collect()
@@ -116,7 +69,8 @@ pub async fn drain_all(disk: Arc<Disk>) -> Result<(), StoreError> {
             (!segment.is_being_written() && state.locked.is_empty()).then_some(has_bytes)
         };
         while disk.until(is_drainable).await {
-            drain_segment(&disk, number, Class::Drain).await?;
+            drain_segments(&disk, DrainOrder { segments: vec![number], is_forced: false, credit_factor: 1 })
+                .await?;
         }
     }
     rename_drained_replicas(&disk).await;
@@ -124,46 +78,78 @@ pub async fn drain_all(disk: Arc<Disk>) -> Result<(), StoreError> {
 }
 
 /// Whatever is locked, or can't be read or written, stays in the log, and the rest is drained all the same.
-async fn drain_segment(disk: &Arc<Disk>, number: u32, class: Class) -> Result<(), StoreError> {
-    let _pinned = match disk.state().log.get(number) {
-        None => return Ok(()),
-        Some(segment) if segment.stage == Stage::Incomplete => return Err(scan::hidden_frames(disk)),
-        Some(segment) => segment.path.clone(),
+async fn drain_segments(disk: &Arc<Disk>, order: DrainOrder) -> Result<(), StoreError> {
+    let _pinned = {
+        let state = disk.state();
+        let segments = || order.segments.iter().filter_map(|number| state.log.get(*number));
+        if segments().any(|segment| segment.stage == Stage::Incomplete) {
+            return Err(scan::hidden_frames(disk));
+        }
+        Vec::from_iter(segments().map(|segment| segment.path.clone()))
     };
     let began = runtime::now();
-    let chooses =
-        |state: &State, it: &Replica| !state.locked.contains(&it.name.handle) && !it.has_gap_before(number);
-    let (shares, mut outcome) = read_shares(disk, number, class, chooses, |it| note_progress(disk, it)).await;
-    let is_in_share = move |extent: &Extent| extent.segment == number;
-    let writes =
-        stream::iter(shares).map(|(handle, share)| drain_share(disk, class, handle, share, is_in_share));
+    let (mut shares, mut outcome) = (BTreeMap::<Handle, Share>::new(), Ok(()));
+    for &number in &order.segments {
+        let chooses = |state: &State, it: &Replica| {
+            !state.locked.contains(&it.name.handle) && !it.has_gap_before(number)
+        };
+        let (read, result) =
+            read_shares(disk, number, class_of(&order), chooses, |it| note_progress(disk, &order, it)).await;
+        outcome = outcome.and(result);
+        for (handle, Share { generation, pieces }) in read {
+            shares
+                .entry(handle)
+                .or_insert(Share { generation, pieces: VecDeque::new() })
+                .pieces
+                .extend(pieces);
+        }
+    }
+    let writes = stream::iter(shares).map(|(handle, share)| drain_share(disk, &order, handle, share));
     let mut writes = writes.buffer_unordered(CONCURRENT_REPLICAS);
     while let Some(written) = writes.next().await {
         outcome = outcome.and(written);
     }
     disk.change(|state| {
-        if outcome == Err(StoreError::Full) {
-            // This segment is finished once there is room. Beginning others would use that room up, and free none.
-            state.space.free_bytes = 0;
-        } else {
-            state.log.get_mut(number).backoff.note_try(
-                began,
-                disk.config.check_interval * RETRY_CHECKS,
-                runtime::now(),
-            );
-        }
         state.is_active = true;
+        if outcome == Err(StoreError::Full) {
+            // These segments are finished once there is room. Beginning others would use that room up, and free none.
+            state.space.free_bytes = 0;
+            return;
+        }
+        for &number in &order.segments {
+            if state.log.get(number).is_some() {
+                let rest = disk.config.check_interval * RETRY_CHECKS;
+                state.log.get_mut(number).backoff.note_try(began, rest, runtime::now());
+            }
+        }
     });
     outcome
 }
 
+fn class_of(order: &DrainOrder) -> Class {
+    if order.is_forced { Class::Tail } else { Class::Drain }
+}
+
+/// The stretches of consecutive bytes in a share, in order of position.
+fn stretches_of(share: &Share) -> Vec<Range<u32>> {
+    let mut stretches: Vec<_> = share.pieces.iter().map(|(at, piece)| *at..at + piece.len() as u32).collect();
+    stretches.sort_unstable_by_key(|it| it.start);
+    stretches.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
+    stretches
+}
+
 async fn drain_share(
     disk: &Arc<Disk>,
-    class: Class,
+    order: &DrainOrder,
     handle: Handle,
     share: Share,
-    is_in_share: impl Fn(&Extent) -> bool + Copy + Send + 'static,
 ) -> Result<(), StoreError> {
+    let (class, stretches) = (class_of(order), Arc::new(stretches_of(&share)));
+    if !order.is_forced && disk.state().is_short_of_memory() {
+        // A run that overflows memory would cost as much as this share does.
+        let relieved = disk.until(|state| (!state.is_short_of_memory() || state.writes_once()).then_some(()));
+        let _ = runtime::timeout(disk.config.check_interval, relieved).await;
+    }
     let verifying = async move { (verify(handle, &share), share) };
     let (verified, Share { generation, mut pieces }) = runtime::on_disk_thread(verifying).await;
     // It may be the read that was bad, so the bytes stay in the log. If the replica is still listed as damaged at the
@@ -177,7 +163,7 @@ async fn drain_share(
         let wanted_bytes = pieces.iter().map(|(_, piece)| piece.len()).sum();
         let begin = |granted_bytes| {
             let (disk, runs) = (disk.clone(), take_front(&mut pieces, granted_bytes));
-            let is_last = pieces.is_empty();
+            let (is_last, stretches) = (pieces.is_empty(), stretches.clone());
             // The replica is locked only while a turn lasts, so that a seal waits for neither the queue nor the whole share.
             async move {
                 let _guard = disk.try_lock(handle)?;
@@ -187,7 +173,12 @@ async fn drain_share(
                 if written.is_ok() && is_last {
                     let mut state = disk.state();
                     let (replica, log) = state.locked_replica(handle);
+                    let is_in_share = |extent: &Extent| {
+                        let stretch = stretches.get(stretches.partition_point(|it| it.end < extent.end()));
+                        stretch.is_some_and(|it| it.start <= extent.position)
+                    };
                     replica.release_extents(is_in_share, log);
+                    state.replicas.drop_run_before(handle, stretches.last().map_or(0, |last| last.end));
                 }
                 Some(written)
             }
@@ -195,7 +186,7 @@ async fn drain_share(
         match disk.transfer(class, Access::Write, wanted_bytes, begin).await {
             Some(Ok(bytes)) => {
                 disk.state().drained_bytes_total += bytes as u64;
-                note_progress(disk, bytes);
+                note_progress(disk, order, bytes);
             }
             Some(Err(error)) if is_out_of_space(&error) => return Err(disk.write_failed(&error)),
             // A write beside a bad sector fails as a read of it does.
@@ -253,7 +244,7 @@ pub fn verify(handle: Handle, share: &Share) -> Result<(), StoreError> {
 }
 
 /// Takes up to `bytes` from the front of a share, as runs of consecutive pieces, each with its position.
-fn take_front(pieces: &mut VecDeque<(u32, Bytes)>, mut bytes: usize) -> Vec<(u32, Vec<Bytes>)> {
+pub fn take_front(pieces: &mut VecDeque<(u32, Bytes)>, mut bytes: usize) -> Vec<(u32, Vec<Bytes>)> {
     let (mut runs, mut end): (Vec<(u32, Vec<Bytes>)>, _) = (Vec::new(), None);
     while bytes > 0
         && let Some((position, piece)) = pieces.front_mut()
@@ -281,13 +272,13 @@ async fn write_and_sync(path: PathBuf, runs: Vec<(u32, Vec<Bytes>)>) -> io::Resu
 }
 
 /// A byte has been drained once it has been both read and written, so each counts for half.
-fn note_progress(disk: &Arc<Disk>, transferred_bytes: usize) {
-    disk.state().queue.note_drained(transferred_bytes.div_ceil(2));
+fn note_progress(disk: &Arc<Disk>, order: &DrainOrder, transferred_bytes: usize) {
+    disk.state().queue.note_drained(transferred_bytes.div_ceil(2) * order.credit_factor);
     append::submit(disk);
 }
 
 /// Marks the files that have all of their replicas' bytes as whole. The rename needs no sync, since either name is true.
-async fn rename_drained_replicas(disk: &Arc<Disk>) {
+pub async fn rename_drained_replicas(disk: &Arc<Disk>) {
     let handles: Vec<_> = {
         let state = disk.state();
         state.replicas.all().filter(|it| state.is_drained(it)).map(|it| it.name.handle).collect()
@@ -307,10 +298,10 @@ async fn rename_drained_replicas(disk: &Arc<Disk>) {
             return;
         }
         let name = drained(&disk.state(), guard.handle);
-        if let Some(name) = name
-            && disk.rename(&guard, ReplicaName { is_whole: true, ..name }).await.is_err()
-        {
+        let Some(name) = name else { continue };
+        if disk.rename(&guard, ReplicaName { is_whole: true, ..name }).await.is_err() {
             return;
         }
+        disk.state().discard_list(guard.handle);
     }
 }

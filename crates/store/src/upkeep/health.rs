@@ -215,7 +215,7 @@ fn written_reserve_bytes(disk: &Disk) -> u64 {
 /// Freeing a segment takes as much room as it has live bytes.
 fn drain_reserve_bytes(disk: &Disk) -> u64 {
     let log = &disk.state().log;
-    log.all().map(|segment| segment.live_bytes).sum::<u64>().min(log.segment_bytes)
+    log.live_bytes().min(log.segment_bytes)
 }
 
 fn reserve_bytes(disk: &Disk) -> u64 {

@@ -2,5 +2,8 @@
 
 pub mod compact;
 pub mod drain;
+pub mod drain_runs;
 pub mod health;
 pub mod scrub_place;
+pub mod seek_probe;
+pub mod shelve;

@@ -213,7 +213,7 @@ fn steady_appends_are_drained_once_they_are_old() {
         for frame in 0..200 {
             sample.append(&store, frame).await.unwrap();
             let drained_frames = disk.read(partial_path(&sample)).unwrap().len() / 10_048;
-            assert!((frame.saturating_sub(130)..=frame.saturating_sub(55)).contains(&drained_frames));
+            assert!(drained_frames >= frame.saturating_sub(65) && (drained_frames == 0 || frame > 55));
             runtime::sleep(Duration::from_secs(1)).await;
         }
     });

@@ -76,7 +76,7 @@ fn a_quiet_files_append_goes_before_a_flood_that_was_queued_first() {
 #[test]
 fn a_tail_is_served_from_memory_and_what_is_older_from_the_disk() {
     in_a_process(async |disk| {
-        let store = open_with(Config { cache_bytes: 10_000, ..Config::default() }).await;
+        let store = open_with(Config { cache_bytes: 10_000, run_bytes: 5000, ..Config::default() }).await;
         let sample = Sample::new(0, [1000; 50]);
         let before = disk.bytes_read();
         for (frame, bytes) in sample.frames.iter().enumerate() {

@@ -55,7 +55,6 @@ fn small_records_take_few_reads_once_they_have_left_memory() {
             runtime::sleep(SECOND / 50).await;
         }
         keep_busy(&store, 2, 15).await;
-        assert_eq!(disk.read(partial_path(&busy)).unwrap(), [], "long extents wait for their segment");
         let before = disk.reads();
         assert!(quiet.read(&store, LEASED).await.unwrap() == quiet.bytes(RECORDS));
         let reads = disk.reads() - before;

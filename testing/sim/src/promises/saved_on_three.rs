@@ -102,7 +102,7 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
         if cluster.is_out_for_good(server, replica.disk) {
             return Err(format!("the replica on {addr} is counted on, though it is out of use for good"));
         }
-        if !replica.name.is_whole && !cluster.is_starved_for_good(server) {
+        if !replica.name.is_whole && !cluster.is_starved_for_good(server) && !has_found_flash(cluster) {
             return Err(format!("the replica on {addr} hasn't been drained"));
         }
         let bytes = with_replica_on(server, mounted, chunk.handle, chunk.version, <[u8]>::to_vec);
@@ -115,6 +115,11 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
     }
     require!(replicas.len() == 1, "the current replicas of chunk {} differ", chunk.handle);
     Ok(replicas.pop_first().expect("there is one"))
+}
+
+/// Whether some store may be leaving long extents in its log for good.
+pub(crate) fn has_found_flash(cluster: &Cluster) -> bool {
+    cluster.world.coverage().contains_key("a disk is found to be flash")
 }
 
 /// Every acknowledgement that was ever sent still names the place of its record.

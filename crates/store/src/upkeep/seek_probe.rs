@@ -1,0 +1,82 @@
+//! Timing reads of the log, to find out whether the disk is flash.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use runtime::disk::Mode;
+
+use crate::disk::{Disk, State};
+use crate::span::{self, PinnedSegment};
+use crate::state::Access;
+use crate::{Config, append};
+
+/// The longest that a probe holds up the disk's other work, first for that to end, and then for its own reads.
+const PAUSE_MAX: Duration = Duration::from_millis(25);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// After each probe the disk is left alone for this many times as long: at first, and then if its reads show nothing.
+const EARLY_REST_FACTOR: u32 = 8;
+const LATE_REST_FACTOR: u32 = 200;
+const EARLY_PROBES: u64 = 32;
+/// How many health checks pass between the probes of a disk whose kind is known.
+const CHECKS_BETWEEN_PROBES: u32 = 30;
+
+pub async fn run(disk: Arc<Disk>) {
+    for count in 0.. {
+        let (segment, offset) = disk.until_log_work(|state| choose_block(state, &disk.config)).await;
+        let began = runtime::now();
+        // A reader or the scrubber reports a bad sector, with the replica that it harms.
+        if let Ok((first, second)) = probe(&disk, segment, offset).await {
+            let mut state = disk.state();
+            let was_flash = state.medium.is_flash();
+            state.medium.record(first, second);
+            if state.medium.is_flash() != was_flash {
+                runtime::cover("a disk is found to be flash");
+                tracing::info!(dir = %disk.dir.display(), is_flash = !was_flash, "timed reads show what kind of disk this is");
+            }
+        }
+        let rest = match disk.state().medium.is_certain() {
+            true => disk.config.check_interval * CHECKS_BETWEEN_PROBES,
+            false => {
+                began.elapsed() * if count < EARLY_PROBES { EARLY_REST_FACTOR } else { LATE_REST_FACTOR }
+            }
+        };
+        runtime::sleep(rest).await;
+    }
+}
+
+/// The disk's kind matters only once it has a segment that flash would keep. Of those, the drive has cached the older ones least.
+fn choose_block(state: &State, config: &Config) -> Option<(PinnedSegment, u64)> {
+    let kept =
+        state.log.drainable().filter(|it| state.may_write_once() && state.log.is_worth_keeping(it, config));
+    let kept: Vec<_> = kept.collect();
+    kept.first()?;
+    let segment = kept[runtime::random() as usize % kept.len().div_ceil(2)];
+    // A segment is written from its start, so this isn't in a hole.
+    Some((segment.path.clone(), runtime::random() % segment.live_bytes))
+}
+
+/// Reads a block twice, with nothing else of ours on the drive.
+async fn probe(disk: &Arc<Disk>, segment: PinnedSegment, offset: u64) -> io::Result<(Duration, Duration)> {
+    let file = span::open_for_reading(&segment, Mode::ReadDirect).await?;
+    let began = runtime::now();
+    disk.state().queue.is_paused = true;
+    while !disk.state().queue.is_quiet() && began.elapsed() < PAUSE_MAX {
+        runtime::sleep(POLL_INTERVAL).await;
+    }
+    let reading = runtime::on_disk_thread(async move {
+        let began = runtime::now();
+        file.read_at(offset, 1).await?;
+        let between = runtime::now();
+        file.read_at(offset, 1).await.map(|_| (between - began, between.elapsed()))
+    });
+    let mut reading = std::pin::pin!(disk.watch(Access::Read, reading));
+    let in_time = runtime::timeout(PAUSE_MAX, &mut reading).await;
+    disk.state().queue.is_paused = false;
+    append::submit(disk);
+    disk.give_turns();
+    match in_time {
+        Ok(times) => times,
+        Err(_) => reading.await,
+    }
+}
