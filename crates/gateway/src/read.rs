@@ -280,6 +280,8 @@ impl Pieces {
                             if let Some(line) = self.report(skipped) {
                                 return Ok(Some(line.into_bytes()));
                             }
+                            // One read can hold a thousand such packs, and each takes milliseconds to try.
+                            tokio::task::yield_now().await;
                         }
                         record => break record?,
                     },

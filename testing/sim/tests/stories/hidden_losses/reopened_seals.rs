@@ -401,6 +401,29 @@ fn a_reader_from_a_bare_offset_drops_no_record_for_a_copy_that_was_put_back_befo
 }
 
 #[test]
+fn a_catch_up_can_stop_and_resume_within_a_pack() {
+    for (are_resent, before, after) in [(true, "abcdz", ""), (false, "abz", "cd")] {
+        let mut settings = Settings::plain(CHUNK_BYTES);
+        settings.client.pack_bytes = 256 << 10;
+        tell_on(settings, async move |cluster, client| {
+            let late = cut_with_letters_in_flight(cluster, &client, "cd", are_resent).await;
+            append(cluster, &client, "z").await;
+            let cursor = expect(&client, ReadOptions::default(), before).await;
+            late.mount().await;
+            assert_eq!(one_at_a_time(&client, cursor, false).await.0, after);
+            expect_by_number(&client, &format!("{before}{after}")).await;
+
+            let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+            let mut offsets = Vec::new();
+            while let Some(record) = reader.next().await.unwrap() {
+                offsets.push(record.offset);
+            }
+            assert_eq!(offsets[2] + 1, offsets[3], "the letters weren't in one pack");
+        });
+    }
+}
+
+#[test]
 fn a_follower_that_waits_for_seals_gets_a_dead_writers_last_records_and_no_error() {
     tell(async |cluster, client| {
         let late = cut_with_letters_in_flight(cluster, &client, "cd", false).await;
