@@ -19,6 +19,9 @@ Every stage of the reader assumed that a record starts a frame, and the stages s
 The plan was to judge duplicates by frame, since a resend is the same pack. That is wrong for a reader that has had half a pack. If the pack was provisional and a second seal cuts it, the resend is half
 duplicate and half new. So resent packs, which are rare, go through the filter a record at a time, and the filter's rules didn't change. Other packs go through whole.
 
+The filter used to forget a writer's runs of sequence numbers that were more than 16,384 below its highest, since no writer had more records outstanding. That limit now counts packs, so the filter keeps the highest 16,384 runs instead.
+Otherwise a writer with over 16 gaps among its outstanding packs could have had a resend delivered twice.
+
 A cursor within a pack could have been an ordinary offset that isn't a frame boundary, with no new field. But resuming from such an offset reads its chunk from the start, which is up to 64 MiB for each page of a gateway's reply.
 So the text gains a field `-p`, with the record's index in its pack. It is left out when the index is 0, so the previous release's cursors are unchanged.
 

@@ -165,6 +165,10 @@ impl Client {
 
     /// The path itself if it is a file's, and otherwise the paths of all the files beneath it, in order.
     pub async fn files_at(&self, path: &str) -> Result<Vec<String>, Error> {
+        match self.open(path, false).await {
+            Err(Error::IsADirectory(_)) => {}
+            opened => return opened.map(|_| vec![path.to_owned()]),
+        }
         if let Some(name) = &self.snapshot {
             return Ok(self
                 .list_snapshot_files(path, name)

@@ -3,13 +3,14 @@
 use protocol::Sequence;
 use protocol::messages::data::MAX_OUTSTANDING_RECORDS;
 
-/// A set keeps this many of its highest runs whatever their numbers.
-const RUNS_KEPT: usize = 16;
+/// A set's runs beyond this many count against its reader's limit.
+const RUNS_FREE: usize = 16;
 
 /// The runs of consecutive numbers, each as its first and its last. They are in order, and no two touch.
 ///
 /// It holds no number that wasn't inserted. A later record is no proof of an earlier one, whose copy may be gone. It
-/// forgets only numbers that are too far below its highest to be outstanding, which no writer resends (S8).
+/// forgets only a run that has too many others above it to be outstanding, which no writer resends (S8). How far below them it
+/// is says nothing, since a pack of any length counts as one outstanding record.
 #[derive(Default)]
 pub struct SequenceSet(Vec<(u64, u64)>);
 
@@ -27,7 +28,7 @@ impl SequenceSet {
 
     /// How many runs it has beyond those that any set may have.
     pub fn extra_runs(&self) -> usize {
-        self.0.len().saturating_sub(RUNS_KEPT)
+        self.0.len().saturating_sub(RUNS_FREE)
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -45,8 +46,16 @@ impl SequenceSet {
             self.0[touched.clone()].iter().fold(new, |all, run| (all.0.min(run.0), all.1.max(run.1)));
         self.0.splice(touched, [joined]);
 
-        let highest = self.0.last().map_or(0, |run| run.1);
-        let settled = self.0.partition_point(|run| highest - run.1 > MAX_OUTSTANDING_RECORDS);
-        self.0.drain(..settled.min(self.extra_runs()));
+        self.0.drain(..self.0.len().saturating_sub(MAX_OUTSTANDING_RECORDS as usize));
     }
+}
+
+#[test]
+fn a_set_remembers_every_pack_that_may_be_outstanding_and_no_more() {
+    let mut set = SequenceSet::default();
+    for pack in 0..=MAX_OUTSTANDING_RECORDS {
+        assert_eq!(set.contains(Sequence(0)), pack > 0);
+        set.insert(Sequence(pack * 10_000), Sequence(pack * 10_000 + 5000));
+    }
+    assert!(!set.contains(Sequence(0)));
 }
