@@ -33,11 +33,25 @@ The pattern comes from the segment's number and not from its salt, since a write
 
 A writer who makes a different sector with the same CRC gains nothing: that checksum is struck out too, and at worst a power cut then passes for damage.
 
+## What it gains
+
+Six servers shared one virtual SSD of an idle machine with 32 cores. They took 600 MB/s on 12 even files, with followers, chunks of 4 MiB and retention of 2 s, so segments died without a drain. Each run measured 8 s, and the runs alternated.
+The second build also had [the hash tables](the-cost-of-a-batch.md), whose gain is too small to measure.
+
+| | Before | After |
+|---|---|---|
+| p50, ms | 25, 183, 553 | 8.5, 7.1, 9.1 |
+| p99, ms | 221, 772, 2,847 | 36, 18, 32 |
+| Device bytes for each byte appended | 3.04, 3.03, 2.99 | 3.06, 3.07, 3.06 |
+| Servers' CPU, s/GB | 12.1, 9.8, 9.4 | 14.6, 14.3, 14.1 |
+
+The CPU rose. Groups that finish sooner are shorter and more numerous, which probably explains most of that: the old build too used least when it was furthest behind. In a short profile on a busy machine, all CRCs together took 2.5%, and waking threads over 20%.
+
 ## Tests
 
     cargo test --workspace --test store -- recycling log_model log_crashes
 
-The model appends zeros, one repeated word and varied bytes over each other, while the level rises, writes fail, the power is cut and sectors are damaged. Three mutants undo the two rules above and the sync of the checksums.
+The model appends zeros, one repeated word and varied bytes over each other, while the level rises, writes fail, the power is cut and sectors are damaged. It passed 6,000 seeds. Three mutants undo the two rules above and the sync of the checksums.
 
 ## What is left
 

@@ -4,48 +4,50 @@
 //! holder gets half, and busy or stuck ones always leave some for a quiet one. Which frames reach the disk first is
 //! the store's decision.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
+use std::hash::Hash;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 /// Below the ceiling, a holder never waits while it has less than this fraction of the whole, though others are stuck.
 const GUARANTEED_PARTS: usize = 128;
 
 /// Credits in bytes, which are shared between holders of type `K`.
-pub(crate) struct Credits<K: Ord + Copy>(Mutex<Ledger<K>>);
+pub(crate) struct Credits<K: Ord + Copy + Hash>(Mutex<Ledger<K>>);
 
-struct Ledger<K: Ord + Copy> {
+struct Ledger<K: Ord + Copy + Hash> {
     capacity: usize,
     /// While this much is held, nobody is given more.
     ceiling: usize,
     held: usize,
-    accounts: BTreeMap<K, Account<K>>,
+    accounts: FxHashMap<K, Account<K>>,
     /// The holders that are waiting, by how much they hold and then by ticket. The first is the next to be given more.
     line: BTreeSet<(usize, u64, K)>,
     tickets: u64,
 }
 
-struct Account<K: Ord + Copy> {
+struct Account<K: Ord + Copy + Hash> {
     held: usize,
     waiting: VecDeque<Waiter<K>>,
 }
 
-struct Waiter<K: Ord + Copy> {
+struct Waiter<K: Ord + Copy + Hash> {
     ticket: u64,
     bytes: usize,
     granted: oneshot::Sender<Credit<K>>,
 }
 
 /// It is given back when it is dropped.
-pub(crate) struct Credit<K: Ord + Copy> {
+pub(crate) struct Credit<K: Ord + Copy + Hash> {
     credits: Arc<Credits<K>>,
     holder: K,
     bytes: usize,
 }
 
-impl<K: Ord + Copy> Credits<K> {
+impl<K: Ord + Copy + Hash> Credits<K> {
     /// For a few holders, each of which keeps its guarantee whatever the others hold.
     pub fn new(capacity: usize) -> Arc<Self> {
         Self::with_ceiling(capacity, usize::MAX)
@@ -61,7 +63,7 @@ impl<K: Ord + Copy> Credits<K> {
             capacity,
             ceiling,
             held: 0,
-            accounts: BTreeMap::new(),
+            accounts: FxHashMap::default(),
             line: BTreeSet::new(),
             tickets: 0,
         })))
@@ -96,7 +98,7 @@ impl<K: Ord + Copy> Credits<K> {
     }
 }
 
-impl<K: Ord + Copy> Ledger<K> {
+impl<K: Ord + Copy + Hash> Ledger<K> {
     fn threshold(&self) -> usize {
         if self.held >= self.ceiling {
             return 0;
@@ -123,7 +125,7 @@ impl<K: Ord + Copy> Ledger<K> {
     }
 }
 
-impl<K: Ord + Copy> Drop for Credit<K> {
+impl<K: Ord + Copy + Hash> Drop for Credit<K> {
     fn drop(&mut self) {
         let mut grants = Vec::new();
         let mut ledger = self.credits.0.lock();

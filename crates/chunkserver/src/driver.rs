@@ -3,7 +3,6 @@
 //! As in Quinn, whichever task has an input applies it, under the shard's one lock. Only the disk's own task takes the
 //! results, so all that arrives between two of its turns shares batches, packets and one write to the disk.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -14,6 +13,7 @@ use protocol::messages::replication::Replicate;
 use protocol::{DiskId, FileId, Incarnation, LeaseId};
 use replication::{Action, Instant, Write};
 use rpc::Responder;
+use rustc_hash::FxHashMap;
 use store::{Appended, Store};
 use tokio::sync::Notify;
 
@@ -99,7 +99,7 @@ impl Driver {
     }
 
     pub async fn run(self: Arc<Self>, server: Arc<Server>) {
-        let mut links = BTreeMap::new();
+        let mut links = FxHashMap::default();
         let (mut actions, mut acks) = (Vec::new(), Vec::new());
         let (mut timer, mut armed_for) = (Fuse::terminated(), None);
         loop {
@@ -145,9 +145,9 @@ impl Driver {
         self: &Arc<Self>,
         action: Action<AppendCall>,
         server: &Arc<Server>,
-        links: &mut BTreeMap<LeaseId, Links>,
+        links: &mut FxHashMap<LeaseId, Links>,
     ) {
-        fn of(links: &mut BTreeMap<LeaseId, Links>, lease: LeaseId) -> &mut Links {
+        fn of(links: &mut FxHashMap<LeaseId, Links>, lease: LeaseId) -> &mut Links {
             links.get_mut(&lease).expect("a lease's actions fall between its Connect and its Disconnect")
         }
         match action {

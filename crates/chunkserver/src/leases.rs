@@ -1,6 +1,5 @@
 //! Which disk each of this process's leases is on. The leases themselves are in the disks' shards.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
@@ -8,6 +7,7 @@ use protocol::level::Feature;
 use protocol::{Lease, LeaseId, Refusal};
 use replication::Renewal;
 use runtime::Task;
+use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use crate::driver::{Driver, now};
@@ -20,7 +20,7 @@ pub(crate) struct Leases(RwLock<Table>);
 
 #[derive(Default)]
 struct Table {
-    entries: BTreeMap<LeaseId, Entry>,
+    entries: FxHashMap<LeaseId, Entry>,
     /// The server has been dropped, and must start no more tasks.
     is_closed: bool,
 }
@@ -79,7 +79,7 @@ impl Leases {
 
     /// Stops every lease's tasks for good, as the server is dropped.
     pub fn close(&self) {
-        *self.0.write() = Table { entries: BTreeMap::new(), is_closed: true };
+        *self.0.write() = Table { entries: FxHashMap::default(), is_closed: true };
     }
 }
 

@@ -13,6 +13,7 @@ use protocol::messages::replication::{Confirm, Replicate};
 use protocol::{
     ChunkSize, DiskId, Handle, Incarnation, Lease, LeaseId, LogIndex, LogPosition, Offset, Refusal, TimeOfDay,
 };
+use rustc_hash::FxHashMap;
 
 use crate::frames::ReceivedBatch;
 use crate::leader_clock::LeaderClock;
@@ -38,7 +39,7 @@ pub struct Shard<A, B> {
     busy: BTreeSet<LeaseId>,
     leader_clock: LeaderClock,
 
-    leases: BTreeMap<LeaseId, ActiveLease<A>>,
+    leases: FxHashMap<LeaseId, ActiveLease<A>>,
     /// The log index of the newest heartbeat reply.
     as_of: LogIndex,
     /// That reply's log position, from which the next reply may list only the changes.
@@ -48,7 +49,7 @@ pub struct Shard<A, B> {
     fenced_early: BTreeMap<LeaseId, LogIndex>,
 
     /// The batches that were taken as a secondary and are being synced, by where they end.
-    syncing: BTreeMap<(Handle, u32), B>,
+    syncing: FxHashMap<(Handle, u32), B>,
     /// The primaries that have something to send.
     ready: BTreeSet<LeaseId>,
     out: Outputs<A>,
@@ -89,11 +90,11 @@ impl<A, B> Shard<A, B> {
             next_idle_tick: None,
             busy: BTreeSet::new(),
             leader_clock: LeaderClock::default(),
-            leases: BTreeMap::new(),
+            leases: FxHashMap::default(),
             as_of: LogIndex::default(),
             complete_as_of: None,
             fenced_early: BTreeMap::new(),
-            syncing: BTreeMap::new(),
+            syncing: FxHashMap::default(),
             ready: BTreeSet::new(),
             out: Outputs { writes: VecDeque::new(), actions: VecDeque::new() },
             acks: VecDeque::new(),
@@ -177,7 +178,9 @@ impl<A, B> Shard<A, B> {
             return reply.sealed.iter().copied().filter(|id| self.leases.contains_key(id)).collect();
         }
         let listed: BTreeSet<_> = reply.assignments.iter().map(|assignment| assignment.lease.id).collect();
-        self.leases.keys().copied().filter(|id| !listed.contains(id)).collect()
+        let mut sealed = Vec::from_iter(self.leases.keys().copied().filter(|id| !listed.contains(id)));
+        sealed.sort_unstable();
+        sealed
     }
 
     /// S10: fences a lease whose end the coordinator logged at `ended_at`, even one that was never heard of. Returns
@@ -380,7 +383,9 @@ impl<A, B> Shard<A, B> {
     }
 
     fn primaries(&mut self) -> impl Iterator<Item = &mut Primary<A>> {
-        self.leases.values_mut().filter_map(|active| active.primary.as_deref_mut())
+        let mut leases = Vec::from_iter(&mut self.leases);
+        leases.sort_unstable_by_key(|(id, _)| **id);
+        leases.into_iter().filter_map(|(_, active)| active.primary.as_deref_mut())
     }
 
     fn secondary(&mut self, lease: LeaseId) -> Result<&mut Replica, Refusal> {

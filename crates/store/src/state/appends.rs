@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use protocol::{ChunkDigest, FileId, Handle};
 use runtime::Instant;
+use rustc_hash::FxHashMap;
 
 pub struct Append {
     pub position: u32,
@@ -44,7 +45,7 @@ struct OpenReplica {
 
 #[derive(Default)]
 pub struct Appends {
-    open: BTreeMap<Handle, OpenReplica>,
+    open: FxHashMap<Handle, OpenReplica>,
     waiting: FairOrder,
 }
 
@@ -53,7 +54,7 @@ pub struct Appends {
 #[derive(Default)]
 struct FairOrder {
     by_rank: BTreeMap<(u64, Handle), usize>,
-    last_ranks: BTreeMap<FileId, u64>,
+    last_ranks: FxHashMap<FileId, u64>,
     /// The rank of the append that was last taken.
     virtual_time: u64,
     bytes: usize,

@@ -392,7 +392,11 @@ impl<W> State<W> {
                 if !append.is_extension {
                     self.appended.push(Appended { handle, end: append.digest.length, result: Ok(()) });
                 }
-                frames.extend(append.frames);
+                if frames.is_empty() {
+                    frames = append.frames
+                } else {
+                    frames.extend(append.frames)
+                }
                 oldest = oldest.min(append.queued);
                 digest = Some(append.digest);
             }
