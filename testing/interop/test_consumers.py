@@ -155,6 +155,21 @@ def test_the_gateway_gives_commits_and_releases_batches(cluster, path):
     assert [(it["place"], it["unfinished_batches"]) for it in listed] == [(4, 1)]
 
 
+def test_a_receipt_is_good_at_any_gateway_of_its_own_cluster_and_at_no_other(cluster, doomed, path):
+    fill(cluster, path, 1)
+    receipt = cluster.gateway.request("POST", f"/v1/consumers{path}?name=c").getheader("tallyfs-receipt")
+    assert "another cluster" in doomed.gateway.request("POST", f"/v1/batches/{receipt}/commit").text
+    with cluster.another_gateway() as gateway:
+        assert gateway.request("POST", f"/v1/batches/{receipt}/commit").status == 204
+
+
+def test_keys_count_towards_the_size_of_a_batch(cluster, path):
+    with tallyfs.connect(cluster.addrs).appender(path) as out:
+        for _ in range(200):
+            out.append(b"x", key=b"k" * (32 * 1024 - 1))
+    assert len(cluster.gateway.request("POST", f"/v1/consumers{path}?name=c").text.split()) == 128
+
+
 def test_the_metrics_show_a_consumer_that_retention_is_about_to_overtake(cluster, path):
     name = 'a "quoted" \\ name'
     cluster.run("append", path, input=(b"x" * 1000 + b"\n") * 900)

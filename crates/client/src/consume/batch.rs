@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use protocol::frame::crc;
 use protocol::level::Added;
 use protocol::messages::consumers::{CommitRange, ConsumerEpoch, ConsumerHandle, ConsumerId, RenewClaim};
-use protocol::{FileId, Nonce, RecordNumber};
+use protocol::{ClusterId, FileId, Nonce, RecordNumber};
 
 use super::claim::Claim;
 use super::{RETRY_DELAY, is_passing};
@@ -97,24 +97,33 @@ impl fmt::Debug for Batch {
 
 /// Names one batch of one consumer. It can be turned into text and back.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct BatchReceipt(CommitRange);
+pub struct BatchReceipt {
+    cluster: ClusterId,
+    commit: CommitRange,
+}
 
 impl BatchReceipt {
-    pub(super) fn new(consumer: ConsumerHandle, numbers: Range<RecordNumber>, claim: Option<Nonce>) -> Self {
-        Self(CommitRange { added: Added, consumer, numbers, claim })
+    pub(super) fn new(
+        cluster: ClusterId,
+        consumer: ConsumerHandle,
+        numbers: Range<RecordNumber>,
+        claim: Option<Nonce>,
+    ) -> Self {
+        Self { cluster, commit: CommitRange { added: Added, consumer, numbers, claim } }
     }
 
     pub(super) fn numbers(&self) -> Range<RecordNumber> {
-        self.0.numbers.clone()
+        self.commit.numbers.clone()
     }
 }
 
 /// The text has a checksum, since a receipt with a wrong number in it could commit records that nobody has seen.
 impl fmt::Display for BatchReceipt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let CommitRange { consumer: ConsumerHandle { file, id, epoch }, numbers, claim, .. } = &self.0;
-        let fields =
-            [file.0, id.0, epoch.0, numbers.start.0, numbers.end.0].into_iter().chain(claim.map(|it| it.0));
+        let CommitRange { consumer: ConsumerHandle { file, id, epoch }, numbers, claim, .. } = &self.commit;
+        let fields = [self.cluster.0, file.0, id.0, epoch.0, numbers.start.0, numbers.end.0]
+            .into_iter()
+            .chain(claim.map(|it| it.0));
         let text = Vec::from_iter(fields.map(|field| format!("{field:x}"))).join("-");
         write!(f, "{text}-{:08x}", crc(text.as_bytes()))
     }
@@ -127,10 +136,11 @@ impl FromStr for BatchReceipt {
         let parse = || {
             let fields: Vec<_> =
                 text.split('-').map(|it| u64::from_str_radix(it, 16).ok()).collect::<Option<_>>()?;
-            let &[file, id, epoch, start, end, ref claim @ .., _] = &fields[..] else { return None };
+            let &[cluster, file, id, epoch, start, end, ref claim @ .., _] = &fields[..] else { return None };
             let consumer =
                 ConsumerHandle { file: FileId(file), id: ConsumerId(id), epoch: ConsumerEpoch(epoch) };
             let receipt = Self::new(
+                ClusterId(cluster),
                 consumer,
                 RecordNumber(start)..RecordNumber(end),
                 claim.first().copied().map(Nonce),
@@ -144,12 +154,28 @@ impl FromStr for BatchReceipt {
 impl Client {
     /// Like [`Batch::commit`], for a batch that another process was given.
     pub async fn commit(&self, receipt: &BatchReceipt) -> Result<(), Error> {
-        self.send_change(&receipt.0).await
+        self.check_receipt(receipt).await?;
+        self.send_change(&receipt.commit).await
     }
 
     /// Keeps the claim on a pool's batch for another 30 s, or with `release` lets it lapse now. A [`Batch`] does this itself.
     pub async fn renew_claim(&self, receipt: &BatchReceipt, release: bool) -> Result<(), Error> {
-        let CommitRange { added, consumer, claim: Some(claim), .. } = receipt.0 else { return Ok(()) };
+        self.check_receipt(receipt).await?;
+        let CommitRange { added, consumer, claim: Some(claim), .. } = receipt.commit else { return Ok(()) };
         self.call(&RenewClaim { added, consumer, claim, release }).await
+    }
+
+    /// Two clusters that were set up alike have the same ids and epochs.
+    async fn check_receipt(&self, receipt: &BatchReceipt) -> Result<(), Error> {
+        if self.shared.identity.cluster().is_none() {
+            self.reach().await?;
+        }
+        match self.shared.identity.cluster() {
+            Some(cluster) if cluster == receipt.cluster => Ok(()),
+            Some(_) => Err(Error::Invalid("that receipt is from another cluster".to_owned())),
+            None => {
+                Err(Error::Unavailable("no coordinator has said which cluster this is; try again".to_owned()))
+            }
+        }
     }
 }

@@ -44,7 +44,7 @@ impl Filling {
                     if self.records.is_empty() {
                         deadline = runtime::now() + LINGER;
                     }
-                    self.payload_bytes += record.data.len();
+                    self.payload_bytes += record.appended_bytes();
                     self.records.push(record);
                 }
                 Ok(None) => return Ok(false),

@@ -15,7 +15,7 @@ pub(super) struct NamedConsumer {
     pub client: Client,
     pub name: ConsumerName,
     pub path: FilePath,
-    opened: Opened,
+    pub opened: Opened,
 }
 
 fn parse_name(name: &str) -> Result<ConsumerName, Error> {

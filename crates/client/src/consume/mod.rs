@@ -167,8 +167,12 @@ impl Consumer {
             if !numbers.is_empty() {
                 self.check_state().await?;
             }
-            let receipt =
-                BatchReceipt::new(self.state.handle, numbers.clone(), self.claim.as_ref().map(Claim::nonce));
+            let receipt = BatchReceipt::new(
+                self.named.opened.cluster,
+                self.state.handle,
+                numbers.clone(),
+                self.claim.as_ref().map(Claim::nonce),
+            );
             if !self.filling.records.is_empty() || !self.filling.skipped.is_empty() {
                 return Ok(Some(self.take_batch(receipt)));
             }
