@@ -54,6 +54,9 @@ impl ScenarioReader {
 
     async fn open(&self, path: &str, mode: ReadMode) -> Result<RecordedRead<'_>, Error> {
         let tools = (&self.context.recorder, &self.context.payloads);
+        if self.given.snapshots {
+            return RecordedRead::open_new_snapshot(&self.client, path, self.group as u16, tools).await;
+        }
         RecordedRead::open(&self.client, path, (self.group as u16, mode), self.given.by_number, tools).await
     }
 

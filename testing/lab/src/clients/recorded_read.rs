@@ -61,6 +61,31 @@ impl<'a> RecordedRead<'a> {
         })
     }
 
+    /// Takes a snapshot of the file, and opens that. It is judged as a read of the file that began before the snapshot was asked for.
+    pub async fn open_new_snapshot(
+        client: &Client,
+        path: &str,
+        group: u16,
+        (recorder, payloads): (&'a Recorder, &'a Payloads),
+    ) -> Result<Self, Error> {
+        let (asked, name) = (runtime::now(), runtime::random().to_string());
+        let client::Opened { file, chunk_size, .. } = client.open(path, false).await?;
+        client.create_snapshot(path, &name).await?;
+        let reader = client.at_snapshot(name.as_str()).reader(path, ReadOptions::default()).await?;
+        let (id, took_us) = (recorder.next_read_id(), asked.elapsed().as_micros() as u64);
+        recorder.record(&Event::Opened { read: id, group, file, mode: ReadMode::Batch, took_us });
+        Ok(Self {
+            id,
+            file,
+            chunk_size,
+            stops_at_time: false,
+            reader,
+            highest: Offset(0),
+            recorder,
+            payloads,
+        })
+    }
+
     /// Replaces the reader with one that has nothing of it but the text of its cursor, or its number. Safe to cancel.
     pub async fn resume(&mut self, client: &Client, path: &str, follow: bool) -> Result<(), Error> {
         let asked = runtime::now();

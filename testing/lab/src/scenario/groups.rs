@@ -216,6 +216,8 @@ pub struct ReaderGroup {
     #[serde(default)]
     pub by_number: bool,
     #[serde(default)]
+    pub snapshots: bool,
+    #[serde(default)]
     pub by_time: bool,
 }
 
@@ -259,7 +261,11 @@ impl ReaderGroup {
             resumes,
             &[("every_s", self.every_s.is_some()), ("by_number", self.by_number), ("by_time", self.by_time)],
         )?;
-        only_with("kind = \"batch\"", self.kind == ReaderKind::Batch, &[("loop", self.loops)])?;
+        only_with(
+            "kind = \"batch\"",
+            self.kind == ReaderKind::Batch,
+            &[("loop", self.loops), ("snapshots", self.snapshots)],
+        )?;
         ensure!(self.kind != ReaderKind::Spot || self.per_s.is_some(), "kind = \"spot\" needs `per_s`");
         only_with("kind = \"spot\"", self.kind == ReaderKind::Spot, &[("per_s", self.per_s.is_some())])
     }
