@@ -251,6 +251,7 @@ impl Catalog {
         self.head.clock = proposal.since_epoch;
         self.head.uptime = self.head.uptime.max(proposal.uptime);
         let answer = self.apply_command(proposal.token, proposal.command, previous);
+        self.tallies.finish_entry();
         Outcome { answer, changes: std::mem::take(&mut self.changes) }
     }
 
@@ -260,6 +261,8 @@ impl Catalog {
         command: Command,
         previous: LogIndex,
     ) -> Result<Answer, Refusal> {
+        // Only this command's own changes are followed, or a group's work would grow with the square of its size.
+        let earlier_changes = std::mem::take(&mut self.changes);
         let authorised = token.map_or(Ok(()), |token| self.check_not_ended(token));
         let answer = authorised.and_then(|()| self.execute(command, previous));
         self.caller = None;
@@ -267,6 +270,8 @@ impl Catalog {
         self.follow_changed_files();
         self.number_changed_files();
         self.leases.finish_entry();
+        let own_changes = std::mem::replace(&mut self.changes, earlier_changes);
+        self.changes.extend(own_changes);
         answer
     }
 

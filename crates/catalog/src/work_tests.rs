@@ -191,3 +191,17 @@ fn no_request_visits_more_for_the_files_and_leases_of_others() {
         assert_eq!(few, many, "{name}");
     }
 }
+
+#[test]
+fn a_command_costs_no_more_for_the_others_in_its_group() {
+    let visits_for_each = |count: u32| {
+        let mut catalog = Catalog::with_other_files(count);
+        let commands =
+            Vec::from_iter(catalog.leases().map(|grant| (None, Command::hand_over(grant.lease.id))));
+        VISITS.set(0);
+        catalog.commit(Command::Group(Default::default(), commands));
+        VISITS.get() / u64::from(count + 1)
+    };
+    let [few, many] = [10, 500].map(visits_for_each);
+    assert!(many <= few, "{few} visits for each of 11 commands, and {many} for each of 501");
+}

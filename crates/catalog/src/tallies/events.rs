@@ -46,14 +46,13 @@ impl Catalog {
         Ok(())
     }
 
-    /// Ends a log entry by numbering each file whose leases it has changed (T2).
+    /// Ends a command by numbering each file whose leases it has changed (T2).
     pub(crate) fn number_changed_files(&mut self) {
         let mut files = self.changed_files(0);
         files.extend(self.leases.changed().iter().map(|lease| lease.file));
         files.sort_unstable();
         files.dedup();
         files.into_iter().for_each(|file| self.number_file(file));
-        self.tallies.finish_entry();
     }
 
     pub(crate) fn number_file(&mut self, file: FileId) {

@@ -91,7 +91,7 @@ impl Tallies {
         self.steps_taken < STEPS_PER_ENTRY
     }
 
-    pub(super) fn finish_entry(&mut self) {
+    pub fn finish_entry(&mut self) {
         self.steps_taken = 0;
     }
 

@@ -317,6 +317,10 @@ fn old_records_are_numbered_in_offset_order_over_several_entries() {
     assert!((1..=100_000).contains(&log.bounds(long)[2]));
     assert_eq!((shown(&log, "/long"), shown(&log, "/short")), (None, None));
     assert_eq!(log.end_of_read(long, &[(open, 24_000 * CHUNK)]), None);
+    let mut grouped = log.clone();
+    let catch_up = (None, Command::Numbering(Added, Numbering::CatchUp(Vec::new())));
+    grouped.apply(Command::Group(Added, vec![catch_up; 10])).unwrap();
+    assert!(grouped.has_numbering_backlog(), "the limit is for an entry, however many commands it has");
     let mut snapshot = Snapshot::default();
     snapshot.update(&log);
     log.catalog = snapshot.restore();
