@@ -32,6 +32,7 @@ mod locate;
 mod merge;
 mod numbered;
 mod offset_set;
+mod open;
 mod options;
 mod pipeline;
 mod plan;
@@ -55,7 +56,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use protocol::messages::layout::Layout;
-use protocol::messages::namespace::Opened;
 use protocol::{Offset, RecordNumber, Version};
 use runtime::Task;
 
@@ -76,7 +76,7 @@ pub use self::seal_wait::SealWatch;
 use self::source_file::SourceFile;
 pub use self::split::Split;
 use self::unpack::{Delivery, Unpacker};
-use crate::{Client, Error};
+use crate::Error;
 
 /// Returns a file's records, each once and with its checksum verified. It sees every record that was acknowledged
 /// before it was opened (S15, S16).
@@ -85,7 +85,8 @@ use crate::{Client, Error};
 /// writer's records are in order even then (W3). The last records of a writer that died in a power cut may also come late,
 /// if they were only on a disk that was slow to return (S11).
 ///
-/// [`Client::reader`] and [`Client::read_split`] make one. It is bound to the file, not to its name.
+/// [`Client::reader`](crate::Client::reader) and [`Client::read_split`](crate::Client::read_split) make one.
+/// It is bound to the file, not to its name.
 pub struct Reader {
     pipeline: Pipeline,
     /// The rest of the current batch.
@@ -109,120 +110,6 @@ pub struct Reader {
     last_committed: BTreeMap<Option<Version>, Offset>,
     /// A look-up of the chunks that the cursor's provisional deliveries came from, to see if they are finalized.
     pruning: Option<Task<Option<(Offset, Layout)>>>,
-}
-
-impl Client {
-    /// Opens a file for reading.
-    ///
-    /// # Errors
-    ///
-    /// [`Error::NotFound`] if there is no such file, [`Error::Invalid`] for a cursor from another file or
-    /// cluster, and
-    /// [`Error::AmbiguousOffset`] or [`Error::AmbiguousLast`] where the file was wide.
-    pub async fn reader(&self, path: &str, options: ReadOptions) -> Result<Reader, Error> {
-        if options.follow {
-            self.refuse_in_snapshot("followed, since it never grows")?;
-        }
-        self.reader_of(self.open(path, false).await?, path, options).await
-    }
-
-    /// Like [`reader`](Self::reader), for a file that has been looked up. `path` only names it in errors.
-    pub(crate) async fn reader_of(
-        &self,
-        opened: Opened,
-        path: &str,
-        options: ReadOptions,
-    ) -> Result<Reader, Error> {
-        time::check_window(&options.from, options.to.as_ref())?;
-        if options.is_numbered() {
-            let source = SourceFile {
-                allows_repeats: options.allow_repeats,
-                ..self.source(opened, options.give_up_after)
-            };
-            return Box::pin(source.numbered_reader(path, options)).await;
-        }
-        if options.offset_order && !options.follow {
-            return Err(Error::Invalid(
-                "offset order is for followers, since it waits for each lease to be sealed".to_owned(),
-            ));
-        }
-        let as_of = if let Some(Stop::Cursor(cursor)) = &options.to { Some(cursor.clone()) } else { None };
-        let amended = as_of.as_ref().map_or(*opened.amended, |cursor| cursor.amended);
-        let source = SourceFile {
-            hold_back_for: options.hold_back_for,
-            allows_repeats: options.allow_repeats || matches!(options.from, Start::End | Start::Last(_)),
-            ..self.source(opened, options.give_up_after)
-        };
-        let mut to = match &options.to {
-            Some(stop) => Some(source.resolve_stop(stop, path).await?),
-            None => None,
-        };
-        let cursor_at = |position| Cursor { amended, ..source.cursor_at(position) };
-        let mut last = None;
-        let mut may_skip_below = Offset(0);
-        let cursor = match options.from {
-            Start::Cursor(ref cursor) => source.check_cursor(cursor, path).map(|()| cursor.clone())?,
-            Start::Offset(offset) => {
-                source.check_offset(offset).await?;
-                let place = source.place_at(offset);
-                let origin =
-                    Origin { scanned_from: source.boundary_at_or_after(place), delivered_from: Offset(0) };
-                Cursor { origin: options.resumes.then_some(origin), ..cursor_at(Position::new(place)) }
-            }
-            Start::Number(_) => unreachable!("such a read is numbered"),
-            Start::Seek(offset) => cursor_at(Position::new(source.place_at(offset))),
-            Start::Time(at) => cursor_at(source.position_at_time(at, time::Bound::Start).await?),
-            Start::Beginning => {
-                let layout = source.locate(Default::default(), 1).await?;
-                // A follower of a file with nothing to trim yet is owed every record that comes.
-                if !(options.follow && layout.chunks.is_empty()) {
-                    may_skip_below = Offset(u64::MAX);
-                }
-                cursor_at(Position::at_version(layout.start, layout.version))
-            }
-            Start::End | Start::Last(0) => {
-                let end = source.find_end().await?;
-                may_skip_below = end.lowest();
-                if !options.follow {
-                    to = Some(to.into_iter().fold(end.clone(), Position::intersection));
-                }
-                cursor_at(end)
-            }
-            Start::Last(count) => {
-                let end = source.find_end().await?;
-                let estimate = source.estimate_last(count, &end, !options.allow_repeats).await?;
-                source.check_estimate(&estimate, &end).await?;
-                let cursor = cursor_at(estimate.position(&end));
-                last = Some((count, end, estimate));
-                cursor
-            }
-        };
-        Ok(Reader::new(source, cursor, Query { may_skip_below, last, ..Query::new(options, to, as_of) }))
-    }
-
-    fn source(
-        &self,
-        Opened { cluster, file, chunk_size, .. }: Opened,
-        give_up_after: Duration,
-    ) -> SourceFile {
-        let (client, hold_back_for) = (self.clone(), Duration::ZERO);
-        SourceFile {
-            client,
-            cluster,
-            file,
-            chunk_size,
-            give_up_after,
-            hold_back_for,
-            allows_repeats: false,
-            open_when_split: Default::default(),
-            hidden: Default::default(),
-            given_up: Default::default(),
-            lost_ends: Default::default(),
-            retried: Default::default(),
-            known_amendment: None,
-            seal_waits: Default::default(),
-        }
-    }
 }
 
 impl Reader {
