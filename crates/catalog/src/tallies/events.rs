@@ -62,7 +62,10 @@ impl Catalog {
     /// Starts on the files that were written before the cluster could number them (T7).
     pub(crate) fn begin_numbering(&mut self) {
         self.tallies.set_unvisited_from(Some(FileId(0)));
-        self.number_backlog();
+        // A restored catalog must leap first, since its lost history may have numbered these records otherwise (T5).
+        if !self.is_restored() {
+            self.number_backlog();
+        }
     }
 
     fn number_backlog(&mut self) {

@@ -335,6 +335,19 @@ fn old_records_are_numbered_in_offset_order_over_several_entries() {
     assert_eq!((log.tally(short).as_str(), log.base(short)), ("0..2 1:0", None));
 }
 
+/// The lost history may have trimmed the file before it began numbering, and so have given 0 to a later record.
+#[test]
+fn a_backup_from_before_numbering_is_numbered_only_after_the_leap() {
+    let mut log = Log::with(Settings { level: Level(0).into(), ..Settings::default() }, 3, 3);
+    let file = log.create("/file");
+    let lease = log.grant(file);
+    log.release_at(lease, 1000);
+    log.catalog.mark_restored();
+    log.apply(Command::Finalize(Level(1))).unwrap();
+    log.apply(Command::AcceptLoss(LogIndex(0))).unwrap();
+    assert_eq!(log.bounds(file), [1 << 46, 0, (1 << 46) + 10]);
+}
+
 #[test]
 fn a_followed_files_runs_are_saved_and_charged_until_they_are_trimmed() {
     let (mut log, file, _) = wide_file();
