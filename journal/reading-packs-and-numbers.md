@@ -25,6 +25,20 @@ Otherwise a writer with over 16 gaps among its outstanding packs could have had 
 A cursor within a pack could have been an ordinary offset that isn't a frame boundary, with no new field. But resuming from such an offset reads its chunk from the start, which is up to 64 MiB for each page of a gateway's reply.
 So the text gains a field `-p`, with the record's index in its pack. It is left out when the index is 0, so the previous release's cursors are unchanged.
 
+## What it costs
+
+This is the CPU time of `cat` for 300,000 log lines of 100 bytes, as the median and range of seven alternating runs. The machine was saturated, and the new binary was an incremental release build, which is somewhat slower.
+
+| Reader and file | Lines, ms | JSON, ms |
+|---|---|---|
+| 444491b, a frame for each record | 99 (90 to 114) | 181 (122 to 221) |
+| New, the same file | 136 (129 to 148) | 220 (160 to 258) |
+| New, packed | 86 (80 to 102) | 175 (151 to 231) |
+| New, packed, by number | 97 (80 to 123) | 220 (152 to 245) |
+
+So packed files read a little more cheaply than before, but small unpacked records cost about 120 ns more each. A profile put the largest part in `memmove`, since a frame and a record are now about 150 bytes and are moved several times.
+After that, the decoder began to reserve its list of frames, and `cat` to take ready records without a future. Neither change has been measured.
+
 ## A pack that can't be decoded
 
 | Option | Why it lost or won |

@@ -88,6 +88,10 @@ impl Printer {
     ///
     /// If this is cancelled, the reader hasn't moved.
     pub async fn print_next(&mut self, reader: &mut Reader) -> Result<bool> {
+        if let Some(record) = &reader.next_ready() {
+            self.print(record).map_err(Unwritable)?;
+            return Ok(true);
+        }
         let next = match reader.next().now_or_never() {
             Some(next) => next,
             None => {

@@ -58,6 +58,9 @@ impl FrameDecoder {
                 Cow::Borrowed(payload) => bytes.slice_ref(payload),
                 Cow::Owned(payload) => payload.into(),
             };
+            if frames.is_empty() {
+                frames.reserve(bytes.len() / header.frame_bytes() * 9 / 8 + 1);
+            }
             frames.push(Frame::new(offset, header, payload));
         }
         Ok(())
