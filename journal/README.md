@@ -328,7 +328,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H54](bug-H54-p99-after-a-fault-at-high-load.md) | **Open** | After a server is lost at high load, appends' p99 can pass 50 ms |
 | [H55](bug-H55-memory-in-a-forced-drain.md) | Fixed | A server whose log was full could take more than 512 MiB |
 | [H56](bug-H56-two-candidates-in-one-term.md) | Fixed | Two candidates that stood together cost a second election |
-| [H57](bug-H57-small-records-p99.md) | **Open** | Small records on slow disks have twice the p99 that they had |
+| [H57](bug-H57-small-records-p99.md) | Fixed | Small records on slow disks have twice the p99 that they had |
 | [H60](bug-H60-a-second-sync-beside-scans.md) | **Open** | A commit group's second sync slows appends beside scans |
 | [H61](bug-H61-a-power-cut-in-a-long-table.md) | Fixed | A power cut in the middle of a long table passed for damage |
 | [H62](bug-H62-a-failed-copy-and-a-recorded-length.md) | Fixed | A failed copy that a power cut brought back was taken for damaged |

@@ -1,4 +1,4 @@
-# H57: Small records on slow disks have twice the p99 that they had (open)
+# H57: Small records on slow disks have twice the p99 that they had
 
 ## How it showed
 
@@ -18,19 +18,20 @@ The busy machine isn't the cause, since a lighter load misses the limit too.
 
 ## Fix
 
-None was tried. It is a cost of that fix, which is kept. Nothing is lost, and no promise gives this figure.
+The runs were drained back to back, for up to a second in every three, so an append met one at each of its steps. Now the store drains one run, and then leaves the disk to appends for three times as long (`upkeep/drain_runs.rs`).
+That came with [the drain from memory](steady-state.md), and wasn't timed alone.
 
 ## Test
 
     cargo test --workspace --test cluster small_records_stay_within
 
-It puts half of the scenario's load on each server in simulated time, with the same limit, and is expected to fail. Its p99 is 54 ms, and was 10 to 11 ms on four seeds with the cache switched off by hand.
+It puts half of the scenario's load on each server in simulated time, with the same limit, and now passes. Its p99 was 54 ms, and was 10 to 11 ms on four seeds with the cache switched off by hand.
 The suite also runs the scenario at half of its rate, for safety.
 
 ## Cost
 
-None, since nothing was changed.
+A short run waits until it is 3 s old. The drain's share of the disk is still a quarter.
 
 ## What is left
 
-All of it. `--cache-size 0MiB` avoids it, but brings H6 back, and makes readers at a tail read the disk.
+The lab's scenario has yet to be timed again.

@@ -17,7 +17,6 @@ const SECONDS: u32 = 6;
 const SYNC_TIME: Duration = Duration::from_millis(2);
 
 #[test]
-#[should_panic(expected = "small records wait too long")] // Known bug H57
 fn small_records_stay_within_their_p99() {
     with_chunks_of(64 << 20, async |cluster| {
         for disk in cluster.servers.iter().map(|server| server.disk()) {
