@@ -1698,9 +1698,9 @@ Nobody independent has checked these yet.
 
 | Tests | Change |
 |---|---|
-| The simulator's last check, that every replica is whole and every log empty | In a run where a store has found its disk to be flash, a replica may stay partial, and a segment may stay if it has an extent of such a replica. Every replica's durable bytes are still verified and compared. Other runs are judged as before |
+| The simulator's last check, that every replica is whole and every log empty | In a run whose disks don't seek, and where a store has found that out, a replica may stay partial, and a segment may stay if it has an extent of such a replica. Every replica's durable bytes are still verified and compared. Other runs are judged as before |
 | Random seeds | Half now have disks that take 2.5 ms to seek |
-| `steady_appends_are_drained_once_they_are_old` | A run is drained whole when its first byte is a minute old, so its younger bytes no longer wait. The longest wait allowed fell from 130 s to 65 |
+| `steady_appends_are_drained_once_they_are_old` | A run is drained whole when its first byte is a minute old, so its younger bytes no longer wait. The longest wait allowed fell from 130 s to 65, and drains must be 55 s apart |
 | `small_records_take_few_reads_once_they_have_left_memory` | It no longer demands that long extents wait for their segment |
 | `a_tail_is_served_from_memory_and_what_is_older_from_the_disk` | It limits the runs' memory too, to what that used to be |
 

@@ -16,6 +16,7 @@ use crate::disk::{Disk, ReplicaGuard, remove_leftover};
 use crate::layout::{QUARANTINE, ReplicaName, SegmentId};
 use crate::receive::Draft;
 use crate::scan::examine_rest;
+use crate::span::SegmentPath;
 use crate::state::{Class, Stage};
 use crate::{StoreError, lengths, lost_frames};
 
@@ -227,7 +228,10 @@ async fn link_unreadable_segments(disk: &Disk, guard: &ReplicaGuard<'_>) -> Resu
             Stage::Incomplete => replica.may_be_short() || has_extent(segment.id.number),
             _ => segment.has_read_error && has_extent(segment.id.number),
         });
-        unreadable.map(|segment| (segment.id, segment.path.clone())).collect()
+        // A replica is still paged out after a copy only if its list couldn't be rebuilt.
+        let shelved = log.shelf.unreadable_ids().filter(|_| replica.is_paged_out());
+        let shelved = shelved.map(|id| (id, SegmentPath::pin(id.path(&disk.log_home))));
+        unreadable.map(|segment| (segment.id, segment.path.clone())).chain(shelved).collect()
     };
     for (id, path) in segments {
         disk.write_unsynced(disk::hard_link(&path, &lasting_path(&disk.log_home, id))).await?;

@@ -13,7 +13,7 @@ use protocol::Handle;
 use runtime::Instant;
 
 use super::drain_orders::{SPARSE_DIVISOR, wants_space};
-use super::{Damage, Replica, Segment, Stage, State};
+use super::{Backoff, Damage, Replica, Segment, Stage, State};
 use crate::Config;
 use crate::layout::SegmentId;
 use crate::log::{Extent, ExtentList, Tenants};
@@ -40,6 +40,8 @@ pub struct Shelf {
     /// The segments that a start has found, and whose tenants have yet to be read.
     pub uncounted: Vec<SegmentId>,
     has_unknown_tenants: bool,
+    /// The segments whose extents could be read neither from their indexes nor from their own tables.
+    unreadable: BTreeMap<u32, Backoff>,
     /// Lists that are to be removed, each with whether its extents have yet to be counted as dead.
     pub obsolete_lists: Vec<(Handle, bool)>,
     /// Replicas that are paged out, and may have nothing on the shelf any more.
@@ -68,6 +70,14 @@ impl Shelf {
         self.segments.insert(id.number, shelved);
         self.uncounted.push(id);
         self.usage = (self.usage.0 + bytes, self.usage.1 + bytes);
+    }
+
+    pub fn note_unreadable(&mut self, id: SegmentId, now: Instant) -> &mut Backoff {
+        self.unreadable.entry(id.number).or_insert(Backoff::new(now))
+    }
+
+    pub fn unreadable_ids(&self) -> impl Iterator<Item = SegmentId> {
+        self.unreadable.keys().filter_map(|number| Some(self.segments.get(number)?.id))
     }
 
     pub fn release(&mut self, extent: Extent) {
@@ -259,7 +269,9 @@ impl<W> State<W> {
                 || !self.writes_once()
         };
         let due = self.log.shelf.segments.values().filter(|it| it.live_bytes == 0 || has_time && is_due(it));
-        let mut due: Vec<_> = due.collect();
+        let is_rested =
+            |it: &&Shelved| self.log.shelf.unreadable.get(&it.id.number).is_none_or(|it| it.retry_at <= now);
+        let mut due: Vec<_> = due.filter(is_rested).collect();
         if due.len() > BATCH {
             due.select_nth_unstable_by_key(BATCH, |it| it.live_bytes);
         }
@@ -283,6 +295,7 @@ impl<W> State<W> {
         self.log.find_removed_bytes(now);
         let shelved =
             self.log.shelf.segments.remove(&id.number).expect("one task at a time changes the shelf");
+        self.log.shelf.unreadable.remove(&id.number);
         let usage = &mut self.log.shelf.usage;
         *usage = (usage.0.saturating_sub(shelved.bytes), usage.1.saturating_sub(shelved.live_bytes));
         if self.log.get(id.number).is_none() {
@@ -316,6 +329,16 @@ impl<W> State<W> {
         let has_left = |it: &Replica| shelf.segments.range(it.segments.clone()).next().is_none();
         handles.retain(|handle| self.replicas.get(*handle).is_some_and(has_left));
         handles
+    }
+
+    /// The replicas that are paged out, and may have extents in a segment.
+    pub fn paged_out_of(&self, id: SegmentId) -> Vec<Handle> {
+        let is_unknown = !self.log.shelf.uncounted.is_empty() || self.log.shelf.has_unknown_tenants;
+        let tenants = self
+            .replicas
+            .all()
+            .filter(|it| it.is_paged_out() && (is_unknown || it.segments.contains(&id.number)));
+        tenants.map(|it| it.name.handle).collect()
     }
 
     /// The segments on the shelf that may have extents of a replica.

@@ -17,6 +17,9 @@ use crate::read::open_replica;
 use crate::state::{Access, Listing, Replica};
 use crate::{StoreError, lengths, recovery, scan};
 
+/// Bounds the memory that it takes to free a segment whose index and tables are both damaged.
+const TENANTS_PAGED_IN_MAX: usize = 2048;
+
 pub async fn run(disk: Arc<Disk>) {
     loop {
         runtime::sleep(disk.config.check_interval).await;
@@ -161,13 +164,28 @@ async fn mark_segments(disk: &Arc<Disk>) -> io::Result<()> {
 }
 
 async fn unshelve(disk: &Disk, id: SegmentId) -> Result<bool, StoreError> {
-    let extents = read_extents(disk, id).await.map_err(|_| scan::hidden_frames(disk))?;
+    let extents = match read_extents(disk, id).await {
+        Ok(extents) => extents,
+        Err(_) => page_in_tenants(disk, id).await.map(|()| Vec::new())?,
+    };
     match disk::remove(&id.tenants_path(&disk.log_home)).await {
         Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(disk.describe(&error)),
         _ => disk.state().set_marked(id, false),
     }
     runtime::cover("a segment is taken off the shelf");
     Ok(disk.change(|state| state.handle_unshelved(id, &extents, &disk.log_home, runtime::now())))
+}
+
+/// Brings all of a segment's live extents into memory from its tenants' lists.
+async fn page_in_tenants(disk: &Disk, id: SegmentId) -> Result<(), StoreError> {
+    let handles = disk.state().paged_out_of(id);
+    if handles.len() > TENANTS_PAGED_IN_MAX {
+        return Err(scan::hidden_frames(disk));
+    }
+    for handle in handles {
+        page_in(disk, handle).await?;
+    }
+    Ok(())
 }
 
 async fn remove_obsolete_lists(disk: &Disk) {
@@ -201,8 +219,11 @@ async fn read_extents(disk: &Disk, id: SegmentId) -> io::Result<Vec<(Handle, Ext
     if let Some(extents) = disk.watch(Access::Read, recovery::read_index(&disk.log_home, id)).await {
         return Ok(extents);
     }
+    let began = runtime::now();
     let recovered = disk.watch(Access::Read, recovery::read_segment(&disk.log_home, id)).await?;
     if recovered.is_incomplete() {
+        let rest = disk.config.check_interval * super::drain::RETRY_CHECKS;
+        disk.state().log.shelf.note_unreadable(id, began).note_try(began, rest, runtime::now());
         return Err(io::Error::other(format!(
             "neither segment {id} of the log nor its index can be read whole"
         )));

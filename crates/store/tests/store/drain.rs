@@ -210,10 +210,16 @@ fn a_forced_drain_gets_more_of_the_disk_than_readers_do() {
 fn steady_appends_are_drained_once_they_are_old() {
     in_a_process(async |disk| {
         let (store, sample) = (open().await, Sample::new(0, [10_000; 200]));
+        let mut lengths = std::collections::BTreeSet::new();
         for frame in 0..200 {
             sample.append(&store, frame).await.unwrap();
             let drained_frames = disk.read(partial_path(&sample)).unwrap().len() / 10_048;
             assert!(drained_frames >= frame.saturating_sub(65) && (drained_frames == 0 || frame > 55));
+            lengths.insert(drained_frames);
+            assert!(
+                lengths.len() <= 1 + frame / 55,
+                "it was drained more often than once a minute: {lengths:?}"
+            );
             runtime::sleep(Duration::from_secs(1)).await;
         }
     });

@@ -191,3 +191,17 @@ fn rot_in_the_shelfs_files_loses_nothing() {
         check_reads(&store, chunks(24)).await;
     });
 }
+
+#[test]
+fn a_shelved_segment_whose_index_and_tables_are_gone_is_still_freed() {
+    let fill_and_erase = async |disk: &Volume, store| {
+        fill_the_shelf(disk, store).await;
+        let (id, dir) = (segments(disk)[5], std::path::Path::new(DIR));
+        overwrite(&id.path(dir), 0, vec![0; 1 << 20]).await;
+        overwrite(&id.index_path(dir), 0, vec![0; 40]).await;
+    };
+    two_lives(config_with_few_extents, fill_and_erase, async |disk, store, _| {
+        store.delete_all(chunks(24).map(|it| it.handle)).await.unwrap();
+        until_the_log_is_empty(disk).await;
+    });
+}

@@ -119,7 +119,8 @@ fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
 
 /// Whether some store may be leaving long extents in its log for good.
 pub(crate) fn has_found_flash(cluster: &Cluster) -> bool {
-    cluster.world.coverage().contains_key("a disk is found to be flash")
+    cluster.settings.seek_time.is_zero()
+        && cluster.world.coverage().contains_key("a disk is found to be flash")
 }
 
 /// Every acknowledgement that was ever sent still names the place of its record.
