@@ -2,7 +2,7 @@
 import collections, http.client, itertools, os, pathlib, random, select, signal, socket, time
 from cluster import Cluster, Node, now, sh, spawn, until
 from drills import LOUD, expect_no_hidden_loss, one_by_one, read
-from load import BIG, Appender, identify, parse
+from load import BIG, Appender, identify, parse, payload
 from probes import fill, probe
 
 
@@ -65,7 +65,7 @@ def retried_batches(p):
         rng = random.Random(name)
         for n in itertools.takewhile(lambda _: not stop, itertools.count()):
             count, size = (25, 100_000) if rng.random() < 0.02 else (rng.randint(1, 5), 30)  # The larger takes several requests to a primary.
-            body = b"\n".join((b"%d.%d.%d " % (name, n, i)).ljust(size, b"x") for i in range(count))
+            body = b"\n".join((b"%d.%d.%d " % (name, n, i) + payload("wt"[name >= 4], 100 * n + i, size))[:size] for i in range(count))
             headers = {"Tallyfs-Producer": f"p{name}", "Tallyfs-Sequence": str(n)}
             post = lambda node, body=body, headers=headers: c.http("POST", f"/v1/files{path}", body, headers, node=node, timeout=3).status == 200
             twin = rng.random() < 0.2 and spawn(post, rng.choice(gateways))
