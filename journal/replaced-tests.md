@@ -1674,9 +1674,13 @@ The stories are unchanged and still run. Each mutant now names an existing test 
 
 `the_alarm_names_the_old_image_and_the_command_that_seals_without_the_rest` and one more story in `old_images.rs` demanded that a reader get "ab" and no error after the give-up. They now demand "ab" and `Lost` at that very offset, and "ab" with no error when repeats are allowed. Their faults are unchanged.
 
+**An independent check** read this change. It is **as strict**: both still demand no alarm and exactly "ab", and now the error too.
+
 ## A read that begins among records that came back
 
 The simulator's last checks demanded that a reader from an offset within a reopened range drop the resent copies of the records before that offset, which was the bug. They now accept `OutOfOrder` from such a reader, and only if it has delivered a later record of the same writer. A read that allows repeats must then miss nothing.
+
+**An independent check** read this change. It is **looser** by one error, which the client's guide states, and only where both the start and the first copy lie in one reopened range. It needs no mend, since the old rule demanded a silent miss there.
 
 ## Tests that met packs and compression
 
@@ -1692,7 +1696,38 @@ Writers now pack and compress by default, so repeated bytes no longer fill anyth
 | `testing/checker` | `Framing::Plain` is the old rule. Under `Framing::Packed`, two records may lie within one frame only if they are one writer's, and their offsets differ exactly as their sequences do. The lab and `bench` still demand a random payload's whole length, though of a pack only its last record's. The simulator demands one byte, since its wiretap and its reading of the disks hold each record to its exact place |
 | Three refusals of a large record, in `bad_input.rs`, `test_gateway.py` and `test_false_successes.py` | The record is now over 1 MiB. With small chunks, a record between the cluster's limit and 1 MiB is still refused, but only after its file has been created |
 
-Nobody independent has checked these yet.
+**An independent check** read these changes, and ran none of the tests.
+
+| Tests | Verdict |
+|---|---|
+| Those with `pack_bytes: 0` | Each is **as strict** about what it sends, but together they are **looser**, since that is no longer what a client sends by default. No script shows that backpressure, overload or a storm of resends is handled with packs. Running `slow_high_load` and `retry_storms` once more with the default would mend that |
+| Rust's `e2e` and `testing/interop` | **As strict.** `test_metrics_count_each_record_once` now takes the size that it expects from `stat`, where it had a constant |
+| The lab's `scale` and `tenants`, the black box's probes, and Python's | **As strict** |
+| The black box's run | **Looser.** A pack that crosses a chunk's end passes if each of its records would fit alone. Adding up `least_stored` over consecutive offsets would mend that |
+| Random seeds | **As strict.** The wiretap compares each acknowledged frame with what the secondaries synced, and the disks place every record of a pack. Each seed now draws another history, though |
+| `testing/checker`, in the lab and `bench` | **Looser.** A frame that overlaps a pack passes if it lies beyond the length of one of its records, or with text beyond one byte. Adding up the lengths along a run of `may_share_a_pack` would mend that |
+| The refusals of a large record | `bad_input.rs` is **as strict**. `test_false_successes.py` was **looser**, since its record had been enlarged to pass over a change for the worse. Its old case is back, marked as expected to fail |
+
+The check also found these changes, which had no entry:
+
+| Change | Verdict |
+|---|---|
+| The simulator counts a disk as out of use while its log's device is hung for good, and allows the log of a lost disk to stay on that device | **As strict** for a server with no such device. The operator's guide states both |
+| `log_model` passes over a recycled spare when it chooses a segment to damage | **As strict,** since its old seeds recycle nothing |
+| A third of the lab's random scenarios are secured, and some of the simulator's seeds have chunks of 4 MiB | **As strict** |
+| The rolling upgrade's test starts first, with six threads to itself | Its limits are the same, but it is **looser** in that it no longer runs beside the heavy scenarios. Its own load is unchanged |
+
+## The check of the promises, with packs
+
+The independent check ported `testing/promises/check` itself, so nobody else has reviewed these. Its writers pack and compress as they do by default.
+
+| What | Change |
+|---|---|
+| Payloads | They were repeated digits, which would now fill nothing and couldn't be found on a disk. They are random bytes of the same lengths. Six writers were added to the random run: five of text, and one of the largest records |
+| `padding` and `one_primary` | They held each record to its own length. They now hold each frame to the length in its header on a disk, or to the sum of its incompressible bytes if that is more. That is stricter by a header. `three_copies` is unchanged, since `inspect` shows each record of a pack |
+| `rot_all_three` and `late_resend` | Their records of about 1 KiB would share one frame, so that rot on three disks would destroy it, and no chunk could end between them. They are now 8 KiB. `rotten_packs` and `within_packs` are new, and cover rot and resends in compressed packs |
+| `forged_record` | It copies the stamp too, and sends its forgery uncompressed |
+| `stale_replica` | At a load average of 194, the pause in which it copies a disk caused a failover. The image then had its whole chunk, and the probe blamed the cluster for serving it. It now sets its case up again if that happens, before it has judged anything |
 
 ## Tests that expected every log to be drained from the disk
 
@@ -1704,4 +1739,9 @@ Nobody independent has checked these yet.
 | `small_records_take_few_reads_once_they_have_left_memory` | It no longer demands that long extents wait for their segment |
 | `a_tail_is_served_from_memory_and_what_is_older_from_the_disk` | It limits the runs' memory too, to what that used to be |
 
-Nobody independent has checked these yet.
+**An independent check** read these changes, and ran none of the tests.
+
+- The simulator's last check is **looser** than the design needs. Once any one disk has been found to be flash, every replica of every server may stay undrained, whether its extents are long or short, and even in a seed whose disks seek.
+  Demanding that `seek_time` be zero, and that the replica have a long extent, would mend that.
+- `steady_appends_are_drained_once_they_are_old` is stricter about a late drain, and **looser** about an early one: after the first minute, a store that drained every second would pass. Limiting the number of drains would mend that.
+- `small_records_take_few_reads_once_they_have_left_memory` lost a demand that the design has dropped. It and the other two are **as strict** about what still holds.

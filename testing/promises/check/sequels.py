@@ -258,10 +258,16 @@ def removed_member(p):
 @probe
 def stale_replica(p):
     """The only running server of a sealed chunk has an old image, which ends before the chunk does."""
-    c = Cluster(p, 3, 1)
-    appender, stale = one_by_one(c, "/f", 10), c.servers[0]
-    image = stale.image()
-    assert appender.send(1000, 10).wait() and appender.close() == 0
+    for _ in range(3):  # A slow copy makes a failover, and then the image has the whole of its chunk.
+        c = Cluster(p, 3, 1)
+        appender, stale = one_by_one(c, "/f", 10), c.servers[0]
+        image = stale.image()
+        assert appender.send(1000, 10).wait() and appender.close() == 0
+        if appender.sent[-1][4] < c.chunk_size:
+            break
+        c.discard()
+    else:
+        return p.unchecked(9, "three times, a failover ended the chunk before its twentieth record")
     c.servers[1].stop(signal.SIGTERM), c.start(), until(c.clean, 30), c.kill(c.servers), stale.restore(image), stale.start()
     assert until(lambda: c.json("status")["servers_up"] == 1, 20)
     p.expect(9, (got := read(c, "/f")) == (3, []), f"with only a stale replica up, cat gives {got}")
