@@ -60,6 +60,9 @@ Instead the reader takes every offset for passed, and removes each lease's remai
 **A reopened seal's leap doesn't stop readers.** The plan was that it would, like any other. But an ordinary power cut can reopen a seal, and every numbered read across that place would then have failed for good, while consumers would have had every record that was in flight twice.
 The restored copy has the lowest offset and the highest number, so look-backs by offset get it wrong in both directions. They therefore don't see reopened ranges. A second numbered scan, for just the restored writers, says which copy has the lowest number.
 
+**The highest trimmed number doesn't identify a trim.** A reader from the beginning of a trimmed wide file passes the gaps that are already there. At first it did so for as long as that number hadn't risen. An independent check then trimmed a second lease, whose numbers were all lower,
+and splits of 50 records gave 15 with no error. So the reader also remembers the file's start, which every trim moves. Its cursor and its splits carry both.
+
 **Withdrawn numbers are an error too.** A bounded read may cover them and end before the leap that explains them.
 
 ## `Last(n)` keeps its own code

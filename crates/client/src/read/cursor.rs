@@ -1,11 +1,12 @@
 //! The cursor: a reader's position, which can be saved and resumed from.
 //!
-//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-rAMENDED][-pINDEX…][-nNUMBER][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`.
+//! Its text is `FILE-OFFSET-wCLUSTER.VERSION[.LEASE…][-rAMENDED][-pINDEX…][-nNUMBER…][-ORIGIN…][-PROVISIONAL…][-RECENT.WRITERS…]-CHECKSUM`.
 //! The first two numbers are decimal, and the rest are hexadecimal.
 
 use std::str::FromStr;
 use std::{fmt, iter};
 
+use protocol::messages::consumers::KnownTrim;
 use protocol::{ClusterId, FileId, Offset, RecordNumber, Version};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,9 @@ pub struct Cursor {
     /// Where a numbered read goes on. Such a cursor's position means nothing.
     #[serde(default)]
     pub(super) number: Option<RecordNumber>,
+    /// The trim that the first of its readers began after, until they have passed the numbers that it took (T6).
+    #[serde(default)]
+    pub(super) known_trim: Option<KnownTrim>,
 }
 
 /// Where the first of a cursor's readers began. The two offsets differ only on a wide file.
@@ -100,6 +104,7 @@ impl Cursor {
             amended: Version(0),
             index_in_pack: head.index_in_pack,
             number: None,
+            known_trim: None,
         }
     }
 
@@ -125,6 +130,12 @@ impl Cursor {
         if indices().any(|index| index > 0) { indices().collect() } else { Vec::new() }
     }
 
+    /// The numbers of the field that begins with `n`.
+    fn numbered_place(&self) -> impl Iterator<Item = u64> {
+        let trim = self.known_trim.into_iter().flat_map(|trim| [trim.below.0, trim.start.0]);
+        self.number.map(|number| number.0).into_iter().chain(trim)
+    }
+
     /// The origin and the provisional deliveries, as the numbers that follow that field.
     fn dedup_numbers(&self) -> impl Iterator<Item = u64> {
         self.origin.into_iter().flat_map(|Origin { scanned_from, delivered_from }| {
@@ -145,8 +156,8 @@ impl Cursor {
         for index in self.pack_indices() {
             bytes.extend(iter::once(b'p').chain(index.to_le_bytes()));
         }
-        if let Some(number) = self.number {
-            bytes.extend(iter::once(b'n').chain(number.0.to_le_bytes()));
+        for number in self.numbered_place() {
+            bytes.extend(iter::once(b'n').chain(number.to_le_bytes()));
         }
         format!("{:08x}", protocol::frame::crc(&bytes))
     }
@@ -164,7 +175,9 @@ impl fmt::Display for Cursor {
         for (nth, index) in self.pack_indices().into_iter().enumerate() {
             write!(f, "{}{index:x}", if nth == 0 { "-p" } else { "." })?;
         }
-        self.number.map_or(Ok(()), |number| write!(f, "-n{:x}", number.0))?;
+        for (nth, number) in self.numbered_place().enumerate() {
+            write!(f, "{}{number:x}", if nth == 0 { "-n" } else { "." })?;
+        }
         self.dedup_numbers().try_for_each(|number| write!(f, "-{number:x}"))?;
         for (nth, number) in self.recent_writers.to_numbers().enumerate() {
             write!(f, "{}{number:x}", if nth == 0 { "-" } else { "." })?;
@@ -249,10 +262,15 @@ impl<'a> Fields<'a> {
         for (index, given) in places.zip(&self.pack_indices) {
             *index = u32::try_from(*given).ok()?;
         }
-        if cursor.pack_indices().len() != self.pack_indices.len() || self.number.len() > 1 {
+        if cursor.pack_indices().len() != self.pack_indices.len() {
             return None;
         }
         cursor.number = self.number.first().copied().map(RecordNumber);
+        cursor.known_trim = match self.number[..] {
+            [] | [_] => None,
+            [_, below, start] => Some(KnownTrim { below: RecordNumber(below), start: Offset(start) }),
+            _ => return None,
+        };
         if !self.dedup.is_empty() {
             let (origin, provisional) = self.dedup.split_first_chunk()?;
             let [scanned_from, delivered_from] = origin.map(Offset);

@@ -55,6 +55,7 @@ use std::fmt;
 use std::time::Duration;
 
 use futures::FutureExt;
+use protocol::messages::consumers::KnownTrim;
 use protocol::messages::layout::Layout;
 use protocol::{Offset, RecordNumber, Version};
 use runtime::Task;
@@ -100,6 +101,7 @@ pub struct Reader {
     end: Position,
     /// The same for a numbered read.
     end_number: Option<RecordNumber>,
+    known_trim: Option<KnownTrim>,
     /// Where the head was when the read began.
     start: Place,
     /// The cursor's origin, recent writers and provisional deliveries, which cover only the records that have been returned.
@@ -125,6 +127,7 @@ impl Reader {
             start: start.head,
             end: start,
             end_number: cursor.number,
+            known_trim: cursor.known_trim,
             origin: cursor.origin,
             recent_writers: if cursor.origin.is_some() {
                 cursor.recent_writers
@@ -248,6 +251,7 @@ impl Reader {
             recent_writers: self.recent_writers.saved(),
             amended: self.pipeline.amended,
             number: self.next_number(),
+            known_trim: self.known_trim.filter(|trim| self.next_number() < Some(trim.below)),
             provisional_deliveries,
             ..self.pipeline.source.cursor_at(self.position())
         }

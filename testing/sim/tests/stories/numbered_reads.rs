@@ -118,3 +118,42 @@ fn a_reader_whose_next_number_is_trimmed_is_told_where_the_file_is_whole() {
         assert!(matches!(client.trim(PATH, &Stop::Cursor(early.cursor())).await, Err(Error::Invalid(_))));
     });
 }
+
+#[test]
+fn a_reader_of_a_trimmed_wide_file_passes_only_the_trim_that_it_began_after() {
+    tell(async |cluster, client| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 3, max: 3 })).await.unwrap();
+        let mut leases = std::collections::BTreeMap::new();
+        for name in 0..16 {
+            let options = AppendOptions { bucket: Some(Bucket::of(&[name])), ..AppendOptions::default() };
+            let appender = client.appender_with(PATH, options).await.unwrap();
+            let offset = appender.append("-").await.unwrap().await.unwrap();
+            leases.insert(cluster.chunk_size().index_of(offset), appender);
+        }
+        assert_eq!(leases.len(), 3);
+        // The lowest lease gets the highest number, so the second trim takes only numbers below those of the first.
+        client.numbers(PATH).await.unwrap();
+        leases.values().next().unwrap().append("z").await.unwrap().await.unwrap();
+        client.set_width_limits(PATH, Some(WidthLimits { min: 1, max: 1 })).await.unwrap();
+        sleep(5 * SECOND).await;
+        let trim = async |lease| {
+            let start = cluster.chunk_size().start_of(*leases.keys().nth(lease).unwrap());
+            client.trim(PATH, &Stop::Seek(start)).await.unwrap();
+        };
+
+        trim(1).await;
+        let (left, _) = read_numbered(&client, ReadOptions::default()).await;
+        let mut early = client.reader(PATH, numbered()).await.unwrap();
+        let resuming =
+            ReadOptions { from: Start::Cursor(early.cursor().to_string().parse().unwrap()), ..numbered() };
+        assert_eq!(read_numbered(&client, resuming.clone()).await, (left.clone(), None));
+        let splits = client.splits_by_number(PATH, Start::Beginning, None, u64::MAX).await.unwrap();
+        assert_eq!(drain(&mut client.read_split(&splits[0]).await.unwrap()).await, (left, None));
+
+        trim(2).await;
+        let mut resumed = client.reader(PATH, resuming).await.unwrap();
+        for reader in [&mut early, &mut resumed, &mut client.read_split(&splits[0]).await.unwrap()] {
+            assert!(matches!(drain(reader).await, (_, Some(Error::NumberTrimmed { .. }))));
+        }
+    });
+}

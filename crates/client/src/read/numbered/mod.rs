@@ -15,6 +15,7 @@ pub mod splits;
 use std::ops::Range;
 
 use protocol::RecordNumber;
+use protocol::messages::consumers::KnownTrim;
 
 use self::run_scan::RunScanner;
 use self::runs::Tolerance;
@@ -80,7 +81,7 @@ impl SourceFile {
             Some(Stop::Offset(_) | Stop::Seek(_)) => return Err(not_by_number("stop at an offset")),
         };
         options.to = Some(Stop::Number(to));
-        let cursor = match &options.from {
+        let mut cursor = match &options.from {
             Start::Cursor(cursor) => number_of(cursor).map(|_| cursor.clone())?,
             Start::Number(number) => Cursor {
                 origin: options.resumes.then_some(Origin::at(Offset(0))),
@@ -106,6 +107,11 @@ impl SourceFile {
             }
             Start::Offset(_) | Start::Seek(_) => return Err(not_by_number("start at an offset")),
         };
+        let below = options.skip_trimmed_below;
+        if cursor.number < Some(below) && below < RecordNumber(u64::MAX) {
+            cursor.known_trim =
+                Some(KnownTrim { below, start: self.locate(Default::default(), 1).await?.start });
+        }
         Ok(cursor)
     }
 
@@ -167,7 +173,12 @@ impl NumberedReader {
     /// `source` hides the offsets that reopened seals have filled.
     pub fn new(source: &SourceFile, options: &ReadOptions, cursor: Cursor) -> Self {
         let from = cursor.number.expect("the read is numbered");
-        let tolerance = Tolerance { trimmed_below: options.skip_trimmed_below, leaps: options.allow_repeats };
+        let tolerance = Tolerance {
+            trim: cursor
+                .known_trim
+                .unwrap_or(KnownTrim { below: options.skip_trimmed_below, ..Tolerance::ANY.trim }),
+            leaps: options.allow_repeats,
+        };
         let runs = RunScanner::new(source, from..options.to_number(), options.follow, tolerance);
         let scanner = NumberedScanner::new(source, runs, !(options.allow_repeats || options.at_least_once));
         // Every copy with a lower number counts, but only those from the origin on may have been delivered.

@@ -127,7 +127,7 @@ impl RunScanner {
             }
             Next::AnotherPage => {
                 let page = self.source.list_runs(self.wanted.clone()).await?;
-                self.handle_page(page);
+                self.handle_page(page).await?;
             }
             _ if !self.follows && !self.has_found_end => {
                 self.wanted.end = self.wanted.end.min(self.source.end_number().await?);
@@ -143,14 +143,21 @@ impl RunScanner {
         Ok(None)
     }
 
-    fn handle_page(&mut self, mut page: RunPage) {
+    async fn handle_page(&mut self, mut page: RunPage) -> Result<(), Error> {
+        let has_trimmed_numbers = self.wanted.start < page.numbers.trimmed_below;
+        let start = if has_trimmed_numbers {
+            self.source.locate(Default::default(), 1).await?.start
+        } else {
+            Offset(0)
+        };
         page.live.take_if(|live| live.lease <= self.ended_live);
         if page.numbers.next < self.wanted.start {
             // The live lease will be counted again from a record that its stream has passed.
             self.streams.retain(|_, _| page.live.is_none());
         }
-        self.runs = Some(page.into());
+        self.runs = Some(Runs::new(page, start));
         self.live = None;
+        Ok(())
     }
 
     async fn await_runs(&mut self) -> Result<(), Error> {
@@ -166,7 +173,7 @@ impl RunScanner {
             }
             self.seal_wait = earlier.or_else(|| Some(self.source.seal_waits.begin(offset)));
         }
-        self.handle_page(page);
+        self.handle_page(page).await?;
         Ok(())
     }
 

@@ -2,22 +2,24 @@
 
 use std::collections::VecDeque;
 
-use protocol::RecordNumber;
+use protocol::messages::consumers::KnownTrim;
 use protocol::messages::numbers::{FileNumbers, Leap, LeapCause, LiveLease, Run, RunPage};
+use protocol::{Offset, RecordNumber};
 
 use crate::Error;
 
 /// Which of the numbers that name no stored record a reader may pass in silence.
 #[derive(Clone, Copy)]
 pub struct Tolerance {
-    /// Trimmed numbers, as long as none has been trimmed from this one on.
-    pub trimmed_below: RecordNumber,
+    /// Trimmed numbers, as long as there has been no trim since this one.
+    pub trim: KnownTrim,
     /// The leaps at which records may have been lost or numbered again.
     pub leaps: bool,
 }
 
 impl Tolerance {
-    pub const ANY: Self = Self { trimmed_below: RecordNumber(u64::MAX), leaps: true };
+    pub const ANY: Self =
+        Self { trim: KnownTrim { below: RecordNumber(u64::MAX), start: Offset(u64::MAX) }, leaps: true };
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -41,15 +43,15 @@ pub struct Runs {
     leaps: Vec<Leap>,
     until: RecordNumber,
     live: Option<LiveLease>,
-}
-
-impl From<RunPage> for Runs {
-    fn from(RunPage { numbers, runs, leaps, until, live, .. }: RunPage) -> Self {
-        Self { numbers, runs: runs.into(), leaps, until, live }
-    }
+    /// The file's start, if the page has trimmed numbers. A trim of a wide file may move only this.
+    start: Offset,
 }
 
 impl Runs {
+    pub fn new(RunPage { numbers, runs, leaps, until, live, .. }: RunPage, start: Offset) -> Self {
+        Self { numbers, runs: runs.into(), leaps, until, live, start }
+    }
+
     /// What a reader at `number` does next. `number` may never fall.
     pub fn next(&mut self, number: RecordNumber, tolerance: Tolerance) -> Result<Next, Error> {
         while self.runs.pop_front_if(|run| run.first + u64::from(run.count) <= number).is_some() {}
@@ -80,7 +82,7 @@ impl Runs {
         let end = leap.map_or(end, |leap| leap.numbers.start.min(end));
         let trimmed_below = self.numbers.trimmed_below;
         if number < trimmed_below {
-            let may_pass = trimmed_below <= tolerance.trimmed_below;
+            let may_pass = trimmed_below <= tolerance.trim.below && self.start <= tolerance.trim.start;
             return may_pass
                 .then_some(Next::SkipTo(end.min(trimmed_below)))
                 .ok_or(Error::NumberTrimmed { first: trimmed_below });
@@ -96,7 +98,8 @@ impl Runs {
 mod tests {
     use super::*;
 
-    const STRICT: Tolerance = Tolerance { trimmed_below: RecordNumber(0), leaps: false };
+    const STRICT: Tolerance =
+        Tolerance { trim: KnownTrim { below: RecordNumber(0), start: Offset(0) }, leaps: false };
 
     fn run(first: u64) -> Run {
         Run { first: RecordNumber(first), count: 10, lease: Default::default(), start: Default::default() }
@@ -107,7 +110,14 @@ mod tests {
         let numbers =
             FileNumbers { first: RecordNumber(0), trimmed_below: RecordNumber(20), next: RecordNumber(80) };
         let leaps = vec![Leap { numbers: RecordNumber(50)..RecordNumber(60), cause }];
-        Runs { numbers, runs: [0, 20, 40, 60].map(run).into(), leaps, until: RecordNumber(70), live: None }
+        Runs {
+            numbers,
+            runs: [0, 20, 40, 60].map(run).into(),
+            leaps,
+            until: RecordNumber(70),
+            live: None,
+            start: Offset(0),
+        }
     }
 
     #[test]
@@ -122,7 +132,8 @@ mod tests {
                 Ok(Next::SkipTo(RecordNumber(end)))
             );
         }
-        let before_the_last_trim = Tolerance { trimmed_below: RecordNumber(15), ..STRICT };
+        let before_the_last_trim =
+            Tolerance { trim: KnownTrim { below: RecordNumber(15), start: Offset(0) }, ..STRICT };
         assert!(page(cause).next(RecordNumber(10), before_the_last_trim).is_err());
     }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use protocol::messages::consumers::KnownTrim;
 use protocol::{Offset, RecordNumber};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,7 @@ use crate::{Error, ReadOptions, Start, Stop};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NumberedPart {
     pub numbers: Range<RecordNumber>,
-    skip_trimmed_below: RecordNumber,
+    known_trim: Option<KnownTrim>,
     /// The job delivers nothing below this offset.
     delivered_from: Offset,
 }
@@ -25,7 +26,8 @@ impl SourceFile {
         mut options: ReadOptions,
         target_bytes: u64,
     ) -> Result<Vec<(NumberedPart, u64)>, Error> {
-        let first = self.resolve_numbers(path, &mut options).await?.number.expect("the read is numbered");
+        let start = self.resolve_numbers(path, &mut options).await?;
+        let first = start.number.expect("the read is numbered");
         let mut end = options.to_number();
         if end > self.file_numbers().await?.next {
             end = end.min(self.end_number().await?);
@@ -46,11 +48,7 @@ impl SourceFile {
             next = if page.until < page.numbers.next { page.until } else { end };
         }
         let ends = starts.iter().skip(1).map(|(start, _)| *start).chain([end]);
-        let part = |numbers| NumberedPart {
-            numbers,
-            skip_trimmed_below: options.skip_trimmed_below,
-            delivered_from,
-        };
+        let part = |numbers| NumberedPart { numbers, known_trim: start.known_trim, delivered_from };
         Ok(starts
             .iter()
             .zip(ends)
@@ -64,10 +62,10 @@ impl SourceFile {
             from: Start::Number(part.numbers.start),
             to: Some(Stop::Number(part.numbers.end)),
             allow_repeats: self.allows_repeats,
-            skip_trimmed_below: part.skip_trimmed_below,
             ..ReadOptions::default()
         };
         let mut cursor = self.cursor_at_number(part.numbers.start);
+        cursor.known_trim = part.known_trim;
         cursor.origin = Some(super::Origin::at(part.delivered_from));
         crate::Reader::new(self, cursor, super::Query::new(options, None, None))
     }
