@@ -5,6 +5,8 @@
 An independent review of [H76](bug-H76-zeros-at-the-end-of-one-log.md) stopped a lease's three servers together in the simulator. The end of one disk's log was zeros or cut off, a second disk was wiped or damaged in the same way, and the third was sound.
 A reader got every record and then an error, and an alarm named `repair give-up`. That is two losses, so promise 67 of [the frozen list](../testing/promises/PROMISES.md) demands a repair with no operator. No record is lost.
 
+A [log device](a-log-on-another-device.md) that is lost counts as an erased log, so two of those reach it too. The story `two_lost_log_devices_need_no_operator` is marked for that.
+
 ## Cause
 
 An erased log counts as the chunk's end only if both other disks deny the next frame. Here only one can.

@@ -37,7 +37,8 @@ pub async fn adopt(
         if version == state.locked_replica(handle).0.version || hidden.is_some() {
             state.replicas.note_damage(handle, Damage::Mismatched);
         }
-        return hidden.map_or(Ok(false), Err);
+        // No wait brings back an erased log. A second seal asks this replica again, and doesn't take its word alone (S10).
+        return hidden.filter(|_| !state.log.is_only_erased()).map_or(Ok(false), Err);
     }
     quarantine::keep_tail(&disk, &guard, sealed.length).await?;
     if version == handle.lease.version && !sealed.padded && !name.is_whole {
