@@ -1727,6 +1727,7 @@ The independent check ported `testing/promises/check` itself, so nobody else has
 | `padding` and `one_primary` | They held each record to its own length. They now hold each frame to the length in its header on a disk, or to the sum of its incompressible bytes if that is more. That is stricter by a header. `three_copies` is unchanged, since `inspect` shows each record of a pack |
 | `rot_all_three` and `late_resend` | Their records of about 1 KiB would share one frame, so that rot on three disks would destroy it, and no chunk could end between them. They are now 8 KiB. `rotten_packs` and `within_packs` are new, and cover rot and resends in compressed packs |
 | `rot` | It aims near the end of the two newest files. So it now passes over the old bytes at the end of a recycled segment, and doesn't count recycling's side files as the newest, though it may still draw them |
+| `operators` | It noted the bytes copied just after it had set a limit of 0, while moves to a resumed server could still be under way. It now lets those end first, and still demands that no byte be copied after the wipe |
 | `forged_record` | It copies the stamp too, and sends its forgery uncompressed |
 | `stale_replica` | At a load average of 194, the pause in which it copies a disk caused a failover. The image then had its whole chunk, and the probe blamed the cluster for serving it. It now sets its case up again if that happens, before it has judged anything |
 
