@@ -12,7 +12,7 @@ use bytes::Bytes;
 use protocol::DiskId;
 use runtime::disk::{self, BLOCK_BYTES, Mode};
 
-use crate::layout::{LOG, QUARANTINE, RESERVE, SegmentId};
+use crate::layout::{FREE, LOG, QUARANTINE, RESERVE, SUMS, SegmentId};
 use crate::log::LEAD_BYTES;
 use crate::{OpenError, stamp};
 
@@ -109,6 +109,8 @@ pub async fn settle(dir: &Path, id: DiskId, home: &Path) -> Result<bool, OpenErr
             stamp::write(home, id, stamp::read(dir, id).await?, false).await?;
             begin_session(dir, pointer.as_ref(), home).await?;
             clear(dir).await?;
+            // It may be a compacted segment's old file, with records that are to be erased.
+            crate::disk::remove_leftover(&home.join(RESERVE)).await;
         } else if let Some(pointer) = &pointer {
             disk::remove(&pointer_path(dir, pointer.session)).await?;
             disk::sync_dir(&dir.join(LOG)).await?;
@@ -188,7 +190,9 @@ async fn copy_log(from: &Path, to: &Path) -> io::Result<()> {
         disk::sync_dir(&to.join(QUARANTINE)).await?;
     }
     clear(to).await?;
-    for name in names_in_log(from).await?.iter().filter(|name| !name.starts_with(SESSION_PREFIX)) {
+    let is_needed =
+        |name: &&String| !name.starts_with(SESSION_PREFIX) && !name.ends_with(FREE) && !name.ends_with(SUMS);
+    for name in names_in_log(from).await?.iter().filter(is_needed) {
         if let Err(error) = copy_file(&from.join(LOG).join(name), &to.join(LOG).join(name)).await {
             // The other disks need the room.
             let _ = clear(to).await;

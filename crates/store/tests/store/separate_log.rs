@@ -239,3 +239,33 @@ fn a_log_stays_within_its_share_of_a_small_device() {
         .await;
     });
 }
+
+#[test]
+fn a_move_leaves_the_free_files_behind() {
+    with_a_machine(async |machine| {
+        machine.mount(SSD).set_capacity(Some(1 << 20));
+        write_and_cut_power(&machine, None, 0).await;
+        on(&machine, async |_| {
+            let dead = SegmentId { number: 0, salt: 1 };
+            set_length(&dead.path(Path::new(DIR)).with_extension("free"), 2 << 20).await;
+            expect_whole(&open_separate().await, chunk(0)).await;
+        })
+        .await;
+    });
+}
+
+/// A compaction that is cut off leaves a segment's old file there, with the records of removed replicas.
+#[test]
+fn a_start_removes_the_reserve_of_a_separate_log() {
+    with_a_machine(async |machine| {
+        let ssd = machine.mount(SSD);
+        write_and_cut_power(&machine, Some(SSD), 0).await;
+        on(&machine, async move |_| {
+            let reserve = tallyfs_store::log_home(Path::new(DIR)).await.unwrap().join("reserve");
+            set_length(&reserve, 1000).await;
+            let _store = open_separate().await;
+            assert!(ssd.read(reserve).is_none());
+        })
+        .await;
+    });
+}
