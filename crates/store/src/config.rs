@@ -103,7 +103,7 @@ impl Default for Config {
             idle_timeout: Duration::from_secs(3),
             erase_delay: Duration::from_secs(60 * 60),
             cache_bytes: 64 << 20,
-            run_bytes: 256 << 20,
+            run_bytes: 224 << 20,
             run_extents: 32,
             transfer_bytes: 256 << 10,
             reserve_bytes: 256 << 10,

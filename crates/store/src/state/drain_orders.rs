@@ -223,7 +223,7 @@ impl Log {
             segments.push(next.id.number);
         }
         let credit_factor =
-            if is_cleaning { (first.bytes / first.live_bytes).clamp(1, 16) as usize } else { 1 };
+            if !has_too_many_extents { (first.bytes / first.live_bytes).clamp(1, 16) as usize } else { 1 };
         Some(DrainOrder { segments, is_forced: has_too_many_extents || is_too_large, credit_factor })
     }
 }

@@ -24,14 +24,15 @@ impl Medium {
         self.score.abs() == SCORE_MAX
     }
 
-    /// A random block has been read twice. If the second read was slow too, then no seek was the cause.
-    pub fn record(&mut self, first: Duration, second: Duration) {
+    /// A random block has been read twice. If the second read was slow too, then no seek was the cause, and this returns `false`.
+    pub fn record(&mut self, first: Duration, second: Duration) -> bool {
         // Where other programs keep flash busy, either read is as likely to be the slow one. So a quick one counts double.
         let vote = if first < SEEK_TIME_MIN { 2 } else { -i8::from(second < SEEK_TIME_MIN) };
         self.score = (self.score + vote).clamp(-SCORE_MAX, SCORE_MAX);
         if self.is_certain() {
             self.is_flash = self.score > 0;
         }
+        vote != 0
     }
 }
 

@@ -113,7 +113,7 @@ async fn write_run(disk: &Arc<Disk>, handle: Handle, reason: RunReason) -> io::R
             async move {
                 let Some(guard) = lock_if_untouched(&disk, handle, expected) else { return Ok(None) };
                 let path = guard.name_and_length().0.path(&disk.dir);
-                let unsynced = write_turn(&path, position..turn_end, taken).await?;
+                let unsynced = write_turn(&path, position..turn_end, taken, reason).await?;
                 disk.state().drained_bytes_total += u64::from(turn_end - position);
                 io::Result::Ok(Some(unsynced))
             }
@@ -150,11 +150,13 @@ async fn plan(disk: &Disk, handle: Handle, reason: RunReason) -> Option<(RunWrit
     Some((RunWrite { handle, expected, positions: start..end, unsynced: None, _share: share }, pieces))
 }
 
-/// Returns the file, if it has yet to be synced. Either way the bytes have reached the drive, so no append waits for them later.
+/// Returns the file, if it has yet to be synced. Bytes are left in the page cache only if the log is idle or nearly full, since
+/// an append would wait for all of them at once.
 async fn write_turn(
     path: &Path,
     positions: Range<u32>,
     pieces: Vec<Bytes>,
+    reason: RunReason,
 ) -> io::Result<Option<Arc<dyn File>>> {
     let file = disk::open(path, Mode::Update).await?;
     if positions.start.is_multiple_of(BLOCK) && positions.end.is_multiple_of(BLOCK) {
@@ -162,6 +164,9 @@ async fn write_turn(
         return Ok(Some(file));
     }
     file.write_at(positions.start.into(), pieces).await?;
+    if reason >= RunReason::LogSize {
+        return Ok(Some(file));
+    }
     file.sync().await.map(|()| None)
 }
 

@@ -14,32 +14,36 @@ use crate::{Config, append};
 /// The longest that a probe holds up the disk's other work, first for that to end, and then for its own reads.
 const PAUSE_MAX: Duration = Duration::from_millis(25);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// After each probe the disk is left alone for this many times as long: at first, and then if its reads show nothing.
-const EARLY_REST_FACTOR: u32 = 8;
-const LATE_REST_FACTOR: u32 = 200;
-const EARLY_PROBES: u64 = 32;
+/// After each probe the disk is left alone for this many times as long.
+const REST_FACTOR: u32 = 20;
+/// A disk is probed seldom once so many probes in a row have shown nothing. That outlasts an overload of a minute or two.
+const UNCLEAR_PROBES_MAX: u32 = 128;
 /// How many health checks pass between the probes of a disk whose kind is known.
 const CHECKS_BETWEEN_PROBES: u32 = 30;
 
 pub async fn run(disk: Arc<Disk>) {
-    for count in 0.. {
+    let mut unclear_count = 0u32;
+    loop {
         let (segment, offset) = disk.until_log_work(|state| choose_block(state, &disk.config)).await;
         let began = runtime::now();
+        unclear_count = unclear_count.saturating_add(1);
         // A reader or the scrubber reports a bad sector, with the replica that it harms.
         if let Ok((first, second)) = probe(&disk, segment, offset).await {
             let mut state = disk.state();
             let was_flash = state.medium.is_flash();
-            state.medium.record(first, second);
+            if state.medium.record(first, second) {
+                unclear_count = 0;
+            }
             if state.medium.is_flash() != was_flash {
                 runtime::cover("a disk is found to be flash");
                 tracing::info!(dir = %disk.dir.display(), is_flash = !was_flash, "timed reads show what kind of disk this is");
             }
         }
         let rest = match disk.state().medium.is_certain() {
-            true => disk.config.check_interval * CHECKS_BETWEEN_PROBES,
-            false => {
-                began.elapsed() * if count < EARLY_PROBES { EARLY_REST_FACTOR } else { LATE_REST_FACTOR }
+            false if unclear_count < UNCLEAR_PROBES_MAX => {
+                (began.elapsed() * REST_FACTOR).min(disk.config.check_interval)
             }
+            _ => disk.config.check_interval * CHECKS_BETWEEN_PROBES,
         };
         runtime::sleep(rest).await;
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::level::Level;
-use sim_runtime::Volume;
+use sim_runtime::{DiskLatency, Volume};
 use tallyfs_store::Config;
 
 use crate::sample::{LEASED, Sample, TestStore};
@@ -204,4 +204,24 @@ fn a_shelved_segment_whose_index_and_tables_are_gone_is_still_freed() {
         store.delete_all(chunks(24).map(|it| it.handle)).await.unwrap();
         until_the_log_is_empty(disk).await;
     });
+}
+
+#[test]
+fn flash_that_was_overloaded_at_first_is_soon_recognised() {
+    let append = async |disk: &Volume, store: TestStore| {
+        disk.set_latency(DiskLatency { call: SECOND / 25..=SECOND / 25, ..DiskLatency::default() });
+        append_unevenly(&store, 24, async |file, index| {
+            store.delete(chunk(file, index).handle).await.unwrap()
+        })
+        .await;
+        disk.set_latency(DiskLatency::default());
+        let mut drained_bytes = Vec::new();
+        for index in 0..20 {
+            chunk(99, index).append_each(&store).await;
+            runtime::sleep(SECOND / 2).await;
+            drained_bytes.push(store.stats().drained_bytes_total);
+        }
+        assert!(drained_bytes[19] - drained_bytes[6] < 1_000_000, "{drained_bytes:?}");
+    };
+    two_lives(config, append, async |_, _, _| ());
 }
