@@ -1744,6 +1744,6 @@ The independent check ported `testing/promises/check` itself, so nobody else has
 **An independent check** read these changes, and ran none of the tests.
 
 - The simulator's last check is **looser** than the design needs. Once any one disk has been found to be flash, every replica of every server may stay undrained, whether its extents are long or short, and even in a seed whose disks seek.
-  Demanding that `seek_time` be zero, and that the replica have a long extent, would mend that.
-- `steady_appends_are_drained_once_they_are_old` is stricter about a late drain, and **looser** about an early one: after the first minute, a store that drained every second would pass. Limiting the number of drains would mend that.
+  Demanding that `seek_time` be zero, and that the replica have a long extent, would mend that. It has since been given the first of these.
+- `steady_appends_are_drained_once_they_are_old` is stricter about a late drain, and **looser** about an early one: after the first minute, a store that drained every second would pass. It has since been mended, by a limit on the number of drains.
 - `small_records_take_few_reads_once_they_have_left_memory` lost a demand that the design has dropped. It and the other two are **as strict** about what still holds.
