@@ -25,6 +25,10 @@ With shared entries and calls alone, the last append took 2.31 s. We had guessed
 
     cargo test --workspace --test stories failed_over_together -- --nocapture
 
+The simulator counts steps and not instructions, and so it hid a mistake. On an idle machine with 32 cores, `large/20000-files` still stalled for 8.7 s at `48241c2d`, and the leader lost its quorum. Each command of a group
+indexed every earlier command's file again, so a large entry took over a second to apply. `a9617dc4` made that linear. In the same runs, the longest append while the files were being opened was 36 ms, and the leader's death cost 1.2 s.
+Three runs of `scripts/bench kill` had longest appends of 56, 92 and 117 ms, with no runs of an older commit beside them. The one change to that path is that a server waits 200 ms before it saves the log position of a fence, which takes two syncs.
+
 ## The leader's periodic work
 
 These are CPU times at 4,000 servers of 12 disks with 20,000 busy leases, from `cargo run --release -p tallyfs-coordinator --example leader_cost`. The machine was overloaded, and more so for the second column, as the unchanged last row shows.

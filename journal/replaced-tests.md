@@ -1747,3 +1747,8 @@ The independent check ported `testing/promises/check` itself, so nobody else has
   Demanding that `seek_time` be zero, and that the replica have a long extent, would mend that. It has since been given the first of these.
 - `steady_appends_are_drained_once_they_are_old` is stricter about a late drain, and **looser** about an early one: after the first minute, a store that drained every second would pass. It has since been mended, by a limit on the number of drains.
 - `small_records_take_few_reads_once_they_have_left_memory` lost a demand that the design has dropped. It and the other two are **as strict** about what still holds.
+
+## The simulated disk undid durable writes
+
+In seed 91000 a disk that had only lost power was taken for an old image, so a seal waited for ever beside a third disk that stayed down. One direct write of its stamp had failed 45 s earlier. The simulator kept that write's bytes as unsynced,
+and laid them over every later durable write to the same block. No disk does that. A durable write now replaces the bytes of older unsynced ones. No limit, timing or workload changed. Our first guess, that a power cut had torn both copies of the stamp, was wrong.

@@ -50,6 +50,18 @@ impl Change {
         }
     }
 
+    /// Takes on the bytes of a later write where the two overlap, since no disk undoes a durable write with an older one.
+    fn give_way_to(&mut self, later: &Self) {
+        let (Self::Write { position, bytes }, Self::Write { position: from, bytes: newer }) = (self, later)
+        else {
+            return;
+        };
+        let (start, end) = ((*position).max(*from), (*position + bytes.len()).min(from + newer.len()));
+        if start < end {
+            bytes[start - *position..end - *position].copy_from_slice(&newer[start - from..end - from]);
+        }
+    }
+
     /// Applies some of it. A sector that is left out keeps its old bytes, or reads as zeros if it had none.
     fn tear(&self, file: &mut Vec<u8>, random: &Random) {
         let Self::Write { position, bytes } = self else {
@@ -154,8 +166,10 @@ impl Contents {
     }
 
     pub fn sync(&mut self, covered: Covered) {
-        for (_, change) in self.take_dirty(covered) {
+        for (number, change) in self.take_dirty(covered) {
             change.apply(&mut self.durable);
+            let older = self.dirty.iter_mut().take_while(|(older, _)| *older < number);
+            older.for_each(|(_, older)| older.give_way_to(&change));
         }
     }
 
@@ -208,5 +222,19 @@ impl Contents {
             }
         }
         self.cached.clone_from(&self.durable);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_durable_write_outlasts_what_a_failed_one_left() {
+        let mut contents = Contents::default();
+        contents.change(Change::Write { position: 0, bytes: b"failed".to_vec() });
+        contents.change(Change::Write { position: 2, bytes: b"NEWER".to_vec() });
+        contents.sync(Covered::Only(contents.changes));
+        assert_eq!(contents.uncached(0..7), b"faNEWER");
     }
 }
