@@ -29,6 +29,20 @@ The simulator counts steps and not instructions, and so it hid a mistake. On an 
 indexed every earlier command's file again, so a large entry took over a second to apply. `a9617dc4` made that linear. In the same runs, the longest append while the files were being opened was 36 ms, and the leader's death cost 1.2 s.
 Three runs of `scripts/bench kill` had longest appends of 56, 92 and 117 ms, with no runs of an older commit beside them. The one change to that path is that a server waits 200 ms before it saves the log position of a fence, which takes two syncs.
 
+Leaving out successors lost time when every idle file got a writer at the moment of the death, since each then needed a grant of its own. A lease whose seal shows a new append now gets its successor, which took the story from 1.73 s to 1.09.
+
+With both fixes, each scenario ran once, on a VM with 32 cores and one disk whose host was busy:
+
+| Scenario | Death | Longest append | Target |
+|---|---|---|---|
+| `large/20000-files` | A server | 965 ms | 1,000 ms |
+| `large/20000-files-three-deaths` | A server | **694 ms** | 500 ms |
+| | The leader | 1,202 ms | 2,000 ms |
+| | A rack of three servers, with over 13,000 leases | **2,789 ms** | 1,000 ms |
+
+No leader lost its quorum, and nothing was lost. After the rack's death, 188 chunks got their third replica later than the lab allows. The leader ends about 14,000 leases a second, in the order of the reports.
+Taking first those that writers are waiting for is the next thing to try. The five coordinators used 266 s of CPU in the first scenario, and we haven't found out what most of that is.
+
 ## The leader's periodic work
 
 These are CPU times at 4,000 servers of 12 disks with 20,000 busy leases, from `cargo run --release -p tallyfs-coordinator --example leader_cost`. The machine was overloaded, and more so for the second column, as the unchanged last row shows.
