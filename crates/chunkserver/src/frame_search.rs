@@ -22,11 +22,16 @@ pub(crate) async fn find_frame(server: Arc<Server>, request: FindFrame) -> Resul
         let bytes = driver.store.read(handle, version, position, read_bytes.min(length - position)).await?;
         let outcome = search.handle_bytes(&bytes);
         driver.summaries.add((handle, version), std::mem::take(&mut search.entries));
-        if let Some(found) = outcome.map_err(|_| Refusal::Corrupt)? {
+        if let Some(found) = outcome.map_err(refusal_for)? {
             return Ok(found);
         }
         read_bytes = SEARCH_READ_BYTES;
     }
+}
+
+/// A replica that ends too soon may only be shorter than the caller thinks, which is no sign of damage.
+fn refusal_for(error: BadFrame) -> Refusal {
+    if error == BadFrame::Incomplete { Refusal::NoReplica } else { Refusal::Corrupt }
 }
 
 struct Search {

@@ -232,7 +232,9 @@ pub fn all() -> Result<Vec<Flood>> {
         FindFrame => {
             let (addr, Check { disk, handle }) = any_replica(it);
             let (version, target) = (handle.lease.version, Target::Ordinal(u32::MAX));
-            let find = FindFrame { added: Default::default(), disk, handle, version, length: u32::MAX, target };
+            // The longer search reads the whole replica, and is then refused.
+            let length = if runtime::random().is_multiple_of(2) { 0 } else { u32::MAX };
+            let find = FindFrame { added: Default::default(), disk, handle, version, length, target };
             it.call_server(addr, find, &[]).await
         };
         Check => {
