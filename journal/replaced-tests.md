@@ -1719,7 +1719,7 @@ The check also found these changes, which had no entry:
 
 ## The check of the promises, with packs
 
-The independent check ported `testing/promises/check` itself, so nobody else has reviewed these. Its writers pack and compress as they do by default.
+The independent check ported `testing/promises/check` itself. Its writers pack and compress as they do by default.
 
 | What | Change |
 |---|---|
@@ -1730,6 +1730,19 @@ The independent check ported `testing/promises/check` itself, so nobody else has
 | `operators` | It noted the bytes copied just after it had set a limit of 0, while moves to a resumed server could still be under way. It now lets those end first, and still demands that no byte be copied after the wipe |
 | `forged_record` | It copies the stamp too, and sends its forgery uncompressed |
 | `stale_replica` | At a load average of 194, the pause in which it copies a disk caused a failover. The image then had its whole chunk, and the probe blamed the cluster for serving it. It now sets its case up again if that happens, before it has judged anything |
+
+**An independent review** read these changes up to c518460b, and ran none of them. The frozen list lost no line.
+
+| Change | Verdict |
+|---|---|
+| Payloads | **As strict.** The old writers keep their sizes and rates, and still fill chunks. The compressible writers and the largest records are additions |
+| `padding` and `one_primary` | **Stricter** for every old writer: a frame now counts with its header, and never for less than its records' sizes. The new text writers are judged loosely where no disk has the header, as in trimmed chunks, since each record then counts as one byte. `was_packed` limits that to a twentieth of the frames, but only in `/hot` and `/wide` |
+| `rot_all_three` and `late_resend` | **As strict.** Records of 8 KiB get a frame each, so the cases are the old ones, and `late_resend` still checks its set-up. But neither puts a pack of several records through its case |
+| `forged_record` | **As strict.** It must still find the honest frame on the disk, and the forgery is now kept from being compressed |
+| `rot` | **As strict.** It flips as many bits, and still aims at the newest group. Free segments and their checksums can take some of the four random picks, so a little less of the rot may land on live data |
+| `stale_replica` | **As strict.** It tries again only before it has judged anything, and only if a failover has ended the chunk. Three such tries are `UNCHECKED`, and not a pass |
+| `operators` | **As strict** about repair after the wipe. It is slightly **looser** about moves: one that ignored the limit of 0 could now finish unseen in the wait of up to 10 s. The old probe saw that only by chance |
+| `retried_batches`, whose bodies were repeated bytes | **As strict.** Four of its six shippers now send bytes that don't compress, so their large batches still take several requests. The other two cover compressed packs instead |
 
 ## Tests that expected every log to be drained from the disk
 
