@@ -1765,3 +1765,9 @@ The independent check ported `testing/promises/check` itself. Its writers pack a
 
 In seed 91000 a disk that had only lost power was taken for an old image, so a seal waited for ever beside a third disk that stayed down. One direct write of its stamp had failed 45 s earlier. The simulator kept that write's bytes as unsynced,
 and laid them over every later durable write to the same block. No disk does that. A durable write now replaces the bytes of older unsynced ones. No limit, timing or workload changed. Our first guess, that a power cut had torn both copies of the stamp, was wrong.
+
+## A seal that stayed provisional only by luck
+
+`a_split_above_a_provisional_seal_does_not_grow_with_the_open_leases` needs a chunk that stays provisional for the 3 s that `splits` waits, and slows its disks to 20 bytes a second for that. How many frames the chunk had depended on which leases some earlier writers drew.
+When the draws changed it had one, of 49 bytes. Its seal was final after 2.6 s, and `splits` rightly made four splits, which gave every record once.
+The story now appends a second frame to that chunk, and asserts that the seal is still provisional when the splits have been made. Its seed, its faults and its other assertions are unchanged.

@@ -147,12 +147,14 @@ fn a_split_above_a_provisional_seal_does_not_grow_with_the_open_leases() {
         let writers = one_writer_each(cluster, &client).await;
         let [lowest, ..] = &leases(cluster, &client).await[..] else { unreachable!() };
 
-        // One server dies, and its chunk takes more than 3 s to get a third copy.
+        // One server dies, and its chunk takes more than 3 s to get a third copy. One frame alone would take only 2.5 s.
+        write(cluster, &writers[0], 1).await;
         let [primary, near, far] = cluster.replicas(lowest);
         [&near, &far].iter().for_each(|server| server.disks[0].1.set_read_rate(Some(20)));
         primary.stop(Stop::Crash);
         write(cluster, &writers[0], 1).await;
         let splits = client.splits(PATH, 1).await.unwrap();
+        assert_eq!(cluster.leaders_catalog().provisional_seals().count(), 1);
         [&near, &far].iter().for_each(|server| server.disks[0].1.set_read_rate(None));
         sleep(20 * SECOND).await;
 
