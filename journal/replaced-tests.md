@@ -1771,3 +1771,5 @@ and laid them over every later durable write to the same block. No disk does tha
 `a_split_above_a_provisional_seal_does_not_grow_with_the_open_leases` needs a chunk that stays provisional for the 3 s that `splits` waits, and slows its disks to 20 bytes a second for that. How many frames the chunk had depended on which leases some earlier writers drew.
 When the draws changed it had one, of 49 bytes. Its seal was final after 2.6 s, and `splits` rightly made four splits, which gave every record once.
 The story now appends a second frame to that chunk, and asserts that the seal is still provisional when the splits have been made. Its seed, its faults and its other assertions are unchanged.
+
+**An independent check** read the change, without running it, and found it **as strict**.
