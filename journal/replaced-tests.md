@@ -1773,3 +1773,8 @@ When the draws changed it had one, of 49 bytes. Its seal was final after 2.6 s, 
 The story now appends a second frame to that chunk, and asserts that the seal is still provisional when the splits have been made. Its seed, its faults and its other assertions are unchanged.
 
 **An independent check** read the change, without running it, and found it **as strict**.
+
+## A story that waited for flash to drain
+
+`a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption` waited for an empty log before its fault, and a simulated disk with no seek time is flash, which keeps long extents. Its disks now seek until the log is empty.
+The fault, the disks' speed from then on, and the limits are unchanged.

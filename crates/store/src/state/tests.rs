@@ -126,7 +126,7 @@ fn each_class_gets_twice_the_bytes_of_the_next_and_nothing_for_having_been_idle(
     }
     let turns = serve(&mut queue, 310).map(|bytes| bytes / FLOOR_BYTES);
     assert!(
-        turns.iter().zip([0, 160, 0, 80, 40, 20, 10]).all(|(turns, share)| turns.abs_diff(share) <= 2),
+        turns.iter().zip([0, 160, 0, 0, 80, 40, 20, 10]).all(|(turns, share)| turns.abs_diff(share) <= 2),
         "{turns:?}"
     );
 }

@@ -130,6 +130,11 @@ fn a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption() {
     };
     for is_drained in [true, false] {
         tell_on(settings, async move |cluster, client| {
+            // On flash these extents would stay in the log, so the disks seek until they have been drained.
+            let set_seek_time = |time| cluster.servers.iter().for_each(|it| disk(it).set_seek_time(time));
+            if is_drained {
+                set_seek_time(Duration::from_micros(2500));
+            }
             let fill = async |path: String| {
                 let appender = client.appender(&path).await.unwrap();
                 cluster.append(&appender, vec![b'a'; CHUNK_BYTES].into()).await.unwrap().await.unwrap();
@@ -143,6 +148,7 @@ fn a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption() {
                 {
                     sleep(SECOND).await;
                 }
+                set_seek_time(Duration::ZERO);
             }
             let (slow, open_bytes) = (disk(&cluster.servers[0]), (FILES * CHUNK_BYTES) as u64);
             while_down(&cluster.servers, || slow.set_read_rate(Some(open_bytes / READ_DURATION.as_secs())));
