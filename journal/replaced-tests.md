@@ -1778,3 +1778,5 @@ The story now appends a second frame to that chunk, and asserts that the seal is
 
 `a_slow_disk_reads_each_open_chunk_once_for_fence_seal_and_adoption` waited for an empty log before its fault, and a simulated disk with no seek time is flash, which keeps long extents. Its disks now seek until the log is empty.
 The fault, the disks' speed from then on, and the limits are unchanged.
+
+**An independent check** read the change, without running it, and found it **as strict**.
