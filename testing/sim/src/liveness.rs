@@ -218,8 +218,9 @@ impl LivenessPhase<'_> {
         for server in &self.cluster.servers {
             let disks = server.volumes().filter(|disk| !self.cluster.is_out_for_good(server, disk));
             let files: Vec<_> = disks.flat_map(Volume::files).collect();
-            // The log of a disk that has been lost is for an operator to remove.
-            let homes = Vec::from_iter(server.disks.iter().map(|disk| server.log_home(disk).0));
+            // The log of a disk that has been lost, or is hung for good, is for an operator to remove.
+            let working = server.disks.iter().filter(|(_, disk)| !self.cluster.is_out_for_good(server, disk));
+            let homes = Vec::from_iter(working.map(|disk| server.log_home(disk).0));
             let is_partial = |handle| {
                 let mut names = files.iter().filter_map(|(path, _)| {
                     store::replica_at(path).and(store::ReplicaName::parse(path.file_name()?.to_str()?))
