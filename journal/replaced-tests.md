@@ -1780,7 +1780,10 @@ The story now appends a second frame to that chunk, and asserts that the seal is
 The fault, the disks' speed from then on, and the limits are unchanged.
 
 **An independent check** read the change, without running it, and found it **as strict**.
+
 ## The simulator's last check, beside a log device
 
 That check has always passed over a disk that is hung for good, and its log with it. With a [log device](a-log-on-another-device.md) it passed over only the device that hung. It now also passes over the disks whose log device is hung (seed 259),
 and over the log of a hung disk, which can't be drained (seeds 691, 853 and 1477). Every chunk must still have three good copies on other disks.
+
+**An independent check** read the change, without running it, and found it **as strict** as the check was without log devices. It excuses only the files of a disk that a permanent fault has stopped.
