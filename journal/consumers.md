@@ -39,6 +39,9 @@ A wide file's leases are numbered side by side and trimmed one after another, so
 Our first idea was to remember the highest trimmed number. That fails: a later trim can take only lower numbers, and leave the highest as it was. So the consumer remembers the file's starting offset too. The price is
 a false alarm if a trim takes only records that the consumer has passed, while it is still below that number.
 
+A pool's ranges were at first sized in numbers, less the leaps. But trimmed numbers name no record either, and a tally forgets a leap once it is trimmed. In seed 1000000798, a pool with gaps allowed
+crawled through 130 million such numbers, 500 to a claim. A range now counts only stored records.
+
 ## The command's stdin
 
 | | A pipe | A file in memory |

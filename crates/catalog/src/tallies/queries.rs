@@ -17,6 +17,8 @@ const RANGES_MAX: usize = 4 * MAX_WIDTH as usize;
 
 /// A lease, and the records of its range from some record on.
 type LeaseRest = (Version, std::ops::Range<ChunkOrdinal>);
+/// Bounds the work of giving a pool's worker a range (T12).
+const RUNS_PER_CLAIM_MAX: usize = 512;
 
 impl Catalog {
     fn tally_for_reader(&self, file: FileId) -> Result<(&Tally, CatalogFile<'_>), Refusal> {
@@ -48,13 +50,18 @@ impl Catalog {
         tally.next().0.saturating_sub(from.0).saturating_sub(leapt)
     }
 
-    /// The number that is `count` on from `from`, with leaps not counted.
-    pub(crate) fn number_after(&self, file: FileId, from: RecordNumber, count: u64) -> RecordNumber {
-        let leaps = self.tallies.get(file).leaps().iter().map(|leap| &leap.numbers);
-        leaps.fold(RecordNumber(from.0.saturating_add(count)), |end, leap| match leap.start < end {
-            true => end + leap.end.0.saturating_sub(leap.start.max(from).0),
-            false => end,
-        })
+    /// The number that follows `count` stored records from `from` on, or fewer if they are in many runs. Numbers that were
+    /// trimmed, withdrawn or leapt over don't count, and those that have yet to be given do.
+    pub(crate) fn number_after(&self, file: FileId, from: RecordNumber, mut count: u64) -> RecordNumber {
+        let (tally, view) = (self.tallies.get(file), CatalogFile { catalog: self, file });
+        for (run, visited) in tally.runs_from(from, &view).zip(1..) {
+            let taken = count.min(run.count.into());
+            count -= taken;
+            if count == 0 || visited == RUNS_PER_CLAIM_MAX {
+                return run.first + taken;
+            }
+        }
+        RecordNumber(from.max(tally.next()).0.saturating_add(count))
     }
 
     /// The first stored record from a number on, and then where each lease's unnumbered records would begin.

@@ -308,3 +308,22 @@ fn a_cluster_that_is_not_finalized_has_no_consumers() {
     let file = log.create("/file");
     assert!(log.change_consumer(file, "a", ALONE).unwrap_err().to_string().contains("upgrade finalize"));
 }
+
+#[test]
+fn one_range_takes_a_pool_past_all_that_was_trimmed_ahead_of_it() {
+    let (mut log, file) = file_of(50);
+    let pool = log.open_consumer(file, "a", SHARED);
+    log.trim_to(file, 4000);
+    assert_eq!(log.claim_range(pool, 1, None), Ok(Some(0..44)));
+    log.trim_to(file, 5000);
+    assert_eq!(log.claim_range(pool, 2, None), Ok(Some(44..50)));
+
+    let (mut log, file, [low, high]) = wide_file();
+    log.numbering(Numbering::Follow(file));
+    log.report_to(high, 10_300);
+    log.release_at(low, 2000);
+    log.report_to(high, 10_600);
+    log.trim_to(file, 2000);
+    let pool = log.open_consumer(file, "a", SHARED);
+    assert_eq!(log.claim_range(pool, 1, None), Ok(Some(0..24)));
+}
