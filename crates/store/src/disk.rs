@@ -194,6 +194,14 @@ impl Disk {
         self.until_work(|state| (seen.replace(state.log.revision) != seen).then(|| poll(state))?).await
     }
 
+    /// Lets a periodic task skip its checks while the log holds nothing, since a starved server needs each turn of its CPU
+    /// for requests. It returns after a while in any case, since not every change to the shelf is news.
+    pub async fn rest_while_log_is_empty(&self) {
+        const CHECKS_SKIPPED_MAX: u32 = 30;
+        let filled = self.until_work(|state| state.has_log_to_look_after().then_some(()));
+        let _ = runtime::timeout(self.config.check_interval * CHECKS_SKIPPED_MAX, filled).await;
+    }
+
     async fn poll_on<T>(&self, notify: &Notify, mut poll: impl FnMut(&mut State) -> Option<T>) -> T {
         loop {
             let news = notify.notified();

@@ -149,6 +149,19 @@ impl<W> State<W> {
         ready.into_iter().take(BATCH).map(|(.., handle)| handle).collect()
     }
 
+    /// Whether any replica has bytes in memory or in the log, or the shelf has anything to clear up.
+    pub fn has_log_to_look_after(&self) -> bool {
+        let Shelf { segments, usage, uncounted, obsolete_lists, to_review, .. } = &self.log.shelf;
+        let is_shelf_bare = segments.is_empty()
+            && *usage == (0, 0)
+            && uncounted.is_empty()
+            && obsolete_lists.is_empty()
+            && to_review.is_empty();
+        !is_shelf_bare
+            || self.replicas.runs().next().is_some()
+            || self.log.all().any(|it| it.live_extents > 0)
+    }
+
     /// A replica's list is durable. Returns whether its extents have left memory, which they do unless they have changed.
     pub fn handle_listed(&mut self, handle: Handle, list: &ExtentList, config: &Config) -> bool {
         if !self

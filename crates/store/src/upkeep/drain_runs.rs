@@ -47,6 +47,7 @@ pub async fn run(disk: Arc<Disk>) {
             disk.state().end_draining_runs();
             append::submit(&disk);
             let was_short = disk.state().is_short_of_memory();
+            disk.rest_while_log_is_empty().await;
             let filling = disk.until_work(|state| (!was_short && state.is_short_of_memory()).then_some(()));
             let _ = runtime::timeout(config.idle_timeout.min(config.check_interval), filling).await;
             continue;

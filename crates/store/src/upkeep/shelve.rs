@@ -22,6 +22,7 @@ const TENANTS_PAGED_IN_MAX: usize = 2048;
 
 pub async fn run(disk: Arc<Disk>) {
     loop {
+        disk.rest_while_log_is_empty().await;
         runtime::sleep(disk.config.check_interval).await;
         let _alone = disk.changing_shelf.lock().await;
         remove_obsolete_lists(&disk).await;
