@@ -1787,3 +1787,10 @@ That check has always passed over a disk that is hung for good, and its log with
 and over the log of a hung disk, which can't be drained (seeds 691, 853 and 1477). Every chunk must still have three good copies on other disks.
 
 **An independent check** read the change, without running it, and found it **as strict** as the check was without log devices. It excuses only the files of a disk that a permanent fault has stopped.
+
+
+## A rare branch that 500 seeds reached by luck
+
+`no_confirmed_frame_is_denied_and_no_power_cut_needs_an_operator` also asserts that its seeds reach six rare branches of recovery. Its crashes come after a count of steps, so every seed took another path when two idle tasks stopped waking.
+No seed then broke a promise, but none of the 500 took a table of the log from the next group. One of the next 200 does, and 4,000 seeds all pass. The test now runs 2,000 seeds, of which the first 500 are the old ones, with the same assertions.
+It has yet to have an independent check.

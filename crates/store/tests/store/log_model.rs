@@ -205,7 +205,7 @@ async fn run_with_crashes(world: World, is_recycling: bool) -> BTreeSet<&'static
 
 #[test]
 fn no_confirmed_frame_is_denied_and_no_power_cut_needs_an_operator() {
-    let seeds = std::env::var("STORE_SEEDS").map_or(500, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("STORE_SEEDS").map_or(2000, |seeds| seeds.parse().unwrap());
     let run =
         |seed: u64| sim_runtime::run(8_400_000 + seed, async |world| run_with_crashes(world, false).await);
     let reached: BTreeSet<_> = (0..seeds).flat_map(run).collect();
