@@ -56,3 +56,19 @@ An independent review read the fix, and changed nothing. The fix has no `unsafe`
   The largest holder of small ones is the state of each lease and its tasks, which was 23 MiB and then 22. The scenario starts 60 leases a second, and a lease is kept until it has been idle for a minute.
   That run peaked at 444 MiB. It missed the limit on failovers, with 10, which the suite doesn't judge. One of its servers ran under the profiler, at a load average of up to 250, and the failovers weren't traced.
 - **Its cost on fast disks is within the noise.** One debug build took 150 MB/s for 14 s, with its disks in memory, twice with the hook and twice without. The servers used 48.3 and 48.9 s of CPU with it, and 48.2 and 48.1 without. The p99 was 9.8 and 10.3 ms, against 9.1 and 11.1.
+
+## The same scenario with the drain from memory
+
+One run on a very busy machine left 212 appends unacknowledged for over 10 s. These single runs followed, at a load average of 30 to 60, several at once, and all passed. The last four had unoptimized chunkservers.
+
+| Build | MB/s from 15 to 45 s | Worst append, s |
+|---|---|---|
+| 0.1.0 | 25 | 7.5 |
+| The build that had failed | 26 | 8.7 |
+| With the eased forced drain | 23 | 10.0 |
+| That, never writing once | 20 | 7.2 |
+| That, with runs only for short extents too, as in 0.1.0 | 21 | 8.4 |
+| Writing once, with no shelf and no drain forced by the log's size | 52 | 4.6 |
+
+So the old drain is no cure. In 0.1.0 too, a generation of files took about 10 s to remove, where the scenario means 5, so segments were still wholly live when the log's limit forced them to be drained, at 3 to 4 s each.
+Why the removals lag wasn't traced, and neither was the fall from [90 MB/s](one-log.md).
