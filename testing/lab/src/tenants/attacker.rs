@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use client::Client;
 use coordinator_client::{CoordinatorClient, FileTokenCache};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use protocol::messages::data::MAX_READ_BYTES;
 use protocol::messages::housekeeping::EmptyTrash;
@@ -29,6 +29,7 @@ const PAGE_ENTRIES: usize = 1000;
 const CONNECTIONS: usize = 16;
 /// How long a flood may overrun, while it waits for a first grant of each kind of request.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(120);
+const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Route {
@@ -172,11 +173,19 @@ impl Attacker {
     pub async fn clean_up(self: Arc<Self>) -> Result<()> {
         let Self { client, operator, directory, key, .. } =
             Arc::into_inner(self).expect("the flood has ended");
+        let began = runtime::now();
         loop {
+            ensure!(
+                began.elapsed() < CLEAN_UP_TIMEOUT,
+                "what the flood made in {directory} can't be removed"
+            );
             // A request that was still on its way may have made the directory again.
             if client.stat(&directory).await.is_ok() {
                 client.remove(&directory, true).await?;
             }
+            // Snapshots outlive their files. A removal that was still on its way may come first.
+            let snapshots = client.list_snapshots(DIRECTORY).await?;
+            join_all(snapshots.iter().map(|it| client.remove_snapshot_exactly(it))).await;
             client.empty_trash(DIRECTORY, &client.list_trash(DIRECTORY).await?).await?;
             // Even this frees some more of what is being purged.
             client.change(&EmptyTrash { within: DIRECTORY.parse()?, entries: Vec::new() }).await?;
