@@ -1793,4 +1793,4 @@ and over the log of a hung disk, which can't be drained (seeds 691, 853 and 1477
 
 `no_confirmed_frame_is_denied_and_no_power_cut_needs_an_operator` also asserts that its seeds reach six rare branches of recovery. Its crashes come after a count of steps, so every seed took another path when two idle tasks stopped waking.
 No seed then broke a promise, but none of the 500 took a table of the log from the next group. One of the next 200 does, and 4,000 seeds all pass. The test now runs 2,000 seeds, of which the first 500 are the old ones, with the same assertions.
-It has yet to have an independent check.
+An independent check read the change, and ran nothing. It is **as strict** about the promises, since every old seed and assertion stays. The six branches now have four times as many seeds in which to be reached.
