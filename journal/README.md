@@ -49,6 +49,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Limiting the catalog](limiting-the-catalog.md): paths after a move, and quotas on names and leases.
 - [The cost of a request](cost-of-a-request.md): indexes in place of walks, and bounds on what a limit on width can cost.
 - [Replica files](replica-files.md): one plain file for each, with its version in its name.
+- [Performance until 0.1.0](performance-until-0.1.0.md): that release's report, with the comparison with BookKeeper and Kafka.
 - [The steady state](steady-state.md): spinning disks drain from memory, and flash is written once.
 - [One log for each disk](one-log.md): the log holds only bytes, and lies over the replicas' files until it is drained.
 - [One queue for each disk](disk-queue.md): commit groups and a window, each sized by time.

@@ -1,7 +1,7 @@
 # The baseline
 
 There are two marks to measure against. **The newer is `15503e8`**, from before the limits on clients and wide files. It lost nothing under
-any fault tried, and [docs/performance.md](../docs/performance.md) at that commit has its figures. The rest of this page is about
+any fault tried, and [docs/performance.md](performance-until-0.1.0.md) at that commit has its figures. The rest of this page is about
 the older mark, the baseline.
 
 Commit `86d79ff3ef15c5d635f4b747c43d92192b80017c` worked from end to end, and nothing in it had been tuned. Every gain is

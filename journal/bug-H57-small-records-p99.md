@@ -34,4 +34,4 @@ A short run waits until it is 3 s old. The drain's share of the disk is still a 
 
 ## What is left
 
-The lab's scenario has yet to be timed again.
+The lab's scenario still missed its limit of 25 ms, with 33, in one run on a host that was short of CPU.

@@ -4,7 +4,7 @@
 on 3 chunkservers, then read it back. The gateway gets bodies of 1 MiB on 4 connections. A `lone` writer waits for each record. CPU is
 that of the process that holds the client, so the gateway's leaves out its sender's.
 
-These are medians of three runs of commit `3832ba782612`, on the disk of [a quiet 32-core VM](../docs/performance.md). Each job lasts a second or two at most, so take
+These are medians of three runs of commit `3832ba782612`, on the disk of [a quiet 32-core VM](performance-until-0.1.0.md). Each job lasts a second or two at most, so take
 differences within a range as nothing.
 
 - The goal was 100,000 small records a second from one Python process. It does about 525,000, for 4 times Rust's CPU.

@@ -16,7 +16,7 @@ a third, and that was exempt from repair's budgets.
 
 ## What was tried
 
-Each row adds to the one above. The longest append, in single runs on a busy 32-core Xeon VM; [performance.md](../docs/performance.md) has a quiet one's.
+Each row adds to the one above. The longest append, in single runs on a busy 32-core Xeon VM; [performance.md](performance-until-0.1.0.md) has a quiet one's.
 
 | | Kill | Pause |
 |---|---|---|

@@ -35,7 +35,7 @@ it can be both. So the window moved (`store/src/append/`):
 - Small groups go by the journal, which the window doesn't hold back.
 - At the door there are only fixed limits, for memory. Each lease has 512 KiB of its own, so neither a flood nor a stuck lease can shut it out.
 
-Single runs of the whole scenario, on a busy 32-core Xeon VM. [performance.md](../docs/performance.md) has the figures from a quiet one.
+Single runs of the whole scenario, on a busy 32-core Xeon VM. [performance.md](performance-until-0.1.0.md) has the figures from a quiet one.
 
 | Slow disks | Throughput | The quiet file's p99 | Stored twice |
 |---|---|---|---|

@@ -47,3 +47,15 @@ So the counts are only estimates, and nothing is freed on their word: a segment 
 
 The kernel's `rotational` flag is set on virtio disks. The time of a sync misleads both ways, since a RAID controller's cache is quick and a cheap SSD is slow. A read's time alone is mostly queueing on a busy disk.
 So the store pauses its own work and reads one block twice, and only a slow first read with a quick second one counts as a seek.
+
+## What it gained, and what it didn't
+
+[The performance report](../docs/performance.md) has the runs. The changes were timed together, and with recycled segments, so only the prototype's figures above are of each alone.
+
+- At 100 MB/s the p99 fell from a median of 106 ms to 10, but the log hadn't levelled off in 150 s, so that is no sustained rate. In an overloaded run the logs reached 70 GB before the store cleaned anything, which suggests that the bytes were still live.
+  Our guess is that the first phase, which runs flat out, makes files wide, and that retention then waits for their leases. With chunks of 4 MiB, one window of 4 s was level at 256 MB/s, with 3.06 bytes written for each.
+- At 100 MB/s a commit group holds about one record, so parity, padding and filler probably account for most of the 4.7 bytes. At 319 MB/s it was 3.11, with the log growing.
+- A profile at 120 MB/s, on tmpfs and a busy machine, is flat. The kernel's allocation of pages has 8%, copying in user space 5%, the sockets' copies 6%, parity 2% and checksums 2%.
+- **A wrong guess:** probes rested for 200 times as long as they took. On a throttled disk that was minutes, and flash went unrecognised. They now rest for a second at most.
+- Where 900 short-lived files share the memory, a run is only about 300 kB, and writing it costs about what a segment's share did. Crediting the forced drain with freed bytes, and sharing more syncs, gained nothing that could be measured there.
+- One cold reader on flash got 150 MB/s in a single run on a host that was short of CPU, where its scenario demands 500. That hasn't been repeated or traced.

@@ -45,7 +45,7 @@ And on an EPYC VM whose host was busy, with a draft of the rule below on top of 
 | 6, and the journal below 112 KiB | 106, 247, 287 | 146, 549, 1,103 | 424 to 475 | 11.8 to 17.3 |
 
 No single figure here means much. But few syncs won nearly every pair, at the same throughput, and saved a third of the CPU, which we put down to threads sleeping and waking in the block layer.
-That saving did not show in [the full sitting](../docs/performance.md), whose longer runs meet the disk's throttle.
+That saving did not show in [the full sitting](performance-until-0.1.0.md), whose longer runs meet the disk's throttle.
 
 - **A fixed number doesn't suit a slow disk.** With the draft, which came to about eight there, orchard on the model of 5 ms a sync fell from 194 and 206 MB/s to 186 and 190, under the 80% that it must reach.
 - **The draft** added twice the syncs that the disk seemed to work on side by side, from its quickest sync in the last seconds. Under a steady load even the quickest has queued, so that feeds on itself.

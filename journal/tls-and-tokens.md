@@ -56,7 +56,7 @@ Orchard in RAM, 7 GB a run, on 32 cores that other work kept at a load of about 
 The throughputs are mostly the other work's noise. The CPU figures say that an open cluster pays nothing, and that TLS
 takes about a third more. So **where CPU is the limit, expect about 75%, which misses the goal of 85%**.
 
-Where the disk is the limit, TLS costs no throughput that we can see. Orchard on [a quiet VM](../docs/performance.md), as medians of three runs in turn, with their range:
+Where the disk is the limit, TLS costs no throughput that we can see. Orchard on [a quiet VM](performance-until-0.1.0.md), as medians of three runs in turn, with their range:
 
 | | MB/s | Servers' CPU s/GB | Read back, MB/s |
 |---|---|---|---|

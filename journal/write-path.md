@@ -120,7 +120,7 @@ No setting moved small much, in single runs on the Xeon: thresholds of 16, 48 an
 until the run was over, so they weren't kept.
 
 To do much better, cold files' records would have to stay in a shared log for good. That needs an index and a cleaner, and a replica would no longer be one plain file. It wasn't built.
-[performance.md](../docs/performance.md) has where the targets stand, and [floods.md](floods.md) how the disk is shared out when it is saturated.
+[performance.md](performance-until-0.1.0.md) has where the targets stand, and [floods.md](floods.md) how the disk is shared out when it is saturated.
 
 ## What went wrong, and can the tests fail?
 
