@@ -23,6 +23,8 @@ use crate::window::{Signal, TIMEOUT_MIN, Window};
 
 /// How long an answer may take before the other members are asked whether there is a new leader.
 const DISCOVERY_DELAY: Duration = Duration::from_millis(400);
+/// How long a client that has two slow handshakes under way waits before it begins a third.
+const CROWD_PATIENCE: Duration = Duration::from_secs(2);
 /// A call that has backed off this often has met an outage, and not just a change of leader.
 const OUTAGE_BACKOFFS: u32 = 3;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(150));
@@ -46,6 +48,7 @@ pub struct CoordinatorClient(Arc<Caller>);
 /// What a client's calls share.
 struct Caller {
     pool: Arc<Pool>,
+    is_client: bool,
     members: Arc<Mutex<Members>>,
     /// Keeps `members` up to date, from the first call on. A chunkserver has no need of it, since heartbeats' replies do that.
     refreshing: OnceLock<Task>,
@@ -77,6 +80,7 @@ impl CoordinatorClient {
     /// Any one live member among `seeds` is enough to find the rest.
     pub fn new(seeds: Vec<Addr>, identity: Identity) -> Self {
         Self(Arc::new(Caller {
+            is_client: !identity.is_node(),
             pool: Arc::new(Pool::new(identity.to_coordinators().allowing_aliases(true))),
             members: Arc::new(Mutex::new(Members::new(seeds))),
             refreshing: OnceLock::new(),
@@ -184,7 +188,9 @@ impl Caller {
                 matches!(failure, Some(CallError::Unreachable { .. } | CallError::Lost { .. }));
             let has_timed_out = is_unanswered && delay >= limit;
             // A member whose connection has outlasted a timeout has answered something else. It is slow, not out of reach.
-            let is_slow = has_timed_out && connection.is_established() && !connection.is_closed();
+            let is_slow = has_timed_out
+                && !connection.is_closed()
+                && (connection.is_established() || (connection.is_accepted() && self.is_in_a_crowd()));
             let is_redirect = matches!(failure, Some(CallError::Refused(Refusal::NotLeader { .. })));
             if is_redirect || (is_unanswered && !is_slow) {
                 self.servers.lock().handle_leader_missing(&self.members);
@@ -325,13 +331,6 @@ impl Caller {
         request: &R,
         limit: Duration,
     ) -> Result<R::Reply, CallError> {
-        let discovery_delay = match request.access() {
-            // A new leader gives a server only a moment to activate a lease, which it does by a heartbeat.
-            Access::Chunkserver => DISCOVERY_DELAY / 4,
-            // Appends are stalled for as long as this long poll lasts. Other long polls may wait with nothing wrong.
-            _ if R::METHOD == AwaitLease::METHOD => DISCOVERY_DELAY,
-            _ => R::MAX_WAIT + DISCOVERY_DELAY,
-        };
         if let Some(leader) = relay_to {
             // The follower aborts this call by itself if its leader changes.
             let relayed =
@@ -339,7 +338,13 @@ impl Caller {
             return Box::pin(connection.call(&relayed, limit)).await;
         }
         let discovery = async {
-            runtime::sleep(discovery_delay).await;
+            match request.access() {
+                // A new leader gives a server only a moment to activate a lease, which it does by a heartbeat.
+                Access::Chunkserver => runtime::sleep(DISCOVERY_DELAY / 4).await,
+                // Appends are stalled for as long as this long poll lasts. Other long polls may wait with nothing wrong.
+                _ if R::METHOD == AwaitLease::METHOD => Box::pin(wait_while_leading(connection)).await,
+                _ => runtime::sleep(R::MAX_WAIT + DISCOVERY_DELAY).await,
+            }
             Box::pin(self.discover_leader(connection)).await
         };
         let calling = async {
@@ -362,6 +367,11 @@ impl Caller {
         let discovering = self.discovering.lock().await;
         let mut asked = self.any_member_but(unresponsive.addr());
         while let Some(member) = asked.filter(|_| !unresponsive.is_closed()) {
+            if self.is_in_a_crowd() && !self.pool.has(&member) {
+                runtime::sleep(runtime::jitter(DISCOVERY_DELAY / 4)).await;
+                asked = self.any_member_but(unresponsive.addr());
+                continue;
+            }
             let began = runtime::now();
             let answer =
                 runtime::timeout(DISCOVERY_DELAY / 2, self.pool.get(&member).send(&FindLeader, &[])).await;
@@ -395,12 +405,32 @@ impl Caller {
         std::future::pending().await
     }
 
+    /// Whether to wait for the handshakes that are under way, and begin no other. One slow member may be paused, but when
+    /// two are slow, a crowd is probably connecting to all of them, and further handshakes would slow every one. Two may
+    /// be paused all the same, so each further member is tried after a longer wait.
+    fn is_in_a_crowd(&self) -> bool {
+        let ages = self.pool.handshake_ages();
+        let patience = CROWD_PATIENCE * ages.len().saturating_sub(1) as u32;
+        self.is_client && ages.iter().any(|age| *age < patience)
+    }
+
     fn any_member_but(&self, addr: &Addr) -> Option<Addr> {
         self.members.lock().any_but(addr)
     }
 
     fn likely_leader(&self) -> Addr {
         self.members.lock().likely_leader().clone()
+    }
+}
+
+/// Returns once the member has taken [`DISCOVERY_DELAY`] without showing that it still leads. When a primary is slow, all of
+/// its clients have long polls waiting, and asking the followers instead would cost each client four handshakes.
+async fn wait_while_leading(member: &Connection) {
+    loop {
+        runtime::sleep(DISCOVERY_DELAY / 2).await;
+        if !matches!(runtime::timeout(DISCOVERY_DELAY / 2, member.send(&FindLeader, &[])).await, Ok(Ok(_))) {
+            return;
+        }
     }
 }
 

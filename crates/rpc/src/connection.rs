@@ -17,6 +17,7 @@ use protocol::messages::reach::Identify;
 use protocol::messages::upgrade::GetLevel;
 use protocol::wire::{BadWire, Envelope, decode_at, encode_at};
 use protocol::{Addr, Refusal, Request};
+use runtime::Instant;
 use runtime::net::Stream;
 use rustc_hash::FxHashMap;
 use tokio::sync::{SetOnce, oneshot};
@@ -59,8 +60,8 @@ struct Shared {
 
 #[derive(Default)]
 struct Calls {
-    /// The server's machine has accepted the TCP connection.
-    connected: bool,
+    /// When the server's machine accepted the TCP connection.
+    accepted_at: Option<Instant>,
     /// The handshake is done, so requests may have left this process.
     established: bool,
     callee: Callee,
@@ -260,7 +261,13 @@ impl Connection {
 
     /// Whether the server's machine has accepted the TCP connection, which it does however busy its process is.
     pub fn is_accepted(&self) -> bool {
-        self.shared.calls.lock().connected
+        self.shared.calls.lock().accepted_at.is_some()
+    }
+
+    /// How long the handshake has taken since the connection was accepted, if it is still under way.
+    pub(crate) fn handshake_age(&self) -> Option<Duration> {
+        let calls = self.shared.calls.lock();
+        calls.accepted_at.filter(|_| !calls.established && !self.is_closed()).map(|at| at.elapsed())
     }
 
     /// Whether the handshake is done. Until then no request has left this process.
@@ -287,7 +294,7 @@ impl Shared {
     async fn drive(&self) -> io::Result<Infallible> {
         let opening = runtime::timeout(HANDSHAKE_TIMEOUT, async {
             let stream = self.connect().await?;
-            self.calls.lock().connected = true;
+            self.calls.lock().accepted_at = Some(runtime::now());
             self.identity.handshake_as_caller(stream).await
         });
         let stream = opening.await.map_err(|_| io::ErrorKind::TimedOut)??;

@@ -70,6 +70,10 @@ impl Identity {
         Self { is_node: true, ..Self::outsider() }
     }
 
+    pub fn is_node(&self) -> bool {
+        self.is_node
+    }
+
     /// A caller that belongs to no cluster, and so may call the nodes of any. It speaks to each at that node's level.
     pub fn outsider() -> Self {
         Self { level: Arc::new(KnownLevel::new(Level::OLDEST)), ..Self::default() }

@@ -52,6 +52,16 @@ impl Pool {
         connection
     }
 
+    /// Whether a call to `addr` would need no new connection.
+    pub fn has(&self, addr: &Addr) -> bool {
+        self.connections.lock().get(addr).is_some_and(|(connection, _)| !connection.is_closed())
+    }
+
+    /// How long each handshake that is under way has taken, since its connection was accepted.
+    pub fn handshake_ages(&self) -> Vec<Duration> {
+        self.connections.lock().values().filter_map(|(connection, _)| connection.handshake_age()).collect()
+    }
+
     /// Has the next call open a new connection, and so resolve `addr` again. Calls that are waiting go on.
     pub fn forget(&self, addr: &Addr) {
         self.connections.lock().remove(addr);

@@ -14,9 +14,10 @@ use coordinator::Coordinator;
 use futures::future::join_all;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::ListServers;
+use protocol::messages::members::FindLeader;
 use protocol::messages::namespace::{Creation, Open};
 use protocol::{Addr, Nonce};
-use sim_runtime::{CpuQuota, Machine, World};
+use sim_runtime::{CpuQuota, DiskLatency, Machine, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 const CLIENTS: usize = 100;
@@ -294,6 +295,55 @@ fn a_crowd_that_starts_at_once_causes_no_failover_on_a_server_that_can_only_just
             "a server that was only busy lost leases"
         );
     }
+}
+
+/// How many connections the machine `client` opens to coordinators in the course of `work`.
+async fn connections_to_coordinators(world: &World, work: impl Future<Output = ()> + 'static) -> usize {
+    let mut tap = world.network().tap();
+    world.machine("client").run(work).await;
+    let packets = std::iter::from_fn(|| tap.try_recv().ok());
+    let ours = packets.filter(|it| &*it.caller == "client" && it.callee.starts_with("coordinator"));
+    std::collections::BTreeSet::from_iter(ours.map(|it| it.connection)).len()
+}
+
+#[test]
+fn a_slow_primary_sends_no_client_to_the_followers() {
+    sim_runtime::run(0, move |world| async move {
+        let crowd = Crowd::without_clients(&world).await;
+        let members = crowd.members();
+        let asking = async move { Client::connect(members).await.unwrap().call(&FindLeader).await.unwrap() };
+        let leader = world.machine("asker").run(asking).await;
+        let appending = async move {
+            let appender = Client::connect([leader]).await.unwrap().appender("/queue").await.unwrap();
+            appender.append("prompt").await.unwrap().await.unwrap();
+            for server in &crowd.servers {
+                let sync = SECOND * 7 / 10;
+                server.disk().set_latency(DiskLatency { sync: sync..=sync, ..DiskLatency::default() });
+            }
+            let began = runtime::now();
+            appender.append("slow").await.unwrap().await.unwrap();
+            assert!(began.elapsed() > SECOND / 2);
+            runtime::sleep(SECOND).await;
+        };
+        assert_eq!(connections_to_coordinators(&world, appending).await, 1);
+    });
+}
+
+/// To a client, a paused coordinator is like one that is far behind with a crowd's handshakes.
+#[test]
+fn a_client_with_two_slow_handshakes_waits_before_it_begins_a_third() {
+    let connections = |pause| {
+        sim_runtime::run(0, move |world| async move {
+            let crowd = Crowd::without_clients(&world).await;
+            crowd.coordinators.iter().for_each(Machine::pause);
+            let calling = async move {
+                let client = Client::new(crowd.members(), client::Config::default());
+                assert!(runtime::timeout(pause, client.stat("/")).await.is_err());
+            };
+            connections_to_coordinators(&world, calling).await
+        })
+    };
+    assert_eq!([connections(2 * SECOND), connections(4 * SECOND)], [2, 3]);
 }
 
 /// Kills one of six servers while so many files are open. Gives the server's leases, and the failovers in the next 20 s if there
