@@ -19,7 +19,7 @@ pub struct Authority {
 
 impl Authority {
     pub fn generate() -> Result<Self, Error> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(Self { certificate_pem: Self::params().self_signed(&key)?.pem(), key })
     }
 
@@ -60,7 +60,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &Issuer::new(Self::params(), &self.key))?;
         let node_key = role.is_trusted().then(|| NodeKey::derive(self.key.serialized_der()).reveal());
         Ok(key.serialize_pem() + &certificate.pem() + &self.certificate_pem + &node_key.unwrap_or_default())
@@ -73,4 +73,9 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         params
     }
+}
+
+/// P-256 is as strong as the cipher, and makes a handshake several times cheaper than rcgen's default of P-384.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
