@@ -66,6 +66,10 @@ impl Inbox {
 
     /// Waits until this much is buffered. If it is cancelled, nothing is lost.
     pub async fn fill(&mut self, bytes: usize) -> io::Result<()> {
+        if self.buffer.is_empty() {
+            // Going back to the start keeps a connection of small messages to one page of its buffer.
+            _ = self.buffer.try_reclaim(READ_AHEAD_BYTES);
+        }
         if self.buffer.capacity() < bytes {
             let mut larger = BytesMut::with_capacity(bytes + READ_AHEAD_BYTES);
             larger.extend_from_slice(&self.buffer);

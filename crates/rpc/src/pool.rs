@@ -11,6 +11,8 @@ use crate::{CallError, Callee, Connection, Identity};
 
 /// A pool drops a connection that nobody has asked for in this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A leader opens thousands of connections at once, so not every new one has the pool searched for idle ones.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Opens connections on demand, and replaces those that have closed.
 ///
@@ -18,13 +20,19 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Pool {
     identity: Identity,
     connections: Mutex<FxHashMap<Addr, (Connection, Instant)>>,
+    sweep_at: Mutex<Instant>,
     /// The addresses that are known not to be aliases, though `identity` allows those.
     advertised: Mutex<FxHashSet<Addr>>,
 }
 
 impl Pool {
     pub fn new(identity: Identity) -> Self {
-        Self { identity, connections: Mutex::default(), advertised: Mutex::default() }
+        Self {
+            identity,
+            connections: Mutex::default(),
+            sweep_at: Instant::BOOT.into(),
+            advertised: Mutex::default(),
+        }
     }
 
     /// Notes addresses that the cluster has given out. From now on only the nodes that advertise them are called there.
@@ -43,8 +51,11 @@ impl Pool {
             *last_used = now;
             return connection.clone();
         }
-        connections
-            .retain(|_, (connection, last_used)| !connection.is_closed() && now - *last_used < IDLE_TIMEOUT);
+        let sweep_at = &mut *self.sweep_at.lock();
+        if *sweep_at <= now {
+            *sweep_at = now + SWEEP_INTERVAL;
+            connections.retain(|_, (it, last_used)| !it.is_closed() && now - *last_used < IDLE_TIMEOUT);
+        }
         let identity = self.identity.clone();
         let identity = if is_advertised() { identity.allowing_aliases(false) } else { identity };
         let connection = Connection::open(addr.clone(), identity);
