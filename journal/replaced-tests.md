@@ -1794,3 +1794,16 @@ and over the log of a hung disk, which can't be drained (seeds 691, 853 and 1477
 `no_confirmed_frame_is_denied_and_no_power_cut_needs_an_operator` also asserts that its seeds reach six rare branches of recovery. Its crashes come after a count of steps, so every seed took another path when two idle tasks stopped waking.
 No seed then broke a promise, but none of the 500 took a table of the log from the next group. One of the next 200 does, and 4,000 seeds all pass. The test now runs 2,000 seeds, of which the first 500 are the old ones, with the same assertions.
 An independent check read the change, and ran nothing. It is **as strict** about the promises, since every old seed and assertion stays. The six branches now have four times as many seeds in which to be reached.
+
+## Grouped failovers, new readers, and four mends
+
+**An independent check** read these changes, and ran none of them.
+
+| Change | Verdict |
+|---|---|
+| On the simulated disk, a durable write replaces the bytes of older unsynced ones (5b291d9a) | The old disk was wrong, and the new one is **as strict** about faults that real disks have. Only the overlapping bytes change. The rest of the older write can still be lost, torn or kept |
+| The nemesis takes `FenceLeases`, `NotifyLeases` and `ReportFailures` for their single forms, when it waits for a message to strike at (fab6a8f5) | **As strict,** and needed, or those triggers would miss every grouped message. No checker decodes these messages. A fault that is timed by a reply now comes after a whole group, and never between two of its leases |
+| `has_found_flash` now demands a seek time of zero | **As strict** as the original in seeds whose disks seek. In the others it is still **looser**: once one disk is found to be flash, any replica may stay undrained, even with no long extent. Its durable bytes are still verified |
+| `steady_appends_are_drained_once_they_are_old` allows one drain in each 55 s | **Stricter** about a late drain, and it again catches a store that drains too often. It lets a drain take young bytes along with old ones, as the design now does |
+| Four `wide-*` scenarios gain readers by number and by time, and three of them a reader of snapshots | **Stricter.** Lines were only added, so every fault, limit and older reader stays. The workload is heavier, so their times can't be compared with earlier runs |
+| The floods' clean-up removes snapshots (bdc386fe) | **As strict.** It runs after a flood, and must reach the same count of names. A clean-up that never ends now fails after 300 s |
