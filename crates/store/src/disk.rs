@@ -310,17 +310,12 @@ impl Disk {
         self.watch(Access::Write, call).await.map_err(|error| self.write_failed(&error))
     }
 
-    /// Like [`write`](Self::write), for a call that makes no sync. The page cache takes that whatever the drive does, so
-    /// its return doesn't end the silence of another write.
+    /// Like [`write`](Self::write), for a call that makes no sync.
     pub async fn write_unsynced<T>(
         &self,
         call: impl Future<Output = io::Result<T>>,
     ) -> Result<T, StoreError> {
-        let mut pending = self.begin_call(Access::Write, 1);
-        let outcome = call.await;
-        pending.has_returned = !self.state().watchdog.has_other_writes();
-        drop(pending);
-        outcome.map_err(|error| self.write_failed(&error))
+        self.watch(Access::UnsyncedWrite, call).await.map_err(|error| self.write_failed(&error))
     }
 
     /// Makes every create, rename and removal of a replica so far durable.

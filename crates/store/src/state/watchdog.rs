@@ -33,6 +33,8 @@ pub enum Access {
     Read,
     /// It ends in a sync.
     Write,
+    /// The page cache takes it whatever the drive does, so its return doesn't end the silence of another write.
+    UnsyncedWrite,
 }
 
 struct Calls {
@@ -52,7 +54,7 @@ impl Calls {
 }
 
 pub struct Watchdog {
-    /// One for each kind of [`Access`].
+    /// The reads, and then the writes.
     calls: [Calls; 2],
     begun_count: u64,
     /// What one read may cover if it goes on past its first span. It is nothing until the drive has shown its speed.
@@ -78,21 +80,18 @@ impl Watchdog {
 
     pub fn begin_steps(&mut self, access: Access, step_count: u32) -> u64 {
         self.begun_count += 1;
-        self.calls[access as usize].pending.insert(self.begun_count, step_count);
+        self.calls[usize::from(access != Access::Read)].pending.insert(self.begun_count, step_count);
         self.begun_count
     }
 
     /// A call whose caller has given up on it shows nothing about the disk.
     pub fn end(&mut self, access: Access, number: u64, has_returned: bool) {
-        self.calls[access as usize].pending.remove(&number);
+        let pending = &mut self.calls[usize::from(access != Access::Read)].pending;
+        pending.remove(&number);
+        let has_returned = has_returned && (access != Access::UnsyncedWrite || pending.is_empty());
         self.calls[Access::Read as usize].finished_count += u64::from(has_returned);
         self.calls[Access::Write as usize].finished_count +=
-            u64::from(has_returned && access == Access::Write);
-    }
-
-    /// Whether more writes than one are pending.
-    pub fn has_other_writes(&self) -> bool {
-        self.calls[Access::Write as usize].pending.len() > 1
+            u64::from(has_returned && access != Access::Read);
     }
 
     /// Keeps reads of neighbouring extents short enough that a slow drive doesn't pass for a hung one. A quick read never

@@ -119,7 +119,8 @@ async fn write_run(disk: &Arc<Disk>, handle: Handle, reason: RunReason) -> io::R
                 io::Result::Ok(Some(unsynced))
             }
         };
-        let written = disk.transfer(Class::Run, Access::Write, (end - position) as usize, begin).await?;
+        let access = if reason >= RunReason::LogSize { Access::UnsyncedWrite } else { Access::Write };
+        let written = disk.transfer(Class::Run, access, (end - position) as usize, begin).await?;
         let Some(unsynced) = written else { return Ok(None) };
         write.unsynced = unsynced;
         // Appends that a forced drain holds would otherwise wait for these writes too.
