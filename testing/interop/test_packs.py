@@ -11,7 +11,7 @@ from urllib.parse import urlencode
 import pyarrow
 import pytest
 import tallyfs
-from harness import TIMEOUT, Cluster
+from harness import TIMEOUT, Cluster, eventually
 
 LINES = [
     b'10.0.%d.%d - - "GET /products/%d HTTP/1.1" 200 "-" "Mozilla/5.0 (X11; Linux x86_64)"' % (n % 3, n % 7, n % 50)
@@ -36,7 +36,11 @@ def fs(cluster):
 
 
 def shrinkage(cluster, path):
-    stat = json.loads(cluster.run("stat", path, "--json"))
+    def counted():
+        stat = json.loads(cluster.run("stat", path, "--json"))
+        return stat["records"] >= len(LINES) and stat
+
+    stat = eventually("a heartbeat has reported the records", counted)
     assert (stat["records"], stat["payload_bytes"]) == (len(LINES), len(TEXT) - len(LINES))
     return stat["payload_bytes"] / stat["stored_bytes"]
 
