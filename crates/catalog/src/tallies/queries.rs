@@ -168,7 +168,8 @@ impl Catalog {
             !tally.unsettled().any(|(lease, _)| lease == version)
                 && tally.waiting(&view).next().is_none_or(|(lease, _)| version < lease)
         };
-        Ok(match tally.runs_from(number, &view).next() {
+        // An open chunk's count may be behind, and the chunk after it may be another lease's.
+        Ok(match tally.runs_from(number, &view).next().filter(|run| run.lease == version) {
             Some(run) => {
                 Some(NumberOf::Run { ordinals: ordinal..ordinal + u64::from(run.count), first: number })
             }
