@@ -56,7 +56,9 @@ Numbering an old catalog of 2.4 million chunks in 1.2 million leases took 361 en
     cargo test --workspace --test stories leaps
     cargo test --workspace --test slow_numbers
 
-## A writer's number from the wrong lease
+## Seeds 367 and 2401, and a wrong guess
 
-Seeds 367 and 2401 gave a writer the number of another lease's record. The catalog finds a record from its ordinal by walking the lease's chunks, and an open chunk's count is only as new as its last heartbeat.
-So a record that hadn't been reported was sought in the next chunk. If the lease's range ended there, that chunk was another lease's, and might already be numbered. The answer must now come from a run of the same lease.
+In both, one number seemed to name a chunk's last record and the next chunk's first. We first blamed the search for a writer's number. It walks the lease's chunks, and an open chunk's count is only as new as its last heartbeat,
+so it could step into another lease's chunk. The answer must now come from a run of the same lease. That flaw was found only by reading, and has no test: both seeds failed as before, though that commit's message credits them.
+
+The cause was in the checker. It counted ordinals over each chunk's acknowledged bytes, and so skipped a stored record at a chunk's end whose acknowledgement it hadn't seen.

@@ -1807,3 +1807,7 @@ An independent check read the change, and ran nothing. It is **as strict** about
 | `steady_appends_are_drained_once_they_are_old` allows one drain in each 55 s | **Stricter** about a late drain, and it again catches a store that drains too often. It lets a drain take young bytes along with old ones, as the design now does |
 | Four `wide-*` scenarios gain readers by number and by time, and three of them a reader of snapshots | **Stricter.** Lines were only added, so every fault, limit and older reader stays. The workload is heavier, so their times can't be compared with earlier runs |
 | The floods' clean-up removes snapshots (bdc386fe) | **As strict.** It runs after a flood, and must reach the same count of names. A clean-up that never ends now fails after 300 s |
+
+## Ordinals in the check of numbers from bases
+
+`one_number` now counts every replicated record when it works out ordinals, and still judges every acknowledged one. [Two seeds](numbering-records.md#seeds-367-and-2401-and-a-wrong-guess) showed the miscount. This has had no independent check.

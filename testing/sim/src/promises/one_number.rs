@@ -157,13 +157,16 @@ fn note_numbers_from_bases(cluster: &Cluster, file: FileId) {
         let (lease, wire_state) = (LeaseId { file, version }, cluster.wire_state.borrow());
         let chunks =
             wire_state.chunks.range(lease.handle(ChunkIndex(0))..=lease.handle(ChunkIndex(u32::MAX)));
-        let records = Vec::from_iter(
-            chunks.flat_map(|(handle, chunk)| records_in(cluster, *handle, chunk.acknowledged())),
-        );
+        // A chunk's last records have ordinals too, even if their acknowledgements never left.
+        let records = Vec::from_iter(chunks.flat_map(|(handle, chunk)| {
+            let acknowledged = records_in(cluster, *handle, chunk.acknowledged()).len();
+            let all = records_in(cluster, *handle, &chunk.bytes).into_iter().enumerate();
+            all.map(move |(nth, (offset, _))| (nth < acknowledged).then_some(offset))
+        }));
         drop(wire_state);
-        (0..)
-            .zip(records)
-            .for_each(|(ordinal, (offset, _))| on_number(cluster, file, base + ordinal, offset));
+        for (ordinal, offset) in (0..).zip(records) {
+            offset.inspect(|offset| on_number(cluster, file, base + ordinal, *offset));
+        }
     }
 }
 
