@@ -1,6 +1,7 @@
 """Compression, keys, headers and large records through each interface, and OpenTelemetry's logs."""
 
 import base64
+import http.client
 import json
 import os
 import subprocess
@@ -11,6 +12,7 @@ from urllib.parse import urlencode
 import pyarrow
 import pytest
 import tallyfs
+import wire
 from harness import TIMEOUT, Cluster, eventually
 
 LINES = [
@@ -197,3 +199,25 @@ def test_logs_in_json_give_the_same_records(cluster, path):
     reply = post(body)
     assert (reply.status, json.loads(reply.text)["partialSuccess"]["rejectedLogRecords"]) == (200, "1")
     assert list(map(json.loads, cluster.lines(path))) == [EXPORTED]
+
+
+def test_every_reply_of_the_gateway_tells_of_a_pack_that_cant_be_decoded():
+    with wire.Secured.start(servers=3) as cluster:
+        token = cluster.token("read,append")["token"]
+        tenant = wire.Tenant(cluster, token)
+        lease = tenant.lease(file := tenant.create("/file"))
+        cluster.run("append", "/file", input=b"before")
+        faulty = wire.frame(1, 0, b"not zstd", wire.crc(b"not zstd"), flags=wire.ZSTD_PACK)
+        tenant.connect(lease.primary, file).call(wire.APPEND, lease.id + wire.numbers(1, 0), faulty)
+        cluster.run("append", "/file", input=b"after")
+
+        def get(query):
+            connection = http.client.HTTPSConnection(cluster.gateway.addr, context=cluster.tls, timeout=TIMEOUT)
+            connection.request("GET", f"/v1/files/file?{query}", headers={"Authorization": f"Bearer {token}"})
+            return connection.getresponse()
+
+        assert ["skipped" in json.loads(line) for line in get("format=json")] == [False, True, False]
+        for query in ["format=lines", "format=lines&follow=true"]:
+            with pytest.raises(http.client.IncompleteRead) as cut:
+                get(query).read()
+            assert cut.value.partial == b"before\nafter\n"

@@ -13,7 +13,7 @@ use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use client::{Error, Offset, ReadOptions, Reader, Record, RecordNumber, SealWatch, Start, Stop};
 use futures::{FutureExt, StreamExt, stream};
-use runtime::Task;
+use runtime::{Instant, Task};
 use serde::Deserialize;
 
 use crate::Shared;
@@ -25,6 +25,8 @@ use crate::session::Admitted;
 
 const PIECE_BYTES: usize = 128 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+/// A tail that has had no record for this long is taken to have caught up.
+const CAUGHT_UP_AFTER: Duration = Duration::from_secs(1);
 /// How long a tail's headers wait for its first record, in case there is a failure to give a status for instead.
 const FIRST_RECORD_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -223,6 +225,8 @@ pub async fn handle(
         Ok(piece) => Ok(piece.map(|piece| (piece, pieces))),
         Err(Failure { message, .. }) => {
             tracing::info!(reason = message, "cut a read short");
+            // Hyper sends what it has buffered only when the body waits, and drops it at an error.
+            tokio::task::yield_now().await;
             Err(io::Error::other(message))
         }
     });
@@ -259,8 +263,9 @@ struct Pieces {
     cursors: bool,
     sends_keepalives: bool,
     follow: bool,
-    /// A pack was skipped, which the reply's format can't show. So the reply fails, after its last record.
-    unreported: Option<Error>,
+    /// A pack was skipped at this time, which the reply's format can't show. So the reply fails after its last record,
+    /// and a tail fails once it has caught up.
+    unreported: Option<(Error, Instant)>,
     _claims: [Claim; 2],
 }
 
@@ -269,6 +274,12 @@ impl Pieces {
     async fn next(&mut self) -> Result<Option<Vec<u8>>, Failure> {
         if let Some(failure) = (&mut self.token_ended).now_or_never() {
             return Err(failure);
+        }
+        let timeout = self.shared.config.timeout;
+        if let Some((skipped, _)) =
+            self.unreported.take_if(|(_, at)| self.follow && *at + timeout <= runtime::now())
+        {
+            return Err(skipped.into());
         }
         let first = match self.reader.next_ready() {
             Some(record) => Some(record),
@@ -285,6 +296,7 @@ impl Pieces {
                         }
                         record => break record?,
                     },
+                    () = runtime::sleep(CAUGHT_UP_AFTER), if self.follow && self.unreported.is_some() => break None,
                     () = self.shared.until_leaving() => return Err(Failure::unavailable("the gateway is stopping")),
                     wait = self.seal_watch.next_wait(), if self.follow => {
                         let cursor = self.reader.cursor();
@@ -298,7 +310,7 @@ impl Pieces {
             },
         };
         let Some(first) = first else {
-            return self.unreported.take().map_or(Ok(None), |skipped| Err(skipped.into()));
+            return self.unreported.take().map_or(Ok(None), |(skipped, _)| Err(skipped.into()));
         };
         let mut piece = Vec::new();
         self.format.write(&first, &mut piece);
@@ -336,7 +348,7 @@ impl Pieces {
             }
             Format::Json => Some(format!("{{\"skipped\":{reason}}}\n")),
             Format::Lines | Format::Raw => {
-                self.unreported.get_or_insert(skipped);
+                self.unreported.get_or_insert((skipped, runtime::now()));
                 None
             }
         }
