@@ -1,0 +1,143 @@
+//! Which of Kafka's calls are served, and which handler answers each.
+
+use std::fmt::Display;
+use std::future::ready;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::api_versions_response::ApiVersion;
+use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
+use rpc::Reservation;
+
+use crate::{Context, metadata, wire};
+
+/// The calls and versions that clients are told of. The ceilings stop short of topic ids.
+const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
+    (ApiKey::ApiVersions, 0..=3),
+    (ApiKey::SaslHandshake, 0..=1),
+    (ApiKey::SaslAuthenticate, 0..=2),
+    // Producing.
+    // The cluster, its topics, and reading.
+    (ApiKey::Metadata, 0..=9),
+    (ApiKey::DescribeCluster, 0..=0),
+    // Groups.
+];
+
+/// Starts on a request of a client that may make it. The connection's next request isn't read until this returns.
+pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
+    match call.key {
+        // Producing.
+        // The cluster, its topics, and reading.
+        ApiKey::Metadata => call.answer(metadata::handle),
+        ApiKey::DescribeCluster => call.answer(metadata::describe_cluster),
+        // Groups.
+        key => unreachable!("{key:?} is served, and has no handler"),
+    }
+}
+
+/// A reply in the making, which is first polled when all earlier replies of its connection have been sent. It is dropped if
+/// the connection closes. `None` sends nothing.
+pub type Reply = BoxFuture<'static, Result<Option<Encoded>, Hangup>>;
+
+/// A response as it is sent, which counts against the gateway's memory until then.
+pub struct Encoded {
+    pub frame: Vec<u8>,
+    _memory: Reservation,
+}
+
+impl Encoded {
+    pub fn new(frame: Vec<u8>, context: &Context) -> Self {
+        Self { _memory: context.broker.memory.overdraw(context.account(), frame.len()), frame }
+    }
+}
+
+/// Why a connection is closed. That is Kafka's only answer to a request that can't be understood.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Hangup(String);
+
+impl Hangup {
+    pub fn because(reason: impl Display) -> Self {
+        Self(reason.to_string())
+    }
+}
+
+/// A request whose header has been read.
+pub struct Call {
+    pub key: ApiKey,
+    pub context: Context,
+    correlation_id: i32,
+    body: Bytes,
+    memory: Vec<Reservation>,
+}
+
+impl Call {
+    pub fn new(mut frame: Bytes, memory: Reservation, mut context: Context) -> Result<Self, Hangup> {
+        let (key, header) = wire::decode_header(&mut frame)?;
+        context.version = header.request_api_version;
+        // A slice would keep the whole request in memory for as long as a group remembers its member.
+        context.client_id = header.client_id.unwrap_or_default().to_string().into();
+        if key != ApiKey::ApiVersions && !is_served(key, context.version) {
+            return Err(Hangup::because(format!("version {} of {key:?} isn't served", context.version)));
+        }
+        Ok(Self { key, context, correlation_id: header.correlation_id, body: frame, memory: vec![memory] })
+    }
+
+    pub fn decode<R: Decodable>(&mut self) -> Result<R, Hangup> {
+        let (request, bytes) = wire::decode(&mut std::mem::take(&mut self.body), self.context.version)?;
+        self.memory.push(self.context.broker.memory.overdraw(self.context.account(), bytes));
+        Ok(request)
+    }
+
+    /// Answers with what `handler` makes of the request.
+    pub fn answer<R, F>(mut self, handler: impl FnOnce(Context, R) -> F) -> Result<Reply, Hangup>
+    where
+        R: Request,
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        let response = handler(self.context.clone(), self.decode()?);
+        Ok(self.reply(response))
+    }
+
+    pub fn reply<R: Encodable + HeaderVersion>(
+        self,
+        response: impl Future<Output = R> + Send + 'static,
+    ) -> Reply {
+        self.reply_if_any(async { Ok(Some(response.await)) })
+    }
+
+    /// Like [`reply`](Self::reply), for a request that may get no response. Its memory is held until `response` resolves.
+    pub fn reply_if_any<R: Encodable + HeaderVersion>(
+        self,
+        response: impl Future<Output = Result<Option<R>, Hangup>> + Send + 'static,
+    ) -> Reply {
+        let Self { context, correlation_id, memory, .. } = self;
+        Box::pin(async move {
+            let response = response.await?;
+            drop(memory);
+            let frame = response.map(|it| wire::encode(correlation_id, &it, context.version)).transpose()?;
+            Ok(frame.map(|frame| Encoded::new(frame, &context)))
+        })
+    }
+}
+
+fn is_served(key: ApiKey, version: i16) -> bool {
+    SERVED.iter().any(|(served, versions)| *served == key && versions.contains(&version))
+}
+
+/// Answers ApiVersions. A client that asks in a newer version is answered in version 0, and then asks again.
+pub fn versions(mut call: Call) -> Result<Reply, Hangup> {
+    let describe = |(key, versions): &(ApiKey, RangeInclusive<i16>)| {
+        let api = ApiVersion::default().with_api_key(*key as i16);
+        api.with_min_version(*versions.start()).with_max_version(*versions.end())
+    };
+    let mut response = ApiVersionsResponse::default().with_api_keys(SERVED.iter().map(describe).collect());
+    if !is_served(call.key, call.context.version) {
+        call.context.version = 0;
+        response.error_code = ResponseError::UnsupportedVersion.code();
+    }
+    Ok(call.reply(ready(response)))
+}

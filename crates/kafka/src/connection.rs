@@ -1,0 +1,145 @@
+//! One client's connection. Its requests are read ahead, so that a producer's batches overlap, and are answered in order.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use kafka_protocol::messages::ApiKey;
+use kafka_protocol::protocol::StrBytes;
+use rpc::{ConnectionPermit, HANDSHAKE_TIMEOUT, Reservation};
+use runtime::net::{ReadHalf, Stream, WriteHalf};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use crate::api::{self, Call, Hangup, Reply};
+use crate::sasl::Login;
+use crate::{Broker, Context};
+
+/// How many of a connection's requests may be unanswered before it is no longer read.
+const IN_FLIGHT_MAX: u32 = 256;
+/// A request of this size doesn't wait for memory if it is its connection's only one, so a group's heartbeats never queue
+/// behind records. It is also the limit for a client that has yet to show a token.
+const SMALL_REQUEST_BYTES: usize = 16 << 10;
+
+/// A reply that is owed, and its place among the connection's requests in flight.
+type Owed = (Reply, OwnedSemaphorePermit);
+
+pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, broker: Arc<Broker>) {
+    if let Some(certificate) = &broker.certificate {
+        match within(HANDSHAKE_TIMEOUT, certificate.credentials.transport.accept(stream)).await {
+            Ok((private, _)) => stream = private,
+            Err(error) => return tracing::debug!(%peer, %error, "a Kafka client failed to begin TLS"),
+        }
+    }
+    let transfer_timeout = broker.config.transfer_timeout;
+    let session = broker.sessions.anonymous();
+    let requests = Requests {
+        reader: BufReader::new(stream.reader),
+        login: Login::new(broker.certificate.is_some(), permit),
+        in_flight: Arc::new(Semaphore::new(IN_FLIGHT_MAX as usize)),
+        context: Context { broker, session, peer, version: 0, client_id: StrBytes::new() },
+    };
+    let (owe, owed) = mpsc::unbounded_channel();
+    let both =
+        futures::future::try_join(requests.read_all(owe), write_all(stream.writer, owed, transfer_timeout));
+    if let Err(reason) = both.await {
+        tracing::debug!(%peer, %reason, "a Kafka client's connection has ended");
+    }
+}
+
+struct Requests {
+    reader: BufReader<ReadHalf>,
+    login: Login,
+    in_flight: Arc<Semaphore>,
+    context: Context,
+}
+
+impl Requests {
+    /// Returns `Ok` if the replies that are owed should still be sent.
+    async fn read_all(mut self, owe: mpsc::UnboundedSender<Owed>) -> Result<(), Hangup> {
+        let broker = self.context.broker.clone();
+        while !self.login.has_failed() {
+            let session = self.context.session.clone();
+            let (frame, memory) = tokio::select! {
+                biased;
+                () = broker.until_leaving() => break,
+                () = session.until_token_ends() => return Err(Hangup::because("its token has ended")),
+                frame = self.read_frame() => frame?,
+            };
+            let place = self.in_flight.clone().acquire_owned().await.expect("it is never closed");
+            _ = owe.send((self.handle(frame, memory).await?, place));
+        }
+        Ok(())
+    }
+
+    async fn read_frame(&mut self) -> Result<(Bytes, Reservation), Hangup> {
+        let Broker { config, memory, .. } = &*self.context.broker;
+        let is_idle = || self.in_flight.available_permits() == IN_FLIGHT_MAX as usize;
+        while runtime::timeout(config.idle_timeout, self.reader.fill_buf()).await.is_err() {
+            if is_idle() {
+                return Err(Hangup::because("it was idle"));
+            }
+        }
+        let bytes = within(config.transfer_timeout, self.reader.read_u32()).await? as usize;
+        let limit = if self.login.is_due() { SMALL_REQUEST_BYTES } else { config.request_bytes };
+        if !(1..=limit).contains(&bytes) {
+            return Err(Hangup::because(format!("a request has {bytes} bytes, and the limit is {limit}")));
+        }
+        let reservation = if bytes <= SMALL_REQUEST_BYTES && is_idle() {
+            memory.overdraw(self.context.account(), bytes)
+        } else {
+            memory.reserve(self.context.account(), bytes).await
+        };
+        let frame = within(config.transfer_timeout, read_exactly(&mut self.reader, bytes)).await?;
+        Ok((frame, reservation))
+    }
+
+    async fn handle(&mut self, frame: Bytes, memory: Reservation) -> Result<Reply, Hangup> {
+        if self.login.expects_bare_credentials() {
+            return self.login.authenticate_bare(&frame, &mut self.context).await;
+        }
+        let call = Call::new(frame, memory, self.context.clone())?;
+        match call.key {
+            ApiKey::ApiVersions => api::versions(call),
+            ApiKey::SaslHandshake => self.login.handshake(call),
+            ApiKey::SaslAuthenticate => self.login.authenticate(call, &mut self.context).await,
+            _ => {
+                self.login.admit(&self.context)?;
+                api::dispatch(call).await
+            }
+        }
+    }
+}
+
+async fn read_exactly(reader: &mut BufReader<ReadHalf>, bytes: usize) -> io::Result<Bytes> {
+    let mut frame = Vec::with_capacity(bytes).limit(bytes);
+    while frame.has_remaining_mut() {
+        if reader.read_buf(&mut frame).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(frame.into_inner().into())
+}
+
+async fn write_all(
+    mut writer: WriteHalf,
+    mut owed: mpsc::UnboundedReceiver<Owed>,
+    timeout: Duration,
+) -> Result<(), Hangup> {
+    while let Some((reply, _place)) = owed.recv().await {
+        if let Some(encoded) = reply.await? {
+            within(timeout, writer.write_all(&encoded.frame)).await?;
+            within(timeout, writer.flush()).await?;
+        }
+    }
+    within(timeout, writer.shutdown()).await
+}
+
+async fn within<T>(limit: Duration, transfer: impl Future<Output = io::Result<T>>) -> Result<T, Hangup> {
+    runtime::timeout(limit, transfer)
+        .await
+        .map_err(|_| Hangup::because("it stalled"))?
+        .map_err(Hangup::because)
+}

@@ -1,0 +1,106 @@
+//! Kafka's protocol, as a way into ordinary files.
+//!
+//! A topic is a file, or a directory of files named 0, 1, 2 and so on. An offset is a record's number. No gateway owns a
+//! partition, so any number of gateways can serve one cluster, and any of them can be killed.
+
+mod api;
+mod connection;
+mod errors;
+mod metadata;
+mod port;
+mod registry;
+mod sasl;
+mod session;
+mod topics;
+mod wire;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kafka_protocol::protocol::StrBytes;
+use protocol::{Addr, FilePath};
+use rpc::{Account, MemoryBudget};
+use tls::Certificate;
+use tokio::sync::watch;
+
+pub use crate::port::Port;
+use crate::registry::Registry;
+use crate::session::{Session, Sessions};
+
+#[derive(Clone, Debug)]
+pub struct StartOptions {
+    pub listen: Addr,
+    /// The address that clients are told to connect to. By default it is the one that is bound.
+    pub advertise: Option<Addr>,
+    pub coordinators: Vec<Addr>,
+    /// With one, the port speaks only TLS, and every connection must show a token by SASL PLAIN.
+    pub certificate: Option<Certificate>,
+    pub config: Config,
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The directory whose entries are the topics.
+    pub root: FilePath,
+    /// The largest request.
+    pub request_bytes: usize,
+    /// What all requests and replies under way may hold between them.
+    pub memory_bytes: usize,
+    pub connections: rpc::Limits,
+    /// A connection with no request under way is closed after this long.
+    pub idle_timeout: Duration,
+    /// How long a client may take to send the rest of a request, or to take a reply.
+    pub transfer_timeout: Duration,
+    /// The settings of each token's client of the cluster.
+    pub client: client::Config,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            root: "/queues".parse().expect("it is a path"),
+            request_bytes: 100 << 20,
+            memory_bytes: 512 << 20,
+            connections: rpc::Limits { clients: 8192, ..rpc::Limits::default() },
+            idle_timeout: Duration::from_secs(600),
+            transfer_timeout: Duration::from_secs(60),
+            client: client::Config::default(),
+        }
+    }
+}
+
+/// What every connection shares.
+pub struct Broker {
+    pub config: Config,
+    pub registry: Registry,
+    certificate: Option<Certificate>,
+    sessions: Sessions,
+    memory: Arc<MemoryBudget>,
+    leaving: watch::Sender<bool>,
+}
+
+impl Broker {
+    /// Returns once the gateway has begun to stop. A handler that waits for long should answer then.
+    pub async fn until_leaving(&self) {
+        _ = self.leaving.subscribe().wait_for(|leaving| *leaving).await;
+    }
+}
+
+/// What a handler knows besides its request.
+#[derive(Clone)]
+pub struct Context {
+    pub broker: Arc<Broker>,
+    pub session: Arc<Session>,
+    pub peer: IpAddr,
+    /// The version of the request, and so of its response.
+    pub version: i16,
+    pub client_id: StrBytes,
+}
+
+impl Context {
+    /// Whom the request's memory is charged to.
+    pub fn account(&self) -> Account {
+        Account { principal: self.session.principal(self.peer), file: None }
+    }
+}

@@ -1,0 +1,89 @@
+//! Metadata and DescribeCluster: the gateways, the topics, and which gateway a client should use for each partition.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::describe_cluster_response::DescribeClusterBroker;
+use kafka_protocol::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
+use kafka_protocol::messages::{
+    DescribeClusterRequest, DescribeClusterResponse, MetadataRequest, MetadataResponse, TopicName,
+};
+
+use crate::registry::{Gateway, Gateways};
+use crate::topics::{LOOK_UPS_MAX, Partition, Topic};
+use crate::{Context, errors};
+
+pub async fn handle(context: Context, request: MetadataRequest) -> MetadataResponse {
+    let gateways = context.broker.registry.gateways();
+    // Version 0 has no null, and asks for every topic with an empty list.
+    let named = request.topics.filter(|topics| context.version > 0 || !topics.is_empty());
+    let wants_all = named.is_none();
+    let names: BTreeSet<_> = match named {
+        Some(topics) => topics.into_iter().map(|topic| topic.name.unwrap_or_default()).collect(),
+        None => context.session.topics.names().await.unwrap_or_default().into_iter().collect(),
+    };
+    let may_create = request.allow_auto_topic_creation && !wants_all;
+    let described = futures::stream::iter(names).map(|name| describe(&context, &gateways, name, may_create));
+    let mut topics: Vec<_> = described.buffered(LOOK_UPS_MAX).collect().await;
+    topics.retain(|topic| !wants_all || topic.error_code != ResponseError::UnknownTopicOrPartition.code());
+    let broker = |Gateway { id, host, port }| {
+        MetadataResponseBroker::default().with_node_id(id).with_host(host).with_port(port)
+    };
+    MetadataResponse::default()
+        .with_brokers(gateways.all.iter().cloned().map(broker).collect())
+        .with_controller_id(context.broker.registry.own.id)
+        .with_topics(topics)
+}
+
+async fn describe(
+    context: &Context,
+    gateways: &Gateways,
+    name: TopicName,
+    may_create: bool,
+) -> MetadataResponseTopic {
+    let partition = |(partition, index): (&Partition, i32)| {
+        let leader = gateways.for_partition(partition.opened.file, context.peer).id;
+        let described = MetadataResponsePartition::default().with_partition_index(index);
+        described.with_leader_id(leader).with_replica_nodes(vec![leader]).with_isr_nodes(vec![leader])
+    };
+    let found = find(context, &name, may_create).await;
+    let described = MetadataResponseTopic::default().with_name(Some(name));
+    match found {
+        Ok(topic) => described.with_partitions(topic.partitions.iter().zip(0..).map(partition).collect()),
+        Err(ResponseError::NotLeaderOrFollower) => {
+            described.with_error_code(ResponseError::LeaderNotAvailable.code())
+        }
+        Err(error) => described.with_error_code(error.code()),
+    }
+}
+
+async fn find(context: &Context, name: &str, may_create: bool) -> Result<Arc<Topic>, ResponseError> {
+    let topics = &context.session.topics;
+    match topics.fresh(name).await {
+        Err(ResponseError::UnknownTopicOrPartition) if may_create => {
+            let path = topics.path_of(name)?;
+            context
+                .session
+                .client
+                .open(path.as_str(), true)
+                .await
+                .map_err(|error| errors::for_topic(&error))?;
+            topics.fresh(name).await
+        }
+        found => found,
+    }
+}
+
+pub async fn describe_cluster(context: Context, _: DescribeClusterRequest) -> DescribeClusterResponse {
+    let gateways = context.broker.registry.gateways();
+    let broker = |Gateway { id, host, port }| {
+        DescribeClusterBroker::default().with_broker_id(id).with_host(host).with_port(port)
+    };
+    DescribeClusterResponse::default()
+        .with_brokers(gateways.all.iter().cloned().map(broker).collect())
+        .with_controller_id(context.broker.registry.own.id)
+}
