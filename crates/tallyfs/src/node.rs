@@ -79,21 +79,26 @@ pub struct Callers {
 }
 
 impl Callers {
-    /// Others could make nothing of a wildcard address, so a node that listens on one has to be given a name.
     pub fn advertise(&self, listen: &Addr) -> Result<Option<Addr>> {
-        let named = self.advertise.as_ref().unwrap_or(listen);
-        // The resolver knows every spelling, such as `0:7410`. An advertised name may not resolve until the node is up.
-        let is_wildcard = |addr: SocketAddr| addr.ip().to_canonical().is_unspecified();
-        let is_advertised_name = self.advertise.is_some() && named.starts_with(char::is_alphabetic);
-        if !is_advertised_name && named.to_socket_addrs().is_ok_and(|mut addrs| addrs.any(is_wildcard)) {
-            return Err(Exit::Usage.because(format!("others can't reach {named}; add --advertise HOST:PORT")));
-        }
+        check_advertised(listen, self.advertise.as_ref(), "--advertise")?;
         Ok(self.advertise.clone())
     }
 
     pub fn limits(&self) -> rpc::Limits {
         connection_limits(rpc::Limits::default(), self.max_connections)
     }
+}
+
+/// Others could make nothing of a wildcard address, so a node that listens on one has to be given a name.
+pub fn check_advertised(listen: &Addr, advertise: Option<&Addr>, flag: &str) -> Result<()> {
+    let named = advertise.unwrap_or(listen);
+    // The resolver knows every spelling, such as `0:7410`. An advertised name may not resolve until the node is up.
+    let is_wildcard = |addr: SocketAddr| addr.ip().to_canonical().is_unspecified();
+    let is_advertised_name = advertise.is_some() && named.starts_with(char::is_alphabetic);
+    if !is_advertised_name && named.to_socket_addrs().is_ok_and(|mut addrs| addrs.any(is_wildcard)) {
+        return Err(Exit::Usage.because(format!("others can't reach {named}; add {flag} HOST:PORT")));
+    }
+    Ok(())
 }
 
 /// Keeps connections within what the process may open, so that they never cost a node its files or its peers.

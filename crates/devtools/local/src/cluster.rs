@@ -70,6 +70,7 @@ impl LocalCluster {
             cluster: self.addrs(),
             http: self.plan.status_page(),
             gateway: self.plan.gateway(),
+            kafka: self.plan.kafka(),
             nodes: nodes.collect(),
         }
     }

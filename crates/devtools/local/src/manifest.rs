@@ -35,6 +35,8 @@ pub struct Manifest {
     pub http: String,
     /// The HTTP gateway's URL.
     pub gateway: Option<String>,
+    /// The address that Kafka's clients take as `bootstrap.servers`.
+    pub kafka: Option<String>,
     pub nodes: Vec<Node>,
 }
 

@@ -44,8 +44,9 @@ impl Shape {
         Ok(Saved::read(dir)?.map(|saved| saved.shape))
     }
 
-    fn nodes(&self) -> usize {
-        self.coordinators + self.servers + usize::from(self.gateway)
+    /// One for each node, and then the gateway's for Kafka's clients.
+    fn ports(&self) -> usize {
+        self.coordinators + self.servers + 2 * usize::from(self.gateway)
     }
 
     fn check(&self, earlier: Option<&Self>) -> Result<(), String> {
@@ -109,6 +110,8 @@ pub struct Plan {
     pub nodes: Vec<PlannedNode>,
     /// Goes before the command lines of `init` and `status`.
     pub tool_wrapper: Vec<String>,
+    /// Whether the gateway opens its port for Kafka's clients.
+    pub serves_kafka: bool,
     pub binary: PathBuf,
     pub dir: PathBuf,
     saved: Saved,
@@ -125,7 +128,7 @@ impl Plan {
     /// Like [`new`](Self::new), but takes the default ports unless another cluster may come back for them.
     pub fn preferring_default_ports(binary: &Path, dir: &Path, shape: Shape) -> Result<Self, Error> {
         Self::with_ports(binary, dir, shape, |dir| {
-            let ports = Ports::if_untouched(DEFAULT_FIRST_PORT, shape.nodes()).ok()?;
+            let ports = Ports::if_untouched(DEFAULT_FIRST_PORT, shape.ports()).ok()?;
             registry::claim_default_ports(dir).then_some(ports)
         })
     }
@@ -150,15 +153,24 @@ impl Plan {
 
         shape.check(earlier.as_ref().map(|earlier| &earlier.shape)).map_err(Error::BadShape)?;
         let ports = match &earlier {
-            Some(earlier) => Ports::again(earlier.first_port, shape.nodes())?,
-            None => preferred(&dir).map_or_else(|| Ports::anywhere(shape.nodes()), Ok)?,
+            Some(earlier) => Ports::again(earlier.first_port, shape.ports())?,
+            None => preferred(&dir).map_or_else(|| Ports::anywhere(shape.ports()), Ok)?,
         };
         let initialised = earlier.is_some_and(|earlier| earlier.initialised);
         let saved = Saved { shape, first_port: ports.first, initialised };
         crate::write_json(&Saved::path_in(&dir), &saved)?;
         let nodes = lay_out(&dir, &shape, ports.first);
         let binary = binary.to_owned();
-        Ok(Self { nodes, tool_wrapper: Vec::new(), binary, dir, saved, _ports: ports, _lock: lock })
+        Ok(Self {
+            nodes,
+            tool_wrapper: Vec::new(),
+            serves_kafka: false,
+            binary,
+            dir,
+            saved,
+            _ports: ports,
+            _lock: lock,
+        })
     }
 
     pub fn shape(&self) -> &Shape {
@@ -179,6 +191,12 @@ impl Plan {
     /// The gateway's URL, if there is one.
     pub fn gateway(&self) -> Option<String> {
         self.nodes.iter().find(|node| node.role == Role::Gateway).map(|node| self.url(node))
+    }
+
+    /// The gateway's address for Kafka's clients, if it has one.
+    pub fn kafka(&self) -> Option<String> {
+        let port = usize::from(self.saved.first_port) + self.shape().ports() - 1;
+        (self.shape().gateway && self.serves_kafka).then(|| format!("127.0.0.1:{port}"))
     }
 
     fn url(&self, node: &PlannedNode) -> String {
@@ -226,6 +244,8 @@ impl Plan {
             words.extend(["--dir", &dir]);
         }
         words.extend(node.rack.iter().flat_map(|rack| ["--rack", rack]));
+        let kafka = self.kafka().filter(|_| node.role == Role::Gateway);
+        words.extend(kafka.iter().flat_map(|addr| ["--kafka", addr]));
         let credentials = self.credentials_flag(role);
         let is_exposed = !node.addr.starts_with("127.");
         words.extend(credentials.as_deref().or(is_exposed.then_some("--insecure")));

@@ -141,8 +141,13 @@ mod tests {
     use super::*;
 
     fn become_ready(dir: &Path, cluster: &str) {
-        let manifest =
-            Manifest { cluster: cluster.into(), http: String::new(), gateway: None, nodes: vec![] };
+        let manifest = Manifest {
+            cluster: cluster.into(),
+            http: String::new(),
+            gateway: None,
+            kafka: None,
+            nodes: vec![],
+        };
         crate::write_json(&Manifest::path_in(dir), &manifest).unwrap();
     }
 

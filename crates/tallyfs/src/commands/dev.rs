@@ -47,6 +47,7 @@ impl Dev {
     pub async fn run(self) -> Result<()> {
         let mut stop = signals::stop_requested()?;
         let mut plan = Plan::preferring_default_ports(&std::env::current_exe()?, &self.dir, self.shape()?)?;
+        plan.serves_kafka = true;
         if let Some(log_dir) = &self.log_dir {
             let flag = format!("--log-dir={}", std::path::absolute(log_dir)?.display());
             for server in plan.nodes.iter_mut().filter(|node| node.role == Role::Chunkserver) {
@@ -98,6 +99,9 @@ fn say_ready(plan: &Plan) {
     say!("The status page is at {}", plan.status_page());
     if let Some(gateway) = plan.gateway() {
         say!("The HTTP gateway is at {gateway}");
+    }
+    if let Some(kafka) = plan.kafka() {
+        say!("Kafka's clients connect to {kafka}");
     }
     if plan.shape().secure {
         say!("It is secured, so first:  export TALLYFS_TOKEN_FILE={}", plan.token_file().display());

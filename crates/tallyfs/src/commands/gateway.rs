@@ -1,13 +1,17 @@
 use std::num::NonZero;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
+use futures::future::{OptionFuture, join};
 use gateway::Config;
-use protocol::{Addr, Role};
+use protocol::{Addr, FilePath, Role};
 
 use crate::exit::Exit;
 use crate::{Global, node, signals, units};
 
 /// Run an HTTP gateway, which appends what is POSTed to /v1/files/PATH and streams it back to a GET
+///
+/// With --kafka it serves Kafka's clients too. --memory and --max-connections then apply to each of the two ports.
 ///
 /// --timeout is for the whole of a request [default: 20s]. One token gets about half of each limit at most.
 #[derive(clap::Args)]
@@ -29,6 +33,15 @@ pub struct Gateway {
     /// Clients' connections at once, shared between their tokens [default: 8192]
     #[arg(long, value_name = "N")]
     max_connections: Option<NonZero<usize>>,
+    /// Also speak Kafka's protocol, on this address
+    #[arg(long, value_name = "HOST:PORT", value_parser = units::addr)]
+    kafka: Option<Addr>,
+    /// Where Kafka's clients reach this gateway, if not at --kafka. Each gateway needs an address of its own
+    #[arg(long, value_name = "HOST:PORT", value_parser = units::addr, requires = "kafka")]
+    kafka_advertise: Option<Addr>,
+    /// The directory whose files, and directories of partitions, are Kafka's topics [default: /queues]
+    #[arg(long, value_name = "PATH", requires = "kafka")]
+    kafka_root: Option<FilePath>,
     #[command(flatten)]
     hosts: node::Hosts,
     #[command(flatten)]
@@ -51,6 +64,7 @@ impl Gateway {
             return Err(Exit::Usage.because("--memory must be at least four times --max-body"));
         }
         let certificate = self.node.certificate(Role::Gateway, &self.listen, global)?;
+        let kafka = self.kafka_options(&config, global)?;
         let options = gateway::StartOptions {
             certificate,
             allowed_hosts: self.hosts.allowed([&self.listen]),
@@ -58,16 +72,45 @@ impl Gateway {
             coordinators: global.cluster.addrs(),
             config,
         };
-        node::block_on(self.node.threads, serve(options))
+        node::block_on(self.node.threads, serve(options, kafka))
+    }
+
+    fn kafka_options(&self, http: &Config, global: &Global) -> Result<Option<kafka::StartOptions>> {
+        let Some(listen) = &self.kafka else { return Ok(None) };
+        node::check_advertised(listen, self.kafka_advertise.as_ref(), "--kafka-advertise")?;
+        let usual = kafka::Config::default();
+        Ok(Some(kafka::StartOptions {
+            listen: listen.clone(),
+            advertise: self.kafka_advertise.clone(),
+            coordinators: global.cluster.addrs(),
+            certificate: self.node.certificate(Role::Gateway, listen, global)?,
+            config: kafka::Config {
+                root: self.kafka_root.clone().unwrap_or(usual.root),
+                memory_bytes: http.memory_bytes,
+                connections: http.connections,
+                client: client::Config { timeout: http.timeout, ..usual.client },
+                ..usual
+            },
+        }))
     }
 }
 
-async fn serve(options: gateway::StartOptions) -> Result<()> {
+async fn serve(options: gateway::StartOptions, kafka: Option<kafka::StartOptions>) -> Result<()> {
     let (stop, listen) = (signals::node_stop_requested()?, options.listen.clone());
+    // This comes first, so that a gateway whose /health answers has both its ports.
+    let kafka = OptionFuture::from(kafka.map(start_kafka)).await.transpose()?;
     let gateway =
         gateway::Gateway::start(options).await.with_context(|| format!("can't listen on {listen}"))?;
     tracing::info!(addr = %gateway.addr(), "the gateway is listening");
     stop.await;
-    node::leave_in_time(gateway.leave()).await;
+    node::leave_in_time(join(gateway.leave(), OptionFuture::from(kafka.map(kafka::Port::leave))).map(drop))
+        .await;
     Ok(())
+}
+
+async fn start_kafka(options: kafka::StartOptions) -> Result<kafka::Port> {
+    let listen = options.listen.clone();
+    let port = kafka::Port::start(options).await.with_context(|| format!("can't listen on {listen}"))?;
+    tracing::info!(kafka = %port.addr(), "the port for Kafka's clients is open");
+    Ok(port)
 }
