@@ -12,7 +12,7 @@ use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use rpc::Reservation;
 
-use crate::{Context, metadata, wire};
+use crate::{Context, groups, metadata, wire};
 
 /// The calls and versions that clients are told of. The ceilings stop short of topic ids.
 const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
@@ -24,6 +24,17 @@ const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     (ApiKey::Metadata, 0..=9),
     (ApiKey::DescribeCluster, 0..=0),
     // Groups.
+    (ApiKey::FindCoordinator, 0..=4),
+    (ApiKey::JoinGroup, 0..=9),
+    (ApiKey::SyncGroup, 0..=5),
+    (ApiKey::Heartbeat, 0..=4),
+    (ApiKey::LeaveGroup, 0..=5),
+    (ApiKey::OffsetCommit, 2..=8),
+    (ApiKey::OffsetFetch, 1..=7),
+    (ApiKey::OffsetDelete, 0..=0),
+    (ApiKey::ListGroups, 0..=5),
+    (ApiKey::DescribeGroups, 0..=5),
+    (ApiKey::DeleteGroups, 0..=2),
 ];
 
 /// Starts on a request of a client that may make it. The connection's next request isn't read until this returns.
@@ -34,6 +45,17 @@ pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
         ApiKey::Metadata => call.answer(metadata::handle),
         ApiKey::DescribeCluster => call.answer(metadata::describe_cluster),
         // Groups.
+        ApiKey::FindCoordinator => call.answer(groups::find_coordinator),
+        ApiKey::JoinGroup => call.answer(groups::join),
+        ApiKey::SyncGroup => call.answer(groups::sync),
+        ApiKey::Heartbeat => call.answer(groups::heartbeat),
+        ApiKey::LeaveGroup => call.answer(groups::leave),
+        ApiKey::OffsetCommit => call.answer(groups::commit_offsets),
+        ApiKey::OffsetFetch => call.answer(groups::fetch_offsets),
+        ApiKey::OffsetDelete => call.answer(groups::delete_offsets),
+        ApiKey::ListGroups => call.answer(groups::list),
+        ApiKey::DescribeGroups => call.answer(groups::describe),
+        ApiKey::DeleteGroups => call.answer(groups::delete),
         key => unreachable!("{key:?} is served, and has no handler"),
     }
 }

@@ -6,6 +6,7 @@
 mod api;
 mod connection;
 mod errors;
+mod groups;
 mod metadata;
 mod port;
 mod registry;
@@ -76,6 +77,7 @@ pub struct Broker {
     pub registry: Registry,
     certificate: Option<Certificate>,
     sessions: Sessions,
+    groups: groups::Groups,
     memory: Arc<MemoryBudget>,
     leaving: watch::Sender<bool>,
 }

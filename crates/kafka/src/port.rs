@@ -34,11 +34,13 @@ impl Port {
         let broker = Arc::new(Broker {
             registry: Registry::start(options.advertise.as_ref().unwrap_or(&addr), &options)?,
             sessions: Sessions::new(&options),
+            groups: Default::default(),
             memory: MemoryBudget::new(options.config.memory_bytes),
             leaving: watch::Sender::new(false),
             certificate: options.certificate,
             config: options.config,
         });
+        crate::groups::start_timers(&broker);
         let connections = Arc::new(watch::Sender::new(()));
         let accepting = Task::spawn(accept(listener, broker.clone(), connections.clone()));
         Ok(Self { addr, broker, connections, accepting })

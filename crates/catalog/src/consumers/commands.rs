@@ -10,7 +10,7 @@ use protocol::messages::consumers::{
 use protocol::{Access, FileId, Nonce, RecordNumber, Refusal, Rights, TokenId};
 use serde::{Deserialize, Serialize};
 
-use super::table::{Consumer, Key, quota_units};
+use super::table::{Consumer, Key, Runners, quota_units};
 use super::{ConsumerPlace, RangeClaim};
 use crate::{Answer, Catalog};
 
@@ -35,6 +35,7 @@ impl Catalog {
             place: consumer.place.lowest_unfinished(),
             known_trim: consumer.known_trim,
             file_start,
+            metadata: consumer.metadata.clone(),
         }))
     }
 
@@ -59,16 +60,22 @@ impl Catalog {
     pub(crate) fn change_consumer(&mut self, request: &ChangeConsumer) -> Result<Answer, Refusal> {
         let &ChangeConsumer { file, ref name, seen, change, .. } = request;
         let before = self.consumer(file, name)?;
-        let joins_pool =
-            before.is_some_and(|it| it.is_shared) && change == ConsumerChange::Open { is_shared: true };
-        if !joins_pool && seen != before.map(|it| it.handle.epoch) {
+        let joins_pool = before.as_ref().is_some_and(|it| it.is_shared)
+            && change == ConsumerChange::Open { is_shared: true };
+        if !joins_pool && seen != before.as_ref().map(|it| it.handle.epoch) {
             return Err(Superseded::Fenced.into());
         }
         match (before.map(|it| (file, it.handle.id)), change) {
-            (None, ConsumerChange::Open { is_shared }) => self.create_consumer(file, name, is_shared)?,
+            (None, ConsumerChange::Open { is_shared }) => _ = self.create_consumer(file, name, is_shared)?,
+            (None, ConsumerChange::OpenForGroup { place: Some(place), has_members }) => {
+                self.create_for_group(file, name, place, has_members)?
+            }
             (None, _) => return Err(Refusal::Invalid("the file has no consumer of that name".to_owned())),
             (Some(key), ConsumerChange::Open { is_shared }) => self.open_consumer(key, is_shared)?,
             (Some(key), ConsumerChange::Seek(number)) => self.seek_consumer(key, number)?,
+            (Some(key), ConsumerChange::OpenForGroup { place, has_members }) => {
+                self.open_for_group(key, place, has_members)?
+            }
             (Some(key), ConsumerChange::Remove) => {
                 self.check_may_manage(key)?;
                 self.remove_consumer(key);
@@ -77,18 +84,32 @@ impl Catalog {
         Ok(Answer::Consumer(Added, self.consumer(file, name)?))
     }
 
-    fn create_consumer(&mut self, file: FileId, name: &ConsumerName, is_shared: bool) -> Result<(), Refusal> {
+    pub(super) fn create_consumer(
+        &mut self,
+        file: FileId,
+        name: &ConsumerName,
+        is_shared: bool,
+    ) -> Result<Key, Refusal> {
         name.check().map_err(|error| Refusal::Invalid(error.to_string()))?;
         self.check_name_quota(quota_units(0))?;
         let (first, known_trim) = self.beginning_of(file)?;
         let place = ConsumerPlace::new(self.new_consumer_epoch(), is_shared, first);
-        let consumer = Consumer { name: name.clone(), owner: self.caller, known_trim, place };
+        let consumer = Consumer {
+            name: name.clone(),
+            owner: self.caller,
+            known_trim,
+            place,
+            runners: Runners::Any,
+            metadata: String::new(),
+        };
         self.ledgers.names.resize(consumer.owner, 0, consumer.quota_units());
-        self.consumers.insert((file, ConsumerId(self.head.applied.0)), consumer);
-        Ok(())
+        let key = (file, ConsumerId(self.head.applied.0));
+        self.consumers.insert(key, consumer);
+        Ok(key)
     }
 
-    fn open_consumer(&mut self, key: Key, is_shared: bool) -> Result<(), Refusal> {
+    pub(super) fn open_consumer(&mut self, key: Key, is_shared: bool) -> Result<(), Refusal> {
+        self.check_may_run(key, self.caller)?;
         let epoch = self.new_consumer_epoch();
         let is_open = self.update_consumer(key, |it| it.place.open(epoch, is_shared))?;
         is_open.then_some(()).ok_or_else(|| {
@@ -111,6 +132,7 @@ impl Catalog {
         self.update_consumer(key, |consumer| {
             consumer.place.seek(epoch, place);
             consumer.known_trim = known_trim;
+            consumer.metadata = String::new();
         })
     }
 
@@ -140,8 +162,11 @@ impl Catalog {
         let apply = |(token, step): (Option<TokenId>, _)| {
             token.map_or(Ok(()), |token| self.check_not_ended(token))?;
             match step {
-                ConsumerStep::Commit(request) => self.commit_range(request).map(|()| None),
-                ConsumerStep::Claim(request, lapsed) => self.claim_range(&request, lapsed),
+                ConsumerStep::Commit(request) => self.commit_range(request, token).map(|()| None),
+                ConsumerStep::Claim(request, lapsed) => {
+                    self.check_may_run((request.consumer.file, request.consumer.id), token)?;
+                    self.claim_range(&request, lapsed)
+                }
             }
         };
         Answer::ConsumerSteps(Added, steps.into_iter().map(apply).collect())
@@ -149,15 +174,24 @@ impl Catalog {
 
     fn commit_range(
         &mut self,
-        CommitRange { consumer, numbers, claim, .. }: CommitRange,
+        CommitRange { consumer, numbers, claim, metadata, .. }: CommitRange,
+        token: Option<TokenId>,
     ) -> Result<(), Refusal> {
         let ConsumerHandle { file, id, epoch } = consumer;
         self.live_file(file)?;
         self.check_reached(file, numbers.end)?;
-        Ok(self.update_consumer((file, id), |it| match claim {
-            Some(nonce) => it.place.commit_claim(epoch, &RangeClaim { numbers, nonce }),
-            None => it.place.commit_to(epoch, numbers.end),
-        })??)
+        self.check_may_run((file, id), token)?;
+        self.update_consumer((file, id), |it| {
+            let end = numbers.end;
+            match claim {
+                Some(nonce) => it.place.commit_claim(epoch, &RangeClaim { numbers, nonce })?,
+                None => it.place.commit_to(epoch, end)?,
+            }
+            if it.place.next() == end {
+                it.metadata = metadata;
+            }
+            Ok(())
+        })?
     }
 
     fn claim_range(
@@ -202,7 +236,7 @@ impl Catalog {
         }
     }
 
-    fn update_consumer<T>(
+    pub(super) fn update_consumer<T>(
         &mut self,
         key: Key,
         change: impl FnOnce(&mut Consumer) -> T,
@@ -214,7 +248,7 @@ impl Catalog {
         Ok(outcome)
     }
 
-    fn check_may_manage(&self, key: Key) -> Result<(), Refusal> {
+    pub(super) fn check_may_manage(&self, key: Key) -> Result<(), Refusal> {
         let owner = self.consumers.get(key).and_then(|consumer| consumer.owner);
         let Some(token) = self.caller.filter(|token| Some(*token) != owner) else { return Ok(()) };
         self.authorise_id(token, Access::File(Rights::ADMIN, key.0), self.now()).map_err(|_| {
@@ -224,17 +258,17 @@ impl Catalog {
         })
     }
 
-    fn check_reached(&self, file: FileId, number: RecordNumber) -> Result<(), Refusal> {
+    pub(super) fn check_reached(&self, file: FileId, number: RecordNumber) -> Result<(), Refusal> {
         let beyond = || Refusal::Invalid(format!("number {number} is beyond the end of the file"));
         self.may_have_reached(file, number).then_some(()).ok_or_else(beyond)
     }
 
-    fn beginning_of(&self, file: FileId) -> Result<(RecordNumber, KnownTrim), Refusal> {
+    pub(super) fn beginning_of(&self, file: FileId) -> Result<(RecordNumber, KnownTrim), Refusal> {
         let numbers = self.file_numbers(file);
         Ok((numbers.first, KnownTrim { below: numbers.trimmed_below, start: self.live_file(file)?.start }))
     }
 
-    fn new_consumer_epoch(&self) -> ConsumerEpoch {
+    pub(super) fn new_consumer_epoch(&self) -> ConsumerEpoch {
         ConsumerEpoch(self.head.applied.0)
     }
 }

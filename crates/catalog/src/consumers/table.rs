@@ -25,6 +25,18 @@ pub(super) struct Consumer {
     pub owner: Owner,
     pub known_trim: KnownTrim,
     pub place: ConsumerPlace,
+    pub runners: Runners,
+    pub metadata: String,
+}
+
+/// Which of the tokens that may read a file may run one of its consumers. A token with `admin` always may.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Runners {
+    Any,
+    /// It is the offset of a Kafka group.
+    Owner,
+    /// An administrator has set the offset of a Kafka group that hasn't run yet. The first token to run it becomes its owner.
+    FirstComer,
 }
 
 impl Consumer {

@@ -109,7 +109,10 @@ impl BatchReceipt {
         numbers: Range<RecordNumber>,
         claim: Option<Nonce>,
     ) -> Self {
-        Self { cluster, commit: CommitRange { added: Added, consumer, numbers, claim } }
+        Self {
+            cluster,
+            commit: CommitRange { added: Added, consumer, numbers, claim, metadata: String::new() },
+        }
     }
 
     pub(super) fn numbers(&self) -> Range<RecordNumber> {

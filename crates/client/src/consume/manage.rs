@@ -41,7 +41,7 @@ impl NamedConsumer {
     pub async fn change(&self, change: ConsumerChange) -> Result<Option<ConsumerState>, Error> {
         for _ in 0..TRIES_MAX {
             let state = self.state().await?;
-            let (nonce, seen) = (Nonce(runtime::random()), state.map(|it| it.handle.epoch));
+            let (nonce, seen) = (Nonce(runtime::random()), state.as_ref().map(|it| it.handle.epoch));
             let request = ChangeConsumer {
                 added: Added,
                 nonce,
@@ -50,7 +50,7 @@ impl NamedConsumer {
                 seen,
                 change,
             };
-            let outcome = match (change, state) {
+            let outcome = match (change, &state) {
                 (ConsumerChange::Open { is_shared: true }, Some(ConsumerState { is_shared: true, .. })) => {
                     Ok(state)
                 }

@@ -97,7 +97,6 @@ impl Client {
         let state = state.ok_or(Error::Fenced)?;
         Ok(Consumer {
             named,
-            state,
             options,
             from: state.place,
             end: None,
@@ -107,6 +106,7 @@ impl Client {
             live_claims: Arc::default(),
             committed: Arc::new(state.place.0.into()),
             fence_checked: runtime::now(),
+            state,
         })
     }
 }

@@ -25,6 +25,7 @@ requests! {
 pub const CLAIM_TIMEOUT: Duration = Duration::from_secs(30);
 pub const BATCH_RECORDS_MAX: u32 = 1_000_000;
 const NAME_BYTES_MAX: usize = 255;
+pub const METADATA_BYTES_MAX: usize = 255;
 
 /// A consumer's name. Each file has names of its own.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -89,7 +90,7 @@ pub struct KnownTrim {
     pub start: Offset,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConsumerState {
     pub handle: ConsumerHandle,
     pub is_shared: bool,
@@ -97,6 +98,8 @@ pub struct ConsumerState {
     pub place: RecordNumber,
     pub known_trim: KnownTrim,
     pub file_start: Offset,
+    /// The text that came with the commit of this place.
+    pub metadata: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +131,12 @@ pub enum ConsumerChange {
     /// Sets its place, with `None` to the file's beginning, and raises the epoch.
     Seek(Option<RecordNumber>),
     Remove,
+    /// Opens the consumer as a Kafka group's offset, which raises the epoch. With a `place` it also moves the consumer there,
+    /// or makes it there. A consumer that is made so belongs to one token: no other may run it, unless it has `admin`.
+    OpenForGroup {
+        place: Option<RecordNumber>,
+        has_members: bool,
+    },
 }
 
 /// Asks for a pool's lowest lapsed range, or else for a new one.
@@ -171,6 +180,8 @@ pub struct CommitRange {
     pub consumer: ConsumerHandle,
     pub numbers: Range<RecordNumber>,
     pub claim: Option<Nonce>,
+    /// Text that is kept with the place, as Kafka's clients expect.
+    pub metadata: String,
 }
 
 /// Why a consumer or a worker may no longer commit.

@@ -110,7 +110,7 @@ pub fn all() -> Result<Vec<Flood>> {
         CommitRange => {
             let consumer = open_consumer(it, &nonce().to_string(), false).await?;
             for _ in 0..100 {
-                it.call(CommitRange { added: Default::default(), consumer, numbers: Default::default(), claim: None }).await?;
+                it.call(CommitRange { added: Default::default(), consumer, numbers: Default::default(), claim: None, metadata: String::new() }).await?;
             }
         };
         ListConsumers => it.call(ListConsumers { added: Default::default(), path: path(DIRECTORY), name: None, from: None }).await;

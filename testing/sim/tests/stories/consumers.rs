@@ -247,7 +247,13 @@ async fn seals_beside_commits(cluster: &Cluster, count: u64) -> (Vec<Duration>, 
             for number in (0..).map(RecordNumber).take_while(|_| !is_over.get()) {
                 runtime::sleep_until(due).await;
                 client
-                    .call(&CommitRange { added: Added, consumer, numbers: number..number + 1, claim: None })
+                    .call(&CommitRange {
+                        added: Added,
+                        consumer,
+                        numbers: number..number + 1,
+                        claim: None,
+                        metadata: String::new(),
+                    })
                     .await
                     .unwrap();
                 commits.update(|count| count + 1);

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use protocol::level::Feature;
 use protocol::messages::consumers::{
-    CLAIM_TIMEOUT, ChangeConsumer, ClaimRange, Claimed, CommitRange, ConsumerState, GetConsumer, RenewClaim,
-    Superseded,
+    CLAIM_TIMEOUT, ChangeConsumer, ClaimRange, Claimed, CommitRange, ConsumerState, GetConsumer,
+    METADATA_BYTES_MAX, RenewClaim, Superseded,
 };
 use protocol::{Principal, Refusal, TokenId};
 use runtime::Instant;
@@ -112,6 +112,11 @@ impl Leader {
         caller: Principal,
     ) -> Result<(), Refusal> {
         self.read(|catalog| catalog.require(Feature::Consumers))?;
+        if request.metadata.len() > METADATA_BYTES_MAX {
+            return Err(Refusal::Invalid(format!(
+                "a commit's metadata is at most {METADATA_BYTES_MAX} bytes"
+            )));
+        }
         let pool = request.claim.map(|_| request.consumer);
         self.propose_step(ConsumerStep::Commit(request), caller).await?;
         // Workers that stop at the file's end are waiting for the pool's last range.

@@ -15,7 +15,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::catalog::{Answer, Catalog, Command, ConsumerStep};
 use crate::service::Leader;
 
-/// Keeps an entry under 100 kB, and its application under a millisecond or so.
+/// Keeps an entry under 100 kB, or 400 kB with the longest metadata, and its application under a millisecond or so.
 const STEPS_PER_ENTRY: usize = 1024;
 
 type Outcome = Result<Option<Range<RecordNumber>>, Refusal>;

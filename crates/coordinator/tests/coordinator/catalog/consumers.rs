@@ -113,7 +113,13 @@ impl Log {
 
 fn commit(consumer: ConsumerHandle, numbers: Range<u64>, claim: Option<u64>) -> ConsumerStep {
     let numbers = RecordNumber(numbers.start)..RecordNumber(numbers.end);
-    ConsumerStep::Commit(CommitRange { added: Added, consumer, numbers, claim: claim.map(Nonce) })
+    ConsumerStep::Commit(CommitRange {
+        added: Added,
+        consumer,
+        numbers,
+        claim: claim.map(Nonce),
+        metadata: String::new(),
+    })
 }
 
 fn file_of(records: u64) -> (Log, FileId) {
@@ -300,6 +306,46 @@ fn only_its_maker_or_an_admin_moves_or_removes_a_consumer_and_a_revoked_token_co
     let consumer = log.open_consumer(file, "a", ALONE);
     log.apply(Command::RevokeToken(maker.unwrap())).unwrap();
     assert!(matches!(log.step(maker, commit(consumer, 0..1, None)), Err(Refusal::Unauthenticated(_))));
+}
+
+fn for_group(place: Option<u64>, has_members: bool) -> ConsumerChange {
+    ConsumerChange::OpenForGroup { place: place.map(RecordNumber), has_members }
+}
+
+#[test]
+fn a_groups_offset_belongs_to_the_first_token_that_runs_it_until_that_token_ends() {
+    let (mut log, file) = file_of(10);
+    let [first, other, admin] =
+        [Rights::READ, Rights::READ, Rights::ADMIN].map(|rights| log.token_with(rights));
+    log.apply(log.consumer_change(file, "a", for_group(Some(4), false)).by(admin)).unwrap();
+    log.apply(log.consumer_change(file, "a", for_group(None, true)).by(first)).unwrap();
+    log.apply(log.consumer_change(file, "a", for_group(Some(3), false)).by(admin)).unwrap();
+    for change in [for_group(None, true), for_group(Some(9), false), ALONE, SHARED, Seek(None)] {
+        let outcome = log.apply(log.consumer_change(file, "a", change).by(other));
+        assert!(matches!(outcome, Err(Refusal::Forbidden(_))), "{change:?}");
+    }
+    let handle = log.consumer(file, &"a".parse().unwrap()).unwrap().unwrap().handle;
+    assert!(matches!(log.step(other, commit(handle, 0..9, None)), Err(Refusal::Forbidden(_))));
+    assert_eq!(log.places_and_lags(), [(3, 7)]);
+
+    log.step(first, commit(handle, 0..5, None)).unwrap();
+    log.apply(Command::RevokeToken(first.unwrap())).unwrap();
+    log.apply(log.consumer_change(file, "a", for_group(None, true)).by(other)).unwrap();
+    assert_eq!(log.commit_range(handle, 0..9, None), Err(Fenced.into()));
+    assert_eq!(log.places_and_lags(), [(5, 5)]);
+}
+
+#[test]
+fn a_group_may_commit_an_offset_that_has_been_trimmed_and_is_then_overtaken() {
+    let (mut log, file) = file_of(50);
+    log.trim_to(file, 4000);
+    assert!(log.change_consumer(file, "a", for_group(Some(51), true)).is_err());
+    assert_eq!(log.consumers("/"), []);
+    for (place, is_overtaken) in [(7, true), (45, false), (8, true)] {
+        log.open_consumer(file, "a", for_group(Some(place), true));
+        let consumer = &log.consumers("/")[0];
+        assert_eq!((consumer.place.0, consumer.is_overtaken), (place, is_overtaken));
+    }
 }
 
 #[test]

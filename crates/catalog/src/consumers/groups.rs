@@ -1,0 +1,92 @@
+//! Consumers that are the offsets of Kafka's groups. Each begins at the group's first commit, and belongs to one token.
+
+use protocol::messages::consumers::{ConsumerName, KnownTrim, Superseded};
+use protocol::{Access, FileId, RecordNumber, Refusal, Rights, TokenId};
+
+use super::table::{Key, Runners};
+use crate::Catalog;
+
+impl Catalog {
+    pub(super) fn create_for_group(
+        &mut self,
+        file: FileId,
+        name: &ConsumerName,
+        place: RecordNumber,
+        has_members: bool,
+    ) -> Result<(), Refusal> {
+        self.check_reached(file, place)?;
+        let key = self.create_consumer(file, name, false)?;
+        let runners =
+            if self.caller_runs_group(file, has_members) { Runners::Owner } else { Runners::FirstComer };
+        self.update_consumer(key, |it| it.runners = runners)?;
+        self.move_group(key, place)
+    }
+
+    pub(super) fn open_for_group(
+        &mut self,
+        key @ (file, _): Key,
+        place: Option<RecordNumber>,
+        has_members: bool,
+    ) -> Result<(), Refusal> {
+        place.map_or(Ok(()), |place| self.check_reached(file, place))?;
+        let consumer = self.consumers.get(key).ok_or(Superseded::Fenced)?;
+        if !consumer.place.claims().is_empty() {
+            return Err(Refusal::Invalid("that consumer is a pool with unfinished batches".to_owned()));
+        }
+        let is_unowned = match consumer.runners {
+            Runners::Any => false,
+            Runners::Owner => consumer.owner.is_some_and(|owner| self.check_not_ended(owner).is_err()),
+            Runners::FirstComer => true,
+        };
+        match is_unowned && self.caller_runs_group(file, has_members) {
+            true => self.give_to_caller(key)?,
+            false => self.check_may_manage(key)?,
+        }
+        self.open_consumer(key, false)?;
+        place.map_or(Ok(()), |place| self.move_group(key, place))
+    }
+
+    pub(super) fn check_may_run(&self, key: Key, token: Option<TokenId>) -> Result<(), Refusal> {
+        let is_anothers =
+            self.consumers.get(key).is_some_and(|it| it.runners != Runners::Any && it.owner != token);
+        if is_anothers && !self.administers(token, key.0) {
+            let reason =
+                "that consumer is the offset of another token's Kafka group, so running it needs admin";
+            return Err(Refusal::Forbidden(reason.to_owned()));
+        }
+        Ok(())
+    }
+
+    /// Whether the caller consumes, and isn't an administrator who is setting the offsets of a group without members.
+    fn caller_runs_group(&self, file: FileId, has_members: bool) -> bool {
+        has_members || !self.administers(self.caller, file)
+    }
+
+    fn administers(&self, token: Option<TokenId>, file: FileId) -> bool {
+        token.is_none_or(|token| {
+            self.authorise_id(token, Access::File(Rights::ADMIN, file), self.now()).is_ok()
+        })
+    }
+
+    fn give_to_caller(&mut self, key: Key) -> Result<(), Refusal> {
+        let units = self.consumers.get(key).ok_or(Superseded::Fenced)?.quota_units();
+        self.check_name_quota(units)?;
+        let consumer = self.consumers.get_mut(key).expect("it was just found");
+        self.ledgers.names.resize(consumer.owner, units, 0);
+        self.ledgers.names.resize(self.caller, 0, units);
+        consumer.owner = self.caller;
+        consumer.runners = Runners::Owner;
+        Ok(())
+    }
+
+    /// Unlike a seek, this takes a number that has been trimmed, since a member may commit records that it fetched before the trim.
+    fn move_group(&mut self, key @ (file, _): Key, place: RecordNumber) -> Result<(), Refusal> {
+        let (first, known_trim) = self.beginning_of(file)?;
+        let epoch = self.new_consumer_epoch();
+        self.update_consumer(key, |consumer| {
+            consumer.place.seek(epoch, place);
+            consumer.known_trim = if place < first { KnownTrim::default() } else { known_trim };
+            consumer.metadata = String::new();
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! Consumer groups. A group's [`membership`] lives in the memory of one gateway, which is chosen by a hash of the group's
+//! name, and its members join again if that gateway goes. Its [`offsets`] are consumers in the catalog (T11).
+
+mod admin;
+mod joining;
+mod membership;
+mod offset_requests;
+mod offsets;
+mod table;
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::find_coordinator_response::Coordinator;
+use kafka_protocol::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
+use kafka_protocol::protocol::StrBytes;
+use parking_lot::Mutex;
+use protocol::messages::consumers::ConsumerName;
+
+pub use self::admin::{delete, describe, list};
+pub use self::joining::{heartbeat, join, leave, sync};
+pub use self::offset_requests::{commit_offsets, delete_offsets, fetch_offsets};
+use self::table::{Group, GroupKey, Table};
+use crate::{Broker, Context};
+
+const TIMER_INTERVAL: Duration = Duration::from_millis(200);
+const GROUP_KEY_TYPE: i8 = 0;
+
+pub type Groups = Mutex<Table>;
+
+/// Runs the timers of a gateway's groups, for as long as the gateway exists.
+pub fn start_timers(broker: &Arc<Broker>) {
+    let broker = Arc::downgrade(broker);
+    runtime::spawn(async move {
+        while let Some(broker) = Weak::upgrade(&broker) {
+            broker.groups.lock().handle_timeout(runtime::now(), |name| tenure_for(&broker, name));
+            drop(broker);
+            runtime::sleep(TIMER_INTERVAL).await;
+        }
+    });
+}
+
+/// The gateway's tenure in the registry, if it is the group's coordinator now.
+fn tenure_for(broker: &Broker, name: &ConsumerName) -> Option<u64> {
+    let registry = &broker.registry;
+    (!*broker.leaving.borrow())
+        .then_some(0)
+        .filter(|_| *registry.gateways().for_group(name.as_str()) == registry.own)
+}
+
+/// The group that a request names. Each use checks that this gateway is still its coordinator.
+struct GroupRef<'a> {
+    context: &'a Context,
+    key: GroupKey,
+}
+
+impl<'a> GroupRef<'a> {
+    fn new(context: &'a Context, name: &str) -> Result<Self, ResponseError> {
+        let name = name.parse().map_err(|_| ResponseError::InvalidGroupId)?;
+        let group = Self { context, key: GroupKey { name, token: context.session.token } };
+        group.tenure().map(|_| group)
+    }
+
+    fn tenure(&self) -> Result<u64, ResponseError> {
+        tenure_for(&self.context.broker, &self.key.name).ok_or(ResponseError::NotCoordinator)
+    }
+
+    /// Acts on the group, which is made if need be, and may grow by `growth` bytes.
+    fn update<T>(
+        &self,
+        growth: usize,
+        act: impl FnOnce(&mut Group) -> Result<T, ResponseError>,
+    ) -> Result<T, ResponseError> {
+        let mut table = self.context.broker.groups.lock();
+        act(table.admit(runtime::now(), &self.key, self.tenure()?, growth)?)
+    }
+
+    /// Acts on the group for one of its members, so it must exist.
+    fn update_existing<T>(
+        &self,
+        act: impl FnOnce(&mut Group) -> Result<T, ResponseError>,
+    ) -> Result<T, ResponseError> {
+        let mut table = self.context.broker.groups.lock();
+        act(table.find(&self.key, self.tenure()?).ok_or(ResponseError::UnknownMemberId)?)
+    }
+}
+
+pub async fn find_coordinator(context: Context, request: FindCoordinatorRequest) -> FindCoordinatorResponse {
+    let gateways = context.broker.registry.gateways();
+    let find = |key: StrBytes| {
+        let gateway = gateways.for_group(&key);
+        let found = Coordinator::default().with_key(key).with_error_message(None);
+        match request.key_type {
+            GROUP_KEY_TYPE => {
+                found.with_node_id(gateway.id).with_host(gateway.host.clone()).with_port(gateway.port)
+            }
+            // Every client takes this error as final, where it would retry most others without end.
+            _ => found
+                .with_node_id(BrokerId(-1))
+                .with_port(-1)
+                .with_error_code(ResponseError::TransactionalIdAuthorizationFailed.code())
+                .with_error_message(Some("Tallyfs has no transactions; remove transactional.id".into())),
+        }
+    };
+    let response = FindCoordinatorResponse::default();
+    if context.version >= 4 {
+        return response.with_coordinators(request.coordinator_keys.into_iter().map(find).collect());
+    }
+    let Coordinator { node_id, host, port, error_code, error_message, .. } = find(request.key);
+    let response = response.with_node_id(node_id).with_host(host).with_port(port);
+    response.with_error_code(error_code).with_error_message(error_message)
+}
+
+fn error_code<T>(outcome: &Result<T, ResponseError>) -> i16 {
+    outcome.as_ref().err().map_or(0, ResponseError::code)
+}

@@ -1,0 +1,229 @@
+//! A group's offset on a partition is the consumer of the group's name on the partition's file (T11).
+//!
+//! A gateway opens that consumer before it first tells a member where to begin, which fences any gateway that had the group
+//! before. It opens one only under the epoch that it read while it was still the group's coordinator. So a gateway that was
+//! paused can't undo what its successor has committed. A gateway that finds itself fenced forgets the group, and the members
+//! join again and resume from the offsets in the catalog.
+
+use std::sync::Arc;
+
+use client::{Error, ErrorKind};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::TopicName;
+use protocol::level::Added;
+use protocol::messages::consumers::{
+    ChangeConsumer, CommitRange, ConsumerChange, ConsumerHandle, ConsumerName, ConsumerState, GetConsumer,
+    ListConsumers,
+};
+use protocol::{FileId, FilePath, Nonce, RecordNumber};
+
+use super::GroupRef;
+use super::membership::Identity;
+use super::table::{Group, SLOT_BYTES};
+use crate::{Context, errors};
+
+/// A group's consumer on one file, if this gateway has it open. The lock keeps the group's commits and fetches there in order.
+pub type Slot = tokio::sync::Mutex<Option<OpenConsumer>>;
+
+pub struct OpenConsumer {
+    handle: ConsumerHandle,
+    /// The highest place that has been sent under this epoch, whether or not it arrived. Going lower takes a new epoch.
+    highest: RecordNumber,
+}
+
+/// An offset that some group has committed.
+pub struct StoredOffset {
+    pub group: String,
+    pub topic: TopicName,
+    pub partition: i32,
+    pub file: FileId,
+}
+
+impl GroupRef<'_> {
+    /// The committed offset. Only a group with members opens the consumer, so that a tool which shows lag fences nobody.
+    pub async fn fetch_offset(&self, file: FileId) -> Result<Option<ConsumerState>, ResponseError> {
+        if self.update_existing(|group| Ok(has_members(group))) != Ok(true) {
+            return self.read(file).await;
+        }
+        let slot = self.slot(file)?;
+        let mut open = slot.lock().await;
+        let stored = self.read(file).await?;
+        match (&*open, &stored) {
+            (None, None) => Ok(None),
+            (None, Some(_)) => {
+                self.update_existing(|group| check_slot(group, file, &slot))
+                    .or(Err(ResponseError::NotCoordinator))?;
+                let change = ConsumerChange::OpenForGroup { place: None, has_members: true };
+                let opened =
+                    self.change(file, stored, change).await.map_err(|it| self.failed(file, &slot, &it))?;
+                *open = opened.as_ref().map(OpenConsumer::new);
+                Ok(opened)
+            }
+            (Some(open), Some(state)) if open.handle == state.handle => Ok(stored),
+            (Some(_), _) => Err(self.failed(file, &slot, &Error::Fenced)),
+        }
+    }
+
+    pub async fn commit_offset(
+        &self,
+        from: Identity<'_>,
+        file: FileId,
+        place: RecordNumber,
+        metadata: &str,
+    ) -> Result<(), ResponseError> {
+        let slot = self.slot(file)?;
+        let mut open = slot.lock().await;
+        let failed = |error| self.failed(file, &slot, &error);
+        let check = |group: &mut Group| {
+            group.membership.handle_commit(runtime::now(), from)?;
+            check_slot(group, file, &slot).map(|()| has_members(group))
+        };
+        self.update_existing(check)?;
+        if open.as_ref().is_none_or(|it| place < it.highest) {
+            // If this is cancelled or its outcome is unknown, so is the epoch.
+            let ours = open.take().map(|it| it.handle);
+            let stored = self.read(file).await?;
+            let has_members = self.update_existing(check)?;
+            if has_members && ours.is_some() && ours != stored.as_ref().map(|it| it.handle) {
+                return Err(failed(Error::Fenced));
+            }
+            let change = ConsumerChange::OpenForGroup { place: Some(place), has_members };
+            *open = self.change(file, stored, change).await.map_err(failed)?.as_ref().map(OpenConsumer::new);
+            if metadata.is_empty() {
+                return Ok(());
+            }
+        }
+        let open = open.as_mut().ok_or(ResponseError::UnknownServerError)?;
+        open.highest = place;
+        let metadata = metadata.to_owned();
+        let commit =
+            CommitRange { added: Added, consumer: open.handle, numbers: place..place, claim: None, metadata };
+        self.context.session.client.call(&commit).await.map_err(failed)
+    }
+
+    pub async fn delete_offset(&self, file: FileId) -> Result<(), ResponseError> {
+        let slot = self.slot(file)?;
+        let mut open = slot.lock().await;
+        *open = None;
+        let Some(stored) = self.read(file).await? else { return Ok(()) };
+        self.change(file, Some(stored), ConsumerChange::Remove).await.map(drop).map_err(|it| for_group(&it))
+    }
+
+    fn slot(&self, file: FileId) -> Result<Arc<Slot>, ResponseError> {
+        match self.update(0, |group| Ok(group.slots.get(&file).cloned()))? {
+            Some(slot) => Ok(slot),
+            None => self.update(SLOT_BYTES, |group| Ok(group.slots.entry(file).or_default().clone())),
+        }
+    }
+
+    async fn read(&self, file: FileId) -> Result<Option<ConsumerState>, ResponseError> {
+        let request = GetConsumer { added: Added, file, name: self.key.name.clone() };
+        self.context.session.client.call(&request).await.map_err(|error| for_group(&error))
+    }
+
+    /// The change is refused if the consumer is no longer as it was `seen`.
+    async fn change(
+        &self,
+        file: FileId,
+        seen: Option<ConsumerState>,
+        change: ConsumerChange,
+    ) -> Result<Option<ConsumerState>, Error> {
+        let request = ChangeConsumer {
+            added: Added,
+            nonce: Nonce(runtime::random()),
+            file,
+            name: self.key.name.clone(),
+            seen: seen.map(|it| it.handle.epoch),
+            change,
+        };
+        self.context.session.client.call(&request).await
+    }
+
+    fn failed(&self, file: FileId, slot: &Arc<Slot>, error: &Error) -> ResponseError {
+        if *error == Error::Fenced && self.update_existing(|group| check_slot(group, file, slot)).is_ok() {
+            tracing::info!(group = %self.key.name, "somebody else has moved a Kafka group's offset, so its members must join again");
+            self.context.broker.groups.lock().remove(&self.key);
+        }
+        for_group(error)
+    }
+}
+
+impl OpenConsumer {
+    fn new(state: &ConsumerState) -> Self {
+        Self { handle: state.handle, highest: state.place }
+    }
+}
+
+fn has_members(group: &Group) -> bool {
+    !group.membership.members().is_empty()
+}
+
+/// Fails if the group has been forgotten and made again since `slot` was taken from it.
+fn check_slot(group: &Group, file: FileId, slot: &Arc<Slot>) -> Result<(), ResponseError> {
+    let is_current = group.slots.get(&file).is_some_and(|it| Arc::ptr_eq(it, slot));
+    is_current.then_some(()).ok_or(ResponseError::CoordinatorLoadInProgress)
+}
+
+/// The offsets of one group or of all, on the topics that the caller may read.
+pub async fn list_offsets(
+    context: &Context,
+    group: Option<&ConsumerName>,
+) -> Result<Vec<StoredOffset>, ResponseError> {
+    match offsets_within(context, context.broker.config.root.clone(), group).await {
+        Err(Error::Forbidden(_)) => {}
+        offsets => return offsets.map_err(|error| for_group(&error)),
+    }
+    let topics = &context.session.topics;
+    let mut offsets = Vec::new();
+    for topic in topics.names().await.map_err(for_coordinator)? {
+        offsets.extend(
+            offsets_within(context, topics.path_of(&topic)?, group).await.map_err(|it| for_group(&it))?,
+        );
+    }
+    Ok(offsets)
+}
+
+async fn offsets_within(
+    context: &Context,
+    path: FilePath,
+    group: Option<&ConsumerName>,
+) -> Result<Vec<StoredOffset>, Error> {
+    let mut request = ListConsumers { added: Added, path, name: group.cloned(), from: None };
+    let mut offsets = Vec::new();
+    loop {
+        let page = match context.session.client.call(&request).await {
+            Err(Error::NotFound(_)) => return Ok(offsets),
+            page => page?,
+        };
+        offsets.extend(page.consumers.into_iter().filter_map(|it| {
+            let (topic, partition) = context.session.topics.name_of(&it.path.parse().ok()?)?;
+            Some(StoredOffset { group: it.name, topic, partition, file: it.file })
+        }));
+        request.from = page.next;
+        if request.from.is_none() {
+            return Ok(offsets);
+        }
+    }
+}
+
+pub fn for_group(error: &Error) -> ResponseError {
+    match error {
+        Error::Unauthenticated(_) | Error::Forbidden(_) => ResponseError::GroupAuthorizationFailed,
+        // These replies have no room for a message.
+        Error::Invalid(_) => {
+            tracing::info!(%error, "a request about a Kafka group's offsets was refused");
+            ResponseError::PolicyViolation
+        }
+        Error::Fenced => ResponseError::CoordinatorLoadInProgress,
+        _ if error.kind() != ErrorKind::Failed => ResponseError::CoordinatorLoadInProgress,
+        _ => errors::for_topic(error),
+    }
+}
+
+/// Turns the error that clients retry when it is about a partition into the one that they retry when it is about a group.
+pub fn for_coordinator(error: ResponseError) -> ResponseError {
+    match error {
+        ResponseError::NotLeaderOrFollower => ResponseError::CoordinatorLoadInProgress,
+        other => other,
+    }
+}

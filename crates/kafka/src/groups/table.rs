@@ -1,0 +1,183 @@
+//! The groups that one gateway holds in memory, the requests that wait on them, and the bound on their size.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use protocol::messages::consumers::ConsumerName;
+use protocol::{FileId, TokenId};
+use runtime::Instant;
+use tokio::sync::oneshot;
+
+use super::membership::{Answer, Membership, Ticket};
+use super::offsets::Slot;
+
+const BYTES_MAX: usize = 256 << 20;
+const GROUP_OVERHEAD_BYTES: usize = 4096;
+pub const SLOT_BYTES: usize = 160;
+/// A group without members is kept for this long, so that a client that only commits needn't open its consumers each time.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Each token has its own groups, so none can join, block or rebalance another's.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct GroupKey {
+    pub name: ConsumerName,
+    pub token: Option<TokenId>,
+}
+
+#[derive(Default)]
+pub struct Table {
+    groups: BTreeMap<GroupKey, Group>,
+    bytes: usize,
+    bytes_by_token: BTreeMap<Option<TokenId>, usize>,
+}
+
+pub struct Group {
+    pub membership: Membership,
+    /// The group's consumer on each partition that it has used here.
+    pub slots: BTreeMap<FileId, Arc<Slot>>,
+    /// The gateway's tenure in the registry when the group was made. After a lapse, the group may have lived elsewhere.
+    tenure: u64,
+    waiters: BTreeMap<Ticket, oneshot::Sender<Answer>>,
+    last_ticket: Ticket,
+    used: Instant,
+}
+
+impl Table {
+    /// The group, which is made if need be, with room for `growth` more bytes.
+    pub fn admit(
+        &mut self,
+        now: Instant,
+        key: &GroupKey,
+        tenure: u64,
+        growth: usize,
+    ) -> Result<&mut Group, ResponseError> {
+        let overhead = if self.find(key, tenure).is_none() { GROUP_OVERHEAD_BYTES } else { 0 };
+        self.charge(key.token, growth + overhead)?;
+        let group = self.groups.entry(key.clone()).or_insert_with(|| Group::new(now, tenure));
+        group.used = now;
+        Ok(group)
+    }
+
+    pub fn find(&mut self, key: &GroupKey, tenure: u64) -> Option<&mut Group> {
+        if self.groups.get(key)?.tenure != tenure {
+            self.remove(key);
+        }
+        self.groups.get_mut(key)
+    }
+
+    /// Forgets a group. Its members find that they are unknown, and join again.
+    pub fn remove(&mut self, key: &GroupKey) {
+        self.groups.remove(key);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&GroupKey, &Membership)> {
+        self.groups.iter().map(|(key, group)| (key, &group.membership))
+    }
+
+    /// Every token's group of one name.
+    pub fn named(&self, name: &ConsumerName) -> impl Iterator<Item = (&GroupKey, &Membership)> {
+        let groups = self.groups.range(GroupKey { name: name.clone(), token: None }..);
+        groups.take_while(move |(key, _)| key.name == *name).map(|(key, group)| (key, &group.membership))
+    }
+
+    /// Runs the groups' timers, drops the groups that are idle or no longer this gateway's, and counts the memory afresh.
+    pub fn handle_timeout(&mut self, now: Instant, tenure_for: impl Fn(&ConsumerName) -> Option<u64>) {
+        self.groups.retain(|key, group| {
+            let is_idle = group.membership.is_vacant() && group.used + IDLE_TIMEOUT <= now;
+            !is_idle && tenure_for(&key.name) == Some(group.tenure)
+        });
+        self.bytes_by_token.clear();
+        for (key, group) in &mut self.groups {
+            group.change(|membership| membership.handle_timeout(now));
+            *self.bytes_by_token.entry(key.token).or_default() += group.bytes();
+        }
+        self.bytes = self.bytes_by_token.values().sum();
+    }
+
+    /// A token may hold no more than it leaves free, so there is always room for another token's groups. Clients retry the error.
+    fn charge(&mut self, token: Option<TokenId>, growth: usize) -> Result<(), ResponseError> {
+        let held = self.bytes_by_token.entry(token).or_default();
+        let kept_free = if token.is_some() { *held + growth } else { 0 };
+        if growth > 0 && self.bytes + growth + kept_free > BYTES_MAX {
+            return Err(ResponseError::CoordinatorLoadInProgress);
+        }
+        *held += growth;
+        self.bytes += growth;
+        Ok(())
+    }
+}
+
+impl Group {
+    fn new(now: Instant, tenure: u64) -> Self {
+        Self {
+            membership: Membership::default(),
+            slots: BTreeMap::new(),
+            tenure,
+            waiters: BTreeMap::new(),
+            last_ticket: Ticket::default(),
+            used: now,
+        }
+    }
+
+    /// Gives the membership an event, and delivers the answers that come of it.
+    pub fn change<T>(&mut self, event: impl FnOnce(&mut Membership) -> T) -> T {
+        let outcome = event(&mut self.membership);
+        while let Some((ticket, answer)) = self.membership.poll_answer() {
+            _ = self.waiters.remove(&ticket).expect("each request is answered once").send(answer);
+        }
+        outcome
+    }
+
+    /// Like [`change`](Self::change), for a request whose answer may come later.
+    pub fn ask(
+        &mut self,
+        request: impl FnOnce(&mut Membership, Ticket) -> Result<(), ResponseError>,
+    ) -> Result<oneshot::Receiver<Answer>, ResponseError> {
+        let (sender, receiver) = oneshot::channel();
+        self.last_ticket.0 += 1;
+        let ticket = self.last_ticket;
+        self.waiters.insert(ticket, sender);
+        let outcome = self.change(|membership| request(membership, ticket));
+        outcome.map(|()| receiver).inspect_err(|_| _ = self.waiters.remove(&ticket))
+    }
+
+    fn bytes(&self) -> usize {
+        GROUP_OVERHEAD_BYTES + self.membership.bytes() + self.slots.len() * SLOT_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(name: usize, token: u64) -> GroupKey {
+        GroupKey { name: name.to_string().parse().unwrap(), token: Some(TokenId(token)) }
+    }
+
+    #[test]
+    fn one_tokens_groups_leave_room_for_anothers_and_idle_ones_are_dropped() {
+        let (mut table, now) = (Table::default(), Instant::BOOT);
+        let count = (0..).take_while(|name| table.admit(now, &key(*name, 1), 0, 0).is_ok()).count();
+        assert_eq!(count, BYTES_MAX / 2 / GROUP_OVERHEAD_BYTES);
+        table.handle_timeout(now, |_| Some(0));
+        assert!(table.admit(now, &key(count, 1), 0, 0).is_err());
+        assert!(table.admit(now, &key(0, 1), 0, 0).is_ok(), "a group that doesn't grow is still served");
+        assert!(table.admit(now, &key(0, 2), 0, 1 << 20).is_ok());
+
+        table.handle_timeout(now + IDLE_TIMEOUT, |_| Some(0));
+        assert_eq!((table.iter().count(), table.bytes), (0, 0));
+    }
+
+    #[test]
+    fn a_group_is_forgotten_once_it_may_have_lived_on_another_gateway() {
+        let (mut table, now) = (Table::default(), Instant::BOOT);
+        for name in 0..3 {
+            table.admit(now, &key(name, 1), 7, 0).unwrap();
+        }
+        assert!(table.find(&key(0, 1), 8).is_none());
+        table.handle_timeout(now, |name| (name.as_str() != "1").then_some(7));
+        assert_eq!(Vec::from_iter(table.iter().map(|(key, _)| key.clone())), [key(2, 1)]);
+    }
+}
