@@ -18,10 +18,11 @@ use rpc::CallError;
 use super::adoptions::{AdoptReply, Adoptions};
 use super::chunkserver_calls::{self, AdoptRequest, CopyError, Sources};
 use super::disk_status::Liveness;
-use super::plan::Move;
-use super::priority::ChunkHealth;
+use super::driver::{self, Turn};
+use super::manager::{Demand, DemandKind};
+use super::plan::{Move, NO_TARGET};
+use super::priority::{ChunkHealth, Redundancy};
 use super::propose;
-use super::source_turns::{Demand, Turn};
 use crate::catalog::{Catalog, DiskNumber, DiskState, HolderChange, Housekeeping, Row};
 use crate::service::Leader;
 use crate::service::recovery::{NO_HOLDER, Resealing, follow_good_frames, reseal};
@@ -248,9 +249,9 @@ impl ChunkRecovery {
         self.should_try_merge |= surviving.into_iter().any(may_give_frames);
         self.handle_adopt_replies(leader, replies).await;
         // A copy verifies what it takes. So a last copy needn't wait for a holder that has many other chunks to verify.
-        let Demand { sources, is_urgent, .. } = self.demand(leader, &row);
-        let is_late = sources.iter().any(|disk| !self.answered.contains(disk));
-        self.should_try_merge |= is_urgent && is_late && self.confirmed.is_empty();
+        let demand = self.demand(leader, &row);
+        let is_late = demand.sources.iter().any(|disk| !self.answered.contains(disk));
+        self.should_try_merge |= demand.is_urgent() && is_late && self.confirmed.is_empty();
     }
 
     /// Nothing else repairs a provisional chunk, so a holder that has been lost since it confirmed is dropped here.
@@ -291,7 +292,7 @@ impl ChunkRecovery {
 
     fn is_last_copy(&mut self, leader: &Leader) -> bool {
         let demand = self.row(leader).map(|row| self.demand(leader, &row));
-        demand.is_ok_and(|demand| demand.is_urgent && !demand.sources.is_empty())
+        demand.is_ok_and(|demand| demand.is_urgent() && !demand.sources.is_empty())
     }
 
     /// A replica that missed the seal but matches it becomes a holder, and a holder that doesn't match is removed.
@@ -362,7 +363,7 @@ impl ChunkRecovery {
             if self.confirmed.is_empty() {
                 self.should_try_merge = false;
             }
-            self.copy(leader, &row, turn.as_ref().map(|turn| turn.source), demand.is_urgent).await?;
+            self.copy(leader, &row, turn.as_ref().map(|turn| turn.source), demand.is_urgent()).await?;
         }
     }
 
@@ -379,14 +380,20 @@ impl ChunkRecovery {
             let (is_suspected, slowness) = registry.read_order(*disk);
             best.is_some_and(|best| is_suspected == best.0 && slowness <= best.1.saturating_mul(2))
         });
-        Demand { sources, bytes: row.digest().length, is_urgent: sound_count < 2 }
+        let kind =
+            if Redundancy::REPLICAS.is_urgent(sound_count) { DemandKind::LastCopy } else { DemandKind::Seal };
+        Demand { sources, bytes: row.digest().length.into(), kind }
     }
 
     /// Waits for a turn at a source, if any is up. Meanwhile disks go on adopting the chunk, which may make the copy
     /// needless. It gives `None` as soon as the demand is out of date.
-    async fn wait_for_turn(&mut self, leader: &Arc<Leader>, demand: &Demand) -> Option<Option<Turn>> {
+    async fn wait_for_turn<'a>(
+        &mut self,
+        leader: &'a Arc<Leader>,
+        demand: &Demand,
+    ) -> Option<Option<Turn<'a>>> {
         let confirmed = self.confirmed.clone();
-        let mut turn = pin!(leader.repair.source_turns.wait(demand));
+        let mut turn = pin!(driver::wait_for_turn(leader, demand));
         loop {
             let reply = tokio::select! {
                 biased;
@@ -409,7 +416,7 @@ impl ChunkRecovery {
             let row = self.row(leader).ok()?;
             let now_wanted = self.demand(leader, &row);
             let is_current = self.confirmed == confirmed
-                && now_wanted.is_urgent == demand.is_urgent
+                && now_wanted.kind == demand.kind
                 && demand.sources.iter().all(|disk| leader.registry.read().is_up(*disk));
             is_current.then_some(())?;
         }
@@ -439,7 +446,7 @@ impl ChunkRecovery {
             sources.sort_by_key(|disk| (Some(*disk) != source, registry.read_order(*disk)));
             (target, sources)
         });
-        let target = target.ok_or(chunkserver_calls::NO_TARGET)?;
+        let target = target.ok_or(NO_TARGET)?;
         let to = Move { target, replaces: self.holder_replaced_by(leader, target, row) };
         self.failed_target = Some(target);
         self.adoptions.cancel(target);

@@ -10,24 +10,24 @@ use protocol::messages::chunkserver_control::{Adopt, CopyVerbatim, ExamineRest, 
 use protocol::{Chunk, ChunkDigest, Handle, Holder, LeaseId, Refusal};
 use rpc::CallError;
 use runtime::Backoff;
-use tokio::sync::Semaphore;
 
 use super::budget::Transfer;
 use super::chunkserver_calls::CopyError;
 use super::disk_status::Liveness;
-use super::{chunkserver_calls, long_calls, propose};
+use super::manager::{Demand, DemandKind};
+use super::priority::Redundancy;
+use super::{chunkserver_calls, driver, long_calls, propose};
 use crate::catalog::{DiskNumber, Housekeeping, LEASE_COPIES_MAX, LeaseCopy, Stage};
 use crate::service::Leader;
 
-const CONCURRENT_LEASES: usize = 16;
 const VERBATIM_COPY_ATTEMPTS: usize = 3;
 /// When a copy that was cut short, or has a bad frame, is made again. Its source may have been out of reach, or may never
 /// give the rest.
 const REDO_BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_secs(3600));
 
-/// Each lease has a task of its own, so a slow copy holds up no other while there are permits.
+/// Each lease has a task of its own, so a slow copy holds up none from another disk.
 pub async fn copy_loop(leader: Arc<Leader>) {
-    let (permits, mut started) = (Arc::new(Semaphore::new(CONCURRENT_LEASES)), BTreeSet::new());
+    let mut started = BTreeSet::new();
     loop {
         runtime::sleep(leader.config.repair.retry_interval / 2).await;
         let skipped: BTreeSet<_> = leader.read(|catalog| {
@@ -35,17 +35,17 @@ pub async fn copy_loop(leader: Arc<Leader>) {
             skipped.map(|grant| grant.lease.id).collect()
         });
         for lease in skipped.difference(&started) {
-            leader.spawn(keep_copied(leader.clone(), *lease, permits.clone()));
+            leader.spawn(keep_copied(leader.clone(), *lease));
         }
         started = skipped;
     }
 }
 
-async fn keep_copied(leader: Arc<Leader>, lease: LeaseId, permits: Arc<Semaphore>) {
+async fn keep_copied(leader: Arc<Leader>, lease: LeaseId) {
     let (mut cut_short_count, mut redo_at) = (0, runtime::now());
     let (mut last_routes, mut mend_count, mut mend_at) = (Vec::new(), 0, runtime::now());
     while leader.read(|catalog| catalog.lease(lease).is_some()) {
-        let permit = permits.acquire().await;
+        let turn = wait_for_turn(&leader, lease).await;
         let copy = copy_lease(&leader, lease, runtime::now() >= redo_at).await;
         let routes = mending_routes(&leader, lease);
         if routes.iter().any(|route| !last_routes.contains(route)) {
@@ -61,7 +61,7 @@ async fn keep_copied(leader: Arc<Leader>, lease: LeaseId, permits: Arc<Semaphore
             mend_count += 1;
         }
         last_routes = routes;
-        drop(permit);
+        drop(turn);
         if copy.is_some_and(|copy| copy.is_cut_short) {
             redo_at = runtime::now() + REDO_BACKOFF.delay(cut_short_count);
             cut_short_count += 1;
@@ -72,12 +72,22 @@ async fn keep_copied(leader: Arc<Leader>, lease: LeaseId, permits: Arc<Semaphore
     last_routes.into_iter().for_each(|(_, target)| leader.repair.audits.lock().request_audit(target));
 }
 
+/// Waits for a turn at one of the lease's disks that are up, if there is any. The copy is planned only then, since the wait
+/// may be long.
+async fn wait_for_turn(leader: &Leader, lease: LeaseId) -> Option<driver::Turn<'_>> {
+    let (disks, chunk_size) =
+        leader.read(|catalog| Some((catalog.lease(lease)?.disks, catalog.chunk_size())))?;
+    let sources = disks.into_iter().filter(|disk| leader.registry.read().is_up(*disk)).collect();
+    let demand = Demand { sources, bytes: chunk_size.bytes().into(), kind: DemandKind::UnsealedLease };
+    driver::wait_for_turn(leader, &demand).await
+}
+
 /// Whether disks in these states need another copy, and if so whether it is urgent. As for a recorded chunk, a last copy
 /// gets no grace period. A lease whose disks are all up or destroyed isn't waiting for any of them.
 fn needs_copy(replicas: [Liveness; 3], copies: &[Liveness]) -> Option<bool> {
     let count = |wanted| replicas.iter().chain(copies).filter(|it| **it == wanted).count();
     let is_waiting = replicas.iter().any(|it| matches!(it, Liveness::InGrace | Liveness::Lost));
-    let is_last = count(Liveness::Up) < 2;
+    let is_last = Redundancy::REPLICAS.is_urgent(count(Liveness::Up));
     let is_short = count(Liveness::Up) + count(Liveness::InGrace) < 3;
     (is_waiting && count(Liveness::Unknown) == 0 && (is_last || is_short)).then_some(is_last)
 }

@@ -2,33 +2,33 @@
 //!
 //! | Task | Does |
 //! |---|---|
-//! | [`finalize_seals`] | Brings a chunk that was just sealed to three holders, by [`adoptions`], and by copies in [`source_turns`] |
-//! | [`lease_copies`] | Copies what is left of a lease whose seal is waiting for absent servers |
-//! | [`scan`], [`copy_scheduler`] | Find the chunks that need a copy, and copy them by [`priority`] within the [`budget`] |
+//! | [`scan`] | Finds the chunks that need a copy, and their [`priority`] |
+//! | [`manager`], [`driver`] | Decide which copy starts next, within the [`budget`], and carry it out |
+//! | [`finalize_seals`] | Has a chunk that was just sealed confirmed by [`adoptions`], and asks the manager for any copies |
+//! | [`lease_copies`] | Asks it for copies of what is left of a lease whose seal is waiting for absent servers |
 //! | [`audit`], [`reconcile`] | Compare each disk with the chunk table, and add or remove holders where they differ |
 //! | [`gc`] | Discards orphan and excess replicas |
 //! | [`scrub`] | Has every replica read now and then |
-//! | [`expiry`] | Applies retention, empties the trash, and ends maintenance windows |
 //!
 //! No promise depends on these tasks. They only propose log entries, and the catalog's `housekeeping` checks each
 //! against the safety rules.
 //!
-//! Locks are taken in this order: the catalog, `scheduler`, `budget`, the registry, then any other.
+//! Locks are taken in this order: the catalog, `manager`, the registry, then any other.
 
 mod adoptions;
 mod audit;
 mod budget;
 pub(crate) mod chunkserver_calls;
 mod config;
-mod copy_scheduler;
 #[cfg(test)]
 mod copyset_tests;
 pub mod disk_status;
-mod expiry;
+mod driver;
 mod finalize_seals;
 mod gc;
 mod lease_copies;
 pub(crate) mod long_calls;
+mod manager;
 pub(crate) mod operator;
 mod plan;
 mod priority;
@@ -37,35 +37,34 @@ mod reconcile;
 mod reopen;
 mod scan;
 mod scrub;
-mod source_turns;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use protocol::Refusal;
 use protocol::messages::housekeeping::{Limits, RepairTotals, ReplicationStats};
-use rpc::{FairQueue, Identity, Pool};
+use rpc::{Identity, Pool};
 use runtime::Instant;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use self::audit::Audits;
-use self::budget::{Budget, Transfer};
+use self::budget::Transfer;
 pub use self::config::Config;
-use self::copy_scheduler::CopyScheduler;
 use self::disk_status::{DiskStatusTable, LivenessClocks};
 use self::finalize_seals::PendingSeals;
+use self::manager::{DemandId, RepairManager};
 pub use self::scan::ReplicationScan;
 pub(crate) use self::scan::replication_stats;
-use self::source_turns::SourceTurns;
 use crate::catalog::{Answer, Catalog, Command, DiskNumber, Housekeeping};
 use crate::recovery::strays::Strays;
 use crate::recovery::unreadable_frames::UnreadableFrames;
 use crate::service::Leader;
 
 /// After scanning the chunk table, a task pauses for this many times as long as the scan took.
-const SCAN_PAUSE_FACTOR: u32 = 4;
+pub(crate) const SCAN_PAUSE_FACTOR: u32 = 4;
 
 /// What repair keeps in memory for one leader epoch.
 pub(crate) struct Repair {
@@ -75,14 +74,12 @@ pub(crate) struct Repair {
     status_table: Mutex<Option<(Instant, Arc<DiskStatusTable>)>>,
     pending_seals: Mutex<PendingSeals>,
     starting_seals: Semaphore,
-    source_turns: SourceTurns,
-    scheduler: Mutex<CopyScheduler>,
-    scheduler_changed: Notify,
-    budget: Mutex<Budget>,
+    manager: Mutex<RepairManager>,
+    manager_changed: Notify,
+    /// The tasks whose demands the manager has yet to grant.
+    demanders: Mutex<BTreeMap<DemandId, oneshot::Sender<DiskNumber>>>,
     audits: Mutex<Audits>,
     totals: Mutex<RepairTotals>,
-    /// Lets one entry that purges the trash be in the log at a time, since each is as long as an entry may be.
-    purge_queue: Arc<FairQueue>,
     scan_requests: watch::Sender<u64>,
     /// The latest scan's counts, with the value that `scan_requests` had when the scan began.
     replication: watch::Sender<Option<(u64, ReplicationStats)>>,
@@ -97,13 +94,11 @@ impl Repair {
             status_table: Mutex::default(),
             pending_seals: Mutex::default(),
             starting_seals: Semaphore::new(finalize_seals::STARTING_SEALS_MAX),
-            source_turns: SourceTurns::default(),
-            scheduler: Mutex::default(),
-            scheduler_changed: Notify::new(),
-            budget: Mutex::new(Budget::new(limits)),
+            manager: Mutex::new(RepairManager::new(limits)),
+            manager_changed: Notify::new(),
+            demanders: Mutex::default(),
             audits: Mutex::default(),
             totals: Mutex::default(),
-            purge_queue: FairQueue::new(1),
             scan_requests: watch::Sender::new(0),
             replication: watch::Sender::new(None),
         }
@@ -141,7 +136,7 @@ impl Repair {
 
     fn try_spend(&self, leader: &Leader, transfer: &Transfer, bytes: u64) -> bool {
         let limits = leader.read(Catalog::limits);
-        let (mut budget, now) = (self.budget.lock(), runtime::now());
+        let (budget, now) = (&mut self.manager.lock().budget, runtime::now());
         budget.limits = limits;
         let is_allowed = budget.allows(transfer, now);
         if is_allowed {
@@ -169,10 +164,9 @@ pub(crate) fn start(leader: &Arc<Leader>) {
     leader.spawn(finalize_seals::finalize_loop(leader.clone()));
     leader.spawn(lease_copies::copy_loop(leader.clone()));
     leader.spawn(scan::scan_loop(leader.clone()));
-    leader.spawn(copy_scheduler::scheduler_loop(leader.clone()));
+    leader.spawn(driver::job_loop(leader.clone()));
     leader.spawn(audit::audit_loop(leader.clone()));
     leader.spawn(scrub::scrub_loop(leader.clone()));
-    leader.spawn(expiry::expiry_loop(leader.clone()));
 }
 
 /// An old catalog would drop data by rules that have since been changed, so this waits for the check of the history (S19).

@@ -1,21 +1,19 @@
-//! Handlers for an operator's requests about servers, repair, retention and the trash.
+//! Handlers for an operator's requests about servers and repair.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use protocol::messages::changes::{Once, Revision};
 use protocol::messages::housekeeping::{
-    DiskInfo, EmptyTrash, Forget, GetRepairInfo, GetRetention, Keep, ListServers, ListTrash, Mode, Rebalance,
-    RepairInfo, ReplicationStats, RetentionInfo, ServerInfo, SetLimits, SetMode, SetRetention, TrashPage,
-    TrimTo, Undelete,
+    DiskInfo, Forget, GetRepairInfo, ListServers, Mode, Rebalance, RepairInfo, ReplicationStats, ServerInfo,
+    SetLimits, SetMode,
 };
-use protocol::{FileId, FilePath, Holder, Offset, Refusal, TokenId};
+use protocol::{FileId, Holder, Refusal, TokenId};
 
-use super::{chunkserver_calls, expiry, replication_stats};
-use crate::catalog::{Answer, Catalog, Command, DiskNumber, Holdings, Housekeeping, Server, Uptime};
+use super::replication_stats;
+use crate::catalog::{Catalog, Command, DiskNumber, Holdings, Housekeeping, Server};
 use crate::servers::ServerRegistry;
 use crate::service::Leader;
-use crate::service::changes::{in_doubt_if, nonce_reused};
 
 const DRAIN_REASONS_MAX: usize = 3;
 
@@ -178,7 +176,7 @@ pub async fn get_repair_info(
             replication.unavailable,
         );
     }
-    let copies_under_way = repair.scheduler.lock().copies_under_way() as u64;
+    let copies_under_way = repair.manager.lock().jobs_under_way() as u64;
     let disks_to_reconcile = repair.audits.lock().outstanding() as u64;
     let unreadable_frames = repair.unreadable_frames.lock().list(&catalog);
     Ok(RepairInfo {
@@ -198,7 +196,7 @@ pub async fn get_repair_info(
 /// Why chunks that could be repaired aren't being, and how many each reason holds up.
 pub fn stuck_reasons(leader: &Leader, replication: &ReplicationStats) -> BTreeMap<String, u64> {
     let (repair, limits) = (&leader.repair, leader.read(Catalog::limits));
-    let mut stuck: BTreeMap<String, u64> = repair.scheduler.lock().stuck().collect();
+    let mut stuck: BTreeMap<String, u64> = repair.manager.lock().stuck().collect();
     leader.read(|catalog| {
         for reason in repair.pending_seals.lock().stuck_reasons(catalog) {
             *stuck.entry(reason.clone()).or_default() += 1;
@@ -228,90 +226,4 @@ pub async fn rebalance(
 ) -> Result<(), Refusal> {
     let command = |Rebalance| Command::Housekeeping(Housekeeping::SetRebalancedThrough(None));
     leader.set_once(request, token, command).await.map(drop)
-}
-
-pub async fn trim(leader: Arc<Leader>, request: TrimTo, token: Option<TokenId>) -> Result<Offset, Refusal> {
-    let nonce = request.nonce;
-    let begin = Command::Housekeeping(Housekeeping::BeginTrim(request)).by(token);
-    let Answer::TrimTo(file, start) = leader.propose_once(nonce, begin).await? else {
-        return Err(nonce_reused());
-    };
-    let keep = Keep::From(start);
-    let chunks_max = leader.config.repair.chunks_per_entry;
-    let count =
-        |it: &Catalog| it.live_file(file).map(|live| live.totals.chunks + it.leases_of(file).count() as u64);
-    let mut has_begun = false;
-    for _ in 0..leader.read(count)?.div_ceil(chunks_max.into()) {
-        if leader.read(|catalog| catalog.can_trim(file, keep, leader.clock.uptime())) {
-            let step = chunkserver_calls::discard(&leader, Housekeeping::Trim { file, keep, chunks_max });
-            step.await.map_err(|refusal| in_doubt_if(has_begun, refusal))?;
-            has_begun = true;
-        }
-    }
-    leader.read(|catalog| Ok(catalog.live_file(file)?.start))
-}
-
-pub async fn set_retention(
-    leader: Arc<Leader>,
-    request: Once<SetRetention>,
-    token: Option<TokenId>,
-) -> Result<(), Refusal> {
-    let command = |change| Command::Housekeeping(Housekeeping::SetRetention(change));
-    leader.set_once(request, token, command).await.map(drop)
-}
-
-pub async fn get_retention(
-    leader: Arc<Leader>,
-    request: GetRetention,
-) -> Result<Option<RetentionInfo>, Refusal> {
-    let catalog = leader.read(Catalog::clone);
-    Ok(catalog.retention_of(catalog.resolve(&request.path)?).map(|(node, retention)| RetentionInfo {
-        retention,
-        set_on: catalog.path_of(node).parse().unwrap_or_else(|_| FilePath::root()),
-    }))
-}
-
-pub async fn list_trash(
-    leader: Arc<Leader>,
-    ListTrash { within, after }: ListTrash,
-) -> Result<TrashPage, Refusal> {
-    let limit = leader.config.entries_per_page;
-    let (now, time_of_day) = (leader.clock.uptime(), runtime::wall_time());
-    let page = move |catalog: Catalog| {
-        let rest = catalog.recoverable_within(&within, after.as_ref());
-        let mut entries = rest.filter_map(|id| catalog.trash_entry(id, now, time_of_day));
-        TrashPage { entries: entries.by_ref().take(limit).collect(), more: entries.next().is_some() }
-    };
-    leader.query(page).await
-}
-
-pub async fn undelete(
-    leader: Arc<Leader>,
-    Undelete { nonce, seen, path, node, to }: Undelete,
-    token: Option<TokenId>,
-) -> Result<(), Refusal> {
-    if let Some(answer) = leader.read(|catalog| catalog.answer_to(nonce).cloned()) {
-        return answer.map(drop);
-    }
-    let check = move |catalog: Catalog| {
-        (catalog.last_removed_from(&path)? == node).then_some(()).ok_or(Refusal::Replaced(path))
-    };
-    leader.query(check).await??;
-    leader
-        .propose_change(Command::Housekeeping(Housekeeping::Undelete { nonce, seen, node, to }).by(token))
-        .await
-        .map(drop)
-}
-
-pub async fn empty_trash(
-    leader: Arc<Leader>,
-    EmptyTrash { within, entries }: EmptyTrash,
-) -> Result<(), Refusal> {
-    if entries.len() > EmptyTrash::ENTRIES_MAX {
-        return Err(Refusal::Invalid(format!("name at most {} entries at once", EmptyTrash::ENTRIES_MAX)));
-    }
-    let catalog = leader.read(Catalog::clone);
-    let named = entries.iter().filter(move |key| catalog.was_removed_within(key.node, &within));
-    let trash: Vec<_> = named.map(|key| (Uptime(key.expires), key.node)).collect();
-    expiry::purge(&leader, &trash).await
 }

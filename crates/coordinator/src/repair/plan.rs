@@ -5,6 +5,8 @@ use super::priority::{ChunkHealth, Priority};
 use crate::catalog::{Catalog, DiskNumber};
 use crate::servers::ServerRegistry;
 
+pub const NO_TARGET: &str = "no other server is up, in service and has room; add one, or free some space";
+
 /// Where a copy goes, and the holder that it replaces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Move {

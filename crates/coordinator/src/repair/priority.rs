@@ -25,6 +25,21 @@ impl Priority {
         [Self::LastCopy, Self::UnderReplicated, Self::Drain, Self::RackSpread, Self::Rebalance];
 }
 
+/// How many parts of a chunk it takes to read it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Redundancy {
+    needed: usize,
+}
+
+impl Redundancy {
+    pub const REPLICAS: Self = Self { needed: 1 };
+
+    /// Whether a chunk with this many good parts would survive no further loss.
+    pub fn is_urgent(self, good_count: usize) -> bool {
+        good_count <= self.needed
+    }
+}
+
 /// A chunk's holders, together with the status of their disks.
 #[derive(Clone, Copy)]
 pub struct ChunkHealth<'a> {

@@ -144,8 +144,8 @@ pub async fn scan_loop(leader: Arc<Leader>) {
         idle_with_racks = (is_fully_replicated && is_placed_well).then_some(status_table.racks);
         let is_balanced =
             scan.replication.under_replicated == 0 && scan.queues.iter().all(VecDeque::is_empty);
-        repair.scheduler.lock().replace_queues(scan.queues, scan.rebalance_reach);
-        repair.scheduler_changed.notify_one();
+        repair.manager.lock().handle_scan(scan.queues, scan.rebalance_reach);
+        repair.manager_changed.notify_one();
         repair.replication.send_replace(Some((asked, scan.replication)));
         if is_balanced {
             finish_rebalance(&leader, &catalog, &status_table).await;

@@ -41,7 +41,7 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
         if std::mem::replace(&mut damaged, status_table.damaged.len()) < damaged {
             last_damage = now;
         }
-        if leader.repair.scheduler.lock().has_under_replicated() {
+        if leader.repair.manager.lock().has_under_replicated() {
             continue;
         }
         // This walks every open lease.
@@ -76,7 +76,7 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
         for (_, disk, rate, late) in due {
             let transfer = Transfer { from: status_table.status(disk).location, to: None, urgent: false };
             // Repair waits out whatever is charged in advance, so that is no more than the budget soon pays for.
-            let allowed_rate = leader.repair.budget.lock().tightest_rate(&transfer).unwrap_or(rate);
+            let allowed_rate = leader.repair.manager.lock().budget.tightest_rate(&transfer).unwrap_or(rate);
             let bytes = (rate.min(allowed_rate) * config.tick_interval.as_secs_f64() * 2.0) as u64;
             if leader.repair.try_spend(&leader, &transfer, bytes) {
                 states.lock().insert(disk, ScrubState::Running);
@@ -153,7 +153,11 @@ async fn scrub(
     let Ok(scrubbed) = chunkserver_calls::call(leader, &holder.addr, disk, &request).await else {
         return ScrubState::DueAt(runtime::now() + leader.config.repair.retry_interval);
     };
-    leader.repair.budget.lock().spend(&transfer, scrubbed.bytes.saturating_sub(bytes), runtime::now());
+    leader.repair.manager.lock().budget.spend(
+        &transfer,
+        scrubbed.bytes.saturating_sub(bytes),
+        runtime::now(),
+    );
     leader.repair.totals.lock().scrubbed_bytes += scrubbed.bytes;
     let share =
         Duration::from_secs_f64(scrubbed.bytes as f64 / rate).min(leader.config.repair.scrub_interval);

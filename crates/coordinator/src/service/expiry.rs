@@ -5,8 +5,8 @@ use std::sync::Arc;
 use protocol::messages::housekeeping::Mode;
 use protocol::{FileId, Refusal};
 
-use super::{SCAN_PAUSE_FACTOR, chunkserver_calls, propose};
 use crate::catalog::{Catalog, Housekeeping, Uptime};
+use crate::repair::{SCAN_PAUSE_FACTOR, chunkserver_calls, propose};
 use crate::service::Leader;
 use crate::service::changes::in_doubt_if;
 
@@ -86,7 +86,7 @@ pub async fn purge(leader: &Arc<Leader>, entries: &[(Uptime, FileId)]) -> Result
     let mut entries_left = ENTRIES_PER_CYCLE * PURGE_SPLIT as usize;
     let mut has_begun = false;
     while entries_left > 0 {
-        let turn = leader.repair.purge_queue.turn(Leader::caller()).await;
+        let turn = leader.purge_queue.turn(Leader::caller()).await;
         let trash = batches.next().unwrap_or_default().to_vec();
         if trash.is_empty() && !leader.read(Catalog::can_purge) {
             break;
