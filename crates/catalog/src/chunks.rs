@@ -135,6 +135,10 @@ impl Catalog {
         if before == after {
             return;
         }
+        match after {
+            Some(_) => self.kafka_writers.handle_recorded(file, index, self.head.uptime),
+            None => self.kafka_writers.handle_dropped(file, index),
+        }
         let owner = self.ledgers.names.owner(&file);
         self.ledgers.chunks.resize(owner, before.is_some().into(), after.is_some().into());
         if index < self.end_of_held_chunks(file) {

@@ -169,6 +169,8 @@ pub enum Command {
     /// Commands that share one entry, each with the token that it depends on. Each succeeds or is refused by itself. No two
     /// change the same file's leases, so the entry does no more to a file than any other (S19).
     Group(Added<1>, Vec<(Option<TokenId>, Command)>),
+    /// Remembers the latest batches of the Kafka producers in some of a file's chunks (K4).
+    FoldKafkaBatches(Added<1>, super::Fold),
 }
 
 impl Command {
@@ -359,6 +361,7 @@ impl Catalog {
             Command::RegisterProducer(request) => {
                 return self.apply_once(request.nonce, |catalog| catalog.register_producer(&request));
             }
+            Command::FoldKafkaBatches(_, fold) => self.fold_kafka_batches(fold)?,
             Command::SetWriterKey(key) => self.tokens.set_writer_key(key),
         }
         Ok(Answer::Done)

@@ -18,6 +18,7 @@ mod epochs;
 mod failover_stats;
 mod grants;
 mod housekeeping;
+mod kafka_writers;
 mod lease_index;
 mod lease_table;
 mod leases;
@@ -71,6 +72,7 @@ pub use grants::MAX_LEASES_PER_SERVER;
 pub use housekeeping::{
     AdoptReceipt, HolderChange, Holdings, Housekeeping, LEASE_COPIES_MAX, LeaseCopy, ReplicaState, Reseal,
 };
+pub use kafka_writers::Fold;
 pub use lease_index::LeaseCounts;
 pub use leases::{Grant, Stage};
 pub use namespace::{File, Node, NodeLocation, ROOT, Totals};
@@ -129,6 +131,7 @@ pub struct Catalog {
     batches: batches::Batches,
     consumers: consumers::Consumers,
     producers: producers::Producers,
+    kafka_writers: kafka_writers::KafkaWriters,
     leases: lease_table::Leases,
     concurrent: lease_table::ConcurrentLeases,
     provisional: lease_table::ProvisionalSeals,

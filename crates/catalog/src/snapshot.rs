@@ -45,6 +45,9 @@ pub const PIN: u8 = 54;
 pub const PIN_SOURCE: u8 = 55;
 pub const PIN_RELEASE: u8 = 56;
 pub const CONSUMER: u8 = 60;
+pub const KAFKA_FILE: u8 = 80;
+pub const KAFKA_WRITER: u8 = 81;
+pub const UNFOLDED_CHUNK: u8 = 82;
 
 impl StateMachine for Catalog {
     type Command = Proposal;
@@ -85,6 +88,7 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.width_rules), &mut parts);
         Table::save(catalog.of(|it| &it.revisions), &mut parts);
         Table::save(catalog.of(|it| &it.producers), &mut parts);
+        Table::save(catalog.of(|it| &it.kafka_writers), &mut parts);
         parts.add_map(EPOCH, catalog.of(|it| &it.epochs));
         Table::save(catalog.of(|it| &it.leases), &mut parts);
         Table::save(catalog.of(|it| &it.provisional), &mut parts);
@@ -136,6 +140,7 @@ impl Catalog {
             WIDTH_RULE => self.width_rules.restore(id, bytes)?,
             REVISION => self.revisions.restore(id, bytes)?,
             PRODUCER => self.producers.restore(id, bytes)?,
+            KAFKA_FILE | KAFKA_WRITER | UNFOLDED_CHUNK => self.kafka_writers.restore(id, bytes)?,
             EPOCH => restore_entry(&mut self.epochs, id, bytes)?,
             LEASE => self.leases.restore(id, bytes)?,
             PROVISIONAL => self.provisional.restore(id, bytes)?,

@@ -18,6 +18,7 @@ use store::{Appended, Store};
 use tokio::sync::Notify;
 
 use crate::Config;
+use crate::batch_lists::BatchLists;
 use crate::credits::Credit;
 use crate::links::Links;
 use crate::server::Server;
@@ -45,6 +46,7 @@ pub(crate) struct Driver {
     pub disk: DiskId,
     pub store: Store,
     pub summaries: Summaries,
+    pub batch_lists: BatchLists,
     shard: Mutex<Shard>,
     has_work: Notify,
 }
@@ -60,6 +62,7 @@ impl Driver {
             disk: store.disk(),
             store,
             summaries: Summaries::default(),
+            batch_lists: BatchLists::default(),
             shard: Mutex::new(shard),
             has_work: Notify::new(),
         })
@@ -85,6 +88,7 @@ impl Driver {
             match write {
                 Write::Append { handle, position, frames, digest } => {
                     self.summaries.handle_append(handle, position, &frames, &digest);
+                    self.batch_lists.handle_append(handle, position, &frames, &digest);
                     self.store.append(handle, position, frames, digest)
                 }
                 Write::Close(handle) => {

@@ -30,7 +30,7 @@ pub(crate) async fn find_frame(server: Arc<Server>, request: FindFrame) -> Resul
 }
 
 /// A replica that ends too soon may only be shorter than the caller thinks, which is no sign of damage.
-fn refusal_for(error: BadFrame) -> Refusal {
+pub(crate) fn refusal_for(error: BadFrame) -> Refusal {
     if error == BadFrame::Incomplete { Refusal::NoReplica } else { Refusal::Corrupt }
 }
 

@@ -97,7 +97,7 @@ mod width;
 pub use append::{Ack, AppendOptions, Appender, Receipt};
 // For the gateway and the Python package.
 #[doc(hidden)]
-pub use append::{NumberedOutcome, Reservation};
+pub use append::{NumberedOutcome, PinnedLease, PinnedWriter, Reservation};
 pub use bytes::Bytes;
 pub use change::Change;
 pub use client::Client;

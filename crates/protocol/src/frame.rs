@@ -415,6 +415,17 @@ fn widen_bound(narrow: u32) -> Offset {
     Offset(bits(narrow.into(), 0, BOUND_BITS) << (narrow >> BOUND_BITS))
 }
 
+/// Whether any of these whole, verified frames holds a Kafka producer's batch. It is far quicker than decoding their headers.
+pub fn has_kafka_batch(mut frames: &[u8]) -> bool {
+    while let Some(word) = frames.first_chunk().map(|bytes| u64::from_le_bytes(*bytes)) {
+        if word as u8 & KAFKA_FLAG != 0 {
+            return true;
+        }
+        frames = &frames[HEADER_BYTES + bits(word, 8, SIZE_BITS) as usize..];
+    }
+    false
+}
+
 /// The voids that fill these positions of a chunk exactly. There must be room for a header.
 pub fn voids(handle: Handle, positions: Range<u32>) -> Vec<u8> {
     assert!(positions.len() >= HEADER_BYTES, "a void takes the place of at least one frame");

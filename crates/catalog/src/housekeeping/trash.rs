@@ -136,7 +136,7 @@ impl Catalog {
     fn purge_some_of(&mut self, id: FileId, dropped: &mut DroppedChunks) {
         self.drop_oldest(id, Keep::From(Offset(u64::MAX)), dropped);
         dropped.chunks_left = dropped.chunks_left.saturating_sub(1);
-        if self.purge_a_consumer(id) {
+        if self.purge_a_consumer(id) || self.kafka_writers.purge_some(id) {
             return;
         }
         let child = self.children(id, None).next();
@@ -149,6 +149,7 @@ impl Catalog {
             let node = self.namespace.remove(id);
             self.head.file_count -= u64::from(node.file.is_some());
             self.forget_tally(id);
+            self.kafka_writers.forget_file(id);
             self.ledgers.names.refund(&id, node.location.quota_units());
             self.retentions.set(id, None);
             self.width_rules.set(id, None);

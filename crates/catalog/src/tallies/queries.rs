@@ -1,9 +1,10 @@
 //! What readers and the leader ask about files' numbers (T8).
 
 use protocol::level::Feature;
+use protocol::messages::kafka_batches::{NumberedBatch, StoredBatch};
 use protocol::messages::numbers::{
     AwaitNumberOf, AwaitNumbered, ChunkOrdinal, FileNumbers, FindNumber, ListRuns, LiveLease, NumberOf,
-    RUNS_PER_PAGE_MAX, RunPage,
+    RUNS_PER_PAGE_MAX, Run, RunPage,
 };
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{ChunkIndex, ClusterId, FileId, LeaseId, Offset, RecordNumber, Refusal, Version};
@@ -175,6 +176,51 @@ impl Catalog {
             }
             None => is_settled().then_some(NumberOf::Unknown),
         })
+    }
+
+    /// Whether every lease that precedes this unsealed one is settled, so that no seal can add to them or cut them (K2).
+    pub fn are_predecessors_settled(&self, lease: LeaseId) -> bool {
+        let (tally, view) = (self.tallies.get(lease.file), CatalogFile { catalog: self, file: lease.file });
+        let concurrent = self.concurrent_lease(self.lease(lease).expect("the lease is unsealed"));
+        let precedes = |other| concurrent.map_or(other < lease.version, |it| it.is_preceded_by(other));
+        let waiting = tally.waiting(&view).map(|(other, _)| other).take_while(|other| *other < lease.version);
+        !tally.unsettled().map(|(other, _)| other).chain(waiting).any(precedes)
+    }
+
+    /// The numbers of batches that are committed, or `None` if one of them has yet to get its number.
+    pub fn number_batches(
+        &self,
+        file: FileId,
+        batches: &[StoredBatch],
+    ) -> Result<Option<Vec<NumberedBatch>>, Refusal> {
+        let (tally, view) = self.tally_for_reader(file)?;
+        let first_stored = self.chunk_size().index_of(self.readable_file(file)?.start);
+        let beyond_reports = tally.lease_with_base().map(|live| Run {
+            first: tally.next(),
+            count: u32::MAX,
+            lease: live.lease,
+            start: live.next,
+        });
+        let number_in = |run: Option<Run>, place: ChunkOrdinal| {
+            let run = run.filter(|run| run.start.chunk == place.chunk)?;
+            let passed = place.ordinal.checked_sub(run.start.ordinal).filter(|passed| *passed < run.count)?;
+            Some(run.first + passed.into())
+        };
+        // Neighbours mostly share a run, and finding one is most of the work.
+        let mut run = None;
+        let numbered = batches.iter().map(|&StoredBatch { sequence, records, place }| {
+            let number = number_in(beyond_reports, place).or(number_in(run, place)).or_else(|| {
+                let after = ChunkOrdinal { ordinal: place.ordinal.saturating_add(1), ..place };
+                run = tally.runs_from(tally.lowest_among(&[place..after], &view), &view).next();
+                number_in(run, place)
+            });
+            (number.is_some() || place.chunk < first_stored).then_some(NumberedBatch {
+                sequence,
+                records,
+                number,
+            })
+        });
+        Ok(numbered.collect())
     }
 
     /// The highest offset that the catalog knows not to be past a record of a lease.

@@ -119,6 +119,11 @@ impl PendingAcks {
         Self { room, freed: 0, completed, flushes: VecDeque::new(), failure: None }
     }
 
+    /// For a writer whose user bounds its memory, and never flushes.
+    pub fn without_appender() -> Self {
+        Self::new(Arc::new(Semaphore::new(0)), watch::Sender::new(0))
+    }
+
     /// Gives a frame its outcome. Any outcome but an acknowledgement needs a `cause`.
     pub fn complete(&mut self, ack: AckSender, outcome: Outcome, cause: Option<&Error>) {
         let cause = || cause.expect("a failure has a cause").clone();

@@ -17,12 +17,12 @@ use protocol::{ChunkSize, FileId, Offset, Version, WriterId};
 use rpc::CallError;
 use runtime::Instant;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::oneshot;
 
 use super::acks::{self, AckSender, FrameOutcome, PendingAcks};
 use super::flood::Flood;
 use super::framing::Frame;
-use super::lease_sender::{LeaseSender, SentRequest, no_primary};
+use super::lease_sender::{LeaseSender, SentRequest, lease_ended, no_primary};
 use super::numbered::Numbering;
 use super::offers::OfferPicker;
 use super::queue::WriterEntry;
@@ -132,13 +132,62 @@ impl FileSender {
                 self.add_writer(&mut state, id, entry, now)
             }
         };
-        let lease = state.lease_mut(version);
+        self.push(state.lease_mut(version), id, push, now)
+    }
+
+    fn push(
+        self: &Arc<Self>,
+        lease: &mut LeaseSender,
+        id: WriterId,
+        push: impl FnOnce(&mut Writer<AckSender>),
+        now: Instant,
+    ) -> Result<(), Error> {
         lease.expect_records(now);
         let pushed = lease.queue.update(id, self.client.config(), |entry| {
             entry.acks.refusal().map_or(Ok(&mut entry.writer), Err).map(push)
         });
         self.send(lease, now);
         pushed.expect("a writer's entry outlives its appender")
+    }
+
+    /// Puts a pinned writer on the offered lease, and returns its key.
+    pub fn pin(self: &Arc<Self>, offer: &LeaseOffer, writer: Writer<AckSender>) -> WriterId {
+        let (key, now, version) = (WriterId(runtime::random()), runtime::now(), offer.lease.id.version);
+        let state = &mut *self.state.lock();
+        if state.fatal_error.is_none() {
+            let start = || self.start(Some(offer.clone()), Flood::default(), now);
+            let lease = state.leases.entry(version).or_insert_with(start);
+            lease.queue.insert(
+                key,
+                WriterEntry::new(writer, PendingAcks::without_appender()),
+                self.client.config(),
+            );
+            state.lease_of.insert(key, version);
+        }
+        key
+    }
+
+    /// Has `push` queue a frame, unless the pinned writer has failed or its lease has ended.
+    pub fn append_pinned(
+        self: &Arc<Self>,
+        key: WriterId,
+        push: impl FnOnce(&mut Writer<AckSender>),
+    ) -> Result<(), Error> {
+        let (now, mut state) = (runtime::now(), self.state.lock());
+        if let Some((cause, _)) = &state.fatal_error {
+            return Err(cause.clone());
+        }
+        let version = *state.lease_of.get(&key).ok_or_else(lease_ended)?;
+        self.push(state.lease_mut(version), key, push, now)
+    }
+
+    /// Drops a pinned writer, with whatever it has yet to send.
+    pub fn unpin(&self, key: WriterId) {
+        let mut state = self.state.lock();
+        let Some(version) = state.lease_of.remove(&key) else { return };
+        let lease = state.lease_mut(version);
+        lease.queue.remove(key);
+        lease.wake_supervisor.notify_one();
     }
 
     /// Queues the frames of a claim, all at once, so that they are one request (S23).
@@ -163,8 +212,7 @@ impl FileSender {
         if let Some((cause, _)) = &state.fatal_error {
             return Err(cause.clone());
         }
-        let entry =
-            WriterEntry::new(writer, PendingAcks::new(Arc::new(Semaphore::new(0)), watch::Sender::new(0)));
+        let entry = WriterEntry::new(writer, PendingAcks::without_appender());
         let version = self.add_writer(&mut state, key, entry, now);
         self.send(state.lease_mut(version), now);
         Ok((Attached { sender: self, key }, acks))
@@ -300,6 +348,10 @@ impl FileSender {
         let Some(Successors { offers, .. }) = old.route.successors().cloned() else { return };
         let flood = old.flood.for_next_lease();
         for (id, entry) in old.take_leavers() {
+            if entry.writer.is_pinned() {
+                state.lease_of.remove(&id);
+                continue;
+            }
             let picker =
                 if from == Version(0) { &mut state.first_picker } else { &mut state.lease_mut(from).picker };
             let offer = picker.pick(&offers);

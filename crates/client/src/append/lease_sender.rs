@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::WriterId;
 use protocol::messages::data::{Append, Appended};
 use protocol::messages::layout::{LeaseOffer, TaggedCommit};
+use protocol::{Refusal, WriterId};
 use rpc::{CallError, Connection, Payload};
 use runtime::Instant;
 use tokio::sync::Notify;
@@ -154,6 +154,16 @@ impl LeaseSender {
                     |(nth, offset)| Receipt { offset, ordinal: ordinals.get(nth).copied(), ..sent.receipt };
                 Reply::Stored(offsets.into_iter().enumerate().map(receipt).collect())
             }
+            // Another gateway has sent this writer's records, so the same request would be refused for ever (K3).
+            Err(CallError::Refused(refusal @ (Refusal::OutOfOrder | Refusal::Invalid(_))))
+                if self.queue.writer(sent.writer).is_some_and(|writer| writer.is_pinned()) =>
+            {
+                runtime::cover("a rival gateway overtakes a pinned writer");
+                self.queue.update(sent.writer, config, |entry| {
+                    entry.fail(&Error::Unavailable(refusal.to_string()))
+                });
+                Reply::Refused
+            }
             Err(error) => self.handle_failure(error, now, config),
         };
         self.queue.update(sent.writer, config, |WriterEntry { writer, acks, .. }| {
@@ -206,6 +216,9 @@ impl LeaseSender {
             if !successors.was_fenced && self.queue.writer(id).is_some_and(|it| it.awaits_replies()) {
                 runtime::cover("an appender waits for a former primary's answers");
             } else if let Some(mut entry) = self.queue.remove(id) {
+                if entry.writer.is_pinned() {
+                    entry.fail(&lease_ended());
+                }
                 entry.writer.resend_outstanding();
                 leavers.push((id, entry));
             }
@@ -224,6 +237,10 @@ impl LeaseSender {
         let last_error = self.last_coordinator_error.as_ref().or(self.last_primary_error.as_ref());
         last_error.cloned().unwrap_or_else(silence)
     }
+}
+
+pub fn lease_ended() -> Error {
+    Error::Unavailable("the file's lease has moved".to_owned())
 }
 
 pub fn no_primary() -> Error {

@@ -6,6 +6,7 @@
 //! gives the application its outcomes, and [`supervisor`] handles timeouts and failover. [`flood`] moves a busy lease
 //! to a separate connection. [`file_sender`] puts each writer on one of its file's leases, which [`offers`] picks.
 //! [`numbered`] sends batches that another process may send too, and [`receipts`] finds acknowledged records' numbers.
+//! [`pinned`] is a writer that never changes lease, for Kafka's producers.
 
 mod acks;
 mod file_sender;
@@ -15,6 +16,7 @@ mod lease_sender;
 mod numbered;
 mod offers;
 mod packer;
+mod pinned;
 mod primary_check;
 mod queue;
 mod receipts;
@@ -44,6 +46,7 @@ use self::file_sender::FileSender;
 pub(crate) use self::file_sender::FileSenders;
 pub use self::numbered::NumberedOutcome;
 use self::packer::{Admitted, Packer};
+pub use self::pinned::{PinnedLease, PinnedWriter};
 pub(crate) use self::primary_check::PrimaryCheck;
 pub use self::receipts::Receipt;
 use crate::{AppendError, Bucket, Client, Error};

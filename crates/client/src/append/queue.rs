@@ -24,6 +24,11 @@ impl WriterEntry {
         Self { writer, acks, is_detached: false, is_queued: false }
     }
 
+    /// Gives up on every outstanding record.
+    pub fn fail(&mut self, cause: &crate::Error) {
+        self.writer.give_up(|_| true, |ack, outcome| self.acks.complete(ack, outcome, Some(cause)));
+    }
+
     fn outstanding_records(&self) -> u64 {
         self.writer.outstanding().end - self.writer.outstanding().start
     }

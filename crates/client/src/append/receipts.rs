@@ -7,6 +7,7 @@ use protocol::messages::numbers::{AwaitNumberOf, NumberOf};
 use protocol::{ChunkIndex, LeaseId, Offset, RecordNumber, Version};
 
 use super::Appender;
+use super::file_sender::FileSender;
 use crate::Error;
 
 /// Where an acknowledged record is stored. [`Ack::receipt`](crate::Ack::receipt) gives one, and [`Appender::number_of`] turns it into a number.
@@ -53,11 +54,21 @@ impl Appender {
     /// [`Error::Unavailable`] if the record has no number within [`Config::timeout`](crate::Config::timeout). It is stored all
     /// the same, and this can be called again.
     pub async fn number_of(&self, receipt: Receipt) -> Result<Option<RecordNumber>, Error> {
+        self.sender.number_of(receipt, &self.known_numbers).await
+    }
+}
+
+impl FileSender {
+    pub async fn number_of(
+        &self,
+        receipt: Receipt,
+        known: &tokio::sync::Mutex<KnownNumbers>,
+    ) -> Result<Option<RecordNumber>, Error> {
         let ordinal = receipt.ordinal.ok_or_else(|| not_finalized(Feature::Numbers))?;
-        let (client, lease) = (&self.sender.client, LeaseId { file: self.file(), version: receipt.lease });
+        let (client, lease) = (&self.client, LeaseId { file: self.file, version: receipt.lease });
         let deadline = runtime::now() + client.config().timeout;
         // One caller asks, and those that wait behind it mostly find their answer in the same run.
-        let mut known = self.known_numbers.lock().await;
+        let mut known = known.lock().await;
         while known.lease != lease.version || !known.ordinals.contains(&ordinal) {
             if runtime::now() >= deadline {
                 return Err(Error::Unavailable(

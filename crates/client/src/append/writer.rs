@@ -35,6 +35,8 @@ pub struct Writer<T> {
     request_bytes_max: usize,
     /// Set if other processes may send these records too. They then go in one request, as resends with this bound (S23).
     shared_look_back_to: Option<Offset>,
+    /// It never leaves its lease, which stores no record twice (S8), so it marks none as resent (K3).
+    is_pinned: bool,
     /// The outstanding records, which have consecutive places in the queue from `oldest` on.
     records: VecDeque<OutstandingRecord<T>>,
     oldest: u64,
@@ -142,7 +144,9 @@ impl<T> Batch<'_, T> {
         self.places.clone().map(|place| {
             let record = &self.writer.records[(place - self.writer.oldest) as usize];
             let kind = match record.look_back_to {
-                Some(look_back_to) if place < self.first_new => Kind::Resent { look_back_to },
+                Some(look_back_to) if place < self.first_new && !self.writer.is_pinned => {
+                    Kind::Resent { look_back_to }
+                }
                 _ => Kind::Record,
             };
             let kind =
@@ -167,6 +171,7 @@ impl<T> Writer<T> {
             id,
             request_bytes_max: request_bytes_max(chunk_size),
             shared_look_back_to: None,
+            is_pinned: false,
             records: VecDeque::new(),
             oldest: 0,
             next_to_send: 0,
@@ -187,6 +192,15 @@ impl<T> Writer<T> {
             next_sequence: first.sequence,
             ..Self::new(first.writer, chunk_size)
         }
+    }
+
+    /// A writer that keeps to one lease, and whose first record has the sequence number `next`.
+    pub fn pinned(id: WriterId, next: Sequence, chunk_size: ChunkSize) -> Self {
+        Self { is_pinned: true, next_sequence: next, ..Self::new(id, chunk_size) }
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.is_pinned
     }
 
     /// The places of the records that have no outcome yet.

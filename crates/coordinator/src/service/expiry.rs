@@ -68,6 +68,7 @@ async fn trim(leader: &Arc<Leader>, past_retention: Vec<FileId>) -> Result<(), R
     for batch in past_retention.chunks(chunks_max as usize) {
         let mut files = batch.to_vec();
         for _ in 0..ENTRIES_PER_CYCLE {
+            leader.fold_before_trim(&files).await;
             chunkserver_calls::discard(leader, Housekeeping::Expire { files: files.clone(), chunks_max })
                 .await?;
             leader.read(|catalog| files.retain(|file| catalog.is_past_retention(*file, now)));

@@ -19,6 +19,7 @@ pub async fn trim(leader: Arc<Leader>, request: TrimTo, token: Option<TokenId>) 
     let Answer::TrimTo(file, start) = leader.propose_once(nonce, begin).await? else {
         return Err(nonce_reused());
     };
+    leader.fold_before_trim(&[file]).await;
     let keep = Keep::From(start);
     let chunks_max = leader.config.repair.chunks_per_entry;
     let count =

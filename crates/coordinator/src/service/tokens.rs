@@ -60,8 +60,18 @@ impl Leader {
         GetWriterId { file, writer }: GetWriterId,
         token: Option<TokenId>,
     ) -> Result<WriterId, Refusal> {
+        Ok(self.stored_writer(file, writer, token))
+    }
+
+    /// The id that primaries store for a writer that has this token (S8).
+    pub(super) fn stored_writer(
+        &self,
+        file: protocol::FileId,
+        writer: WriterId,
+        token: Option<TokenId>,
+    ) -> WriterId {
         let binding = self.read(Catalog::writer_key).zip(token);
-        Ok(binding.map_or(writer, |(key, token)| writer.bind(&key, token, file)))
+        binding.map_or(writer, |(key, token)| writer.bind(&key, token, file))
     }
 
     pub async fn get_quotas(self: Arc<Self>, _: GetQuotas) -> Result<QuotaReport, Refusal> {

@@ -9,6 +9,7 @@
 //! | [`numbers`] | client | coordinator | 230… |
 //! | [`snapshots`] | client | coordinator | 234… |
 //! | [`consumers`] | client | coordinator | 250… |
+//! | [`kafka_batches`] | gateway, and then the leader | leader, and then chunkserver | 290, 330 |
 //! | [`data`] | client | chunkserver | 300… |
 //! | [`replication`] | chunkserver | chunkserver | 400… |
 //! | [`heartbeat`] | chunkserver | coordinator | 500… |
@@ -79,6 +80,7 @@ pub mod consumers;
 pub mod data;
 pub mod heartbeat;
 pub mod housekeeping;
+pub mod kafka_batches;
 pub mod layout;
 pub mod members;
 pub mod namespace;
@@ -130,6 +132,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     visitor.visit::<data::Read>();
     visitor.visit::<data::Tail>();
     heartbeat::visit(visitor);
+    kafka_batches::visit(visitor);
     layout::visit(visitor);
     members::visit(visitor);
     namespace::visit(visitor);

@@ -58,13 +58,7 @@ pub fn unpack(pack: Pack, payload: Bytes) -> Result<Unpacked, BadPack> {
             .ok_or(BadPack::Compression)?
             .into(),
     };
-    let (mut rest, mut records, mut appended_bytes) = (&bytes[..], 0, 0);
-    while !rest.is_empty() {
-        let record = take_record(&mut rest, records, times).ok_or(BadPack::Malformed)?;
-        appended_bytes += length(record.key) + length(record.value);
-        appended_bytes += record.headers.appended_bytes().ok_or(BadPack::Malformed)?;
-        records += 1;
-    }
+    let Contents { records, appended_bytes, .. } = walk(&bytes, times)?;
     if records != pack.records {
         return Err(BadPack::Count);
     }
@@ -72,6 +66,40 @@ pub fn unpack(pack: Pack, payload: Bytes) -> Result<Unpacked, BadPack> {
         return Err(BadPack::Size);
     }
     Ok(Unpacked { bytes, records, times })
+}
+
+/// What a pack's records come to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Contents {
+    pub records: u32,
+    pub appended_bytes: usize,
+    /// Their length once they are decompressed.
+    pub unpacked_bytes: usize,
+    pub latest_time_ms: Option<i64>,
+}
+
+/// Checks records that somebody else has encoded and compressed, and finds what a header has to say of them.
+pub fn examine(codec: Codec, times: Option<Times>, encoded: &[u8]) -> Result<Contents, BadPack> {
+    if codec == Codec::None {
+        return walk(encoded, times);
+    }
+    walk(
+        &compression::decompress(codec, encoded, super::MAX_UNPACKED_BYTES).ok_or(BadPack::Compression)?,
+        times,
+    )
+}
+
+#[inline]
+fn walk(mut rest: &[u8], times: Option<Times>) -> Result<Contents, BadPack> {
+    let mut contents = Contents { unpacked_bytes: rest.len(), ..Contents::default() };
+    while !rest.is_empty() {
+        let record = take_record(&mut rest, contents.records, times).ok_or(BadPack::Malformed)?;
+        contents.appended_bytes += length(record.key) + length(record.value);
+        contents.appended_bytes += record.headers.appended_bytes().ok_or(BadPack::Malformed)?;
+        contents.latest_time_ms = contents.latest_time_ms.max(record.time_ms);
+        contents.records += 1;
+    }
+    Ok(contents)
 }
 
 /// The inverse of [`payload_of`](super::payload_of): a payload's times, and its records as they are stored.

@@ -9,7 +9,9 @@ mod decode;
 
 pub use build::{Compression, NewRecord, PackBuilder, payload_of};
 pub use compression::may_compress;
-pub use decode::{BadPack, Bookmark, Headers, PackedRecord, Unpacked, split_payload, unpack};
+pub use decode::{
+    BadPack, Bookmark, Contents, Headers, PackedRecord, Unpacked, examine, split_payload, unpack,
+};
 
 /// The most that a pack's records may take once they are decompressed.
 pub const MAX_UNPACKED_BYTES: usize = 16 << 20;

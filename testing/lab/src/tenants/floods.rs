@@ -20,6 +20,7 @@ use protocol::messages::data::{Append, Check, MAX_READ_BYTES, Ping, Read, Report
 use protocol::messages::housekeeping::{
     self, EmptyTrash, GetRetention, ListTrash, PreviewDrop, Retention, TrimTo, Undelete,
 };
+use protocol::messages::kafka_batches::FindBatches;
 use protocol::messages::layout::{
     AwaitBucketLease, AwaitFence, AwaitLease, CannotReach, DeclareRetryTime, FindResendHorizon, ListLeases,
     Locate, TailViaLeader, Watch,
@@ -129,6 +130,10 @@ pub fn all() -> Result<Vec<Flood>> {
         FindNumber => {
             let among = vec![ChunkOrdinal::default()..ChunkOrdinal::MAX; 256];
             it.call(FindNumber { added: Default::default(), file: data_file(it), among }).await
+        };
+        FindBatches => {
+            let (lease, writer) = (lease(it).id, protocol::WriterId(runtime::random()));
+            it.call(FindBatches { added: Default::default(), lease, writer, from: Default::default() }).await
         };
         AwaitNumberOf => {
             it.call(AwaitNumberOf { added: Default::default(), lease: lease(it).id, first: lease(it).first, ordinal: 0 }).await

@@ -53,6 +53,8 @@ fn needs(method: u16) -> Needs {
         250..=255 => Needs::ReadTarget,
         256 => Needs::Observer,
         225 => Needs::AppendSomewhere,
+        290 => Needs::AppendTarget,
+        330 => Needs::Coordinator,
         104 | 105 | 726 | 727 | 729..=732 | 740 => Needs::AdminTarget,
         700 | 701 | 704 | 720 | 723 | 792 | 800 => Needs::Observer,
         706 | 721 | 722 | 724 | 725 | 733 | 750 | 760..=762 | 764 | 780 | 781 | 801 | 802 | 808 => {

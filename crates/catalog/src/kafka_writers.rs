@@ -1,0 +1,224 @@
+//! The latest batches of each Kafka producer in each file, so that nobody has to search old chunks for them (K4).
+//!
+//! Once a gateway has asked about a file, each chunk that is recorded for it is *unfolded*, until the leader has fetched the
+//! chunk's list of batches and folded that into this table. So a writer's batches are in the table, in an unfolded chunk, or
+//! in a lease's unrecorded chunks.
+
+use std::time::Duration;
+
+use consensus::{BadPart, PartId};
+use imbl::{OrdMap, OrdSet};
+use protocol::level::Feature;
+use protocol::messages::kafka_batches::{BatchList, LATEST_BATCHES, StoredBatch, keep_latest};
+use protocol::{ChunkIndex, FileId, Refusal, Version, WriterId};
+use serde::{Deserialize, Serialize};
+
+use super::parts::{Diff, PartBytes, PartKey, Parts, Table, restore_entry};
+use super::quotas::{Ledger, Owner};
+use super::snapshot::{KAFKA_FILE, KAFKA_WRITER, UNFOLDED_CHUNK};
+use super::{Catalog, Row, Uptime};
+
+/// A producer counts once for each file that it writes to. This many take about 150 MB.
+const WRITERS_MAX: u64 = 500_000;
+/// A writer may be forgotten once it has been idle for this long, which is Kafka's default too.
+const WRITER_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+/// Bounds the work of one log entry.
+const REMOVALS_PER_STEP: usize = 256;
+
+/// What the leader has fetched from the holders of some of a file's chunks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fold {
+    pub file: FileId,
+    /// Each chunk, with the version that it had. A fold of none only notes that the file has Kafka producers.
+    pub chunks: Vec<(ChunkIndex, Version)>,
+    pub list: BatchList,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct KafkaFile {
+    has_forgotten: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct KafkaWriter {
+    /// The owner of its file.
+    owner: Owner,
+    folded: Uptime,
+    batches: Vec<StoredBatch>,
+}
+
+type WriterKey = (FileId, WriterId);
+
+/// `by_age` and `counts` aren't in a snapshot.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct KafkaWriters {
+    files: OrdMap<FileId, KafkaFile>,
+    /// Each with the time at which it was recorded.
+    unfolded: OrdMap<(FileId, ChunkIndex), Uptime>,
+    writers: OrdMap<WriterKey, KafkaWriter>,
+    by_age: OrdSet<(Owner, Uptime, WriterKey)>,
+    counts: Ledger<()>,
+}
+
+impl KafkaWriters {
+    /// A chunk has been recorded, or its length has changed.
+    pub fn handle_recorded(&mut self, file: FileId, index: ChunkIndex, now: Uptime) {
+        if self.files.contains_key(&file) {
+            self.unfolded.insert((file, index), now);
+        }
+    }
+
+    pub fn handle_dropped(&mut self, file: FileId, index: ChunkIndex) {
+        if self.unfolded.contains_key(&(file, index)) {
+            self.unfolded.remove(&(file, index));
+            self.files[&file].has_forgotten = true;
+        }
+    }
+
+    /// Drops some of what is known of a file that is being purged, and returns whether any is left.
+    pub fn purge_some(&mut self, file: FileId) -> bool {
+        let writers = self.writers.range((file, WriterId(0))..=(file, WriterId(u64::MAX)));
+        let keys = Vec::from_iter(writers.map(|(key, _)| *key).take(REMOVALS_PER_STEP));
+        keys.iter().for_each(|key| _ = self.remove(*key));
+        keys.len() == REMOVALS_PER_STEP
+    }
+
+    /// The file has been purged, and so has no writers or chunks left.
+    pub fn forget_file(&mut self, file: FileId) {
+        self.files.remove(&file);
+    }
+
+    fn insert(&mut self, key: WriterKey, writer: KafkaWriter) {
+        self.by_age.insert((writer.owner, writer.folded, key));
+        self.counts.resize(writer.owner, 0, 1);
+        self.writers.insert(key, writer);
+    }
+
+    fn remove(&mut self, key: WriterKey) -> Option<KafkaWriter> {
+        let writer = self.writers.remove(&key)?;
+        self.by_age.remove(&(writer.owner, writer.folded, key));
+        self.counts.resize(writer.owner, 1, 0);
+        Some(writer)
+    }
+
+    /// Forgets the owner's writer that has been idle for longest, if `is_due` takes its time. Returns whether it did.
+    fn forget_oldest(&mut self, owner: Owner, is_due: impl Fn(Uptime) -> bool) -> bool {
+        let oldest = self.by_age.get_next(&(owner, Uptime::default(), (FileId(0), WriterId(0))));
+        let Some(&(_, _, key)) = oldest.filter(|it| it.0 == owner && is_due(it.1)) else { return false };
+        self.remove(key);
+        self.files[&key.0].has_forgotten = true;
+        true
+    }
+
+    /// If the table overflows, the owner whose files have most writers gives way, so that one's flood can't push out another's few.
+    fn add(&mut self, file: FileId, owner: Owner, list: BatchList, now: Uptime, writers_max: u64) {
+        self.files.entry(file).or_default().has_forgotten |= list.is_partial;
+        for (writer, mut batches) in list.writers {
+            batches.extend(self.remove((file, writer)).into_iter().flat_map(|known| known.batches));
+            keep_latest(&mut batches, LATEST_BATCHES);
+            self.insert((file, writer), KafkaWriter { owner, folded: now, batches });
+            if let Some(largest) = self.counts.largest_owner().filter(|_| self.counts.total() > writers_max) {
+                self.forget_oldest(largest, |_| true);
+            }
+        }
+        for _ in 0..REMOVALS_PER_STEP {
+            if !self.forget_oldest(owner, |folded| folded + WRITER_RETENTION < now) {
+                break;
+            }
+        }
+    }
+}
+
+impl PartKey for WriterKey {
+    fn to_numbers(&self) -> (u64, u64) {
+        (self.0.0, self.1.0)
+    }
+
+    fn from_numbers(major: u64, minor: u64) -> Option<Self> {
+        Some((FileId(major), WriterId(minor)))
+    }
+}
+
+impl Table for KafkaWriters {
+    fn save<'a>(table: Diff<'a, Self>, parts: &mut Parts<'a>) {
+        parts.add_map(KAFKA_FILE, table.of(|it| &it.files));
+        parts.add_map(KAFKA_WRITER, table.of(|it| &it.writers));
+        parts.add_map(UNFOLDED_CHUNK, table.of(|it| &it.unfolded));
+    }
+
+    fn restore(&mut self, id: PartId, bytes: impl PartBytes) -> Result<(), BadPart> {
+        match id.0 {
+            KAFKA_FILE => restore_entry(&mut self.files, id, bytes)?,
+            KAFKA_WRITER => self.insert(PartKey::of_part(id)?, bytes.decode()?),
+            _ => restore_entry(&mut self.unfolded, id, bytes)?,
+        }
+        Ok(())
+    }
+}
+
+impl Catalog {
+    pub(super) fn fold_kafka_batches(&mut self, Fold { file, chunks, list }: Fold) -> Result<(), Refusal> {
+        self.require(Feature::Numbers)?;
+        self.file(file).ok_or(Refusal::Removed)?;
+        let (owner, now) = (self.ledgers.names.owner(&file), self.uptime());
+        self.kafka_writers.add(file, owner, list, now, WRITERS_MAX);
+        for (index, version) in chunks {
+            // A seal that has been reopened since has more batches (S11).
+            if self.table.row(file, index).is_some_and(|row| row.version == version) {
+                self.kafka_writers.unfolded.remove(&(file, index));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a gateway has asked about the file's Kafka producers. Until then it has none.
+    pub fn has_kafka_writers(&self, file: FileId) -> bool {
+        self.kafka_writers.files.contains_key(&file)
+    }
+
+    pub fn has_forgotten_kafka_writers(&self, file: FileId) -> bool {
+        self.kafka_writers.files.get(&file).is_some_and(|it| it.has_forgotten)
+    }
+
+    /// A writer's latest batches in the chunks that have been folded.
+    pub fn folded_batches(&self, file: FileId, writer: WriterId) -> &[StoredBatch] {
+        self.kafka_writers.writers.get(&(file, writer)).map_or(&[], |it| &it.batches)
+    }
+
+    /// A file's unfolded chunks in order, but for those that a second seal could still shorten (S13).
+    pub fn unfolded_rows(&self, file: FileId) -> impl Iterator<Item = &Row> {
+        let unfolded =
+            self.kafka_writers.unfolded.range((file, ChunkIndex(0))..=(file, ChunkIndex(u32::MAX)));
+        let rows = unfolded.filter_map(move |((_, index), _)| self.table.row(file, *index));
+        rows.filter(move |row| !self.is_provisional(row.handle(file)))
+    }
+
+    /// The files that have this many unfolded chunks, or one that was recorded this long ago.
+    pub fn files_to_fold(&self, chunks: usize, age: Duration, now: Uptime) -> Vec<FileId> {
+        let unfolded = Vec::from_iter(self.kafka_writers.unfolded.iter().map(|((file, _), at)| (*file, *at)));
+        let is_due = |of_file: &&[(FileId, Uptime)]| {
+            of_file.len() >= chunks || of_file.iter().any(|(_, at)| *at + age <= now)
+        };
+        unfolded.chunk_by(|a, b| a.0 == b.0).filter(is_due).map(|of_file| of_file[0].0).collect()
+    }
+}
+
+#[test]
+fn writers_are_forgotten_after_a_day_or_by_their_own_owners_flood() {
+    let batch = StoredBatch { sequence: protocol::Sequence(0), records: 1, place: Default::default() };
+    let list = |ids: std::ops::Range<u64>| BatchList {
+        writers: ids.map(|id| (WriterId(id), vec![batch])).collect(),
+        is_partial: false,
+    };
+    let [quiet, flooding] = [1, 2].map(|id| Some(protocol::TokenId(id)));
+    let hours = |hours| Uptime(Duration::from_hours(hours));
+    let kept = |table: &KafkaWriters| Vec::from_iter(table.writers.keys().map(|(_, writer)| writer.0));
+    let mut table = KafkaWriters::default();
+    table.add(FileId(1), quiet, list(0..2), hours(0), 5);
+    table.add(FileId(2), flooding, list(10..20), hours(1), 5);
+    assert_eq!(kept(&table), [0, 1, 17, 18, 19]);
+    assert_eq!([1, 2].map(|file| table.files[&FileId(file)].has_forgotten), [false, true]);
+    table.add(FileId(1), quiet, list(1..2), hours(25), 5);
+    assert_eq!(kept(&table), [1, 17, 18, 19]);
+    assert!(table.files[&FileId(1)].has_forgotten);
+}
