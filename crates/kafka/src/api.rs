@@ -20,6 +20,9 @@ const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     (ApiKey::SaslHandshake, 0..=1),
     (ApiKey::SaslAuthenticate, 0..=2),
     // Producing.
+    // Older librdkafka compresses only if version 0 is offered. As in Kafka 4, a request below version 3 can't be decoded.
+    (ApiKey::Produce, 0..=9),
+    (ApiKey::InitProducerId, 0..=4),
     // The cluster, its topics, and reading.
     (ApiKey::Metadata, 0..=9),
     (ApiKey::DescribeCluster, 0..=0),
@@ -41,6 +44,8 @@ const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
 pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
     match call.key {
         // Producing.
+        ApiKey::Produce => crate::produce::produce(call).await,
+        ApiKey::InitProducerId => call.answer(crate::produce::init_producer_id),
         // The cluster, its topics, and reading.
         ApiKey::Metadata => call.answer(metadata::handle),
         ApiKey::DescribeCluster => call.answer(metadata::describe_cluster),
@@ -87,6 +92,9 @@ impl Hangup {
     }
 }
 
+/// What a request counts for against the gateway's memory, for work that may outlast its connection.
+pub type RequestMemory = std::sync::Arc<[Reservation]>;
+
 /// A request whose header has been read.
 pub struct Call {
     pub key: ApiKey,
@@ -112,6 +120,10 @@ impl Call {
         let (request, bytes) = wire::decode(&mut std::mem::take(&mut self.body), self.context.version)?;
         self.memory.push(self.context.broker.memory.overdraw(self.context.account(), bytes));
         Ok(request)
+    }
+
+    pub fn take_memory(&mut self) -> RequestMemory {
+        std::mem::take(&mut self.memory).into()
     }
 
     /// Answers with what `handler` makes of the request.

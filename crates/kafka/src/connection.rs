@@ -39,7 +39,14 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
         reader: BufReader::new(stream.reader),
         login: Login::new(broker.certificate.is_some(), permit),
         in_flight: Arc::new(Semaphore::new(IN_FLIGHT_MAX as usize)),
-        context: Context { broker, session, peer, version: 0, client_id: StrBytes::new() },
+        context: Context {
+            broker,
+            session,
+            peer,
+            connection: runtime::random(),
+            version: 0,
+            client_id: StrBytes::new(),
+        },
     };
     let (owe, owed) = mpsc::unbounded_channel();
     let both =

@@ -9,6 +9,7 @@ mod errors;
 mod groups;
 mod metadata;
 mod port;
+mod produce;
 mod registry;
 mod sasl;
 mod session;
@@ -78,6 +79,7 @@ pub struct Broker {
     certificate: Option<Certificate>,
     sessions: Sessions,
     groups: groups::Groups,
+    producers: produce::Producers,
     memory: Arc<MemoryBudget>,
     leaving: watch::Sender<bool>,
 }
@@ -95,6 +97,8 @@ pub struct Context {
     pub broker: Arc<Broker>,
     pub session: Arc<Session>,
     pub peer: IpAddr,
+    /// A random id of the connection.
+    pub connection: u64,
     /// The version of the request, and so of its response.
     pub version: i16,
     pub client_id: StrBytes,

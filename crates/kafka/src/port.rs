@@ -35,6 +35,7 @@ impl Port {
             registry: Registry::start(options.advertise.as_ref().unwrap_or(&addr), &options)?,
             sessions: Sessions::new(&options),
             groups: Default::default(),
+            producers: Default::default(),
             memory: MemoryBudget::new(options.config.memory_bytes),
             leaving: watch::Sender::new(false),
             certificate: options.certificate,

@@ -1,0 +1,226 @@
+//! Produce and InitProducerId (K1 to K4).
+//!
+//! [`batch`] checks what a client sends. Each producer has a task for each file that it writes to, which is a [`producer`], and
+//! [`sequences`] decides for that task whether a batch is new, stored already or out of order.
+
+mod batch;
+mod producer;
+mod sequences;
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::Opened;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
+use kafka_protocol::messages::{
+    InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse, TopicName,
+};
+use parking_lot::Mutex;
+use protocol::{FileId, RecordNumber, TokenId};
+use rpc::MemoryBudget;
+use tokio::sync::{mpsc, oneshot};
+
+pub use self::batch::Batch;
+use self::batch::ProducerId;
+use self::producer::{Producer, Submission};
+use crate::Context;
+use crate::api::{Call, Hangup, Reply};
+
+/// How many producers a gateway serves at once, each counted once for each of its partitions. One takes about 4 KB.
+const PRODUCERS_MAX: usize = 200_000;
+/// A request's own timeout is kept within these. A shorter one would leave batches in doubt at every failover.
+const TIMEOUT_MIN: Duration = Duration::from_secs(5);
+const TIMEOUT_MAX: Duration = Duration::from_secs(60);
+
+/// The number of a stored batch's first record, unless that is no longer known.
+type Outcome = Result<Option<RecordNumber>, Failure>;
+
+/// Why a batch wasn't acknowledged, for its client's code and for that code's user.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    pub error: ResponseError,
+    pub message: Option<String>,
+}
+
+impl Failure {
+    fn new(error: ResponseError, message: impl Into<String>) -> Self {
+        Self { error, message: Some(message.into()) }
+    }
+}
+
+impl From<ResponseError> for Failure {
+    fn from(error: ResponseError) -> Self {
+        Self { error, message: None }
+    }
+}
+
+/// Every client takes this error as fatal, where most would retry any other for ever.
+fn no_transactions() -> Failure {
+    Failure::new(
+        ResponseError::TransactionalIdAuthorizationFailed,
+        "Tallyfs has no transactions; unset transactional.id",
+    )
+}
+
+/// A gateway's producers that have written lately.
+pub struct Producers {
+    tasks: Arc<Mutex<BTreeMap<TaskKey, mpsc::UnboundedSender<Box<Submission>>>>>,
+    room: Arc<MemoryBudget>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct TaskKey {
+    token: Option<TokenId>,
+    file: FileId,
+    source: Source,
+}
+
+/// Whose batches are kept in order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Producer(ProducerId),
+    Connection(u64),
+}
+
+impl Default for Producers {
+    fn default() -> Self {
+        Self { tasks: Arc::default(), room: MemoryBudget::new(PRODUCERS_MAX) }
+    }
+}
+
+impl Producers {
+    /// Hands a batch to its producer's task, which is started if there is none.
+    fn submit(&self, context: &Context, file: Opened, submission: Submission) -> Result<(), Failure> {
+        let id = submission.batch.producer.map(|(id, _)| id);
+        let source = id.map_or(Source::Connection(context.connection), Source::Producer);
+        let key = TaskKey { token: context.session.token, file: file.file, source };
+        let mut tasks = self.tasks.lock();
+        let task = match tasks.entry(key) {
+            Entry::Occupied(running) => running.into_mut(),
+            Entry::Vacant(place) => place.insert(self.start(
+                context,
+                key,
+                Producer::new(context.session.client.clone(), file, id),
+            )?),
+        };
+        _ = task.send(Box::new(submission));
+        Ok(())
+    }
+
+    fn start(
+        &self,
+        context: &Context,
+        key: TaskKey,
+        mut producer: Producer,
+    ) -> Result<mpsc::UnboundedSender<Box<Submission>>, Failure> {
+        let room = self.room.try_reserve(context.account(), 1).ok_or_else(|| {
+            let message =
+                format!("this client has used up its share of the gateway's {PRODUCERS_MAX} producers");
+            Failure::new(ResponseError::NotLeaderOrFollower, message)
+        })?;
+        let (tasks, (sender, mut submissions)) = (self.tasks.clone(), mpsc::unbounded_channel());
+        runtime::spawn(async move {
+            let _room = room;
+            loop {
+                producer.serve(&mut submissions).await;
+                // Batches are submitted under this lock, so none can be left behind.
+                let mut tasks = tasks.lock();
+                if submissions.is_empty() {
+                    tasks.remove(&key);
+                    return;
+                }
+            }
+        });
+        Ok(sender)
+    }
+}
+
+/// Returns once each of the request's batches has its place in its producer's order. Whatever `acks` says, a batch is
+/// acknowledged only when it is on three disks.
+pub async fn produce(mut call: Call) -> Result<Reply, Hangup> {
+    let request: ProduceRequest = call.decode()?;
+    let (context, memory) = (call.context.clone(), call.take_memory());
+    let timeout = Duration::from_millis(request.timeout_ms.try_into().unwrap_or(0));
+    let deadline = runtime::now() + timeout.clamp(TIMEOUT_MIN, TIMEOUT_MAX);
+    let mut topics = Vec::with_capacity(request.topic_data.len());
+    for topic in &request.topic_data {
+        let mut outcomes = Vec::with_capacity(topic.partition_data.len());
+        for partition in &topic.partition_data {
+            let submitting = async {
+                check_request(&request)?;
+                let file = context.session.topics.partition(&topic.name, partition.index).await?.opened;
+                let batch = Batch::parse(partition.records.as_deref().unwrap_or_default(), file.chunk_size)?;
+                let (answer, outcome) = oneshot::channel();
+                let submission = Submission { batch, deadline, answer, _memory: memory.clone() };
+                context.broker.producers.submit(&context, file, submission).map(|()| outcome)
+            };
+            outcomes.push((partition.index, submitting.await));
+        }
+        // The name is copied, since a slice of the request would keep all its records in memory a second time.
+        topics.push((TopicName(topic.name.to_string().into()), outcomes));
+    }
+    let wants_response = request.acks != 0;
+    Ok(call.reply_if_any(async move {
+        let _memory = memory;
+        let response = respond(&context, topics).await;
+        let mut partitions = response.responses.iter().flat_map(|topic| &topic.partition_responses);
+        if !wants_response && partitions.any(|partition| partition.error_code != 0) {
+            return Err(Hangup::because("a batch has failed, and with acks=0 nothing else can say so"));
+        }
+        Ok(wants_response.then_some(response))
+    }))
+}
+
+fn check_request(request: &ProduceRequest) -> Result<(), Failure> {
+    if request.transactional_id.as_ref().is_some_and(|id| !id.is_empty()) {
+        return Err(no_transactions());
+    }
+    if !(-1..=1).contains(&request.acks) {
+        return Err(ResponseError::InvalidRequiredAcks.into());
+    }
+    Ok(())
+}
+
+/// A partition's index, and the outcome to come of its batch.
+type Submitted = (i32, Result<oneshot::Receiver<Outcome>, Failure>);
+
+async fn respond(context: &Context, topics: Vec<(TopicName, Vec<Submitted>)>) -> ProduceResponse {
+    let mut response = ProduceResponse::default();
+    for (name, outcomes) in topics {
+        let mut topic = TopicProduceResponse::default().with_name(name);
+        for (index, submitted) in outcomes {
+            let outcome = async { submitted?.await.unwrap_or(Err(ResponseError::RequestTimedOut.into())) };
+            // Java retries UNKNOWN_PRODUCER_ID for ever if the log's start is given as unknown. Zero is never past the real one.
+            let mut partition = PartitionProduceResponse::default()
+                .with_index(index)
+                .with_base_offset(-1)
+                .with_log_start_offset(0);
+            match outcome.await {
+                Ok(number) => partition.base_offset = number.map_or(-1, |number| number.0.cast_signed()),
+                Err(Failure { error, message }) => {
+                    if error == ResponseError::UnknownTopicOrPartition {
+                        context.session.topics.forget(&topic.name);
+                    }
+                    partition.error_code = error.code();
+                    partition.error_message = message.map(Into::into);
+                }
+            }
+            topic.partition_responses.push(partition);
+        }
+        response.responses.push(topic);
+    }
+    response
+}
+
+/// Ids are random, as native writers' are, so gateways needn't agree on them. As in Kafka, a producer without transactions
+/// that asks for a new epoch gets a new id.
+pub async fn init_producer_id(_: Context, request: InitProducerIdRequest) -> InitProducerIdResponse {
+    let response = InitProducerIdResponse::default();
+    if request.transactional_id.is_some_and(|id| !id.is_empty()) {
+        return response.with_error_code(no_transactions().error.code()).with_producer_epoch(-1);
+    }
+    response.with_producer_id((runtime::random() >> 1).cast_signed().into())
+}

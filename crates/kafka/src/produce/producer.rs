@@ -1,0 +1,237 @@
+//! The task that appends one producer's batches to one file, in order and once each (K2, K3).
+//!
+//! It works in *sessions*. A session keeps to one lease, and begins by asking the leader what the producer has stored. Whatever
+//! goes wrong ends the session, and the next one judges the unanswered batches afresh.
+
+use std::collections::VecDeque;
+use std::future::pending;
+use std::time::Duration;
+
+use client::{Bucket, Client, Error, Opened, PinnedLease, PinnedWriter};
+use futures::future::BoxFuture;
+use kafka_protocol::ResponseError;
+use protocol::level::Added;
+use protocol::messages::kafka_batches::{FindBatches, NumberedBatch};
+use protocol::{RecordNumber, Sequence, WriterId};
+use runtime::{Backoff, Instant};
+use tokio::sync::{mpsc, oneshot};
+
+use super::batch::{Batch, Claim, ProducerId};
+use super::sequences::{Sequences, Verdict};
+use super::{Failure, Outcome};
+use crate::api::RequestMemory;
+use crate::errors;
+
+/// A lease that is unused for this long lapses too, so the next batch would need a new session anyway.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const BACKOFF_MIN: Duration = Duration::from_millis(2);
+const BACKOFF_MAX: Duration = Duration::from_millis(250);
+
+/// A batch that has yet to be answered.
+pub struct Submission {
+    pub batch: Batch,
+    pub deadline: Instant,
+    pub answer: oneshot::Sender<Outcome>,
+    /// The batch is appended even if its connection closes, and takes memory until then.
+    pub _memory: RequestMemory,
+}
+
+struct Unanswered {
+    submission: Submission,
+    claim: Claim,
+    /// The current session began after it arrived.
+    was_looked_up: bool,
+}
+
+struct Session {
+    lease: PinnedLease,
+    /// `None` until the session's first batch.
+    writer: Option<PinnedWriter>,
+    /// One for each of the oldest unanswered batches.
+    in_flight: VecDeque<(Sequence, Appending)>,
+}
+
+type Appending = BoxFuture<'static, Result<Option<RecordNumber>, Error>>;
+
+pub struct Producer {
+    client: Client,
+    file: Opened,
+    writer: WriterId,
+    /// For a client that isn't idempotent, the gateway is the producer, and this is its next batch's claim.
+    own_claim: Option<Claim>,
+    sequences: Sequences,
+    unanswered: VecDeque<Unanswered>,
+    /// The oldest batch that was given up on, until the client sends it again.
+    given_up: Option<Claim>,
+    session: Option<Session>,
+    /// How many sessions have been attempted since a batch was last answered.
+    attempts: u32,
+}
+
+impl Producer {
+    pub fn new(client: Client, file: Opened, id: Option<ProducerId>) -> Self {
+        Self {
+            client,
+            file,
+            writer: WriterId(id.map_or_else(runtime::random, |id| id.0)),
+            own_claim: id.is_none().then(Claim::default),
+            sequences: Sequences::default(),
+            unanswered: VecDeque::new(),
+            given_up: None,
+            session: None,
+            attempts: 0,
+        }
+    }
+
+    /// Answers submissions until none has come for a while.
+    pub async fn serve(&mut self, submissions: &mut mpsc::UnboundedReceiver<Box<Submission>>) {
+        while let Ok(Some(first)) = runtime::timeout(IDLE_TIMEOUT, submissions.recv()).await {
+            self.enqueue(*first);
+            while !self.unanswered.is_empty() {
+                self.advance();
+                match &mut self.session {
+                    _ if self.unanswered.is_empty() => {}
+                    None => Box::pin(self.begin_session()).await,
+                    Some(session) => tokio::select! {
+                        biased;
+                        (sequence, outcome) = session.oldest_outcome() => self.handle_outcome(sequence, outcome),
+                        Some(next) = submissions.recv() => self.enqueue(*next),
+                    },
+                }
+            }
+        }
+    }
+
+    fn enqueue(&mut self, submission: Submission) {
+        let Batch { producer, pack, .. } = submission.batch;
+        let claim =
+            producer.map(|(_, claim)| claim).or(self.own_claim).expect("a task has one kind of client");
+        self.own_claim = self.own_claim.map(|claim| claim.after(pack.records));
+        self.given_up.take_if(|given_up| *given_up == claim || given_up.epoch < claim.epoch);
+        self.unanswered.push_back(Unanswered { submission, claim, was_looked_up: false });
+    }
+
+    /// K3: appends or answers each batch that isn't in flight, as far as that can be done without waiting.
+    fn advance(&mut self) {
+        while let Some(session) = &mut self.session
+            && let Some(next) = self.unanswered.get(session.in_flight.len())
+        {
+            let Submission { batch, deadline, .. } = &next.submission;
+            let sequence = self.sequences.extend(next.claim);
+            match self.sequences.judge(sequence, batch.pack.records) {
+                Verdict::Next => {}
+                _ if !session.in_flight.is_empty() => return,
+                Verdict::NewEpoch => session.writer = None,
+                Verdict::Stored(number) => {
+                    runtime::cover("a Kafka batch is found to be stored already");
+                    self.answer_oldest(Ok(number));
+                    continue;
+                }
+                Verdict::Refused(_) if !next.was_looked_up => return self.session = None,
+                Verdict::Refused(error) => {
+                    self.refuse_oldest(error);
+                    continue;
+                }
+            }
+            self.sequences.handle_sent(sequence, batch.pack.records);
+            let writer = session.writer.get_or_insert_with(|| session.lease.writer(self.writer, sequence));
+            session
+                .in_flight
+                .push_back((sequence, Box::pin(writer.append(batch.pack, batch.payload.clone(), *deadline))));
+        }
+    }
+
+    fn handle_outcome(&mut self, sequence: Sequence, outcome: Result<Option<RecordNumber>, Error>) {
+        let Ok(number) = outcome else { return self.session = None };
+        let records = self.unanswered[0].submission.batch.pack.records;
+        self.sequences.handle_committed(NumberedBatch { sequence, records, number });
+        self.answer_oldest(Ok(number));
+    }
+
+    /// Tries until the oldest batch's deadline, and then gives up on them all.
+    async fn begin_session(&mut self) {
+        let deadline = self.unanswered[0].submission.deadline;
+        let mut cause = "the partition's lease didn't settle, or its primary didn't answer".to_owned();
+        while runtime::now() < deadline {
+            match runtime::timeout_at(deadline, self.try_session()).await {
+                Ok(Ok(Some(session))) => return self.session = Some(session),
+                Ok(Ok(None)) | Err(_) => {}
+                Ok(Err(error)) if error.is_transient() && error != Error::Full => cause = error.to_string(),
+                Ok(Err(error)) => {
+                    return self.give_up(&Failure::new(errors::for_topic(&error), error.to_string()));
+                }
+            }
+        }
+        let message = format!("the batch may or may not be stored, since {cause}");
+        self.give_up(&Failure::new(ResponseError::RequestTimedOut, message));
+    }
+
+    /// K2: finds the producer's lease, and learns what is stored in that one and before it.
+    async fn try_session(&mut self) -> Result<Option<Session>, Error> {
+        if let Some(failures) = self.attempts.checked_sub(1) {
+            runtime::sleep(Backoff::new(BACKOFF_MIN, BACKOFF_MAX).delay(failures)).await;
+        }
+        self.attempts = self.attempts.saturating_add(1);
+        let bucket = Bucket::of(&self.writer.0.to_le_bytes());
+        let Some(lease) = self.client.pin_lease(&self.file, bucket).await? else { return Ok(None) };
+        let from = self.unanswered.iter().map(|it| self.sequences.extend(it.claim)).min().unwrap_or_default();
+        let request = FindBatches { added: Added, lease: lease.id(), writer: self.writer, from };
+        let Some(found) = self.client.call(&request).await? else { return Ok(None) };
+        self.sequences.handle_found(found);
+        self.unanswered.iter_mut().for_each(|it| it.was_looked_up = true);
+        Ok(Some(Session { lease, writer: None, in_flight: VecDeque::new() }))
+    }
+
+    fn answer_oldest(&mut self, outcome: Outcome) {
+        self.attempts = 0;
+        let oldest = self.unanswered.pop_front().expect("a batch is unanswered");
+        _ = oldest.submission.answer.send(outcome);
+    }
+
+    fn refuse_oldest(&mut self, error: ResponseError) {
+        runtime::cover("a Kafka batch is refused for its sequence number");
+        let (error, message) = match error {
+            // Its client knows nothing of sequence numbers, and needs only to hear that the batch is stored.
+            ResponseError::DuplicateSequenceNumber if self.own_claim.is_some() => {
+                return self.answer_oldest(Ok(None));
+            }
+            _ if self.own_claim.is_some() => {
+                return self
+                    .give_up(&Failure::new(ResponseError::NotLeaderOrFollower, "send the batch again"));
+            }
+            ResponseError::DuplicateSequenceNumber => (error, "the batch is stored already"),
+            ResponseError::InvalidProducerEpoch => (error, "the producer has written under a newer epoch"),
+            // This error has a client send everything again under a new epoch, which would repeat a batch that is in doubt.
+            ResponseError::UnknownProducerId if self.given_up.is_none() => {
+                (error, "the producer's earlier batches are no longer known; begin a new epoch")
+            }
+            _ => (
+                ResponseError::OutOfOrderSequenceNumber,
+                "the batch doesn't follow the producer's last stored one",
+            ),
+        };
+        self.answer_oldest(Err(Failure::new(error, message)));
+    }
+
+    /// Fails every unanswered batch, so that none is stored after a gap.
+    fn give_up(&mut self, failure: &Failure) {
+        runtime::cover("a gateway gives up on a Kafka batch");
+        self.given_up = self.given_up.or(self.unanswered.front().map(|oldest| oldest.claim));
+        while !self.unanswered.is_empty() {
+            self.answer_oldest(Err(failure.clone()));
+        }
+        if self.own_claim.is_some() {
+            *self = Self::new(self.client.clone(), self.file.clone(), None);
+        }
+    }
+}
+
+impl Session {
+    /// It can be cancelled without losing the outcome.
+    async fn oldest_outcome(&mut self) -> (Sequence, Result<Option<RecordNumber>, Error>) {
+        let Some((sequence, appending)) = self.in_flight.front_mut() else { return pending().await };
+        let outcome = (*sequence, appending.await);
+        self.in_flight.pop_front();
+        outcome
+    }
+}
