@@ -355,7 +355,7 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [H190](bug-H190-erasing-panicked-a-full-disk.md) | Fixed | Erasing a segment could panic the server of a full disk |
 | [H191](bug-H191-a-moved-volume-taken-for-a-copy.md) | Fixed | A volume that moved with its address was taken for a copy |
 | [H230](bug-H230-a-refused-record-leaves-its-file.md) | Open | With small chunks, a first record that is too large leaves an empty file |
-| [H231](bug-H231-a-spinning-disk-taken-for-flash.md) | Open | A spinning disk can be taken for flash |
+| [H231](bug-H231-a-spinning-disk-taken-for-flash.md) | Fixed | A spinning disk can be taken for flash |
 | [H210](bug-H210-a-copy-whose-reply-was-lost.md) | Fixed | A seal waited for a frame that an unlisted copy had |
 | [H180](bug-H180-a-server-that-boots-and-dies.md) | Fixed | A server that booted after a power cut and died again left its files waiting for an operator |
 | [H91](bug-H91-a-stop-stuck-on-its-last-words.md) | Fixed | A stopped `tail --cursor` never ended if its stderr was stuck too |

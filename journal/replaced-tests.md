@@ -1816,3 +1816,4 @@ An independent check read the change, and ran nothing. It is **as strict** about
 
 Seed 1000000079 shows [H231](bug-H231-a-spinning-disk-taken-for-flash.md). It runs unchanged in a test of its own, which is expected to fail, and the sweep of secured seeds leaves it out.
 That is **looser** until the bug is fixed, since the checks after the failing one no longer run for that seed. This has had no independent check.
+The bug has since been fixed, and the seed is back in the sweep.

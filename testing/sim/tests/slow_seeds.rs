@@ -91,19 +91,10 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
     assert!(wide < totals.passed, "no run kept every file to one lease");
 }
 
-/// It has the test below to itself, until its bug is fixed.
-const SEED_OF_MISTAKEN_FLASH: u64 = FIRST_SECURED_SEED + 79;
-
-#[test]
-#[should_panic(expected = "hasn't been drained")] // Known bug H231
-fn a_disk_that_seeks_is_not_taken_for_flash() {
-    all_pass([SEED_OF_MISTAKEN_FLASH].into_iter());
-}
-
 #[test]
 fn every_promise_is_kept_in_a_secured_cluster() {
     let seeds = (FIRST_SECURED_SEED..).take(SEEDS_PER_CORE as usize / 4 * machine_cores());
-    let totals = all_pass(seeds.filter(|seed| *seed != SEED_OF_MISTAKEN_FLASH));
+    let totals = all_pass(seeds);
     for mark in ["a client renews a file token", "a chunkserver refuses a file token"] {
         assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
     }

@@ -65,6 +65,13 @@ impl Shelf {
         self.segments.values().map(|it| it.id).collect()
     }
 
+    /// One of the segments, and about how much of it is live.
+    pub fn pick(&self, random: u64) -> Option<(SegmentId, u64)> {
+        let (first, last) = (*self.segments.first_key_value()?.0, *self.segments.last_key_value()?.0);
+        let number = first + (random % (u64::from(last - first) + 1)) as u32;
+        self.segments.range(number..).next().map(|(_, it)| (it.id, it.live_bytes))
+    }
+
     pub fn insert_marked(&mut self, id: SegmentId, bytes: u64) {
         let shelved = Shelved { id, bytes, live_bytes: bytes, has_removed_since: None, is_marked: true };
         self.segments.insert(id.number, shelved);

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use runtime::disk::Mode;
 
+use crate::append;
 use crate::disk::{Disk, State};
-use crate::span::{self, PinnedSegment};
+use crate::layout::identity_path;
+use crate::span::{self, PinnedSegment, SegmentPath};
 use crate::state::Access;
-use crate::{Config, append};
 
 /// The longest that a probe holds up the disk's other work, first for that to end, and then for its own reads.
 const PAUSE_MAX: Duration = Duration::from_millis(25);
@@ -24,7 +25,7 @@ const CHECKS_BETWEEN_PROBES: u32 = 30;
 pub async fn run(disk: Arc<Disk>) {
     let mut unclear_count = 0u32;
     loop {
-        let (segment, offset) = disk.until_log_work(|state| choose_block(state, &disk.config)).await;
+        let (segment, offset) = disk.until_log_work(|state| choose_block(state, &disk)).await;
         let began = runtime::now();
         unclear_count = unclear_count.saturating_add(1);
         // A reader or the scrubber reports a bad sector, with the replica that it harms.
@@ -50,25 +51,37 @@ pub async fn run(disk: Arc<Disk>) {
 }
 
 /// The disk's kind matters only once it has a segment that flash would keep. Of those, the drive has cached the older ones least.
-fn choose_block(state: &State, config: &Config) -> Option<(PinnedSegment, u64)> {
-    let kept =
-        state.log.drainable().filter(|it| state.may_write_once() && state.log.is_worth_keeping(it, config));
-    let kept: Vec<_> = kept.collect();
-    kept.first()?;
-    let segment = kept[runtime::random() as usize % kept.len().div_ceil(2)];
+fn choose_block(state: &State, disk: &Disk) -> Option<(PinnedSegment, u64)> {
+    if !state.may_write_once() {
+        return None;
+    }
+    let (path, live_bytes) = if state.log.shelf.is_empty() {
+        let kept =
+            Vec::from_iter(state.log.drainable().filter(|it| state.log.is_worth_keeping(it, &disk.config)));
+        kept.first()?;
+        let segment = kept[runtime::random() as usize % kept.len().div_ceil(2)];
+        (segment.path.clone(), segment.live_bytes)
+    } else {
+        // Nothing keeps this segment from being freed meanwhile, which only makes the probe fail.
+        let (id, live_bytes) = state.log.shelf.pick(runtime::random())?;
+        (SegmentPath::pin(id.path(&disk.log_home)), live_bytes.max(1))
+    };
     // A segment is written from its start, so this isn't in a hole.
-    Some((segment.path.clone(), runtime::random() % segment.live_bytes))
+    Some((path, runtime::random() % live_bytes))
 }
 
 /// Reads a block twice, with nothing else of ours on the drive.
 async fn probe(disk: &Arc<Disk>, segment: PinnedSegment, offset: u64) -> io::Result<(Duration, Duration)> {
     let file = span::open_for_reading(&segment, Mode::ReadDirect).await?;
+    let decoy = span::open_for_reading(&identity_path(&disk.dir), Mode::ReadDirect).await?;
     let began = runtime::now();
     disk.state().queue.is_paused = true;
     while !disk.state().queue.is_quiet() && began.elapsed() < PAUSE_MAX {
         runtime::sleep(POLL_INTERVAL).await;
     }
     let reading = runtime::on_disk_thread(async move {
+        // A drain or a reader may have left the head at this very block.
+        decoy.read_at(0, 1).await?;
         let began = runtime::now();
         file.read_at(offset, 1).await?;
         let between = runtime::now();

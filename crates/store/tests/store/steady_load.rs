@@ -225,3 +225,21 @@ fn flash_that_was_overloaded_at_first_is_soon_recognised() {
     };
     two_lives(config, append, async |_, _, _| ());
 }
+
+#[test]
+fn a_shelf_is_drained_once_its_disk_proves_to_seek() {
+    let shelving_everything = || Config { log_extents: 100, ..config() };
+    let fill = async |_: &Volume, store: TestStore| {
+        append_unevenly(&store, 24, async |_, _| ()).await;
+        runtime::sleep(10 * SECOND).await;
+        Sample::in_file(99, 0, [1]).append_each(&store).await;
+        runtime::sleep(SECOND).await;
+    };
+    two_lives(shelving_everything, fill, async |disk, store, _| {
+        disk.set_seek_time(Duration::from_millis(8));
+        assert!(store.stats().log_live_bytes > 20_000_000, "{:?}", store.stats());
+        runtime::sleep(120 * SECOND).await;
+        assert_eq!(store.stats().log_live_bytes, 0);
+        check_reads(&store, chunks(24)).await;
+    });
+}
