@@ -1817,3 +1817,8 @@ An independent check read the change, and ran nothing. It is **as strict** about
 Seed 1000000079 shows [H231](bug-H231-a-spinning-disk-taken-for-flash.md). It runs unchanged in a test of its own, which is expected to fail, and the sweep of secured seeds leaves it out.
 That is **looser** until the bug is fixed, since the checks after the failing one no longer run for that seed. This has had no independent check.
 The bug has since been fixed, and the seed is back in the sweep.
+
+## The search for a torn write in a recycled segment
+
+`a_torn_write_takes_no_old_bytes_to_quarantine…` cuts the power on 60 seeds, and demanded that one of those cuts tear the write. One more read in the seek probe moved the random choices, and none did.
+It still runs and judges those 60, and now goes on through further seeds until a write has been torn. This has had no independent check.
