@@ -119,5 +119,8 @@ pub use rpc::Credentials;
 // For the model checker and the fuzzer, which run the real filter.
 #[doc(hidden)]
 pub use read::dedup::filter as duplicate_filter;
+// For the Kafka port, which passes packs on as they are stored.
+#[doc(hidden)]
+pub use read::StoredFrame;
 pub use read::dedup::memory::ReaderMemory;
 pub use read::{Cursor, Headers, ReadOptions, Reader, Record, RecordKind, SealWatch, Split, Start, Stop};

@@ -12,7 +12,7 @@ use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use rpc::Reservation;
 
-use crate::{Context, groups, metadata, wire};
+use crate::{Context, fetch, groups, metadata, wire};
 
 /// The calls and versions that clients are told of. The ceilings stop short of topic ids.
 const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
@@ -25,6 +25,8 @@ const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     (ApiKey::InitProducerId, 0..=4),
     // The cluster, its topics, and reading.
     (ApiKey::Metadata, 0..=9),
+    (ApiKey::Fetch, 4..=12),
+    (ApiKey::ListOffsets, 1..=6),
     (ApiKey::DescribeCluster, 0..=0),
     // Groups.
     (ApiKey::FindCoordinator, 0..=4),
@@ -48,6 +50,8 @@ pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
         ApiKey::InitProducerId => call.answer(crate::produce::init_producer_id),
         // The cluster, its topics, and reading.
         ApiKey::Metadata => call.answer(metadata::handle),
+        ApiKey::Fetch => call.answer(fetch::handle),
+        ApiKey::ListOffsets => call.answer(fetch::offsets::handle),
         ApiKey::DescribeCluster => call.answer(metadata::describe_cluster),
         // Groups.
         ApiKey::FindCoordinator => call.answer(groups::find_coordinator),

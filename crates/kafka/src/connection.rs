@@ -46,6 +46,7 @@ pub async fn serve(mut stream: Stream, peer: IpAddr, permit: ConnectionPermit, b
             connection: runtime::random(),
             version: 0,
             client_id: StrBytes::new(),
+            feeds: Arc::default(),
         },
     };
     let (owe, owed) = mpsc::unbounded_channel();

@@ -6,6 +6,7 @@
 mod api;
 mod connection;
 mod errors;
+mod fetch;
 mod groups;
 mod metadata;
 mod port;
@@ -47,7 +48,7 @@ pub struct Config {
     pub root: FilePath,
     /// The largest request.
     pub request_bytes: usize,
-    /// What all requests and replies under way may hold between them.
+    /// What requests, replies and reads under way may hold between them.
     pub memory_bytes: usize,
     pub connections: rpc::Limits,
     /// A connection with no request under way is closed after this long.
@@ -67,7 +68,7 @@ impl Default for Config {
             connections: rpc::Limits { clients: 8192, ..rpc::Limits::default() },
             idle_timeout: Duration::from_secs(600),
             transfer_timeout: Duration::from_secs(60),
-            client: client::Config::default(),
+            client: client::Config { reads_ahead: 4, ..client::Config::default() },
         }
     }
 }
@@ -80,7 +81,9 @@ pub struct Broker {
     sessions: Sessions,
     groups: groups::Groups,
     producers: produce::Producers,
+    /// Half of the memory is for requests and replies, and half for what fetches read ahead.
     memory: Arc<MemoryBudget>,
+    feed_memory: Arc<MemoryBudget>,
     leaving: watch::Sender<bool>,
 }
 
@@ -102,6 +105,8 @@ pub struct Context {
     /// The version of the request, and so of its response.
     pub version: i16,
     pub client_id: StrBytes,
+    /// The reads that its connection keeps open.
+    feeds: Arc<fetch::Feeds>,
 }
 
 impl Context {

@@ -32,6 +32,7 @@ pub struct Session {
     pub client: Client,
     pub topics: Topics,
     pub token: Option<TokenId>,
+    pub feed_places: Arc<Semaphore>,
     /// It finishes when the token has expired or been revoked.
     token_watch: Option<Shared<Task>>,
 }
@@ -77,6 +78,7 @@ impl Session {
         Self {
             topics: Topics::new(client.clone(), options.config.root.clone()),
             token,
+            feed_places: Arc::new(Semaphore::new(crate::fetch::FEEDS_MAX)),
             token_watch: token.map(|_| Task::spawn(watch_token(client.clone())).shared()),
             client,
         }

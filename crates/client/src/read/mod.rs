@@ -44,6 +44,7 @@ mod seal_wait;
 mod seek;
 mod source_file;
 mod split;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod time;
@@ -76,6 +77,7 @@ pub use self::record::{Headers, Record, RecordKind};
 pub use self::seal_wait::SealWatch;
 use self::source_file::SourceFile;
 pub use self::split::Split;
+pub use self::stored::StoredFrame;
 use self::unpack::{Delivery, Unpacker};
 use crate::Error;
 
@@ -167,34 +169,42 @@ impl Reader {
     /// Waits until some frame is ready to be unpacked. Returns false at the end.
     async fn fill(&mut self) -> Result<bool, Error> {
         while self.ready.front().is_none() {
-            if let Some((lease_start, last)) = self.committed_delivery() {
-                self.provisional_deliveries.handle_committed(lease_start, last);
-                let is_unfinished = |version| self.end.leases.iter().any(|lease| lease.version == version);
-                self.last_committed.retain(|lease, _| lease.is_none_or(is_unfinished));
-                self.last_committed.insert(self.ready_lease, last);
+            if !self.take_batch().await? {
+                return Ok(false);
             }
-            self.last_returned = None;
-            self.prune_provisional_deliveries(self.pipeline.source.client.config().finalize_timeout);
-            self.pipeline.last_offsets.lock().clone_from(self.provisional_deliveries.last_offsets());
-            let RecordBatch { deliveries, lease, start, end, finality, next_number } =
-                match self.pipeline.next().await? {
-                    Step::Batch(batch) => batch,
-                    Step::End => return Ok(false),
-                    Step::Restart => {
-                        self.pruning = None;
-                        self.pipeline.start(self.cursor());
-                        continue;
-                    }
-                };
-            self.ready = Unpacker::new(deliveries);
-            self.ready_finality = finality;
-            self.ready_lease = lease;
-            self.start = start;
-            self.end = end;
-            self.end_number = next_number;
-            // A reader that takes only one batch prunes its cursor too.
-            self.finish_pruning();
         }
+        Ok(true)
+    }
+
+    /// Replaces the current batch, which has been used up, with the next. That may be empty. Returns false at the end.
+    async fn take_batch(&mut self) -> Result<bool, Error> {
+        if let Some((lease_start, last)) = self.committed_delivery() {
+            self.provisional_deliveries.handle_committed(lease_start, last);
+            let is_unfinished = |version| self.end.leases.iter().any(|lease| lease.version == version);
+            self.last_committed.retain(|lease, _| lease.is_none_or(is_unfinished));
+            self.last_committed.insert(self.ready_lease, last);
+        }
+        self.last_returned = None;
+        self.prune_provisional_deliveries(self.pipeline.source.client.config().finalize_timeout);
+        self.pipeline.last_offsets.lock().clone_from(self.provisional_deliveries.last_offsets());
+        let RecordBatch { deliveries, lease, start, end, finality, next_number } =
+            match self.pipeline.next().await? {
+                Step::Batch(batch) => batch,
+                Step::End => return Ok(false),
+                Step::Restart => {
+                    self.pruning = None;
+                    self.pipeline.start(self.cursor());
+                    return Ok(true);
+                }
+            };
+        self.ready = Unpacker::new(deliveries);
+        self.ready_finality = finality;
+        self.ready_lease = lease;
+        self.start = start;
+        self.end = end;
+        self.end_number = next_number;
+        // A reader that takes only one batch prunes its cursor too.
+        self.finish_pruning();
         Ok(true)
     }
 

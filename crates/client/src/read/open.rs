@@ -28,12 +28,8 @@ impl Client {
     }
 
     /// Like [`reader`](Self::reader), for a file that has been looked up. `path` only names it in errors.
-    pub(crate) async fn reader_of(
-        &self,
-        opened: Opened,
-        path: &str,
-        options: ReadOptions,
-    ) -> Result<Reader, Error> {
+    #[doc(hidden)]
+    pub async fn reader_of(&self, opened: Opened, path: &str, options: ReadOptions) -> Result<Reader, Error> {
         super::time::check_window(&options.from, options.to.as_ref())?;
         if options.is_numbered() {
             let source = SourceFile {

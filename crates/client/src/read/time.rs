@@ -76,11 +76,8 @@ impl Client {
         self.number_at_time_of(self.open(path, false).await?, time).await
     }
 
-    pub(crate) async fn number_at_time_of(
-        &self,
-        opened: Opened,
-        time: SystemTime,
-    ) -> Result<RecordNumber, Error> {
+    #[doc(hidden)]
+    pub async fn number_at_time_of(&self, opened: Opened, time: SystemTime) -> Result<RecordNumber, Error> {
         self.source(opened, self.config().timeout).number_at_time(time).await
     }
 }

@@ -128,6 +128,16 @@ impl Unpacked {
         (0..self.records).map(move |_| self.next_record(&mut bookmark).expect("the records were checked"))
     }
 
+    /// The encoding of just these records. Each keeps its place in the pack as its offset delta.
+    pub fn slice(&self, records: std::ops::Range<u32>) -> Bytes {
+        let mut bookmark = Bookmark::default();
+        let [start, end] = [records.start, records.end].map(|nth| {
+            while bookmark.nth < nth && self.next_record(&mut bookmark).is_some() {}
+            bookmark.position
+        });
+        self.bytes.slice(start..end)
+    }
+
     /// The record at `bookmark`, which then moves past it. `None` is the end.
     #[inline]
     pub fn next_record(&self, bookmark: &mut Bookmark) -> Option<PackedRecord<'_>> {

@@ -1,0 +1,157 @@
+//! Turning stored frames into Kafka's record batches. A pack needs only a header, so nothing is ever compressed here.
+
+use bytes::{BufMut, Bytes};
+use client::StoredFrame;
+use crc_fast::{CrcAlgorithm, Digest};
+use protocol::RecordNumber;
+use protocol::frame::{Codec, Pack};
+use protocol::pack::{self, BadPack, Compression, NewRecord, PackBuilder, Times};
+
+const HEADER_BYTES: usize = 61;
+/// A batch's length doesn't count its base offset or itself.
+const UNCOUNTED_BYTES: usize = 12;
+/// The checksum covers all that follows it.
+const CHECKSUM: std::ops::Range<usize> = 17..21;
+const MAGIC: u8 = 2;
+const LOG_APPEND_TIME: u16 = 1 << 3;
+const TRANSACTIONAL_CONTROL: u16 = 1 << 4 | 1 << 5;
+pub const NO_TIME: i64 = -1;
+/// Records that have a frame each share a batch until it has this size.
+const SHARED_BATCH_BYTES: usize = 64 << 10;
+
+pub struct Batch {
+    header: [u8; HEADER_BYTES],
+    records: Bytes,
+    /// The number after its last record's.
+    pub end: RecordNumber,
+}
+
+/// What a batch's header says.
+struct Outline {
+    /// The number of its first record, and the offset deltas that its records have.
+    first: RecordNumber,
+    deltas: std::ops::Range<u32>,
+    attributes: u16,
+    times: Times,
+}
+
+impl Batch {
+    fn new(Outline { first, deltas, attributes, times }: Outline, records: Bytes) -> Self {
+        let mut header = [0; HEADER_BYTES];
+        let mut out = &mut header[..];
+        out.put_i64(first.0 as i64 - i64::from(deltas.start));
+        out.put_u32((HEADER_BYTES - UNCOUNTED_BYTES + records.len()) as u32);
+        out.put_i32(-1); // The leader's epoch.
+        out.put_u8(MAGIC);
+        out.put_u32(0);
+        out.put_u16(attributes);
+        out.put_u32(deltas.end - 1);
+        out.put_i64(times.base_ms);
+        out.put_i64(times.max_ms);
+        out.put_bytes(0xff, 8 + 2 + 4); // The producer's id, epoch and sequence are each -1.
+        out.put_u32(deltas.len() as u32);
+        let mut checksum = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        checksum.update(&header[CHECKSUM.end..]);
+        checksum.update(&records);
+        header[CHECKSUM].copy_from_slice(&(checksum.finalize() as u32).to_be_bytes());
+        Self { header, records, end: first + deltas.len() as u64 }
+    }
+
+    /// Moves a consumer up to `end`, past numbers that name no record. It is a transaction's commit marker, which clients
+    /// hide from their users. An empty batch would do for most, but librdkafka never commits past one.
+    pub fn marker_before(end: RecordNumber) -> Self {
+        let mut builder = PackBuilder::default();
+        builder.push(&NewRecord { key: Some(&[0, 0, 0, 1]), headers: &[], value: &[0; 6] });
+        let outline = Outline::stamped(RecordNumber(end.0 - 1), 0..1, NO_TIME);
+        Self::new(Outline { attributes: TRANSACTIONAL_CONTROL, ..outline }, records_of(builder))
+    }
+
+    pub fn bytes(&self) -> usize {
+        HEADER_BYTES + self.records.len()
+    }
+
+    pub fn concat(batches: &[Self]) -> Bytes {
+        let mut out = Vec::with_capacity(batches.iter().map(Self::bytes).sum());
+        for batch in batches {
+            out.extend_from_slice(&batch.header);
+            out.extend_from_slice(&batch.records);
+        }
+        out.into()
+    }
+}
+
+impl Outline {
+    /// For uncompressed records whose time is the cluster's.
+    fn stamped(first: RecordNumber, deltas: std::ops::Range<u32>, time_ms: i64) -> Self {
+        let attributes = if time_ms == NO_TIME { 0 } else { LOG_APPEND_TIME };
+        Self { first, deltas, attributes, times: Times { base_ms: time_ms, max_ms: time_ms } }
+    }
+}
+
+/// What a consumer can be given.
+#[derive(Clone, Copy)]
+pub struct Recipient {
+    /// Where it began to read. It drops any record below this, so the batch there can be sent whole.
+    pub from: RecordNumber,
+    pub knows_zstd: bool,
+}
+
+impl Recipient {
+    /// The batches for these frames. A pack that can't be decoded is left out, as other readers leave it out.
+    pub fn convert(self, frames: Vec<StoredFrame>) -> Vec<Batch> {
+        let mut frames = frames.into_iter().peekable();
+        let mut batches = Vec::new();
+        while let Some(frame) = frames.next() {
+            match frame.pack.map(|pack| self.convert_pack(&frame, pack)) {
+                Some(Ok(batch)) => batches.push(batch),
+                Some(Err(cause)) => tracing::warn!(number = %frame.number, %cause, "a fetch skips a pack"),
+                None => {
+                    let mut builder = PackBuilder::default();
+                    builder.push(&NewRecord::of(&frame.payload));
+                    while let Some(next) = frames.next_if(|next| continues(&frame, &builder, next)) {
+                        builder.push(&NewRecord::of(&next.payload));
+                    }
+                    let outline = Outline::stamped(frame.number, 0..builder.records(), stamp_ms(&frame));
+                    batches.push(Batch::new(outline, records_of(builder)));
+                }
+            }
+        }
+        batches
+    }
+
+    fn convert_pack(self, frame: &StoredFrame, pack: Pack) -> Result<Batch, BadPack> {
+        let StoredFrame { number, wanted, payload, .. } = frame;
+        let (times, stored) = pack::split_payload(payload).ok_or(BadPack::Malformed)?;
+        let mut outline = Outline::stamped(*number, wanted.clone(), stamp_ms(frame));
+        if let Some(times) = times {
+            outline = Outline { attributes: 0, times, ..outline };
+        }
+        let may_send_all = (wanted.start == 0 || *number == self.from) && wanted.end == pack.records;
+        if !may_send_all || (pack.codec == Codec::Zstd && !self.knows_zstd) {
+            return Ok(Batch::new(outline, pack::unpack(pack, payload.clone())?.slice(wanted.clone())));
+        }
+        // A Kafka producer's batch was checked on its way in. Any other bad pack would stop each consumer for good.
+        if !pack.is_kafka {
+            pack::unpack(pack, payload.clone())?;
+        }
+        outline.attributes |= pack.codec as u16;
+        Ok(Batch::new(outline, payload.slice_ref(stored)))
+    }
+}
+
+/// Whether `next` can join the batch of unpacked records that began with `first`.
+fn continues(first: &StoredFrame, builder: &PackBuilder, next: &StoredFrame) -> bool {
+    next.pack.is_none()
+        && next.number == first.number + u64::from(builder.records())
+        && stamp_ms(next) == stamp_ms(first)
+        && builder.bytes() + next.payload.len() <= SHARED_BATCH_BYTES
+}
+
+pub fn stamp_ms(frame: &StoredFrame) -> i64 {
+    if frame.stamp_us == 0 { NO_TIME } else { (frame.stamp_us / 1000) as i64 }
+}
+
+fn records_of(builder: PackBuilder) -> Bytes {
+    let (_, payload) = builder.finish(Compression::None);
+    payload.slice_ref(pack::split_payload(&payload).expect("it was just made").1)
+}

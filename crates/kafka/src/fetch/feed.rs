@@ -1,0 +1,292 @@
+//! A read of one partition that stays open between fetches. Its task follows the file, and keeps a few batches ready.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Client, Error, FileNumbers, ReadOptions, Reader, Start};
+use kafka_protocol::ResponseError;
+use parking_lot::Mutex;
+use protocol::RecordNumber;
+use rpc::{Account, MemoryBudget, Reservation};
+use runtime::{Instant, Task};
+use tokio::sync::Notify;
+
+use super::batch::{Batch, Recipient};
+use crate::topics::Partition;
+use crate::{Context, errors};
+
+/// A feed stops reading once this much is ready.
+const READY_BYTES_MAX: usize = 2 << 20;
+/// A feed at the end of its file may have this much ready without reserving memory.
+const UNRESERVED_BYTES_MAX: usize = 64 << 10;
+/// How long a feed that is ahead of its consumer keeps its memory if other feeds are waiting for some.
+const TURN: Duration = Duration::from_secs(1);
+/// How often the end of the file is looked up, while the consumer is behind.
+const END_INTERVAL: Duration = Duration::from_secs(1);
+/// The first version of Fetch whose clients can decompress zstd.
+const ZSTD_VERSION: i16 = 10;
+
+pub struct Feed {
+    shared: Arc<Shared>,
+    _task: Task,
+}
+
+struct Shared {
+    client: Client,
+    partition: Partition,
+    recipient: Recipient,
+    memory: Arc<MemoryBudget>,
+    account: Account,
+    state: Mutex<State>,
+    /// Wakes the connection's fetch.
+    changed: Arc<Notify>,
+    /// These two wake the feed's task.
+    taken: Notify,
+    fell_behind: Notify,
+}
+
+struct State {
+    ready: VecDeque<Batch>,
+    ready_bytes: usize,
+    /// The offset that the next fetch is expected to ask for.
+    position: RecordNumber,
+    /// Every record below this is ready or taken.
+    read_to: RecordNumber,
+    start: Option<RecordNumber>,
+    /// The file is known to reach this far.
+    end: RecordNumber,
+    /// `end` is past all that was acknowledged before the feed was opened.
+    has_found_end: bool,
+    stopped: Option<Stopped>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stopped {
+    Failed(ResponseError),
+    /// It has dropped its batches to make room for other feeds, and must be opened again.
+    Evicted,
+}
+
+impl From<Error> for Stopped {
+    fn from(error: Error) -> Self {
+        Self::Failed(errors::for_topic(&error))
+    }
+}
+
+/// What a feed has for the next fetch.
+pub struct Status {
+    pub ready_bytes: usize,
+    /// It will read no more until a fetch has been answered.
+    pub is_blocked: bool,
+    /// It has nothing only because there is nothing.
+    pub is_at_end: bool,
+}
+
+pub struct Taken {
+    pub batches: Vec<Batch>,
+    pub start: Option<RecordNumber>,
+    /// Kafka's high watermark. It is withheld if a consumer might wrongly take itself to be there.
+    pub end: Option<RecordNumber>,
+}
+
+/// Kafka's log start offset. A trim of a wide file may leave some records below this, with gaps between them.
+pub fn log_start(numbers: FileNumbers) -> RecordNumber {
+    numbers.first.max(numbers.trimmed_below)
+}
+
+impl Feed {
+    /// With `is_behind` it waits for memory before it reads, as it does anyway if the catalog shows a backlog.
+    pub fn open(context: &Context, partition: Partition, from: RecordNumber, is_behind: bool) -> Self {
+        let shared = Arc::new(Shared {
+            client: context.session.client.clone(),
+            partition,
+            recipient: Recipient { from, knows_zstd: context.version >= ZSTD_VERSION },
+            memory: context.broker.feed_memory.clone(),
+            account: context.account(),
+            state: Mutex::new(State {
+                ready: VecDeque::new(),
+                ready_bytes: 0,
+                position: from,
+                read_to: from,
+                start: None,
+                end: from,
+                has_found_end: false,
+                stopped: None,
+            }),
+            changed: context.feeds.changed.clone(),
+            taken: Notify::new(),
+            fell_behind: Notify::new(),
+        });
+        Self { _task: Task::spawn(shared.clone().run(is_behind)), shared }
+    }
+
+    /// The offset from which it can answer a fetch. `None` if it has been evicted.
+    pub fn position(&self) -> Option<RecordNumber> {
+        let state = self.shared.state.lock();
+        (state.stopped != Some(Stopped::Evicted)).then_some(state.position)
+    }
+
+    pub fn status(&self) -> Status {
+        let state = self.shared.state.lock();
+        Status {
+            ready_bytes: state.ready_bytes.max(usize::from(state.position < state.read_to)),
+            is_blocked: state.stopped.is_some() || state.ready_bytes >= READY_BYTES_MAX,
+            is_at_end: state.has_found_end && state.position == state.end,
+        }
+    }
+
+    /// Takes as many whole batches as fit in `room`, or with `at_least_one` the first whatever its size.
+    pub fn take(&self, mut room: usize, at_least_one: bool) -> Result<Taken, ResponseError> {
+        let mut state = self.shared.state.lock();
+        if state.ready_bytes > UNRESERVED_BYTES_MAX {
+            self.shared.fell_behind.notify_one();
+        }
+        if let Some(first) = state.ready.front().filter(|_| at_least_one) {
+            room = room.max(first.bytes());
+        }
+        let mut batches = Vec::new();
+        while let Some(batch) = state.ready.pop_front_if(|batch| batch.bytes() <= room) {
+            room -= batch.bytes();
+            state.ready_bytes -= batch.bytes();
+            batches.push(batch);
+        }
+        if batches.is_empty() && state.ready.is_empty() {
+            if let Some(Stopped::Failed(error)) = state.stopped {
+                return Err(error);
+            }
+            batches.extend((state.position < state.read_to).then(|| Batch::marker_before(state.read_to)));
+        }
+        if let Some(last) = batches.last() {
+            state.position = last.end;
+            self.shared.taken.notify_one();
+        }
+        let end = (state.has_found_end || state.position < state.end).then_some(state.end);
+        Ok(Taken { batches, start: state.start, end })
+    }
+}
+
+/// The memory that lets a feed read ahead.
+struct Turn {
+    _memory: Reservation,
+    /// When the feed first got ahead of its consumer.
+    filled: Option<Instant>,
+}
+
+impl Shared {
+    async fn run(self: Arc<Self>, is_behind: bool) {
+        let Err(stopped) = futures::future::try_join(self.follow(is_behind), self.track_end()).await;
+        let mut state = self.state.lock();
+        if stopped == Stopped::Evicted {
+            state.ready.clear();
+            state.ready_bytes = 0;
+            state.read_to = state.position;
+        }
+        state.stopped = Some(stopped);
+        self.changed.notify_one();
+    }
+
+    /// A feed that keeps up learns of the end by reading, and asks nobody.
+    async fn track_end(&self) -> Result<Infallible, Stopped> {
+        loop {
+            match self.client.end_number_of(self.partition.opened.clone()).await {
+                Ok(end) if end < self.recipient.from => {
+                    return Err(Stopped::Failed(ResponseError::OffsetOutOfRange));
+                }
+                Ok(end) => {
+                    self.update(|state| {
+                        state.end = state.end.max(end);
+                        state.has_found_end = true;
+                    });
+                    runtime::sleep(END_INTERVAL).await;
+                    self.fell_behind.notified().await;
+                }
+                Err(error) if error.is_transient() => runtime::sleep(END_INTERVAL).await,
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    async fn follow(&self, is_behind: bool) -> Result<Infallible, Stopped> {
+        let numbers = self.client.catalog_numbers_of(self.partition.opened.clone()).await?;
+        self.update(|state| {
+            state.start = Some(log_start(numbers));
+            state.end = state.end.max(numbers.next);
+        });
+        let mut turn = None;
+        if is_behind || self.recipient.from < numbers.next {
+            turn = Some(Turn {
+                _memory: self.memory.reserve(self.account, self.turn_bytes()).await,
+                filled: None,
+            });
+        }
+        let mut reader = self.open_reader(false).await?;
+        loop {
+            let is_full = self.adjust_memory(&mut turn)?;
+            let read = tokio::select! {
+                biased;
+                read = reader.next_frames(), if !is_full => read,
+                () = self.taken.notified() => continue,
+                () = async { runtime::sleep(TURN).await }, if turn.is_some() => continue,
+            };
+            match read {
+                Ok(frames) => {
+                    let batches = self.recipient.convert(frames.ok_or(Error::Removed)?);
+                    self.push(batches, reader.next_number().expect("the read is numbered"));
+                }
+                // Kafka has no way to tell a consumer of a gap and let it go on from there.
+                Err(error @ (Error::Leapt { .. } | Error::Lost { .. } | Error::Missed { .. })) => {
+                    tracing::warn!(path = %self.partition.path, %error, "a Kafka consumer goes on past a loss");
+                    reader = self.open_reader(true).await?;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    async fn open_reader(&self, allow_repeats: bool) -> Result<Reader, Error> {
+        let from = Start::Number(self.state.lock().read_to);
+        let options =
+            ReadOptions { from, follow: true, at_least_once: true, allow_repeats, ..ReadOptions::default() };
+        self.client.reader_of(self.partition.opened.clone(), self.partition.path.as_str(), options).await
+    }
+
+    fn push(&self, batches: Vec<Batch>, read_to: RecordNumber) {
+        self.update(|state| {
+            state.ready_bytes += batches.iter().map(Batch::bytes).sum::<usize>();
+            state.ready.extend(batches);
+            state.read_to = read_to;
+            state.end = state.end.max(read_to);
+        });
+    }
+
+    fn update(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.state.lock());
+        self.changed.notify_one();
+    }
+
+    /// Takes memory if the consumer has fallen behind, and gives it back once that has caught up or its turn is over.
+    /// Returns whether the feed has all that it may have ready.
+    fn adjust_memory(&self, turn: &mut Option<Turn>) -> Result<bool, Stopped> {
+        let State { ready_bytes, read_to, end, .. } = *self.state.lock();
+        if ready_bytes <= UNRESERVED_BYTES_MAX {
+            turn.take_if(|_| read_to == end);
+            return Ok(false);
+        }
+        if turn.is_none() {
+            let memory = self.memory.try_reserve(self.account, self.turn_bytes());
+            *turn = memory.map(|memory| Turn { _memory: memory, filled: None });
+        }
+        let filled = turn.as_mut().ok_or(Stopped::Evicted)?.filled.get_or_insert_with(runtime::now);
+        if filled.elapsed() >= TURN && self.memory.should_evict(self.account.principal) {
+            return Err(Stopped::Evicted);
+        }
+        Ok(ready_bytes >= READY_BYTES_MAX)
+    }
+
+    fn turn_bytes(&self) -> usize {
+        let config = self.client.config();
+        READY_BYTES_MAX + (config.reads_ahead + 1) * config.read_bytes as usize
+    }
+}

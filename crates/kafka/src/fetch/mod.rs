@@ -1,0 +1,173 @@
+//! Fetch. A connection keeps a [`Feed`] for each partition that it reads, and a fetch waits on those.
+
+mod batch;
+mod feed;
+pub mod offsets;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+use kafka_protocol::messages::{FetchRequest, FetchResponse};
+use parking_lot::Mutex;
+use protocol::{FileId, RecordNumber};
+use runtime::Instant;
+use rustc_hash::FxHashSet;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+
+use self::batch::Batch;
+use self::feed::{Feed, Status, Taken};
+use crate::Context;
+use crate::topics::Partition;
+
+/// The most partitions that the connections of one token may be reading at once.
+pub const FEEDS_MAX: usize = 16_384;
+/// A feed that no fetch has asked for in this long is closed. Java's client leaves a partition out while it has records of it.
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a fetch waits for records that may already be stored, however short a wait it asked for. Kafka would read them
+/// from its own disk before it answered.
+const READ_WAIT: Duration = Duration::from_secs(2);
+const RESPONSE_BYTES_MAX: usize = 16 << 20;
+
+/// One connection's feeds.
+#[derive(Default)]
+pub struct Feeds {
+    by_file: Mutex<BTreeMap<FileId, Kept>>,
+    changed: Arc<Notify>,
+}
+
+struct Kept {
+    feed: Feed,
+    used: Instant,
+    _place: OwnedSemaphorePermit,
+}
+
+/// What a fetch asks of one partition.
+struct Wanted {
+    partition: Partition,
+    offset: RecordNumber,
+}
+
+pub async fn handle(context: Context, request: FetchRequest) -> FetchResponse {
+    // No fetch session is ever begun, so every request names all its partitions.
+    if request.session_id != 0 {
+        return FetchResponse::default().with_error_code(ResponseError::FetchSessionIdNotFound.code());
+    }
+    let began = runtime::now();
+    let wanted = resolve(&context, &request).await;
+    loop {
+        let statuses = wanted.iter().map(|wanted| context.feeds.status(&context, wanted.as_ref().ok()?));
+        let deadline = began + longest_wait(statuses, &request);
+        if runtime::now() >= deadline {
+            break;
+        }
+        tokio::select! {
+            biased;
+            () = context.broker.until_leaving() => break,
+            _ = runtime::timeout_at(deadline, context.feeds.changed.notified()) => {}
+        }
+    }
+    // A client that has yet to take its earlier responses waits here.
+    drop(context.broker.memory.reserve(context.account(), 1).await);
+    let response = respond(&context, request, wanted);
+    context.feeds.by_file.lock().retain(|_, kept| began - kept.used < UNUSED_TIMEOUT);
+    response
+}
+
+async fn resolve(context: &Context, request: &FetchRequest) -> Vec<Result<Wanted, ResponseError>> {
+    let mut all = Vec::new();
+    let mut files = FxHashSet::default();
+    for topic in &request.topics {
+        for asked in &topic.partitions {
+            let found = context.session.topics.partition(&topic.topic, asked.partition).await;
+            all.push(found.and_then(|partition| {
+                let offset =
+                    u64::try_from(asked.fetch_offset).map_err(|_| ResponseError::OffsetOutOfRange)?;
+                let is_new = files.insert(partition.opened.file);
+                is_new
+                    .then_some(Wanted { partition, offset: RecordNumber(offset) })
+                    .ok_or(ResponseError::InvalidRequest)
+            }));
+        }
+    }
+    all
+}
+
+/// How long after its arrival a fetch is answered, unless its feeds change. `None` stands for a partition with an error.
+fn longest_wait(statuses: impl Iterator<Item = Option<Status>>, request: &FetchRequest) -> Duration {
+    let statuses: Vec<_> = statuses.collect();
+    let feeds = || statuses.iter().flatten();
+    let ready_bytes: usize = feeds().map(|status| status.ready_bytes).sum();
+    let is_blocked = feeds().any(|status| status.is_blocked);
+    let has_error = feeds().count() < statuses.len();
+    let is_due = is_blocked || has_error || ready_bytes >= size(request.min_bytes);
+    let wait = if is_due { Duration::ZERO } else { Duration::from_millis(size(request.max_wait_ms) as u64) };
+    let is_reading = ready_bytes == 0 && !is_blocked && feeds().any(|status| !status.is_at_end);
+    if is_reading { wait.max(READ_WAIT) } else { wait }
+}
+
+fn respond(
+    context: &Context,
+    request: FetchRequest,
+    wanted: Vec<Result<Wanted, ResponseError>>,
+) -> FetchResponse {
+    let room = size(request.max_bytes).min(RESPONSE_BYTES_MAX);
+    let mut wanted = wanted.into_iter();
+    let mut bytes = 0;
+    let mut response = FetchResponse::default();
+    for topic in request.topics {
+        let mut answers = FetchableTopicResponse::default().with_topic(topic.topic);
+        for (asked, wanted) in topic.partitions.iter().zip(&mut wanted) {
+            let room = room.saturating_sub(bytes).min(size(asked.partition_max_bytes));
+            let answer = describe(wanted.and_then(|wanted| context.feeds.take(&wanted, room, bytes == 0)));
+            bytes += answer.records.as_ref().map_or(0, Bytes::len);
+            answers.partitions.push(answer.with_partition_index(asked.partition));
+        }
+        response.responses.push(answers);
+    }
+    response
+}
+
+fn describe(taken: Result<Taken, ResponseError>) -> PartitionData {
+    let offset = |number: Option<RecordNumber>| number.map_or(-1, |number| number.0 as i64);
+    match taken {
+        Ok(Taken { batches, start, end }) => PartitionData::default()
+            .with_high_watermark(offset(end))
+            .with_last_stable_offset(offset(end))
+            .with_log_start_offset(offset(start))
+            .with_records(Some(Batch::concat(&batches))),
+        Err(error) => PartitionData::default().with_error_code(error.code()).with_high_watermark(-1),
+    }
+}
+
+fn size(given: i32) -> usize {
+    given.max(0) as usize
+}
+
+impl Feeds {
+    /// Opens the feed, unless it is open at that offset. `None` if too many are open.
+    fn status(&self, context: &Context, Wanted { partition, offset }: &Wanted) -> Option<Status> {
+        let mut by_file = self.by_file.lock();
+        let file = partition.opened.file;
+        let position = by_file.get(&file).map(|kept| kept.feed.position());
+        if position != Some(Some(*offset)) {
+            by_file.remove(&file);
+            let place = context.session.feed_places.clone().try_acquire_owned().ok()?;
+            let feed = Feed::open(context, partition.clone(), *offset, position == Some(None));
+            by_file.insert(file, Kept { feed, used: Instant::BOOT, _place: place });
+        }
+        let kept = by_file.get_mut(&file)?;
+        kept.used = runtime::now();
+        Some(kept.feed.status())
+    }
+
+    fn take(&self, wanted: &Wanted, room: usize, at_least_one: bool) -> Result<Taken, ResponseError> {
+        let mut by_file = self.by_file.lock();
+        let file = wanted.partition.opened.file;
+        let taken = by_file.get(&file).ok_or(ResponseError::PolicyViolation)?.feed.take(room, at_least_one);
+        taken.inspect_err(|_| drop(by_file.remove(&file)))
+    }
+}

@@ -1,0 +1,122 @@
+//! ListOffsets: a partition's start, its end, and its first record at or after a time.
+
+use std::time::{Duration, SystemTime};
+
+use client::{Client, Error, ReadOptions, Start, StoredFrame};
+use futures::StreamExt;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::list_offsets_response::{
+    ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
+};
+use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
+use protocol::{RecordNumber, pack};
+
+use super::batch::{NO_TIME, stamp_ms};
+use super::feed::log_start;
+use crate::topics::{LOOK_UPS_MAX, Partition};
+use crate::{Context, errors};
+
+const LATEST: i64 = -1;
+const EARLIEST: i64 = -2;
+/// How far ahead of the cluster's clock a record's time may be, for a search of a large partition to find it.
+const CLOCK_SLACK: Duration = Duration::from_secs(3);
+/// A partition of up to this size is searched from its start, which is right whatever times its records have.
+const SMALL_PARTITION_BYTES: u64 = 16 << 20;
+/// After this long a search answers with the record that it has reached, so that a consumer starts early and misses nothing.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A record's number and time.
+type Found = Option<(RecordNumber, i64)>;
+
+pub async fn handle(context: Context, request: ListOffsetsRequest) -> ListOffsetsResponse {
+    let mut questions = Vec::new();
+    for topic in &request.topics {
+        questions
+            .extend(topic.partitions.iter().map(|it| (topic.name.clone(), it.partition_index, it.timestamp)));
+    }
+    let answers =
+        futures::stream::iter(questions).map(|(name, index, time)| answer(&context, name, index, time));
+    let mut answers = answers.buffered(LOOK_UPS_MAX).collect::<Vec<_>>().await.into_iter();
+    let topics = request.topics.into_iter().map(|topic| {
+        let partitions = answers.by_ref().take(topic.partitions.len()).collect();
+        ListOffsetsTopicResponse::default().with_name(topic.name).with_partitions(partitions)
+    });
+    ListOffsetsResponse::default().with_topics(topics.collect())
+}
+
+async fn answer(
+    context: &Context,
+    name: TopicName,
+    index: i32,
+    time_ms: i64,
+) -> ListOffsetsPartitionResponse {
+    let answer = ListOffsetsPartitionResponse::default().with_partition_index(index);
+    match find(context, &name, index, time_ms).await {
+        Ok(Some((number, time_ms))) => answer.with_offset(number.0 as i64).with_timestamp(time_ms),
+        Ok(None) => answer,
+        Err(error) => answer.with_error_code(error.code()),
+    }
+}
+
+async fn find(context: &Context, name: &str, index: i32, time_ms: i64) -> Result<Found, ResponseError> {
+    let client = &context.session.client;
+    let partition = context.session.topics.partition(name, index).await?;
+    let untimed = |number| Some((number, NO_TIME));
+    let found = match time_ms {
+        LATEST => client.end_number_of(partition.opened).await.map(untimed),
+        EARLIEST => client.catalog_numbers_of(partition.opened).await.map(log_start).map(untimed),
+        ..0 => return Err(ResponseError::UnsupportedVersion),
+        _ => {
+            let read_ahead_bytes = client.config().reads_ahead * client.config().read_bytes as usize;
+            let _memory = context.broker.feed_memory.reserve(context.account(), read_ahead_bytes).await;
+            Box::pin(search(client, &partition, time_ms)).await
+        }
+    };
+    found.map_err(|error| errors::for_topic(&error))
+}
+
+/// Only the cluster's stamps are indexed. A record is stamped after its producer has made it, so the search reads on from
+/// the first stamp at that time.
+async fn search(
+    client: &Client,
+    Partition { path, opened }: &Partition,
+    time_ms: i64,
+) -> Result<Found, Error> {
+    let began = runtime::now();
+    let time = (SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms as u64)).min(runtime::wall_time());
+    let by_stamp =
+        client.number_at_time_of(opened.clone(), (time - CLOCK_SLACK).max(SystemTime::UNIX_EPOCH)).await?;
+    let start = log_start(client.catalog_numbers_of(opened.clone()).await?);
+    let is_small =
+        client.stat(path.as_str()).await?.file.is_some_and(|it| it.stored_bytes() <= SMALL_PARTITION_BYTES);
+    let options = ReadOptions {
+        from: Start::Number(if is_small { start } else { start.max(by_stamp) }),
+        allow_repeats: true,
+        skip_trimmed_below: RecordNumber(u64::MAX),
+        ..ReadOptions::default()
+    };
+    let mut reader = client.reader_of(opened.clone(), path.as_str(), options).await?;
+    while let Some(frames) = reader.next_frames().await? {
+        let is_late = began.elapsed() >= SEARCH_TIMEOUT;
+        for frame in frames {
+            // A record from before the cluster stamped them has only its chunk's time.
+            let takes_any = is_late || (frame.stamp_us == 0 && frame.number >= by_stamp);
+            if let Some(found) = first_since(&frame, if takes_any { i64::MIN } else { time_ms }) {
+                return Ok(Some(found));
+            }
+        }
+    }
+    Ok(None)
+}
+
+fn first_since(frame: &StoredFrame, since_ms: i64) -> Found {
+    let Some(times) = frame.pack.and_then(|_| pack::split_payload(&frame.payload)?.0) else {
+        return Some((frame.number, stamp_ms(frame))).filter(|(_, time_ms)| *time_ms >= since_ms);
+    };
+    let unpacked =
+        pack::unpack(frame.pack.filter(|_| times.max_ms >= since_ms)?, frame.payload.clone()).ok()?;
+    let wanted = unpacked.records().skip(frame.wanted.start as usize).take(frame.wanted.len());
+    wanted
+        .zip(0..)
+        .find_map(|(record, nth)| Some((frame.number + nth, record.time_ms.filter(|it| *it >= since_ms)?)))
+}
