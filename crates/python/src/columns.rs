@@ -2,7 +2,7 @@
 
 use std::iter;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use arrow_array::builder::{BinaryBuilder, ListBuilder, StringBuilder, StructBuilder};
 use arrow_array::{
@@ -15,7 +15,7 @@ use client::{Error, Record};
 type Build = fn(&[Record], &str) -> ArrayRef;
 
 /// Each column's name, whether it may be null, and how it is made from some records and their file's path.
-const COLUMNS: [(&str, bool, Build); 9] = [
+const COLUMNS: [(&str, bool, Build); 10] = [
     ("offset", false, |records, _| integers(records, |it| it.offset.0)),
     ("writer", false, |records, _| integers(records, |it| it.writer.0)),
     ("seq", false, |records, _| integers(records, |it| it.sequence.0)),
@@ -23,7 +23,8 @@ const COLUMNS: [(&str, bool, Build); 9] = [
     ("number", true, |records, _| {
         Arc::new(UInt64Array::from_iter(records.iter().map(|it| Some(it.number?.0))))
     }),
-    ("time", true, |records, _| times(records)),
+    ("time", true, |records, _| times(records, |it| it.time)),
+    ("stamp", true, |records, _| times(records, |it| it.stamp)),
     ("key", true, |records, _| Arc::new(BinaryArray::from_iter(records.iter().map(|it| it.key.as_deref())))),
     ("headers", false, |records, _| headers(records)),
     ("path", false, |records, path| {
@@ -67,8 +68,8 @@ fn data(records: &[Record]) -> ArrayRef {
     Arc::new(data.finish())
 }
 
-fn times(records: &[Record]) -> ArrayRef {
-    let micros = |record: &Record| Some(record.time?.duration_since(UNIX_EPOCH).ok()?.as_micros() as i64);
+fn times(records: &[Record], field: impl Fn(&Record) -> Option<SystemTime>) -> ArrayRef {
+    let micros = |record: &Record| Some(field(record)?.duration_since(UNIX_EPOCH).ok()?.as_micros() as i64);
     Arc::new(TimestampMicrosecondArray::from_iter(records.iter().map(micros)).with_timezone("UTC"))
 }
 

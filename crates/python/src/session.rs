@@ -149,9 +149,9 @@ impl Session {
         arguments: ReadArguments,
         target_bytes: u64,
     ) -> PyResult<Vec<String>> {
-        let ReadOptions { from, to, .. } = arguments.into_options(self.timeout).map_err(raise)?;
+        let options = arguments.into_options(self.timeout).map_err(raise)?;
         let splits =
-            self.run(py, async |client| client.splits_by_number(path, from, to, target_bytes).await)?;
+            self.run(py, async |client| client.splits_of_numbered_read(path, &options, target_bytes).await)?;
         Ok(splits.iter().map(split_text).collect())
     }
 
@@ -163,6 +163,10 @@ impl Session {
         self.run(py, async |client| {
             client.numbers(path).await.map(|numbers| (numbers.start.0, numbers.end.0))
         })
+    }
+
+    fn number_at(&self, py: Python<'_>, path: &str, time: &str) -> PyResult<u64> {
+        self.run(py, async |client| Ok(client.number_at_time(path, client::parse_time(time)?).await?.0))
     }
 
     fn read_split(&self, py: Python<'_>, split: &str) -> PyResult<Reader> {
@@ -305,6 +309,8 @@ struct ReadArguments {
     #[pyo3(default)]
     to_number: Option<u64>,
     #[pyo3(default)]
+    skip_trimmed_below: u64,
+    #[pyo3(default)]
     since: Option<String>,
     #[pyo3(default)]
     until: Option<String>,
@@ -328,6 +334,7 @@ impl ReadArguments {
             offset_order,
             from_number,
             to_number,
+            skip_trimmed_below,
             since,
             until,
             number_order,
@@ -360,6 +367,7 @@ impl ReadArguments {
             frames,
             allow_repeats,
             give_up_after,
+            skip_trimmed_below: RecordNumber(skip_trimmed_below),
             ..usual
         })
     }
@@ -399,6 +407,7 @@ fn fields(py: Python<'_>, entry: Entry) -> PyResult<Bound<'_, PyDict>> {
         fields.set_item("records", file.records)?;
         fields.set_item("first_number", file.numbers.map(|numbers| numbers.first.0))?;
         fields.set_item("next_number", file.numbers.map(|numbers| numbers.next.0))?;
+        fields.set_item("_trimmed_below", file.numbers.map_or(0, |numbers| numbers.trimmed_below.0))?;
         fields.set_item("size", file.payload_bytes)?;
     }
     Ok(fields)

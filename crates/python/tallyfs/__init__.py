@@ -157,6 +157,10 @@ class FileSystem:
         """The numbers of a file's records, from the lowest that hasn't been trimmed to the last that was acknowledged."""
         return range(*self._session.numbers(path))
 
+    def number_at(self, path: str, time: Time) -> int:
+        """The lowest number of any record that the cluster took from `time` on, or the file's next number if there is none."""
+        return self._session.number_at(path, as_text("time", time))
+
     def splits(
         self,
         path: str,
@@ -207,7 +211,7 @@ class FileSystem:
 
         With a `cursor` it covers only what follows that, and the scan's own `cursor` is where the next should begin.
         Its `columns` are `offset`, `writer` and `seq` (uint64) and `data` (binary), and `number` if it is by numbers. It
-        can also have `time`, `key`, `headers` and `path`. The other arguments are as for `read`.
+        can also have `time`, `stamp`, `key`, `headers` and `path`. The other arguments are as for `read`.
         """
         fs = self.at_snapshot(snapshot)
         numbers, times = _numbers(from_number, to_number), window(since, until)
@@ -356,6 +360,10 @@ class Split:
             fields["path"], numbers.get("start"), numbers.get("end"),
         )  # fmt: skip
 
+    @property
+    def _file(self) -> int:
+        return int(json.loads(self._json)["file"])
+
     def _text(self, allow_repeats: bool) -> str:
         return json.dumps({**json.loads(self._json), "allow_repeats": True}) if allow_repeats else self._json
 
@@ -398,6 +406,7 @@ class Entry:
     """The number of its first stored record. Like `next_number`, it is None until the cluster's upgrade is finalized."""
     next_number: int | None = None
     """The first number that it has yet to give."""
+    _trimmed_below: int = field(default=0, repr=False)
 
     @property
     def stop(self) -> int:

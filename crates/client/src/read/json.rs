@@ -10,7 +10,7 @@ impl Record {
     /// Adds the record to `out` as `tallyfs cat --format json` prints it, with its newline. A field that the record lacks is
     /// left out, and so is its kind unless `shows_kind` is set.
     pub fn write_json(&self, shows_kind: bool, out: &mut Vec<u8>) {
-        let Self { offset, writer, sequence, data, kind, number, time, key, headers } = self;
+        let Self { offset, writer, sequence, data, kind, number, stamp: _, time, key, headers } = self;
         _ = write!(out, r#"{{"offset":{offset},"writer":"{writer}","seq":{sequence},"#);
         if shows_kind {
             _ = write!(out, r#""kind":"{}","#, kind.name());

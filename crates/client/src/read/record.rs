@@ -25,6 +25,8 @@ pub struct Record {
     pub number: Option<RecordNumber>,
     /// When the cluster took it. That of a resent record may be rounded down to a second. A record has none if it was
     /// appended before the cluster was upgraded to 0.2.
+    pub stamp: Option<SystemTime>,
+    /// The time that its producer gave it, as Kafka's do, or else its [`stamp`](Self::stamp).
     pub time: Option<SystemTime>,
     /// The key that it was appended with.
     pub key: Option<Bytes>,

@@ -132,9 +132,21 @@ impl Client {
         to: Option<Stop>,
         target_bytes: u64,
     ) -> Result<Vec<Split>, Error> {
-        check_window(&from, to.as_ref())?;
-        let options = &ReadOptions { from, to, ..ReadOptions::default() };
-        let paths = if options.is_numbered() { vec![path.to_owned()] } else { self.files_at(path).await? };
+        self.splits_of_numbered_read(path, &ReadOptions { from, to, ..ReadOptions::default() }, target_bytes)
+            .await
+    }
+
+    /// Like [`splits_by_number`](Self::splits_by_number), for a read that may also pass trimmed numbers.
+    #[doc(hidden)]
+    pub async fn splits_of_numbered_read(
+        &self,
+        path: &str,
+        options: &ReadOptions,
+        target_bytes: u64,
+    ) -> Result<Vec<Split>, Error> {
+        check_window(&options.from, options.to.as_ref())?;
+        let is_bounded_by_numbers = ReadOptions { number_order: false, ..options.clone() }.is_numbered();
+        let paths = if is_bounded_by_numbers { vec![path.to_owned()] } else { self.files_at(path).await? };
         let split = |opened: Opened, path: String| async move {
             let source = self.source(opened.clone(), self.config().timeout);
             let parts = source.numbered_parts(&path, options.clone(), target_bytes).await?;

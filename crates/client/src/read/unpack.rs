@@ -87,6 +87,7 @@ impl Unpacker {
     #[inline]
     fn read_record(&mut self) -> Result<Record, Error> {
         let Delivery { frame, kind, .. } = self.deliveries.front_mut().expect("there is a next record");
+        let stamp = (frame.header.stamp_us > 0).then(|| time_at(frame.header.stamp_us));
         let mut record = Record {
             offset: frame.offset,
             writer: frame.header.writer,
@@ -94,7 +95,8 @@ impl Unpacker {
             data: Bytes::new(),
             kind: *kind,
             number: frame.number,
-            time: (frame.header.stamp_us > 0).then(|| time_at(frame.header.stamp_us)),
+            stamp,
+            time: stamp,
             key: None,
             headers: Headers::default(),
         };

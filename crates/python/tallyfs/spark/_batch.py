@@ -1,0 +1,37 @@
+"""Reading what a file or a directory holds now, or a window of it."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from pyspark.sql.datasource import DataSourceReader, InputPartition
+from pyspark.sql.types import StructType
+
+from ._columns import read_partition
+from ._options import Options
+
+
+class BatchReader(DataSourceReader):
+    """It must not have `pushFilters`. Spark keeps the partitions that a filter has pruned, and gives them to a later query of
+    the same data frame that has no filter, which would then miss records.
+    """
+
+    def __init__(self, options: Options, schema: StructType) -> None:
+        options.refuse("a batch read", "allow_gaps", "batch_bytes")
+        self.options = options
+        self.schema = schema
+        self.fs = options.connect()
+
+    def partitions(self) -> list[InputPartition]:
+        splits = self.fs.splits(
+            self.options.path,
+            self.options.split_bytes,
+            since=self.options.since,
+            until=self.options.until,
+            from_number=self.options.from_number,
+            to_number=self.options.to_number,
+            number_order="number" in self.schema.names,
+        )
+        return [InputPartition(split) for split in splits]
+
+    def read(self, partition: InputPartition | None) -> Iterator[Any]:
+        return read_partition(self.fs, partition, self.schema, self.options.allow_repeats)
