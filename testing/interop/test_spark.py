@@ -122,7 +122,7 @@ def check_streams(cluster, fs, follow):
     assert follow("/stream", "whole") == follow("/stream", "late", since=since) == [[3000, 3001]]
 
     fill(fs, "/stream/renamed", range(3002, 7000))
-    cluster.run("trim", "/stream/renamed", "--before", str(5 << 20))
+    cluster.run("trim", "/stream/renamed", "--before", str(5 << 20), "--yes")
     with pytest.raises(PySparkException, match="was trimmed .* allow_gaps"):
         follow("/stream", "whole")
     assert follow("/stream", "whole", allow_gaps=True) == [keys(fs.read("/stream/renamed"))]

@@ -39,6 +39,12 @@ pub enum Benchmark {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         options: Vec<String>,
     },
+    /// Time Spark on a file, and on the same records in local Parquet
+    #[command(disable_help_flag = true)]
+    Spark {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        options: Vec<String>,
+    },
     /// Repair after the loss of a rack, and retention over a long run
     Repair(repair::Options),
     /// The same workloads on Kafka, BookKeeper or HDFS. Needs a JDK and Maven
@@ -66,13 +72,9 @@ impl Benchmark {
             Self::Peer { options } => cmd!(sh, "testing/peers/run {options...}").quiet().run()?,
             Self::Edges { options } => {
                 cmd!(sh, "cargo build --release --locked --package tallyfs --example plain").run()?;
-                let binary = workspace.build_release("tallyfs")?;
-                install::python_packages(workspace, install::INTEROP_REQUIREMENTS)?;
-                install::wheel(workspace, "release").run()?;
-                cmd!(sh, "python testing/interop/costs.py {options...}")
-                    .env("TALLYFS_BINARY", binary)
-                    .run()?;
+                run_python(workspace, "testing/interop/costs.py", &options)?;
             }
+            Self::Spark { options } => run_python(workspace, "testing/interop/spark_costs.py", &options)?,
         }
         Ok(())
     }
@@ -156,4 +158,12 @@ fn sync_file_system(dir: &Path) -> Result<()> {
 /// The JSON on the last line of a benchmark's output.
 fn last_line(stdout: &str) -> Result<Value> {
     Ok(serde_json::from_str(stdout.lines().last().context("it printed nothing")?)?)
+}
+
+/// Runs a script that needs optimized builds of the command and of the Python package.
+fn run_python(workspace: &Workspace, script: &str, options: &[String]) -> Result<()> {
+    let binary = workspace.build_release("tallyfs")?;
+    install::python_packages(workspace, install::INTEROP_REQUIREMENTS)?;
+    install::wheel(workspace, "release").run()?;
+    Ok(cmd!(workspace.sh, "python {script} {options...}").env("TALLYFS_BINARY", binary).run()?)
 }
