@@ -42,6 +42,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Only {{ $value | humanizePercentage }} of the cluster's space is free"}
+      - alert: TallyfsQuotaNearlyUsed
+        expr: max(tallyfs_directory_used_bytes / tallyfs_directory_quota_bytes or tallyfs_token_byte_quota_used_ratio) > 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A directory or a token has used {{ $value | humanizePercentage }} of its quota on bytes"}
       - alert: TallyfsFileShortOfIndices
         expr: max(max_over_time(tallyfs_files_short_of_indices[1d])) > 0
         for: 5m

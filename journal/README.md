@@ -38,6 +38,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Reading a wide file](wide-readers.md): a head in offset order, and a scan for each concurrent lease below it.
 - [A model of one order for every file](one-order-model.md): twelve rules for positions and watermarks, which were never built, and what broke in them.
 - [Numbering records](numbering-records.md): the catalog counts what primaries already report, and leaps where it can't know.
+- [A source for Spark](spark.md): streams go by numbers, and pruning by filters gave wrong answers.
 - [Snapshots](snapshots.md): each pinned file has an id of its own, so readers need nothing new.
 
 ## Appending and reading
@@ -46,6 +47,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Writers on a wide file](wide-writers.md): each picks its own lease, a shipper keeps its writer, and retention keeps the newest.
 - [Binding a writer id to its token](binding-writer-ids.md): a keyed hash at the primary, with no state.
 - [Limiting look-backs](limiting-look-backs.md): a writer's pointer is only a hint, and a cursor carries what following it has cost.
+- [Sizes of directories, and quotas on bytes](quotas-on-bytes.md): derived totals, the trash by path, and a capacity that no fault lowers.
 - [Limiting the catalog](limiting-the-catalog.md): paths after a move, and quotas on names and leases.
 - [The cost of a request](cost-of-a-request.md): indexes in place of walks, and bounds on what a limit on width can cost.
 - [Replica files](replica-files.md): one plain file for each, with its version in its name.
@@ -372,9 +374,9 @@ Each bug has a file that says how it showed, what caused it, how it was fixed, w
 | [X5](bug-X05-tails-exhaust-a-gateway.md) | Fixed | One token's tails exhausted a gateway's memory |
 | [X6](bug-X06-sessions-by-token-id.md) | Fixed | A gateway without credentials gave a token's session to anyone who knew its id |
 | [X7](bug-X07-removed-coordinator-takes-tokens.md) | Fixed | A removed coordinator still served a revoked token |
-| [X8](bug-X08-a-token-fills-the-disks.md) | **Open** | One token can fill every disk |
+| [X8](bug-X08-a-token-fills-the-disks.md) | Fixed | One token can fill every disk |
 | [X9](bug-X09-floods-keep-new-connections-out.md) | Fixed | A flood from a node's own address, or from thousands, keeps its new connections out |
 | [X10](bug-X10-a-flood-of-challenges.md) | **Partly open** | A sustained flood of new connections still delays nodes' and operators' own |
 | [X11](bug-X11-backward-numbers.md) | **Partly open** | A writer that numbers its records backwards can stop readers |
 | [X14](bug-X14-member-list-for-a-revoked-token.md) | Fixed | A removed coordinator listed the members for a revoked token |
-| [X26](bug-X26-a-token-uses-up-a-files-indices.md) | **Open** | One token can use up the chunk indices of a file that it shares |
+| [X26](bug-X26-a-token-uses-up-a-files-indices.md) | Fixed | One token can use up the chunk indices of a file that it shares |

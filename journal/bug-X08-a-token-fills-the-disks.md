@@ -1,4 +1,4 @@
-# X8: One token can fill every disk (open)
+# X8: One token can fill every disk
 
 ## How it showed
 
@@ -10,16 +10,16 @@ Quotas count names, leases and chunks, and not bytes. SECURITY.md counts denying
 
 ## Fix
 
-It needs a quota on bytes, which is a new feature, and has not been built.
+[A quota on bytes](quotas-on-bytes.md) limits each token of a new cluster to half of its capacity.
 
 ## Test
 
 ```sh
-cargo test --workspace --test ended_tokens leaves_room
+cargo test --workspace --test stories leaves_room
 ```
 
-It is marked as expected to fail.
+It was marked as expected to fail, and now passes unchanged.
 
 ## Cost
 
-A full cluster loses nothing, and serves reads. The remedy is to revoke the token and purge its files.
+A cluster that does all its work under one token must raise that quota before it is half full. An upgraded cluster has no limit until its operator sets one.

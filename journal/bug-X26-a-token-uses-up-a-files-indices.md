@@ -1,4 +1,4 @@
-# X26: One token can use up the chunk indices of a file that it shares (open)
+# X26: One token can use up the chunk indices of a file that it shares
 
 ## How it showed
 
@@ -12,19 +12,17 @@ A file has 2^32 chunk indices. A range is never given out again, since a lease m
 
 ## Fix
 
-None was built, though one is possible. Wider indices would change every offset, cursor and frame. A quota on the indices that a token leaves empty needs a new ledger in the coordinators' format.
-Shorter ranges would delay it, but make a busy file's leases be handed over more often.
+Once a file has used 2^28 indices, the catalog limits each concurrent lease to four chunks, and four more for each whole chunk that its predecessors stored. Two empty moves a second then take 16 years to use up the rest.
+To go faster, a token has to store a quarter of the offsets that it wastes, which is about what an honest writer does.
+
+These options lost:
+
+- Wider indices would change every offset, cursor and frame.
+- A ledger of the indices that each token leaves empty has to know whose fault a move was. A token can also cause one by filling the primary's table of writers, where no request names it.
+- Short ranges from the start would have every wide file's new leases handed over several times while their load grew, and run out during elections. With the threshold, only a file that has been attacked, or has taken some petabytes, pays that.
 
 ## Test
 
-    cargo test --workspace --test catalog keeps_moving_a_files_lease
+    cargo test --workspace --test coordinator keeps_moving_a_files_lease
 
-It is marked as expected to fail. It runs on the catalog alone, with longer ranges than a leader gives.
-
-## Cost
-
-None.
-
-## What is left
-
-All of it. Nothing is lost, the file can still be read, and [an alert](../docs/guide/operations.md#tallyfsfileshortofindices) comes at half way.
+It was marked as expected to fail, and now passes unchanged. It runs on the catalog alone, with longer ranges than a leader gives. No test runs real writers on a rationed file.

@@ -139,10 +139,11 @@ impl Catalog {
             Some(_) => self.kafka_writers.handle_recorded(file, index, self.head.uptime),
             None => self.kafka_writers.handle_dropped(file, index),
         }
+        self.sizes.mark_stale(file);
         let owner = self.ledgers.names.owner(&file);
         self.ledgers.chunks.resize(owner, before.is_some().into(), after.is_some().into());
         if index < self.end_of_held_chunks(file) {
-            self.pins.count_held_chunks(file, i64::from(after.is_some()) - i64::from(before.is_some()));
+            self.pins.count_held_chunk(file, before, after);
         } else {
             self.count_in_totals(file, index, before, after);
         }
@@ -151,7 +152,8 @@ impl Catalog {
     /// Takes a row that is being trimmed out of its file's totals, and leaves it in the table for the file's snapshots (T13).
     pub(super) fn hold_row(&mut self, file: FileId, row: &Row) {
         self.count_in_totals(file, row.index, Some(row.digest()), None);
-        self.pins.count_held_chunks(file, 1);
+        self.pins.count_held_chunk(file, None, Some(row.digest()));
+        self.sizes.mark_stale(file);
     }
 
     fn count_in_totals(

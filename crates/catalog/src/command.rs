@@ -15,7 +15,7 @@ use protocol::messages::consumers::{ChangeConsumer, ConsumerState};
 use protocol::messages::heartbeat::{Progress, Register, Stamp};
 use protocol::messages::namespace::{Creation, Remove, Rename};
 use protocol::messages::producers::{ProducerEpoch, RegisterProducer};
-use protocol::messages::quotas::SetQuota;
+use protocol::messages::quotas::{SetByteQuota, SetQuota};
 use protocol::messages::recovery::{ForgetUnknown, Resume};
 use protocol::messages::tokens::CreateToken;
 use protocol::messages::width::SetWidth;
@@ -171,6 +171,9 @@ pub enum Command {
     Group(Added<1>, Vec<(Option<TokenId>, Command)>),
     /// Remembers the latest batches of the Kafka producers in some of a file's chunks (K4).
     FoldKafkaBatches(Added<1>, super::Fold),
+    SetByteQuota(SetByteQuota),
+    /// Records how much the disks could hold in three copies, for the quotas that are a percentage of that.
+    SetCapacity(Added<1>, u64),
 }
 
 impl Command {
@@ -271,6 +274,7 @@ impl Catalog {
         self.note_time_of_day();
         self.follow_changed_files();
         self.number_changed_files();
+        self.count_stale_sizes();
         self.leases.finish_entry();
         let own_changes = std::mem::replace(&mut self.changes, earlier_changes);
         self.changes.extend(own_changes);
@@ -340,6 +344,8 @@ impl Catalog {
             }
             Command::SetWidth(SetWidth { path, limits }) => self.set_width(&path, limits)?,
             Command::SetQuota(request) => self.ledgers.set_quota(&request),
+            Command::SetByteQuota(request) => self.set_byte_quota(request)?,
+            Command::SetCapacity(_, bytes) => self.set_capacity(bytes),
             Command::Once { nonce, seen, command } => {
                 let execute = |catalog: &mut Self, command| catalog.execute(command, previous);
                 return self.apply_once(nonce, |catalog| catalog.apply_over(seen, *command?, execute));

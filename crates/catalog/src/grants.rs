@@ -1,5 +1,6 @@
 //! Granting leases, each with a range of chunks of its own (S1, W1).
 
+use protocol::level::Feature;
 use protocol::messages::width::MAX_WIDTH;
 use protocol::{
     ChunkDigest, ChunkIndex, ConcurrentLease, FileId, Incarnation, Lease, LeaseId, LogPosition, Refusal,
@@ -13,6 +14,12 @@ use super::{Catalog, DiskNumber, DiskState, File, Grant, LeaseTerms, Stage, Succ
 
 /// A file gets no lease past this version or chunk index, so that sealing its last leases can't overflow either.
 pub(super) const GRANT_COUNTER_MAX: u32 = u32::MAX - (1 << 20);
+
+/// What a concurrent lease leaves of its range is lost, and a writer can have leases moved without storing anything. So once
+/// a file has used a sixteenth of its indices, each range is in proportion to what the leases before it stored.
+const RATIONED_FROM_INDEX: u32 = 1 << 28;
+/// A lease is handed over with half of its range left, so under a steady load each range can be twice the last.
+const RANGE_PER_STORED_CHUNK: u32 = 4;
 
 /// A heartbeat's reply may list all of a server's leases, and must fit in one message.
 pub const MAX_LEASES_PER_SERVER: usize = 50_000;
@@ -72,6 +79,8 @@ impl Catalog {
             return Err(Refusal::Unavailable(format!("the file has its limit of {MAX_WIDTH} leases")));
         }
         self.check_chunk_quota(file)?;
+        self.count_stale_sizes();
+        self.check_byte_quotas(file)?;
         let disks = self.disks_of_replicas(&replicas, owner)?;
         assert!(
             self.current_leases(file).all(|other| is_concurrent && other.lease.limit <= first),
@@ -79,7 +88,9 @@ impl Catalog {
         );
 
         let id = LeaseId { file, version: self.raise_version(file) };
-        let limit = index_after(first, chunk_allowance.max(1));
+        let is_rationed = is_concurrent && first.0 >= RATIONED_FROM_INDEX && self.has(Feature::ByteQuotas);
+        let ration = if is_rationed { self.earned_range(file, predecessors) } else { u32::MAX };
+        let limit = index_after(first, chunk_allowance.clamp(1, ration));
         if is_concurrent {
             let overlaps = self.current_leases(file).map(|other| other.lease.id.version).collect();
             let lease = ConcurrentLease { version: id.version, chunks: first..limit, overlaps };
@@ -106,6 +117,14 @@ impl Catalog {
         self.leases.insert(grant);
         self.head.last_grant = self.head.epoch.map(|_| self.log_position());
         Ok(id)
+    }
+
+    /// The most chunks that a rationed lease may cover, by what its predecessors stored.
+    fn earned_range(&self, file: FileId, predecessors: &[Version]) -> u32 {
+        let recent = self.concurrent_records(file, ChunkIndex(0)).rev().take(4 * MAX_WIDTH as usize);
+        let stored = recent.filter(|it| predecessors.contains(&it.lease.version)).map(|it| it.payload_bytes);
+        let chunks = stored.fold(0, u64::saturating_add) / u64::from(self.chunk_size().bytes());
+        u32::try_from(chunks + 1).map_or(u32::MAX, |chunks| chunks.saturating_mul(RANGE_PER_STORED_CHUNK))
     }
 
     pub fn last_grant(&self) -> Option<LogPosition> {

@@ -120,6 +120,7 @@ impl Catalog {
             let is_exclusive = self.concurrent_lease(grant).is_none();
             let finished = unrecorded.iter().take_while(|chunk| chunk.padded).count();
             self.record_finished(progress.lease, &unrecorded[..finished]);
+            self.sizes.mark_stale(progress.lease.file);
             let grant = self.grant_mut(progress.lease);
             grant.open_chunk = unrecorded.get(finished).copied().unwrap_or_default();
             if is_exclusive && !grant.is_closed {
@@ -312,6 +313,7 @@ impl Catalog {
     /// the successors that are due, and returns them.
     fn remove_lease(&mut self, id: LeaseId, until: ChunkIndex, next: Vec<LeaseTerms>) -> Vec<LeaseId> {
         let grant = self.leases.remove(id);
+        self.sizes.mark_stale(id.file);
         // A lease that had ended may have shown readers records that its seal dropped, so W7 still needs its range.
         let was_never_read = until == grant.lease.first && grant.stage.is_open();
         let is_pinned = self.pins.overlap(id.file, &(grant.lease.first..grant.lease.limit));

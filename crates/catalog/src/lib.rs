@@ -7,6 +7,7 @@
 mod amendments;
 mod assignments;
 mod batches;
+mod byte_quotas;
 mod chunk_table;
 mod chunks;
 mod clones;
@@ -40,6 +41,7 @@ mod revisions;
 mod rules;
 mod seal_decision;
 mod servers;
+mod sizes;
 mod snapshot;
 mod suspensions;
 pub mod tallies;
@@ -144,6 +146,9 @@ pub struct Catalog {
     /// Leases that ended with no fault: by a hand-over, or with their file's removal.
     planned_move_count: u64,
     ledgers: quotas::Ledgers,
+    byte_settings: byte_quotas::ByteSettings,
+    byte_rules: rules::Rules<protocol::messages::quotas::ByteLimit, { snapshot::BYTE_RULE }>,
+    sizes: sizes::Sizes,
     table: ChunkTable,
     tallies: tallies::Tallies,
     pins: pins::Pins,

@@ -8,7 +8,10 @@ use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
 use protocol::level::Since;
 use protocol::messages::amendments::{Amendment, RetriedBatch};
-use protocol::messages::namespace::{Entry, FileInfo, FilesPage, List, ListFiles, Page, Remove, Rename};
+use protocol::messages::namespace::{
+    Entry, FileInfo, FilesPage, List, ListFiles, Page, Remove, Rename, stored_bytes,
+};
+use protocol::messages::quotas::Size;
 use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath, LogIndex, Offset, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +21,7 @@ use super::parts::{Diff, PartBytes, PartKey, Parts, Table};
 use super::path_index::PathIndex;
 use super::path_limits::{PathSize, PathSizes};
 use super::quotas::units_for;
+use super::sizes::PathHash;
 use super::snapshot::NODE;
 use super::{Catalog, Change, Settings, Uptime};
 
@@ -115,6 +119,10 @@ pub struct Totals {
 }
 
 impl Totals {
+    pub fn stored_bytes(&self) -> u64 {
+        stored_bytes(self.records, self.payload_bytes, *self.saved_bytes)
+    }
+
     /// The sum of the chunks' [`ChunkDigest::retained_bytes`].
     pub fn retained_bytes(&self) -> u64 {
         self.payload_bytes.wrapping_sub(*self.uncounted_bytes)
@@ -192,8 +200,8 @@ impl Namespace {
         node
     }
 
-    /// Counts every restored node's paths, each before the directory that it is in.
-    pub fn count_paths(&mut self) {
+    /// Every node that is beneath the root or in the trash, each after the directory that it is in.
+    pub fn top_down(&self) -> Vec<FileId> {
         let tops = self.nodes().filter(|(_, node)| !matches!(node.location, NodeLocation::In { .. }));
         let (mut top_down, mut visited) = (Vec::from_iter(tops.map(|(id, _)| id)), 0);
         while let Some(&id) = top_down.get(visited) {
@@ -202,7 +210,12 @@ impl Namespace {
             }
             visited += 1;
         }
-        for id in top_down.into_iter().rev() {
+        top_down
+    }
+
+    /// Counts every restored node's paths, each before the directory that it is in.
+    pub fn count_paths(&mut self, top_down: &[FileId]) {
+        for &id in top_down.iter().rev() {
             self.path_sizes.enter(id, &self.nodes[&id].location);
         }
     }
@@ -352,7 +365,7 @@ impl Catalog {
     }
 
     pub fn stat(&self, path: &FilePath) -> Result<Entry, Refusal> {
-        Ok(self.entry(self.resolve(path)?))
+        Ok(self.entry(self.resolve(path)?, |_| PathHash::of(path)))
     }
 
     pub fn list(&self, list: &List, limit: usize) -> Result<Page, Refusal> {
@@ -361,7 +374,9 @@ impl Catalog {
             return Err(Refusal::NotADirectory(list.path.clone()));
         }
         let mut children = self.children(directory, list.after.as_deref());
-        let entries = children.by_ref().take(limit).map(|child| self.entry(child)).collect();
+        let above = PathHash::of(&list.path);
+        let entries =
+            children.by_ref().take(limit).map(|child| self.entry(child, |name| above.join(name))).collect();
         Ok(Page { entries, more: children.next().is_some() })
     }
 
@@ -391,7 +406,8 @@ impl Catalog {
         Ok(page)
     }
 
-    fn entry(&self, id: FileId) -> Entry {
+    /// `path` is given the node's name.
+    fn entry(&self, id: FileId, path: impl FnOnce(&str) -> PathHash) -> Entry {
         let node = &self.namespace.nodes[&id];
         let name = match &node.location {
             NodeLocation::In { name, .. } => name.to_string(),
@@ -399,24 +415,30 @@ impl Catalog {
         };
         Entry {
             id,
+            usage: Some(self.usage(id, path(&name))).into(),
             name,
             created: node.created,
             file: node.file.as_ref().map(|file| self.file_info(id, file)),
         }
     }
 
+    pub(super) fn totals_with_open_chunks(&self, id: FileId, file: &File) -> Totals {
+        let mut totals = file.totals;
+        self.leases_of(id).filter(|it| it.open_chunk.length > 0).for_each(|it| totals.add(&it.open_chunk));
+        totals
+    }
+
     pub(super) fn file_info(&self, id: FileId, file: &File) -> FileInfo {
         let last = self.last_readable_row(id, |_| true);
         let mut end = last.map_or(file.start, |row| self.chunk_size().end_of(row.index, &row.digest()));
-        let mut totals = file.totals;
         for grant in self.leases_of(id).filter(|grant| grant.open_chunk.length > 0) {
-            totals.add(&grant.open_chunk);
             end = end.max(grant.commit);
         }
         let last_concurrent = self.concurrent_records(id, self.end_of_held_chunks(id)).next_back();
         let wide_until = last_concurrent.map(|record| self.chunk_size().start_of(record.lease.chunks.end));
         let end = Some(end).filter(|end| wide_until.is_none_or(|wide_until| *end > wide_until));
-        let Totals { chunks, records, payload_bytes, saved_bytes, .. } = totals;
+        let Totals { chunks, records, payload_bytes, saved_bytes, .. } =
+            self.totals_with_open_chunks(id, file);
         FileInfo {
             id,
             start: file.start,
@@ -444,6 +466,7 @@ impl Catalog {
         self.head.settings = settings;
         let root = Node { location: NodeLocation::Root, created: self.now(), moved: LogIndex(0), file: None };
         self.namespace.insert(ROOT, root);
+        self.limit_tokens_of_new_cluster();
         Ok(())
     }
 
@@ -555,6 +578,7 @@ impl Catalog {
         let location = NodeLocation::In { directory, name: name.into() };
         self.ledgers.names.charge(id, self.caller, location.quota_units());
         self.namespace.insert(id, Node { location, created: self.now(), moved: LogIndex(0), file });
+        self.count_size_of(id);
         id
     }
 
@@ -562,7 +586,10 @@ impl Catalog {
         let owner = self.ledgers.names.refund(&id, self.namespace.nodes[&id].location.quota_units());
         self.ledgers.names.charge(id, owner, location.quota_units());
         let is_leased = self.unlist_as_leased(id);
+        let size = self.sizes.of(id);
+        self.replace_size_above(id, size, Size::default());
         self.namespace.relocate(id, location, self.head.applied);
+        self.replace_size_above(id, Size::default(), size);
         if is_leased {
             self.list_as_leased(id);
         }

@@ -72,6 +72,8 @@ pub(super) struct Ledgers {
     pub leases: Ledger<LeaseId>,
     /// It keeps no owners, since those are the owners of the files' names.
     pub chunks: Ledger<()>,
+    /// Likewise.
+    pub bytes: Ledger<()>,
 }
 
 impl Ledgers {
@@ -186,9 +188,13 @@ impl<K: Ord + Clone> Ledger<K> {
         ))
     }
 
+    /// The few tokens that use most, largest first.
+    pub fn top_tokens(&self) -> impl Iterator<Item = (TokenId, u64)> {
+        self.by_use.iter().rev().filter_map(|(used, owner)| Some(((*owner)?, *used))).take(TOP_TOKENS)
+    }
+
     fn usage(&self, quota: Quota) -> QuotaUsage {
-        let tokens = self.by_use.iter().rev().filter_map(|(used, owner)| Some(((*owner)?, *used)));
-        QuotaUsage { quota, used: self.total, top_tokens: tokens.take(TOP_TOKENS).collect() }
+        QuotaUsage { quota, used: self.total, top_tokens: self.top_tokens().collect() }
     }
 }
 
@@ -236,6 +242,9 @@ impl Catalog {
         self.ledgers.names.charge(id, self.caller, 1);
         self.ledgers.chunks.resize(owner, chunks, 0);
         self.ledgers.chunks.resize(self.caller, 0, chunks);
+        let bytes = self.file(id).map_or(0, |_| self.sizes.of(id).charged_bytes());
+        self.ledgers.bytes.resize(owner, bytes, 0);
+        self.ledgers.bytes.resize(self.caller, 0, bytes);
     }
 
     /// What a file counts for against the quota on chunks.

@@ -9,7 +9,7 @@ use protocol::frame::crc;
 use protocol::messages::changes::Revision;
 use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::namespace::Creation;
-use protocol::messages::quotas::{Resource, SetQuota};
+use protocol::messages::quotas::{Resource, SetByteQuota, SetQuota};
 use protocol::messages::width::SetWidth;
 use protocol::{FileId, FilePath, LogIndex, Refusal};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,8 @@ pub(super) enum Setting {
     Registration(ServerNumber),
     /// Which of the nodes beneath a directory have rules of their own. It is set when one of them loses its rule.
     RulesBeneath(FileId),
+    ByteQuota(FileId),
+    ByteQuotaPerToken,
     /// The names with this checksum in a directory. It is set when a node leaves one of them.
     Vacated(u32, FileId),
 }
@@ -49,6 +51,8 @@ impl PartKey for Setting {
             Self::Mode(server) => (4, server.0.into()),
             Self::Registration(server) => (5, server.0.into()),
             Self::RulesBeneath(node) => (6, node.0),
+            Self::ByteQuota(node) => (20, node.0),
+            Self::ByteQuotaPerToken => (21, 0),
             Self::Vacated(name, directory) => (1 << 32 | u64::from(name), directory.0),
         }
     }
@@ -64,6 +68,8 @@ impl PartKey for Setting {
             (4, server) => Self::Mode(ServerNumber(server.try_into().ok()?)),
             (5, server) => Self::Registration(ServerNumber(server.try_into().ok()?)),
             (6, node) => Self::RulesBeneath(FileId(node)),
+            (20, node) => Self::ByteQuota(FileId(node)),
+            (21, 0) => Self::ByteQuotaPerToken,
             (name, directory) if name >> 32 == 1 => Self::Vacated(name as u32, FileId(directory)),
             _ => return None,
         })
@@ -75,7 +81,7 @@ impl Setting {
         let what = match self {
             Self::Retention(_) => "the retention rule has been set",
             Self::Width(_) => "the limits on width have been set",
-            Self::Quota(_) => "the quota has been set",
+            Self::Quota(_) | Self::ByteQuota(_) | Self::ByteQuotaPerToken => "the quota has been set",
             Self::RepairLimits => "the limits on repair have been set",
             Self::Mode(_) => "the server's mode has been set",
             Self::Registration(_) => "the server has registered again",
@@ -101,7 +107,7 @@ impl Revisions {
 
     /// Forgets the settings of a node that has been purged.
     pub fn forget_node(&mut self, node: FileId) {
-        for setting in [Setting::Retention, Setting::Width, Setting::RulesBeneath] {
+        for setting in [Setting::Retention, Setting::Width, Setting::RulesBeneath, Setting::ByteQuota] {
             self.last_set.remove(&setting(node));
         }
     }
@@ -287,6 +293,10 @@ impl Catalog {
             }
             Command::SetQuota(request @ SetQuota { resource, .. }) => {
                 (Setting::Quota(*resource), self.ledgers.has_quota(request))
+            }
+            Command::SetByteQuota(SetByteQuota { path, limit, .. }) => {
+                let node = path.as_ref().map(seen_at).transpose()?;
+                (node.map_or(Setting::ByteQuotaPerToken, Setting::ByteQuota), self.byte_limit(node) == *limit)
             }
             Command::Housekeeping(Housekeeping::SetLimits(limits)) => {
                 (Setting::RepairLimits, self.limits() == *limits)

@@ -9,10 +9,20 @@ use serde::de::DeserializeOwned;
 use super::parts::{Diff, PartBytes, Parts, Table, restore_entry};
 
 /// The rules of one sort, whose parts of a snapshot are of kind `KIND`.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Rules<T: Copy, const KIND: u8>(OrdMap<FileId, T>);
 
+impl<T: Copy, const KIND: u8> Default for Rules<T, KIND> {
+    fn default() -> Self {
+        Self(OrdMap::new())
+    }
+}
+
 impl<T: Copy, const KIND: u8> Rules<T, KIND> {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     /// The rule that is set on this very node.
     pub fn on(&self, node: FileId) -> Option<T> {
         self.0.get(&node).copied()

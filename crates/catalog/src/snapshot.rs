@@ -48,6 +48,8 @@ pub const CONSUMER: u8 = 60;
 pub const KAFKA_FILE: u8 = 80;
 pub const KAFKA_WRITER: u8 = 81;
 pub const UNFOLDED_CHUNK: u8 = 82;
+pub const BYTE_SETTINGS: u8 = 90;
+pub const BYTE_RULE: u8 = 91;
 
 impl StateMachine for Catalog {
     type Command = Proposal;
@@ -83,6 +85,8 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.tallies), &mut parts);
         Table::save(catalog.of(|it| &it.consumers), &mut parts);
         Table::save(catalog.of(|it| &it.tokens), &mut parts);
+        parts.add_value(BYTE_SETTINGS, catalog.of(|it| &it.byte_settings));
+        Table::save(catalog.of(|it| &it.byte_rules), &mut parts);
         Table::save(catalog.of(|it| &it.ledgers), &mut parts);
         Table::save(catalog.of(|it| &it.retentions), &mut parts);
         Table::save(catalog.of(|it| &it.width_rules), &mut parts);
@@ -135,6 +139,8 @@ impl Catalog {
             TALLY | RUN_PAGE | UNVISITED_FILES => self.tallies.restore(id, bytes)?,
             CONSUMER => self.consumers.restore(id, bytes)?,
             TOKEN | WRITER_KEY => self.tokens.restore(id, bytes)?,
+            BYTE_SETTINGS => self.byte_settings = bytes.decode()?,
+            BYTE_RULE => self.byte_rules.restore(id, bytes)?,
             QUOTAS | NAME_OWNER | LEASE_OWNER => self.ledgers.restore(id, bytes)?,
             RETENTION => self.retentions.restore(id, bytes)?,
             WIDTH_RULE => self.width_rules.restore(id, bytes)?,
@@ -158,7 +164,9 @@ impl Catalog {
     }
 
     fn rebuild_indices(&mut self) {
-        self.namespace.count_paths();
+        let nodes = self.namespace.top_down();
+        self.namespace.count_paths(&nodes);
+        nodes.into_iter().for_each(|node| self.count_size_of(node));
         self.answers.reindex();
         self.consumers.charges().for_each(|(owner, units)| self.ledgers.names.resize(owner, 0, units));
         for (id, node) in self.namespace.nodes() {

@@ -10,7 +10,7 @@ use protocol::messages::members::{
     Absence, AddMember, ForgetMember, GetAbsence, GetMembersRevision, OverMembers, RemoveMember,
 };
 use protocol::messages::namespace::{Creation, MakeDirectory, Remove, Rename};
-use protocol::messages::quotas::SetQuota;
+use protocol::messages::quotas::{SetByteQuota, SetQuota};
 use protocol::messages::recovery::{AcceptLoss, ForgetUnknown, Resume};
 use protocol::messages::tokens::{CreateToken, RevokeToken, RotateSigningKey};
 use protocol::messages::upgrade::Finalize;
@@ -80,6 +80,7 @@ sent_once! {
     SetRetention: |it| Some(&it.path);
     SetWidth: |it| Some(&it.path);
     SetQuota: |_| None;
+    SetByteQuota: |it| it.path.as_ref();
     SetLimits: |_| None;
     SetMode: |_| None;
     Forget: |_| None;

@@ -216,6 +216,9 @@ pub enum Error {
     /// The cluster has no space for more appends. Reads still work.
     #[error("the cluster is out of space; add servers, or empty the trash of what is no longer needed")]
     Full,
+    /// The file's directory, or the token that made the file, has reached its quota on bytes. Reads still work.
+    #[error("{0}")]
+    OverQuota(String),
     /// The cluster can't serve this now, for a reason that passes with time or repair, such as too few healthy
     /// servers.
     #[error("{0}")]
@@ -272,6 +275,7 @@ impl Error {
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::Full
+            | Self::OverQuota(_)
             | Self::Unavailable(_)
             | Self::Unsealed { .. }
             | Self::Unfinalized { .. }
@@ -324,6 +328,7 @@ impl From<Refusal> for Error {
             Refusal::Superseded(_, Superseded::Fenced) => Self::Fenced,
             Refusal::Superseded(_, Superseded::ClaimLapsed) => Self::ClaimLapsed,
             Refusal::Full => Self::Full,
+            Refusal::OverQuota(_, reason) => Self::OverQuota(reason),
             other => Self::Unavailable(other.to_string()),
         }
     }

@@ -316,10 +316,11 @@ async fn queue(
     queued.map_err(|cause| explain(cause, deadline))
 }
 
-/// An appender gives up for a transient cause only when a record times out.
+/// But for a quota, an appender gives up for a transient cause only when a record times out.
 fn explain(cause: Error, deadline: Deadline) -> Failure {
     match cause {
         Error::AppenderFailed(cause) => explain(*cause, deadline),
+        Error::OverQuota(_) => cause.into(),
         _ if cause.is_transient() => {
             deadline.missed(format_args!("appending this batch or one ahead of it: {cause}"))
         }

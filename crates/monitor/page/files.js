@@ -10,9 +10,10 @@ function trail(path) {
   return [link("/", "root"), ...names.flatMap(step)];
 }
 
-function line(directory, { name: child, created_s, file }) {
+function line(directory, { name: child, created_s, file, size }) {
   const created = new Date(1000 * created_s).toLocaleString("sv");
-  if (!file) return [link(join(directory, child), [name(child), "/"]), "", "", "", created];
+  const totals = size ? [bytes(size.payload_bytes), count(size.records)] : ["", ""];
+  if (!file) return [link(join(directory, child), [name(child), "/"]), ...totals, "", created];
   const title = [name(child), file.width > 0 && make("span.tag", file.width > 1 ? `${file.width} wide` : "open")];
   return [title, bytes(file.payload_bytes), count(file.records), count(file.chunks), created];
 }

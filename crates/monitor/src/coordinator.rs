@@ -87,6 +87,7 @@ async fn scrape(stats: CoordinatorStats, observer: &Observer) -> Scrape {
         );
         overview.repair.as_ref().inspect(|repair| describe_repair(&mut scrape, repair));
         overview.lags.as_ref().inspect(|lags| crate::consumers::describe_lags(&mut scrape, lags));
+        overview.space.as_ref().inspect(|space| crate::space::describe_space(&mut scrape, space));
         overview.upgrade.as_ref().inspect(|upgrade| describe_upgrade(&mut scrape, upgrade));
     }
     scrape

@@ -13,9 +13,11 @@ mod http;
 mod overview;
 mod page;
 mod scrape;
+mod space;
 
 pub use crate::browsers::AllowedHosts;
 pub use crate::chunkserver::watch_chunkserver;
 pub use crate::consumers::describe_consumer;
 pub use crate::coordinator::watch_coordinator;
 pub use crate::scrape::Scrape;
+pub use crate::space::describe_usage;

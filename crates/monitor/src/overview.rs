@@ -9,6 +9,7 @@ use protocol::messages::admin::{ClusterStatus, Status};
 use protocol::messages::consumers::{GetLagReport, LagReport};
 use protocol::messages::housekeeping::{GetRepairInfo, ListServers, RepairInfo, ServerInfo};
 use protocol::messages::members::{ListMembers, Member};
+use protocol::messages::quotas::{ByteReport, GetByteReport};
 use protocol::messages::recovery::GetLoss;
 use protocol::messages::relay::{Hop, Relayed};
 use protocol::messages::traffic::{GetTraffic, Traffic};
@@ -36,6 +37,7 @@ pub struct Overview {
     pub traffic: Traffic,
     pub upgrade: Option<Upgrade>,
     pub lags: Option<LagReport>,
+    pub space: Option<ByteReport>,
 }
 
 impl Observer {
@@ -73,8 +75,9 @@ impl Observer {
             self.ask(GetTraffic),
             self.ask(GetUpgrade),
         );
-        let has_consumers = upgrade.as_ref().is_ok_and(|upgrade| upgrade.level.has(Feature::Consumers));
-        let lags = if has_consumers { self.ask(GetLagReport(Added)).await.ok() } else { None };
+        let has = |feature| upgrade.as_ref().is_ok_and(|upgrade| upgrade.level.has(feature));
+        let space = if has(Feature::ByteQuotas) { self.ask(GetByteReport(Added)).await.ok() } else { None };
+        let lags = if has(Feature::Consumers) { self.ask(GetLagReport(Added)).await.ok() } else { None };
         let overview = Arc::new(Overview {
             status,
             is_history_lost: matches!(loss, Ok(Some(_))),
@@ -84,6 +87,7 @@ impl Observer {
             traffic: traffic.unwrap_or_default(),
             upgrade: upgrade.ok(),
             lags,
+            space,
         });
         latest.insert((runtime::now(), overview)).1.clone()
     }

@@ -141,8 +141,8 @@ fn describe_sample(Sample { at, records, bytes, median, p99 }: &Sample) -> Value
     json!({ "at_s": seconds(*at), "records": records, "bytes": bytes, "p50_s": p50_s, "p99_s": p99_s })
 }
 
-fn describe_entry(Entry { name, created, file, .. }: &Entry) -> Value {
-    json!({ "name": name, "created_s": seconds(*created), "file": file })
+fn describe_entry(Entry { name, created, file, usage, .. }: &Entry) -> Value {
+    json!({ "name": name, "created_s": seconds(*created), "file": file, "size": usage.map(|it| it.size) })
 }
 
 fn seconds(time: SystemTime) -> u64 {

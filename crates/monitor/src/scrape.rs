@@ -116,6 +116,12 @@ impl Number for u64 {
     }
 }
 
+impl Number for f64 {
+    fn to_f64(self) -> f64 {
+        self
+    }
+}
+
 impl Number for usize {
     fn to_f64(self) -> f64 {
         self as f64

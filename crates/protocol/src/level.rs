@@ -116,6 +116,10 @@ pub enum Feature {
     #[error("record numbers")]
     Numbers,
 
+    /// Tokens and directories have quotas on bytes, and a file that is using up its chunk indices gets short ranges.
+    #[error("quotas on bytes")]
+    ByteQuotas,
+
     /// Primaries stamp frames, and the catalog knows the time of day of its rows (T10).
     #[error("reads by time")]
     Times,

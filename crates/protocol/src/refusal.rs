@@ -79,6 +79,9 @@ pub enum Refusal {
     Unconfirmed(Added<1>, String),
     #[error("{1}")]
     Superseded(Added<1>, Superseded),
+    /// The file takes no appends until space is freed or a quota on bytes is raised.
+    #[error("{1}")]
+    OverQuota(Added<1>, String),
 }
 
 impl From<Superseded> for Refusal {

@@ -146,6 +146,8 @@ impl Catalog {
             && self.table.rows(id, ChunkIndex(0)).next().is_none()
             && !self.pins.is_source(id)
         {
+            self.set_file_size(id, Default::default());
+            self.byte_rules.set(id, None);
             let node = self.namespace.remove(id);
             self.head.file_count -= u64::from(node.file.is_some());
             self.forget_tally(id);

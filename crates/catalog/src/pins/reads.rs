@@ -120,7 +120,13 @@ impl Catalog {
             let name = pin.path.names().next_back().unwrap_or_default().to_owned();
             (
                 pin.path.clone(),
-                Entry { id, name, created: pin.created, file: Some(self.file_info(id, &pin.file)) },
+                Entry {
+                    id,
+                    name,
+                    created: pin.created,
+                    file: Some(self.file_info(id, &pin.file)),
+                    usage: None.into(),
+                },
             )
         };
         Ok(pins.filter(|(id, _)| id > after).take(ENTRIES_PER_PAGE).map(describe).collect())

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
-use protocol::{ChunkIndex, FileId, FilePath};
+use protocol::{ChunkDigest, ChunkIndex, FileId, FilePath};
 use serde::{Deserialize, Serialize};
 
 use super::pin::Pin;
@@ -31,6 +31,7 @@ pub(crate) struct Snapshot {
 struct Source {
     pins: usize,
     held_chunks: u64,
+    held_bytes: u64,
     /// It only rises, so each pin can tell how much has been trimmed since it was made.
     trimmed_bytes: u64,
 }
@@ -107,6 +108,10 @@ impl Pins {
         self.sources.get(&source).map_or(0, |it| it.held_chunks)
     }
 
+    pub fn held_bytes(&self, source: FileId) -> u64 {
+        self.sources.get(&source).map_or(0, |it| it.held_bytes)
+    }
+
     pub fn trimmed_bytes(&self, source: FileId) -> u64 {
         self.sources.get(&source).map_or(0, |it| it.trimmed_bytes)
     }
@@ -119,9 +124,16 @@ impl Pins {
         self.sources.get_mut(&source).into_iter().for_each(|it| it.trimmed_bytes += u64::from(bytes));
     }
 
-    pub fn count_held_chunks(&mut self, source: FileId, change: i64) {
-        let held = &mut self.sources[&source].held_chunks;
-        *held = held.strict_add_signed(change);
+    pub fn count_held_chunk(
+        &mut self,
+        source: FileId,
+        before: Option<ChunkDigest>,
+        after: Option<ChunkDigest>,
+    ) {
+        let Source { held_chunks, held_bytes, .. } = &mut self.sources[&source];
+        let length = |digest: Option<ChunkDigest>| digest.map_or(0, |it| u64::from(it.length));
+        *held_chunks = *held_chunks + u64::from(after.is_some()) - u64::from(before.is_some());
+        *held_bytes = *held_bytes + length(after) - length(before);
     }
 
     pub(super) fn insert(&mut self, id: FileId, snapshot: Snapshot) {

@@ -55,7 +55,7 @@ struct State {
     lease_of: FxHashMap<WriterId, Version>,
     /// Picks the first lease of each writer, so that writers that come one by one are spread evenly too.
     first_picker: OfferPicker,
-    /// Why nothing more can be appended, and since when: the file is removed, or the token no longer allows it.
+    /// Why nothing more can be appended, and since when: the file is removed or over a quota, or the token no longer allows it.
     fatal_error: Option<(Error, Instant)>,
     has_panicked: bool,
 }
@@ -308,7 +308,10 @@ impl FileSender {
     /// Takes the coordinator's reply to an `AwaitLease` for `past`, and returns whether it has news of its end.
     pub fn handle_offers(&self, past: Version, reply: Result<Vec<LeaseOffer>, Error>) -> bool {
         let (now, mut state) = (runtime::now(), self.state.lock());
-        if let Err(cause @ (Error::Removed | Error::Unauthenticated(_) | Error::Forbidden(_))) = &reply {
+        if let Err(
+            cause @ (Error::Removed | Error::OverQuota(_) | Error::Unauthenticated(_) | Error::Forbidden(_)),
+        ) = &reply
+        {
             state.fatal_error.get_or_insert((cause.clone(), now));
         }
         state.lease_mut(past).handle_offers(reply)

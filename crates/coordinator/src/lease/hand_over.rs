@@ -12,6 +12,7 @@ pub enum HandOverCause {
     Move,
     RangeEnding,
     WidthLimits,
+    OverQuota,
     /// The primary released the lease unasked, because the file is idle.
     Idle,
     /// The primary released the lease unasked, because it has no room for more writers or chunks.
@@ -30,6 +31,7 @@ impl HandOverCause {
             Self::Move => "one of its disks is slower or busier than the others",
             Self::RangeEnding => "its range was nearly used up",
             Self::WidthLimits => "the file was outside its limits on width",
+            Self::OverQuota => "the file is over a quota on bytes",
             Self::Idle => "the file is idle",
             Self::Exhausted => {
                 "the primary's table of writers was full, or it reached the lease's last chunk"

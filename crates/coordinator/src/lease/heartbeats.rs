@@ -92,6 +92,9 @@ impl LeaseManager {
                 && progress.commit > grant.commit
             {
                 self.progress.handle_report(progress.clone());
+                if cx.catalog.check_byte_quotas(progress.lease.file).is_err() {
+                    self.hand_over_all([progress.lease].into(), HandOverCause::OverQuota, cx);
+                }
             }
         }
         self.width.handle_reports(&heartbeat.leases);

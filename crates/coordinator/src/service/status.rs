@@ -44,6 +44,7 @@ impl Leader {
             self.proposals_under_way.closed().await;
         }
         let catalog = self.read(Catalog::clone);
+        let quota_notices = super::byte_quotas::notices(&catalog);
         let registry = self.registry.read();
         let leases = catalog.lease_counts();
         let Alarms { outages, mut warnings, notices } =
@@ -89,7 +90,7 @@ impl Leader {
             lease_move_count: catalog.lease_move_count(),
             balance: self.balancer.totals(),
             degraded,
-            notices,
+            notices: [notices, quota_notices].concat(),
             coordinators: members.len(),
             coordinators_up: members.iter().filter(|member| member.condition == Condition::Up).count(),
         })

@@ -75,6 +75,8 @@ pub struct Entry {
     pub created: SystemTime,
     /// The file's size and state, or `None` for a directory.
     pub file: Option<FileInfo>,
+    /// The space that it takes, with all that is beneath it. `None` until the cluster's upgrade is finalized, and in a snapshot.
+    pub usage: crate::level::Hint<1, Option<super::quotas::Usage>>,
 }
 
 /// A file's size and state. The counts include duplicates, and an open lease's data only as far as its last
@@ -109,9 +111,14 @@ pub struct FileInfo {
 impl FileInfo {
     /// What one replica of its records takes on disk, with the headers of their frames.
     pub fn stored_bytes(&self) -> u64 {
-        let headers = self.records.wrapping_mul(crate::frame::HEADER_BYTES as u64);
-        self.payload_bytes.wrapping_add(headers).wrapping_sub_signed(*self.saved_bytes)
+        stored_bytes(self.records, self.payload_bytes, *self.saved_bytes)
     }
+}
+
+/// What one copy of some records takes, given their totals as [`FileInfo`] has them.
+pub fn stored_bytes(records: u64, payload_bytes: u64, saved_bytes: i64) -> u64 {
+    let headers = records.wrapping_mul(crate::frame::HEADER_BYTES as u64);
+    payload_bytes.wrapping_add(headers).wrapping_sub_signed(saved_bytes)
 }
 
 /// A directory's entries in order of name, a page at a time.

@@ -36,7 +36,11 @@ impl Ls {
                     let width = file.width.to_string();
                     [show_count(file.records), show_bytes(file.payload_bytes), width, created, name.into()]
                 }
-                None => ["-".into(), "-".into(), "-".into(), created, format!("{name}/")],
+                None => {
+                    let records = entry.usage.map_or("-".into(), |it| show_count(it.size.records));
+                    let size = entry.usage.map_or("-".into(), |it| show_bytes(it.size.payload_bytes));
+                    [records, size, "-".into(), created, format!("{name}/")]
+                }
             }
         });
         if self.long {

@@ -13,6 +13,7 @@ mod consumer;
 mod coordinator;
 mod demo;
 mod dev;
+mod du;
 mod fsck;
 mod gateway;
 mod init;
@@ -63,6 +64,7 @@ pub enum Command {
     Consumer(consumer::Consumer),
     Ls(ls::Ls),
     Stat(stat::Stat),
+    Du(du::Du),
     Mkdir(mkdir::Mkdir),
     Mv(mv::Mv),
     Rm(rm::Rm),
@@ -129,6 +131,7 @@ impl Command {
             Self::Consumer(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Ls(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Stat(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Du(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Mkdir(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Mv(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Rm(command) => block_on(FEW_THREADS, command.run(global)),

@@ -38,6 +38,13 @@ impl Stat {
                 ("open", if file.width > 0 { "yes" } else { "no" }.into()),
                 ("width", file.width.to_string()),
             ]);
+        } else if let Some(usage) = *entry.usage {
+            info.extend([
+                ("files", show_count(usage.size.files)),
+                ("records", show_count(usage.size.records)),
+                ("size", show_bytes(usage.size.payload_bytes)),
+                ("stored", show_bytes(usage.size.stored_bytes)),
+            ]);
         }
         output::info(info)
     }
@@ -63,7 +70,7 @@ pub fn kind(entry: &Entry) -> &'static str {
 
 pub fn to_json(path: &FilePath, entry: &Entry) -> Value {
     let mut described = match &entry.file {
-        None => json!({}),
+        None => json!({ "beneath": entry.usage.map(|usage| usage.size) }),
         Some(file) => json!({
             "id": file.id, "records": file.records, "bytes": file.payload_bytes, "chunks": file.chunks,
             "payload_bytes": file.payload_bytes, "stored_bytes": file.stored_bytes(),

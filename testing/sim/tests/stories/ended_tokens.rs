@@ -261,9 +261,7 @@ fn a_purge_that_a_revocation_cuts_short_is_not_reported_as_refused() {
     });
 }
 
-/// No quota counts bytes, so the token is stopped only by the disks.
 #[test]
-#[should_panic(expected = "one token left no room for another")] // Known bug X8
 fn one_token_leaves_room_on_the_disks_for_another() {
     story_on(Settings::plain(16 << 10), async |cluster| {
         cluster.servers.iter().flat_map(|it| it.volumes()).for_each(|disk| disk.set_capacity(Some(1 << 20)));

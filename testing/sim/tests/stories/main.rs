@@ -3,6 +3,7 @@
 mod absent_coordinators;
 mod accepted_losses;
 mod buckets;
+mod byte_quotas;
 mod cloned_disks;
 mod consumers;
 mod crowded_seals;

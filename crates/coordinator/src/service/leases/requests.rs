@@ -66,7 +66,9 @@ async fn await_offers(
             Next::Wait(until) => (Ok(()), until.unwrap_or(deadline)),
             // No file's watchers are notified when a server turns healthy, so this has to poll.
             Next::Grant(follows, version) => match grant(&leader, follows, version, token).await {
-                Err(lasting @ (Refusal::Full | Refusal::Invalid(_))) => return Err(lasting),
+                Err(lasting @ (Refusal::Full | Refusal::OverQuota(..) | Refusal::Invalid(_))) => {
+                    return Err(lasting);
+                }
                 granted => (granted, runtime::now() + leader.config.progress_interval),
             },
         };
@@ -109,6 +111,7 @@ async fn grant(
 ) -> Result<(), Refusal> {
     let file = past.file;
     leader.read(|catalog| catalog.check_chunk_quota(file).and(catalog.check_lease_quota(token)))?;
+    leader.read(|catalog| catalog.check_byte_quotas(file))?;
     leader.registry.read().can_place()?;
     if !leader.leases.manager().begin_grant(file, version) {
         return Ok(());

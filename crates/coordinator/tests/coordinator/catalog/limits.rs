@@ -14,7 +14,7 @@ const HOG: TokenId = TokenId(1);
 const OTHER: TokenId = TokenId(2);
 
 impl Log {
-    fn create_by(&mut self, token: TokenId, name: &str) -> Result<Answer, Refusal> {
+    pub fn create_by(&mut self, token: TokenId, name: &str) -> Result<Answer, Refusal> {
         self.apply(Command::Create(Creation::regardless(Nonce(self.entries)), path(name)).by(Some(token)))
     }
 
@@ -24,7 +24,7 @@ impl Log {
     }
 
     /// The node and all under it.
-    fn walk(&self, id: FileId) -> Vec<FileId> {
+    pub fn walk(&self, id: FileId) -> Vec<FileId> {
         self.children(id, None).flat_map(|child| self.walk(child)).chain([id]).collect()
     }
 }
@@ -340,7 +340,6 @@ fn no_token_is_made_while_ten_thousand_revocations_are_in_every_heartbeats_reply
 /// One token has a wide file's lease moved again and again, and stores nothing. The ranges are longer than a leader's, which
 /// makes this take 256 moves and not half a million.
 #[test]
-#[should_panic(expected = "the file has used up its")] // Known bug X26
 fn a_token_that_keeps_moving_a_files_lease_leaves_the_file_to_other_tokens() {
     let (mut log, file, [_, mut lease]) = super::width::wide_file();
     let terms = LeaseTerms { chunk_allowance: 1 << 24, ..terms([0, 1, 2]) };

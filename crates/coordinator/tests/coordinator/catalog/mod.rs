@@ -1,6 +1,7 @@
 //! The catalog and the registry, a command at a time.
 
 mod batches;
+mod byte_quotas;
 mod closed_leases;
 mod consumers;
 mod disk_seals;

@@ -11,19 +11,19 @@ use super::snapshots::Snapshot;
 use super::*;
 
 impl Log {
-    fn snapshot(&mut self, of: &str, name: &str) -> Result<FileId, Refusal> {
+    pub fn snapshot(&mut self, of: &str, name: &str) -> Result<FileId, Refusal> {
         let (nonce, node) = (Nonce(self.entries), self.resolve(&path(of))?);
         let request = CreateSnapshot { added: Added, nonce, path: path(of), node, name: name.to_owned() };
         let Answer::File(id) = self.apply(Command::CreateSnapshot(request))? else { panic!("it has no id") };
         Ok(id)
     }
 
-    fn remove_snapshot(&mut self, of: &str, id: FileId) {
+    pub fn remove_snapshot(&mut self, of: &str, id: FileId) {
         self.apply(Command::RemoveSnapshot(RemoveSnapshot { added: Added, path: path(of), id })).unwrap();
     }
 
     /// Purges all that can be, and returns how many replicas that discards.
-    fn purge_all(&mut self) -> usize {
+    pub fn purge_all(&mut self) -> usize {
         let discarded = (0..200).map(|_| self.purge(3)).sum();
         assert!(!self.can_purge());
         discarded

@@ -43,7 +43,7 @@ impl Snapshot {
 }
 
 /// Most of these are refused at any one time, and that is part of the test.
-fn apply_random_command(log: &mut Log, (action, a, b): (u8, u64, u64)) {
+pub fn apply_random_command(log: &mut Log, (action, a, b): (u8, u64, u64)) {
     let name = |n: u64| format!("/{}/{}", n % 3, n % 100);
     let file = log.resolve(&path(&name(a))).unwrap_or(FileId(a));
     let grant = log.leases().nth(a as usize % 4).map(|grant| (grant.lease.id, grant.lease.unrecorded.0));
