@@ -11,7 +11,7 @@ pub fn for_topic(error: &Error) -> ResponseError {
         Error::Exists(_) => ResponseError::TopicAlreadyExists,
         Error::Unauthenticated(_) | Error::Forbidden(_) => ResponseError::TopicAuthorizationFailed,
         Error::Trimmed { .. } | Error::NumberTrimmed { .. } => ResponseError::OffsetOutOfRange,
-        Error::Full | Error::Damaged { .. } => ResponseError::KafkaStorageError,
+        Error::Full | Error::OverQuota(_) | Error::Damaged { .. } => ResponseError::KafkaStorageError,
         Error::Invalid(_) => ResponseError::InvalidRequest,
         _ if error.kind() != ErrorKind::Failed => ResponseError::NotLeaderOrFollower,
         _ => {

@@ -156,7 +156,11 @@ impl Producer {
             match runtime::timeout_at(deadline, self.try_session()).await {
                 Ok(Ok(Some(session))) => return self.session = Some(session),
                 Ok(Ok(None)) | Err(_) => {}
-                Ok(Err(error)) if error.is_transient() && error != Error::Full => cause = error.to_string(),
+                Ok(Err(error))
+                    if error.is_transient() && !matches!(error, Error::Full | Error::OverQuota(_)) =>
+                {
+                    cause = error.to_string()
+                }
                 Ok(Err(error)) => {
                     return self.give_up(&Failure::new(errors::for_topic(&error), error.to_string()));
                 }

@@ -126,6 +126,7 @@ def _ends_within(splits: dict[str, list[Split]], max_bytes: int) -> Places:
     ends: Places = {}
     for one_of_each in zip_longest(*splits.values()):
         for split in filter(None, one_of_each):
+            assert split.to_number is not None, "a stream's splits are by numbers"
             ends[str(split._file)] = split.to_number
             max_bytes -= split.size
         if max_bytes <= 0:
