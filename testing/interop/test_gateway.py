@@ -272,6 +272,17 @@ def test_a_numbered_batch_is_appended_once_through_two_gateways(cluster, path):
     assert cluster.lines(path) == [b"paid"], "it was stored twice"
 
 
+def test_batches_that_share_packs_each_get_their_own_offsets(cluster, path):
+    def post(shipper):
+        lines = [b"%d %d" % (shipper, nth) for nth in range(20_000)]
+        reply = cluster.gateway.post(path, b"\n".join(lines))
+        return zip(json.loads(reply.text)["offsets"], lines, strict=True)
+
+    with ThreadPoolExecutor(8) as pool:
+        told = [pair for pairs in pool.map(post, range(8)) for pair in pairs]
+    assert len(set(told) - set(stored(cluster.gateway, path))) == 0, "records aren't at the offsets that were given"
+
+
 def test_a_repeat_at_another_gateway_gets_the_first_offsets_after_a_change_of_leader(path):
     lines = [b"%099999d" % number for number in range(50)] + [b"x" * (LIMIT + 1), b"last"]
     post = lambda gateway: gateway.post(path, b"\n".join(lines), headers=numbered(1))

@@ -267,8 +267,14 @@ struct Window {
 
 impl Window {
     async fn push(&mut self, index: usize, ack: Ack, deadline: Deadline) {
+        // Requests share an appender, so another's records may come between this one's in a pack.
+        let extends = |run: &Range<usize>, first: &Ack| {
+            run.end == index
+                && first.is_packed_with(&ack)
+                && first.sequence() + run.len() as u64 == ack.sequence()
+        };
         match self.runs.back_mut() {
-            Some((run, first)) if run.end == index && first.is_packed_with(&ack) => run.end += 1,
+            Some((run, first)) if extends(run, first) => run.end += 1,
             _ => {
                 self.runs.push_back((index..index + 1, ack));
                 self.shrink_to(WINDOW_RECORDS - 1, deadline).await;
