@@ -52,17 +52,18 @@ pub fn wheel<'a>(Workspace { sh, target, .. }: &'a Workspace, profile: &str) -> 
         .env("MATURIN_PEP517_ARGS", format!("--profile {profile} --locked"))
 }
 
-/// Unpacks `promtool` into the virtual environment. Installing its package would start a Prometheus server.
-pub fn promtool(Workspace { sh, target, .. }: &Workspace) {
+/// Unpacks `prometheus` and `promtool` into the virtual environment. Installing their package would start a server.
+pub fn prometheus(Workspace { sh, target, .. }: &Workspace) {
     let unpack = || -> Result<()> {
         let download = tempfile::tempdir()?;
         let _in_download = sh.push_dir(download.path());
         cmd!(sh, "apt-get download -qq prometheus").ignore_stderr().run()?;
         let package = sh.read_dir(".")?;
         cmd!(sh, "dpkg-deb --extract {package...} .").run()?;
+        sh.copy_file("usr/bin/prometheus", target.join("venv/bin"))?;
         Ok(sh.copy_file("usr/bin/promtool", target.join("venv/bin"))?)
     };
-    if cmd!(sh, "promtool --version").ignore_stderr().read().is_err() && unpack().is_err() {
-        eprintln!("WARNING: some tests can't run without promtool");
+    if cmd!(sh, "prometheus --version").ignore_stderr().read().is_err() && unpack().is_err() {
+        eprintln!("WARNING: some tests can't run without Prometheus");
     }
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod bench;
+mod dist;
 mod fuzz;
 mod install;
 mod mutants;
@@ -34,6 +35,8 @@ enum Task {
     Fuzz(fuzz::Options),
     /// Build the previous release's binary from the repository's history, and print its path
     PreviousRelease,
+    /// Build a manylinux wheel, a tarball and a Debian package in target/dist
+    Dist,
     /// Measure a fresh cluster on this machine
     #[command(subcommand)]
     Bench(bench::Benchmark),
@@ -52,6 +55,7 @@ fn main() -> Result<()> {
         Task::Mutants(options) => mutants::run(&workspace, &options),
         Task::Fuzz(options) => fuzz::run(&workspace, &options),
         Task::PreviousRelease => previous_release::build(&workspace),
+        Task::Dist => dist::build(&workspace),
         Task::Bench(benchmark) => benchmark.run(&workspace),
     }
 }

@@ -159,11 +159,12 @@ impl Suite<'_> {
                     job("build-wheel", wheel.env("CARGO_TARGET_DIR", workspace.target.join("wheel")))
                         .builds(),
                 ]);
+                start(vec![job("build-dist", cmd!(sh, "{xtask} dist")).builds()]);
                 install::debian_packages(
                     workspace,
                     &["chromium", "curl", "systemd", "syslog-ng-core", "syslog-ng-mod-http"],
                 );
-                install::promtool(workspace);
+                install::prometheus(workspace);
             }
             if self.includes(E2e) || self.includes(Interop) {
                 // Partitions are made with nftables, and the lab cuts the power to ext4 on loop devices.
