@@ -78,7 +78,10 @@ impl PendingSeals {
 /// A seal may be reopened between its last entry and the end of its task, when no other task would be started for it.
 async fn keep_finalizing(leader: Arc<Leader>, lease: LeaseId) {
     loop {
-        runtime::sleep(leader.config.repair.finalize_delay).await;
+        // Kafka's producers can append nothing until the seal is final (K2).
+        if !leader.read(|catalog| catalog.has_kafka_writers(lease.file)) {
+            runtime::sleep(leader.config.repair.finalize_delay).await;
+        }
         let permit = leader.repair.starting_seals.acquire().await;
         let mut finalizing = Box::pin(finalize_seal(leader.clone(), lease));
         // A seal that is stuck, or has much to copy, mustn't keep the others' chunks from being read.
