@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use protocol::level::Feature;
 use protocol::messages::amendments::{self, Amendment, AmendmentKind, RetriedBatch};
+use protocol::messages::kafka_batches::NextSequences;
 use protocol::messages::numbers::ChunkOrdinal;
 use protocol::{ChunkDigest, FileId, Handle, Offset, Version};
 
@@ -22,7 +23,13 @@ impl Catalog {
     ///
     /// An ordinary power cut can only add a reopening that proves no commit, and those are forgotten once they are trimmed.
     /// Each of the others takes an operator or two old images, and is kept for the sake of old cursors.
-    pub(super) fn amend(&mut self, id: FileId, offsets: Range<Offset>, kind: AmendmentKind) {
+    pub(super) fn amend(
+        &mut self,
+        id: FileId,
+        offsets: Range<Offset>,
+        kind: AmendmentKind,
+        kafka_writers: NextSequences,
+    ) {
         if !self.has(Feature::Amendments) {
             return;
         }
@@ -38,7 +45,7 @@ impl Catalog {
         } else {
             Vec::new()
         };
-        file.amendments.push(Amendment { version: file.version, offsets, kind, retried });
+        file.amendments.push(Amendment { version: file.version, offsets, kind, retried, kafka_writers });
     }
 
     pub(super) fn has_given_up_in(
@@ -68,7 +75,7 @@ impl Catalog {
         if self.file(file).is_some_and(|file| !file.amendments.iter().any(is_same)) {
             self.note_loss_in_pins(file, offset);
             self.raise_version(file);
-            self.amend(file, offset..Offset(offset.0.saturating_add(1)), kind);
+            self.amend(file, offset..Offset(offset.0.saturating_add(1)), kind, NextSequences::new());
         }
     }
 }

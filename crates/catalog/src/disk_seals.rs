@@ -147,6 +147,7 @@ impl Catalog {
                 file,
                 offsets,
                 AmendmentKind::Reopened { was_committed: late.was_committed, successors_from },
+                late.kafka_writers.clone(),
             );
         }
         // The chunk can be sealed a second time again, and a replica that was once marked could then bring a void (T5).

@@ -155,7 +155,12 @@ impl Catalog {
         let file = self.file_mut(id);
         file.version = version_after(file.version, entries);
         (file.lost_through, file.next) = (file.version, next);
-        self.amend(id, known_to..self.chunk_size().start_of(next), AmendmentKind::LostHistory);
+        self.amend(
+            id,
+            known_to..self.chunk_size().start_of(next),
+            AmendmentKind::LostHistory,
+            Default::default(),
+        );
         self.tally_lost_entries(id, entries);
     }
 

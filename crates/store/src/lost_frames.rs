@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use protocol::frame::{self, FrameKey, HEADER_BYTES, Header, Kind, Walker, crc};
 use protocol::messages::chunkserver_control::{LateFrames, LostFrame};
+use protocol::messages::kafka_batches::NextSequences;
 use protocol::{ChunkDigest, Handle};
 
 use crate::StoreError;
@@ -94,11 +95,39 @@ pub async fn examine_late(
             Ok(_) | Err(_) => break,
         };
         late.was_committed = late.was_committed || has_commit_beyond(disk, handle, sealed, key).await?;
+        note_kafka_writers(disk, handle, sealed, digest.length, &mut late.kafka_writers).await?;
         late.chunks.push(digest);
         handle.index = handle.index + 1;
         sealed = ChunkDigest::default();
     }
     Ok(late)
+}
+
+/// Notes the Kafka producers that have batches between `sealed` and `end`, since those may have been stored again (K3).
+async fn note_kafka_writers(
+    disk: &Arc<Disk>,
+    handle: Handle,
+    sealed: ChunkDigest,
+    end: u32,
+    writers: &mut NextSequences,
+) -> Result<(), StoreError> {
+    // They must fit in one entry of the coordinators' log.
+    const WRITERS_MAX: usize = 1 << 16;
+    let (mut walker, mut start, mut piece) = (Walker::new(handle, sealed), sealed.length, Vec::new());
+    while start < end && read_more(disk, handle, start, &mut piece).await? {
+        let fed = walker.feed(&piece, |position, header, _| {
+            if position < end && header.pack.is_some_and(|pack| pack.is_kafka) && writers.len() < WRITERS_MAX
+            {
+                writers.insert(header.writer, header.next_sequence());
+            }
+        });
+        if fed.is_err() {
+            break;
+        }
+        start += piece.len() as u32;
+        piece.clear();
+    }
+    Ok(())
 }
 
 /// Whether a good frame's tag shows that the first record after `sealed` was committed. The seal has then lost a record

@@ -200,6 +200,7 @@ impl Catalog {
                     offsets,
                     kind: AmendmentKind::GivenUp,
                     retried: Vec::new(),
+                    kafka_writers: Default::default(),
                 });
             }
         });

@@ -186,7 +186,7 @@ impl LeaseStream {
         if frames.first().is_some_and(|first| first.offset < hidden.end_below(self.at)) {
             frames = frames.into_iter().flat_map(|frame| frame.without(hidden)).collect();
         }
-        self.locator.source().retried.substitute_writers(&mut frames);
+        self.locator.source().retried.amend_headers(&mut frames);
         Ok(frames)
     }
 

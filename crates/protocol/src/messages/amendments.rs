@@ -27,6 +27,8 @@ pub struct Amendment {
     pub kind: AmendmentKind,
     /// The numbered batches in these offsets that were retried while a seal lacked them.
     pub retried: Vec<RetriedBatch>,
+    /// The Kafka producers that have batches in these offsets, which they may have retried while a seal lacked them (K3).
+    pub kafka_writers: super::kafka_batches::NextSequences,
 }
 
 /// The first copy of a numbered batch that was sent again under a substitute writer. Readers take its frames for that

@@ -89,6 +89,9 @@ impl StoredBatch {
     }
 }
 
+/// For each Kafka producer that has batches among some frames, the sequence number after the last of them.
+pub type NextSequences = std::collections::BTreeMap<WriterId, Sequence>;
+
 /// Puts one writer's batches in order, and keeps the last `count`.
 ///
 /// A batch has two places only if a reopened seal has brought an earlier copy back (S11). Readers get the later one (T9).

@@ -282,6 +282,7 @@ impl DuplicateFilter {
     /// started or stopped within its first copy.
     pub fn classify(&mut self, offset: Offset, header: &Header) -> Classification {
         assert!(header.kind == Kind::Record || header.records() <= 1, "resent records are classified singly");
+        let is_kafka_retry = self.is_kafka_retry(header);
         let history = self.writers.entry(header.writer).or_default();
         let uncovered_to = self.uncovered.end_below(offset);
         let covered_from = history.extend_coverage(uncovered_to);
@@ -312,7 +313,8 @@ impl DuplicateFilter {
                     Lateness::Late => return Classification::Late,
                 }
             }
-            // Only a record's first send isn't marked as resent, so an unmarked frame is always a first copy.
+            _ if is_kafka_retry => Classification::Duplicate,
+            // Only a record's first send isn't marked as resent, so any other frame is a first copy.
             _ => Classification::First,
         };
         let records = WriterRun::all(offset, header);
@@ -327,6 +329,14 @@ impl DuplicateFilter {
             self.evict_half();
         }
         classification
+    }
+
+    /// Whether the frame's first record is a Kafka producer's, and has been passed before. It is stored again, with no mark, only
+    /// if a seal has cut its first copy (K3), so no look-back could add to what the filter remembers.
+    pub(super) fn is_kafka_retry(&self, header: &Header) -> bool {
+        header.pack.is_some_and(|pack| pack.is_kafka)
+            && (self.provisional_deliveries.contains(header.writer, header.sequence)
+                || self.writers.get(&header.writer).is_some_and(|it| it.seen.contains(header.sequence)))
     }
 
     /// Whether a record can be delivered unchecked: the reader keeps no order, or has delivered no later record of its

@@ -188,7 +188,8 @@ impl<S: FrameSource> DedupReader<S> {
                 self.filter.set_repeats(Repeats::Forbidden);
                 self.look_backs.forbid_repeats();
             }
-            let is_resent = matches!(frame.header.kind, Kind::Resent { .. });
+            let is_resent =
+                matches!(frame.header.kind, Kind::Resent { .. }) || self.filter.is_kafka_retry(&frame.header);
             let count = if is_resent || !self.counted_resends.is_empty() { 1 } else { frame.len() };
             let (offset, header) = (&frame.offset, &frame.share_of_header(count));
             let id = (header.writer, header.sequence);

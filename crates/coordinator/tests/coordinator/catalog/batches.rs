@@ -210,7 +210,7 @@ fn a_batch_that_is_cut_retried_and_put_back_is_read_once() {
         panic!("a batch that was cut counts as stored")
     };
 
-    let late = LateFrames { chunks: chunks(0, 100), was_committed: true };
+    let late = LateFrames { chunks: chunks(0, 100), was_committed: true, ..LateFrames::default() };
     let end = it.log.reopenable_end(lease).unwrap();
     it.log.apply(Command::Reopen(Added, Reopen { lease, end, disk, late })).unwrap();
     assert_eq!(it.log.are_stored(lease.file, 0, [Offset(50)]), Ok(true));

@@ -20,7 +20,7 @@ fn seal_from_disks(log: &mut Log, file: FileId) -> Reopen {
         lacks_a_disk: false.into(),
     };
     log.apply(Command::Seal { lease, decision, next: Vec::new() }).unwrap();
-    let late = LateFrames { chunks: chunks(0, CHUNK * 3 / 2), was_committed: false };
+    let late = LateFrames { chunks: chunks(0, CHUNK * 3 / 2), was_committed: false, ..LateFrames::default() };
     Reopen { lease, end: log.reopenable_end(lease).unwrap(), disk: grant.disks[2], late }
 }
 
@@ -49,7 +49,7 @@ fn a_reopening_that_has_a_hole_or_leaves_its_range_changes_nothing() {
     let before = log.locate(file, 0);
     let too_many = chunks(0, CHUNK * u64::from(CHUNK_ALLOWANCE) + 100);
     for chunks in [Vec::new(), chunks(0, 100).repeat(2), too_many] {
-        let late = LateFrames { chunks, was_committed: true };
+        let late = LateFrames { chunks, was_committed: true, ..LateFrames::default() };
         log.apply(Command::Reopen(Added, Reopen { late, ..reopen.clone() })).unwrap_err();
         assert_eq!(log.locate(file, 0), before);
     }

@@ -3,7 +3,9 @@
 use protocol::level::{Added, Level};
 use protocol::messages::chunkserver_control::LateFrames;
 use protocol::messages::housekeeping::Keep;
-use protocol::messages::numbers::{AwaitNumbered, ChunkOrdinal, FindNumber, ListRuns, RunPage};
+use protocol::messages::numbers::{
+    AwaitNumberOf, AwaitNumbered, ChunkOrdinal, FindNumber, ListRuns, NumberOf, RunPage,
+};
 use protocol::{ClusterId, RecordNumber};
 use tallyfs_coordinator::catalog::{Housekeeping, Numbering, Reopen, Row};
 use tallyfs_coordinator::lease::seal::{SealDecision, SealedChunk};
@@ -57,7 +59,8 @@ impl Log {
 
     pub fn try_reopen_to(&mut self, lease: LeaseId, to: u64) {
         let end = self.reopenable_end(lease).unwrap();
-        let late = LateFrames { chunks: records(end.index, to), was_committed: false };
+        let late =
+            LateFrames { chunks: records(end.index, to), was_committed: false, ..LateFrames::default() };
         if self.apply(Command::Reopen(Added, Reopen { lease, end, disk: self.number(2), late })).is_err() {
             return;
         }
@@ -181,6 +184,23 @@ fn a_wide_file_is_numbered_side_by_side_only_while_it_is_followed() {
         (log.tally(file).as_str(), log.bounds(file)),
         ("3..5 10:0, 6..7 10:2, 7..8 20:0", [3, 14, 14])
     );
+}
+
+#[test]
+fn a_writer_is_given_no_number_from_the_next_leases_chunk() {
+    let (mut log, file, [low, high]) = wide_file();
+    log.numbering(Numbering::Follow(file));
+    log.report_to(high, 10_200);
+    // The low lease's last chunk has five records, and the high lease's first comes straight after it.
+    log.seal_at(low, 9500, SealedBy::LiveReplicas);
+    let number_of = |log: &Log, ordinal| {
+        log.number_of_ordinal(&AwaitNumberOf { added: Added, lease: low, first: ChunkIndex(0), ordinal })
+            .unwrap()
+    };
+    assert_eq!(number_of(&log, 95), None);
+    log.finalize_seal(low);
+    assert_eq!(number_of(&log, 94), Some(NumberOf::Run { ordinals: 94..95, first: RecordNumber(96) }));
+    assert_eq!(number_of(&log, 95), Some(NumberOf::Unknown));
 }
 
 #[test]
