@@ -1822,3 +1822,12 @@ The bug has since been fixed, and the seed is back in the sweep.
 
 `a_torn_write_takes_no_old_bytes_to_quarantine…` cuts the power on 60 seeds, and demanded that one of those cuts tear the write. One more read in the seek probe moved the random choices, and none did.
 It still runs and judges those 60, and now goes on through further seeds until a write has been torn. This has had no independent check.
+
+## A pool that a trim has overtaken
+
+`commit_once` demanded that a pool commit every acknowledged record that is still stored. In seed 358, one worker dropped a record's second copy, rightly, while another worker's claim had the first. That claim was never committed, a trim took its records, and the pool was told so.
+The checker now excuses just that: a pool's missing record whose first copy was trimmed after a batch with the second had been asked for. That is **looser** by this one case, which no consumer could have passed. This has had no independent check.
+
+## Repeats of Kafka's batches below a trim
+
+`never_false` lets a primary answer a resent record with a first offset that has since been trimmed. Kafka's batches are never marked as resent (K3), so it now allows the same for them. Native records are judged as before. This has had no independent check.

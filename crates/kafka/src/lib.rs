@@ -28,6 +28,9 @@ use tls::Certificate;
 use tokio::sync::watch;
 
 pub use crate::port::Port;
+// For the fuzzer.
+#[doc(hidden)]
+pub use crate::produce::Batch;
 use crate::registry::Registry;
 use crate::session::{Session, Sessions};
 

@@ -25,6 +25,7 @@ pub(crate) struct History {
     /// The writers that keep to a bucket.
     pub buckets: BTreeMap<WriterId, Bucket>,
     pub consumers: BTreeMap<ConsumerKey, ConsumerHistory>,
+    pub kafka: BTreeMap<FileId, crate::promises::kafka_once::KafkaHistory>,
     /// The clients' tasks that have yet to finish, by name.
     pub busy: Vec<&'static str>,
 }

@@ -12,6 +12,7 @@ mod damage;
 mod durable_state;
 mod history;
 mod hostile;
+mod kafka_client;
 mod liveness;
 mod loss_budget;
 pub mod marks;
@@ -33,6 +34,7 @@ use protocol::level::{Feature, Level};
 pub use crate::cluster::{Cluster, QueueFile};
 pub use crate::damage::{Place, StoredReplica};
 pub use crate::hostile::Attack;
+pub use crate::kafka_client::{KafkaClaim, KafkaConnection, Produced};
 pub use crate::nemesis::{Fault, Victim};
 pub use crate::node::{Node, Stop};
 pub use crate::security::FIRST_SECURED_SEED;
@@ -66,6 +68,8 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
             settings.cluster.level = Level::OLDEST.into();
         }
         settings.has_log_devices = seed % 6 == 1;
+        // A gateway shows its clients' tokens over real TLS, which the simulator doesn't run.
+        settings.has_kafka = seed % 5 == 3 && !settings.secured;
         let cluster = Cluster::start(&world, settings).await;
         cluster.keep_checking_levels();
         cluster.keep_checking_numbers();

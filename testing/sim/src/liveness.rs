@@ -104,6 +104,7 @@ impl LivenessPhase<'_> {
                 reader.check_error(&error);
             }
             read_once::at_the_end(self.cluster, file.id, contents);
+            crate::promises::kafka_once::at_the_end(self.cluster, file, contents).await;
             let consumed = self.cluster.finish_consumers(&self.client, file, contents).await;
             consumed
                 .unwrap_or_else(|error| panic!("a healthy cluster can't consume file {}: {error}", file.id));

@@ -35,6 +35,8 @@ pub struct Settings {
     pub writers_per_client: usize,
     pub readers_per_client: usize,
     pub consumers_per_client: usize,
+    /// Each client's machine also runs a gateway's Kafka port, and as many Kafka producers as writers.
+    pub has_kafka: bool,
     /// The most bytes in a record, and the most records in a burst.
     pub record_bytes: usize,
     pub burst_records: usize,
@@ -72,6 +74,7 @@ impl Settings {
             writers_per_client: 0,
             readers_per_client: 0,
             consumers_per_client: 0,
+            has_kafka: false,
             record_bytes: 1,
             burst_records: 1,
             burst_interval: Duration::ZERO,

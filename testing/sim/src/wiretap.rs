@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use protocol::level::{self, Level};
+use protocol::messages::data::Append;
 use protocol::wire::{Envelope, Hello, decode_at, decode_request};
-use protocol::{Refusal, Request, TokenId};
+use protocol::{FileId, Refusal, Request, TokenId};
 use rustc_hash::FxHashMap;
 use sim_runtime::{TappedBytes, World};
 use tokio::sync::mpsc;
@@ -122,21 +123,36 @@ impl Wiretap {
         }
     }
 
-    pub async fn next(&mut self) -> Exchange {
+    /// Meanwhile `on_append` is shown the frames of each append as it is sent.
+    pub async fn next(&mut self, on_append: impl Fn(FileId, &Bytes)) -> Exchange {
         loop {
             if let Some(exchange) = self.answered.pop_front() {
                 return exchange;
             }
             let tapped = self.tapped.recv().await.expect("the network outlasts its tap");
-            self.handle_bytes(tapped);
+            self.handle_bytes(tapped, &on_append);
         }
     }
 
-    fn handle_bytes(&mut self, TappedBytes { connection, caller, callee, from_caller, bytes }: TappedBytes) {
+    fn handle_bytes(
+        &mut self,
+        TappedBytes { connection, caller, callee, from_caller, bytes }: TappedBytes,
+        on_append: impl Fn(FileId, &Bytes),
+    ) {
         let stream = self.streams.entry((connection, from_caller)).or_default();
         stream.buffer.extend_from_slice(&bytes);
+        // Kafka's messages begin with a length, whose first byte is zero.
+        if !stream.greeted && stream.buffer.first() == Some(&0) {
+            return stream.buffer.truncate(1);
+        }
         while let Some((Envelope { call, method, .. }, message)) = stream.next() {
             if from_caller {
+                if method == Append::METHOD
+                    && let Ok((append, _)) =
+                        level::at(message.level, || decode_request::<Append>(&message.body))
+                {
+                    on_append(append.lease.file, &message.payload);
+                }
                 self.unanswered.insert((connection, call), (self.world.now(), message));
             } else if call != Envelope::NO_CALL {
                 let (asked_at, request) =

@@ -83,6 +83,11 @@ fn every_promise_is_kept_through_faults_that_reach_the_rare_branches() {
         "a look-back leaves out an overlapping lease",
         "a cursor has several positions",
         "a bare offset is refused",
+        "a Kafka producer is acknowledged",
+        "a Kafka batch is found to be stored already",
+        "a rival gateway overtakes a pinned writer",
+        "a replica is scanned for Kafka's batches",
+        "Kafka's batches are folded into the catalog",
     ] {
         assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
     }

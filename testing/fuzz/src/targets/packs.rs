@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use protocol::frame::{Codec, MAX_PACK_RECORDS, Pack};
 use protocol::pack::{self, Compression, NewRecord, PackBuilder, Times};
 use serde::Deserialize;
@@ -60,13 +60,41 @@ pub fn run(input: &[u8]) {
     let (records, appended_bytes) = lie.unwrap_or((honest.records, honest.appended_bytes));
     let claim = Pack { codec, records, appended_bytes, is_kafka: false };
 
+    let encoded = pack::split_payload(&payload).map_or(&[][..], |(_, encoded)| encoded);
+    let produced = produce(&kafka_batch(claim, encoded));
+    // The input itself stands in for a batch's header.
+    produce(input);
     let read = read(claim, payload.into());
     if lie.is_none()
         && subject.edits_before_compressing.is_empty()
         && subject.edits_after_compressing.is_empty()
     {
+        assert_eq!(produced, read);
         assert_eq!(read, Some(written));
     }
+}
+
+/// The part of a Kafka producer's batch that its checksum covers.
+fn kafka_batch(claim: Pack, encoded: &[u8]) -> Vec<u8> {
+    let mut covered = Vec::new();
+    covered.put_u16(claim.codec as u16);
+    covered.put_u32(claim.records - 1);
+    // Two times, and the producer's id, epoch and sequence number.
+    covered.put_bytes(0, 30);
+    covered.put_u32(claim.records);
+    covered.extend(encoded);
+    covered
+}
+
+/// The records that the Kafka port would store, unless it refuses the batch. Readers must be able to decode whatever it takes.
+fn produce(covered: &[u8]) -> Option<Vec<Record>> {
+    let mut batch = vec![0; 8];
+    batch.put_u32(9 + covered.len() as u32);
+    batch.extend([0, 0, 0, 0, 2]);
+    batch.put_u32(protocol::frame::crc(covered));
+    batch.extend(covered);
+    let batch = kafka::Batch::parse(&batch, protocol::ChunkSize::DEFAULT).ok()?;
+    Some(read(batch.pack, batch.payload).expect("the port has checked the batch"))
 }
 
 /// The records, unless the pack is refused. They must be just what the header claims.

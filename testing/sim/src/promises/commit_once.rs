@@ -22,6 +22,8 @@ pub(crate) struct ConsumerHistory {
     sent_commits: BTreeMap<RecordId, u32>,
     /// When the latest lone consumer to have been opened began its opening.
     last_opening: Duration,
+    /// The numbers of each batch, and when it was asked for.
+    batches: Vec<(std::ops::Range<RecordNumber>, Duration)>,
 }
 
 fn id_of(record: &Record) -> RecordId {
@@ -46,6 +48,7 @@ pub(crate) fn on_opening(cluster: &Cluster, key: ConsumerKey, began: Duration, i
 
 /// Judges a batch whose consumer was opened, or whose worker asked for it, no earlier than `asked`.
 pub(crate) fn on_batch(cluster: &Cluster, key @ (file, name): ConsumerKey, batch: &Batch, asked: Duration) {
+    with_history(cluster, key, |history| history.batches.push((batch.numbers(), asked)));
     for record in &batch.records {
         read_once::on_delivery(cluster, file, record);
         let number = number_of(record);
@@ -70,6 +73,7 @@ pub(crate) async fn commit(
         opened.is_some_and(|opened| opened < history.last_opening)
     });
     let outcome = batch.commit().await;
+    tracing::trace!(%file, name, numbers = ?batch.numbers(), records = batch.records.len(), ?outcome, "a commit");
     let may_repeat = may_have_lost_a_first_copy(cluster, file);
     with_history(cluster, key, |history| match &outcome {
         Err(Error::Unknown(_)) => {}
@@ -103,10 +107,34 @@ fn may_have_lost_a_first_copy(cluster: &Cluster, file: FileId) -> bool {
     file.released_below > Offset(0) || !file.given_up.is_empty() || !file.amendments.is_empty()
 }
 
+/// Whether a pool's worker rightly dropped the copy at `offset`, since the first copy was still stored when it asked for its
+/// batch. A trim may then overtake the worker that has the first copy, and the pool is told of that.
+fn was_left_to_a_trimmed_range(
+    cluster: &Cluster,
+    file: FileId,
+    history: &ConsumerHistory,
+    offset: Offset,
+    record: RecordId,
+) -> bool {
+    let wire_state = cluster.wire_state.borrow();
+    let has_copy = |bytes| {
+        super::frames(bytes).any(|(header, _)| RecordId::all_in(&header, offset).any(|(_, id)| id == record))
+    };
+    let first =
+        wire_state.chunks.iter().find(|(handle, chunk)| handle.lease.file == file && has_copy(&chunk.bytes));
+    let first_end =
+        first.map_or(Offset(u64::MAX), |(handle, _)| cluster.chunk_size().start_of(handle.index + 1));
+    let file = &wire_state.files[&file];
+    let trimmed_at = file.starts.range(first_end..).map(|(_, shown_at)| *shown_at).min();
+    let Some((trimmed_at, number)) = trimmed_at.zip(file.numbers.number_of(offset)) else { return false };
+    history.batches.iter().any(|(numbers, asked)| numbers.contains(&number) && *asked <= trimmed_at)
+}
+
 /// Judges a consumer that has reached the end of its file.
 pub(crate) fn at_the_end(
     cluster: &Cluster,
     key @ (file, name): ConsumerKey,
+    is_shared: bool,
     contents: &Contents,
     lag_records: u64,
 ) {
@@ -114,7 +142,8 @@ pub(crate) fn at_the_end(
     with_history(cluster, key, |history| {
         for (offset, record) in contents.iter().filter(|(offset, _)| acknowledged.contains_key(offset)) {
             require!(
-                history.sent_commits.get(record).is_some_and(|count| *count > 0),
+                history.sent_commits.get(record).is_some_and(|count| *count > 0)
+                    || (is_shared && was_left_to_a_trimmed_range(cluster, file, history, *offset, *record)),
                 "consumer {name} of file {file} missed {record}, at offset {offset}"
             );
         }

@@ -13,7 +13,7 @@
 //!
 //! [`old_formats`] checks that the previous release could read all that is sent or stored until an upgrade is finalized.
 //!
-//! [`commit_once`] checks consumers and pools.
+//! [`commit_once`] checks consumers and pools, and [`kafka_once`] Kafka's producers.
 //!
 //! The rules that need only what clients saw are in the `checker` crate, and [`read_once`] applies them. Those here need
 //! the wiretap or the disks.
@@ -26,6 +26,7 @@ macro_rules! require {
 }
 
 pub(crate) mod commit_once;
+pub(crate) mod kafka_once;
 pub(crate) mod never_false;
 pub(crate) mod no_denial;
 pub(crate) mod old_formats;

@@ -39,10 +39,11 @@ pub(crate) fn on_acknowledgement(
         lease.file
     );
     // W8. A resent record may be answered with its first offset, which can have been trimmed since.
+    let may_be_resent = header.kind != Kind::Record || header.pack.is_some_and(|pack| pack.is_kafka);
     let start =
         file.starts.iter().rfind(|(_, shown_at)| **shown_at < exchange.asked_at).map(|(start, _)| *start);
     require!(
-        header.kind != Kind::Record || start.is_none_or(|start| start <= offset),
+        may_be_resent || start.is_none_or(|start| start <= offset),
         "{record} is acknowledged at {offset}, though it was sent after file {} was trimmed to {start:?}",
         lease.file
     );

@@ -27,6 +27,12 @@ pub(crate) struct SeenNumbers {
     pub reads: super::readers_agree::NumberedReads,
 }
 
+impl SeenNumbers {
+    pub fn number_of(&self, offset: Offset) -> Option<RecordNumber> {
+        self.records.iter().find(|(_, it)| **it == offset).map(|(number, _)| *number)
+    }
+}
+
 impl Cluster {
     /// From now on, keeps noting what the numbers of each file name.
     pub fn keep_checking_numbers(self: &Rc<Self>) {

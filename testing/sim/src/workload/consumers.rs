@@ -92,6 +92,7 @@ impl Cluster {
     }
 
     fn check_consumers_error(&self, client: &Client, file: &QueueFile, error: &Error) {
+        tracing::debug!(file = %file.id, %error, "a consumer stops");
         let was_trimmed = self.wire_state.borrow_mut().file(file.id).released_below > Offset(0);
         match error {
             Error::Fenced => runtime::cover("a consumer is fenced"),
@@ -129,6 +130,7 @@ impl Cluster {
             commit_once::at_the_end(
                 self,
                 key,
+                shared,
                 contents,
                 client.consumer_info(key.1, &file.path).await?.lag_records,
             );

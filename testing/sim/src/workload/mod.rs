@@ -2,6 +2,7 @@
 
 mod consumers;
 mod cursors;
+mod kafka_producers;
 mod namespace;
 mod numbered_readers;
 mod numbers;
@@ -52,6 +53,12 @@ fn start_actors(cluster: &Rc<Cluster>, node: &Node) {
     let client = || if cluster.random().one_in(4) { cluster.client() } else { shared.clone() };
     for _ in 0..cluster.settings.writers_per_client {
         act(cluster, &node.machine, "writer", writers::run(cluster.clone(), client()));
+    }
+    if cluster.settings.has_kafka {
+        cluster.serve_kafka(&node.machine);
+        for _ in 0..cluster.settings.writers_per_client {
+            act(cluster, &node.machine, "writer", kafka_producers::run(cluster.clone()));
+        }
     }
     for _ in 0..cluster.settings.readers_per_client {
         act(cluster, &node.machine, "reader", readers::run(cluster.clone(), client()));

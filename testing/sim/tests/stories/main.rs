@@ -15,6 +15,7 @@ mod failure_detection;
 mod failures;
 mod hidden_losses;
 mod hung_disks;
+mod kafka_produce;
 mod known_faults;
 mod late_changes;
 mod leaps;

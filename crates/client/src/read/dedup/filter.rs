@@ -333,10 +333,10 @@ impl DuplicateFilter {
 
     /// Whether the frame's first record is a Kafka producer's, and has been passed before. It is stored again, with no mark, only
     /// if a seal has cut its first copy (K3), so no look-back could add to what the filter remembers.
-    pub(super) fn is_kafka_retry(&self, header: &Header) -> bool {
-        header.pack.is_some_and(|pack| pack.is_kafka)
-            && (self.provisional_deliveries.contains(header.writer, header.sequence)
-                || self.writers.get(&header.writer).is_some_and(|it| it.seen.contains(header.sequence)))
+    pub(super) fn is_kafka_retry(&self, &Header { pack, writer, sequence, .. }: &Header) -> bool {
+        pack.is_some_and(|pack| pack.is_kafka)
+            && (self.provisional_deliveries.contains(writer, sequence)
+                || self.writers.get(&writer).is_some_and(|it| it.seen.contains(sequence)))
     }
 
     /// Whether a record can be delivered unchecked: the reader keeps no order, or has delivered no later record of its

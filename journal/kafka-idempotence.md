@@ -1,0 +1,40 @@
+# Kafka's idempotence
+
+**Chosen:** a gateway asks the leader what a producer has stored, and appends the rest within one lease. The rules are K1 to K4 in [the protocol](../docs/protocol.md#kafkas-producers).
+
+## The problem
+
+Java's, franz-go's and kafka-python's producers are idempotent by default, and retry a batch through whichever gateway they reach. Our native answer to a retry is to store it again and have readers drop the copy.
+The acknowledgement then names the second copy while readers get the first, which a Kafka user would see as a wrong offset.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Store again, and mark as resent | Wrong offsets, and a hole in the numbers at each failover |
+| Check each batch's sequence in the coordinator's log, as numbered HTTP batches do (S23) | Not built. It puts a Raft entry on every append |
+| The gateway searches the holders' lists, and asks the leader to fold them once a minute | The first design. It has the search twice, and a token that may only append would need to list chunks and other tokens' writers |
+| The leader searches for one producer at a time, and folds by itself | **Chosen.** There is one search, and it is off the append path. Each producer costs the leader three calls for each lease that it uses |
+
+A model of K2 and K3 came first, with two gateways, three batches and three leases. It held in all its 24,762 states, and four breaches each failed.
+
+## What changed from the first design
+
+- **The epoch is in the sequence number, and not hashed into the writer's id.** With a hash, a late batch of an old epoch could be stored after the new epoch's. Now S8 fences it, at no cost.
+- **The catalog keeps five batches of each producer, and not only its next sequence number.** A retry then gets its offset however soon its chunk was folded, so a busy file can be folded every 16 chunks. Waiting a minute would have left 1,000 chunks to search at 1 GB/s.
+- **The catalog lists unfolded chunks, and has no cursor.** Every change to a row passes through one function, so wide files, second seals and reopened seals need no cases of their own.
+- **A trim folds first.** Otherwise retention by size could take a quiet producer's last batch, and its next one would be refused.
+- **A holder keeps a chunk's last 4,096 batches, besides five for each writer.** Five alone can't answer for a prefix, since all five may be beyond the commit mark. A client that isn't idempotent also has far more than five in flight.
+
+## Wrong guesses
+
+The design said that Kafka's producers store no duplicates, and that readers therefore need no change. That is wrong in two cases, which the model lacked. Both gave a native reader in offset order a record twice.
+
+1. **A reopened seal.** After a power cut, two disks seal the lease without a batch that only the third has. The producer's retry is stored, and the third disk then brings the first copy back. A scripted story read `abcbcd`.
+   The late disk now names the Kafka producers among its frames, and readers mark those producers' later copies as resent.
+2. **A second seal.** A reader takes a batch from a provisional chunk, a second seal cuts it, and the retry is stored. Two of the first hundred seeds with Kafka producers showed it. The duplicate filter now checks Kafka's frames against what it remembers.
+
+## Repeating it
+
+    cargo test --workspace --test stories kafka_produce
+    cargo xtask sim replay 3    # seeds that leave 3 when divided by 5 have Kafka producers

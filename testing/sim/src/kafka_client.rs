@@ -1,0 +1,182 @@
+//! Just enough of a Kafka client to produce and fetch through a gateway's port, with control over every batch and retry.
+
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::{FetchRequest, ProduceRequest, RequestHeader, ResponseHeader, TopicName};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
+use kafka_protocol::records::{Compression, Record, RecordBatchEncoder, RecordEncodeOptions, TimestampType};
+use protocol::frame::{Codec, Pack};
+use protocol::{RecordNumber, pack};
+use runtime::net::Stream;
+use sim_runtime::Machine;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::{Cluster, QueueFile};
+
+const PORT: u16 = 9092;
+/// Every call that this client makes has this version.
+const VERSION: i16 = 4;
+
+impl Cluster {
+    /// Runs a gateway's Kafka port on a machine, until its process dies.
+    pub fn serve_kafka(self: &std::rc::Rc<Self>, machine: &Machine) {
+        let (cluster, host) = (self.clone(), machine.clone());
+        machine.spawn(async move {
+            let _port = cluster.start_kafka_port(&host).await;
+            std::future::pending::<()>().await;
+        });
+    }
+
+    /// This must be called on that machine.
+    pub(crate) async fn start_kafka_port(&self, machine: &Machine) -> kafka::Port {
+        let options = kafka::StartOptions {
+            listen: format!("{}:{PORT}", machine.name()).into(),
+            advertise: None,
+            coordinators: self.coordinator_addrs(),
+            certificate: None,
+            config: kafka::Config { client: self.settings.client.clone(), ..kafka::Config::default() },
+        };
+        kafka::Port::start(options).await.expect("the port is free")
+    }
+}
+
+/// What a batch says of its producer. The id is -1 unless that is idempotent.
+#[derive(Clone, Copy, Debug)]
+pub struct KafkaClaim {
+    pub id: i64,
+    pub epoch: i16,
+    pub sequence: i32,
+}
+
+impl KafkaClaim {
+    pub const NONE: Self = Self { id: -1, epoch: -1, sequence: -1 };
+
+    pub fn batch(self, values: impl IntoIterator<Item = Bytes>) -> Bytes {
+        let record = |(nth, value): (i32, Bytes)| Record {
+            transactional: false,
+            control: false,
+            delete_horizon: false,
+            partition_leader_epoch: -1,
+            producer_id: self.id,
+            producer_epoch: self.epoch,
+            timestamp_type: TimestampType::Creation,
+            offset: nth.into(),
+            sequence: self.sequence.wrapping_add(nth),
+            timestamp: 1_000_000_000_000,
+            key: None,
+            value: Some(value),
+            headers: Default::default(),
+        };
+        let (mut batch, records) = (BytesMut::new(), Vec::from_iter((0..).zip(values).map(record)));
+        let options = RecordEncodeOptions { version: 2, compression: Compression::None };
+        RecordBatchEncoder::encode(&mut batch, &records, &options).expect("the records are sound");
+        batch.freeze()
+    }
+}
+
+/// The number of a batch's first record, if the gateway knows it.
+pub type Produced = Result<Option<RecordNumber>, ResponseError>;
+
+/// A connection for one topic.
+pub struct KafkaConnection {
+    stream: Stream,
+    topic: TopicName,
+}
+
+impl KafkaConnection {
+    pub async fn open(gateway: &Machine, file: &QueueFile) -> io::Result<Self> {
+        let stream = runtime::net::connect(&format!("{}:{PORT}", gateway.name())).await?;
+        Ok(Self { stream, topic: TopicName(file.path.trim_start_matches("/queues/").to_owned().into()) })
+    }
+
+    pub async fn send<R: Request>(&mut self, request: &R) -> io::Result<()> {
+        let mut frame = vec![0; 4];
+        let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(VERSION);
+        header.encode(&mut frame, R::header_version(VERSION)).expect("the header is sound");
+        request.encode(&mut frame, VERSION).expect("the request is sound");
+        let bytes = frame.len() as u32 - 4;
+        (&mut frame[..4]).put_u32(bytes);
+        self.stream.writer.write_all(&frame).await
+    }
+
+    pub async fn receive<R: Request>(&mut self) -> io::Result<R::Response> {
+        let mut frame = vec![0; self.stream.reader.read_u32().await? as usize];
+        self.stream.reader.read_exact(&mut frame).await?;
+        let mut frame = Bytes::from(frame);
+        ResponseHeader::decode(&mut frame, R::Response::header_version(VERSION))
+            .expect("gateways send sound headers");
+        Ok(R::Response::decode(&mut frame, VERSION).expect("gateways send sound responses"))
+    }
+
+    pub fn produce_request(&self, batch: Bytes) -> ProduceRequest {
+        let partition = PartitionProduceData::default().with_records(Some(batch));
+        let topic =
+            TopicProduceData::default().with_name(self.topic.clone()).with_partition_data(vec![partition]);
+        ProduceRequest::default().with_acks(-1).with_timeout_ms(30_000).with_topic_data(vec![topic])
+    }
+
+    pub async fn receive_produced(&mut self) -> io::Result<Produced> {
+        let response = self.receive::<ProduceRequest>().await?;
+        let partition = &response.responses[0].partition_responses[0];
+        let number = partition.base_offset.try_into().ok().map(RecordNumber);
+        Ok(ResponseError::try_from_code(partition.error_code).map_or(Ok(number), Err))
+    }
+
+    /// Fetches every record in a range of offsets, as a consumer would.
+    pub async fn fetch(
+        &mut self,
+        mut from: RecordNumber,
+        to: RecordNumber,
+    ) -> io::Result<Vec<(RecordNumber, Bytes)>> {
+        let mut records = Vec::new();
+        while from < to {
+            let partition = FetchPartition::default()
+                .with_fetch_offset(from.0.cast_signed())
+                .with_partition_max_bytes(1 << 20);
+            let topic = FetchTopic::default().with_topic(self.topic.clone()).with_partitions(vec![partition]);
+            self.send(
+                &FetchRequest::default().with_max_wait_ms(500).with_min_bytes(1).with_topics(vec![topic]),
+            )
+            .await?;
+            let partition = self.receive::<FetchRequest>().await?.responses.remove(0).partitions.remove(0);
+            if let Some(error) = ResponseError::try_from_code(partition.error_code) {
+                return Err(io::Error::other(format!("a fetch from {from} gives {error}")));
+            }
+            let mut batches = partition.records.unwrap_or_default();
+            while !batches.is_empty() {
+                let (end, batch) = take_batch(&mut batches);
+                records.extend(batch.into_iter().filter(|(number, _)| from <= *number));
+                from = from.max(end);
+            }
+        }
+        Ok(records)
+    }
+}
+
+/// The offset after the first of `batches`, and that batch's values.
+fn take_batch(batches: &mut Bytes) -> (RecordNumber, Vec<(RecordNumber, Bytes)>) {
+    let first = RecordNumber(batches.get_u64());
+    let length = batches.get_u32() as usize;
+    let mut batch = batches.split_to(length);
+    // The leader's epoch, the magic byte and the checksum.
+    batch.advance(9);
+    let codec = Codec::from_number(batch.get_u16() as u8 & 7).expect("it is one of Kafka's");
+    let end = first + (u64::from(batch.get_u32()) + 1);
+    // Two times, and the producer's claim.
+    batch.advance(30);
+    let records = batch.get_u32();
+    let appended_bytes =
+        pack::examine(codec, None, &batch).expect("gateways send sound batches").appended_bytes as u32;
+    let pack = Pack { codec, records, appended_bytes, is_kafka: true };
+    let values = values_in(pack, pack::payload_of(records, None, &batch));
+    (end, (first.0..).map(RecordNumber).zip(values).collect())
+}
+
+pub(crate) fn values_in(pack: Pack, payload: Bytes) -> Vec<Bytes> {
+    let unpacked = pack::unpack(pack, payload).expect("gateways pass on only sound packs");
+    unpacked.records().map(|record| unpacked.bytes().slice_ref(record.value.unwrap_or_default())).collect()
+}

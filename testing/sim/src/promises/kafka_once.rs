@@ -1,0 +1,171 @@
+//! What Kafka's producers are promised (K1 to K4): nothing acknowledged is lost, each record is read at its acknowledged offset,
+//! each producer's order holds, and no record comes twice.
+//!
+//! Each value names its producer and its place, so none of this relies on the ids and sequence numbers that gateways choose.
+//! The frames also enter the ordinary history, where the other checkers hold native readers to them.
+
+use std::collections::BTreeMap;
+
+use bytes::{Buf, BufMut, Bytes};
+use kafka_protocol::ResponseError;
+use protocol::messages::amendments::AmendmentKind;
+use protocol::{FileId, Offset, RecordNumber};
+
+use super::{Contents, frames};
+use crate::history::RecordId;
+use crate::kafka_client::values_in;
+use crate::liveness::eventually;
+use crate::{Cluster, KafkaConnection, QueueFile};
+
+const VALUE_PREFIX: &[u8] = b"kafka";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Name {
+    pub producer: u64,
+    pub is_idempotent: bool,
+    /// How many of its producer's records come before it.
+    pub index: u32,
+}
+
+impl Name {
+    /// A value of at least this many bytes.
+    pub fn value(self, bytes: usize) -> Bytes {
+        let mut value = VALUE_PREFIX.to_vec();
+        value.put_u64(self.producer);
+        value.put_u8(self.is_idempotent.into());
+        value.put_u32(self.index);
+        value.resize(bytes.max(value.len()), b'.');
+        value.into()
+    }
+
+    fn of(value: &[u8]) -> Option<Self> {
+        let mut rest = value.strip_prefix(VALUE_PREFIX)?;
+        Some(Self { producer: rest.get_u64(), is_idempotent: rest.get_u8() == 1, index: rest.get_u32() })
+    }
+}
+
+/// What one file's Kafka producers have sent, and been told.
+#[derive(Default)]
+pub(crate) struct KafkaHistory {
+    names: BTreeMap<RecordId, Name>,
+    acknowledged: Vec<(Name, Option<RecordNumber>)>,
+}
+
+/// Takes the frames of an append as it is sent.
+pub(crate) fn on_append(cluster: &Cluster, file: FileId, payload: &Bytes) {
+    for (header, bytes) in frames(payload).take_while(|_| cluster.settings.has_kafka) {
+        let Some(pack) = header.pack.filter(|pack| pack.is_kafka) else { return };
+        for ((_, id), value) in
+            RecordId::all_in(&header, Offset(0)).zip(values_in(pack, payload.slice_ref(bytes)))
+        {
+            if let Some(name) = Name::of(&value) {
+                let known = *cluster
+                    .history
+                    .borrow_mut()
+                    .kafka
+                    .entry(file)
+                    .or_default()
+                    .names
+                    .entry(id)
+                    .or_insert(name);
+                require!(known == name, "{id} is both {known:?} and {name:?}");
+            }
+            cluster.note_append(file, id.writer, id.sequence, value);
+        }
+    }
+}
+
+pub(crate) fn on_acknowledgement(cluster: &Cluster, file: FileId, name: Name, number: Option<RecordNumber>) {
+    runtime::cover("a Kafka producer is acknowledged");
+    cluster.history.borrow_mut().kafka.entry(file).or_default().acknowledged.push((name, number));
+}
+
+/// A producer's oldest unacknowledged batch follows all that is stored, so only a loss can have it refused for good.
+pub(crate) fn on_refusal(cluster: &Cluster, file: FileId, error: ResponseError) {
+    require!(
+        may_have_forgotten(cluster, file),
+        "a producer's next batch for file {file} is refused with {error}"
+    );
+}
+
+fn may_have_forgotten(cluster: &Cluster, file: FileId) -> bool {
+    let is_admitted =
+        cluster.catalogs.all().into_iter().any(|(_, catalog)| catalog.has_forgotten_kafka_writers(file));
+    let mut wire_state = cluster.wire_state.borrow_mut();
+    let file = wire_state.file(file);
+    (is_admitted && file.released_below > Offset(0))
+        || !file.given_up.is_empty()
+        || cluster.may_have_lost_history.get()
+}
+
+/// Judges the disks, and what a Kafka consumer gets from a file that is at rest.
+pub(crate) async fn at_the_end(cluster: &Cluster, file: &QueueFile, contents: &Contents) {
+    if !cluster.history.borrow().kafka.contains_key(&file.id) || cluster.may_have_lost_history.get() {
+        return;
+    }
+    if !may_have_forgotten(cluster, file.id) {
+        none_is_stored_twice(cluster, file.id, contents);
+    }
+    let numbers = cluster.leaders_catalog().file_numbers(file.id);
+    let from = numbers.first.max(numbers.trimmed_below);
+    let port = cluster.start_kafka_port(&cluster.operator).await;
+    let fetch =
+        async || KafkaConnection::open(&cluster.operator, file).await?.fetch(from, numbers.next).await;
+    let fetched = eventually("a Kafka consumer to reach the end", fetch).await;
+    port.leave().await;
+
+    // The records after a void get new numbers (T5).
+    let has_void = !cluster.wire_state.borrow_mut().file(file.id).given_up.is_empty();
+    let (mut number_of, mut last_of) = (BTreeMap::new(), BTreeMap::new());
+    for (number, name) in fetched.iter().filter_map(|(number, value)| Some((*number, Name::of(value)?))) {
+        require!(
+            number_of.insert(name, number).is_none(),
+            "{name:?} comes a second time, at {number} of file {}",
+            file.id
+        );
+        if let Some(last) = last_of.insert(name.producer, name.index) {
+            let may_skip = has_void || !name.is_idempotent;
+            require!(
+                name.index == last + 1 || (name.index > last && may_skip),
+                "{name:?} comes after its producer's record {last}, at {number} of file {}",
+                file.id
+            );
+        }
+    }
+    for (name, told) in cluster.history.borrow().kafka[&file.id].acknowledged.iter().filter(|_| !has_void) {
+        let found = number_of.get(name).copied();
+        let is_right = match told {
+            Some(told) => found == Some(*told) || (found.is_none() && *told < from),
+            None => found.is_some() || from > RecordNumber(0),
+        };
+        require!(
+            is_right,
+            "{name:?} was acknowledged at {told:?} of file {}, and is read at {found:?}",
+            file.id
+        );
+    }
+}
+
+/// A second copy is stored only if a seal lacked the first, and has been reopened since (S11).
+fn none_is_stored_twice(cluster: &Cluster, file: FileId, contents: &Contents) {
+    let amendments =
+        cluster.leaders_catalog().file(file).map(|it| it.amendments.to_vec()).unwrap_or_default();
+    let was_put_back = |offset| {
+        amendments
+            .iter()
+            .any(|it| matches!(it.kind, AmendmentKind::Reopened { .. }) && it.offsets.contains(&offset))
+    };
+    let mut stored = cluster.wire_state.borrow_mut().file(file).acknowledged.clone();
+    stored.extend(contents);
+    let (history, mut offsets) = (cluster.history.borrow(), BTreeMap::new());
+    for (offset, id) in stored {
+        if let Some(name) = history.kafka[&file].names.get(&id)
+            && let Some(earlier) = offsets.insert(name, offset)
+        {
+            require!(
+                was_put_back(earlier),
+                "{name:?} is stored at both {earlier} and {offset} of file {file}"
+            );
+        }
+    }
+}

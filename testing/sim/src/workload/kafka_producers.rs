@@ -1,0 +1,135 @@
+//! Kafka producers, which write to the same files as native writers, through the gateways on the clients' machines.
+//!
+//! An idempotent one sends each batch until it is acknowledged, and is quick to try another gateway, so rivals are common.
+//! Any other never sends a batch twice, so a second copy of one would be the gateway's doing.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use protocol::level::Feature;
+
+use crate::promises::kafka_once::{self, Name};
+use crate::{Cluster, KafkaClaim, KafkaConnection, QueueFile};
+
+struct Producer<'a> {
+    cluster: &'a Cluster,
+    file: QueueFile,
+    /// The name of its next record.
+    next: Name,
+    /// Each batch, with the indices of its records.
+    unacknowledged: VecDeque<(Range<u32>, Bytes)>,
+    connection: Option<KafkaConnection>,
+}
+
+pub(super) async fn run(cluster: Rc<Cluster>) {
+    let random = cluster.random();
+    while !cluster.is_liveness_phase.get() {
+        if cluster.level().has(Feature::Numbers) {
+            let next = Name { producer: random.number() >> 1, is_idempotent: !random.one_in(4), index: 0 };
+            let producer = Producer {
+                cluster: &cluster,
+                file: cluster.any_file(),
+                next,
+                unacknowledged: VecDeque::new(),
+                connection: None,
+            };
+            producer.write_bursts(random.spread(1..=100)).await;
+        }
+        cluster.sleep_between_ms(50, 500).await;
+    }
+}
+
+impl Producer<'_> {
+    async fn write_bursts(mut self, bursts: usize) {
+        let (cluster, random) = (self.cluster, self.cluster.random());
+        for _ in (0..bursts).take_while(|_| !cluster.is_liveness_phase.get()) {
+            let rest = cluster.settings.burst_interval.mul_f64(random.below(200) as f64 / 100.0);
+            _ = runtime::timeout(rest, cluster.append_now.notified()).await;
+            for _ in 0..random.spread(1..=if self.next.is_idempotent { 5 } else { 12 }) {
+                self.add_batch();
+            }
+            if !self.deliver().await {
+                return;
+            }
+        }
+    }
+
+    fn add_batch(&mut self) {
+        const OVERHEAD_BYTES: usize = 32;
+        let (random, room) = (self.cluster.random(), self.cluster.chunk_size().max_payload_bytes());
+        let records = random.between(1..=3);
+        let bytes =
+            random.spread(1..=self.cluster.settings.record_bytes).min(room / records - OVERHEAD_BYTES);
+        let indices = self.next.index..self.next.index + records as u32;
+        let claim = match self.next {
+            Name { is_idempotent: true, producer, index } => {
+                KafkaClaim { id: producer.cast_signed(), epoch: 0, sequence: index.cast_signed() }
+            }
+            _ => KafkaClaim::NONE,
+        };
+        let batch = claim.batch(indices.clone().map(|index| Name { index, ..self.next }.value(bytes)));
+        self.next.index = indices.end;
+        self.unacknowledged.push_back((indices, batch));
+    }
+
+    /// Returns whether the producer can go on.
+    async fn deliver(&mut self) -> bool {
+        let random = self.cluster.random();
+        if !self.next.is_idempotent {
+            return matches!(runtime::timeout(Duration::from_secs(60), self.attempt()).await, Ok(Ok(None)));
+        }
+        let mut patience = random.time(Duration::from_millis(2)..=Duration::from_secs(30));
+        loop {
+            if random.one_in(4) {
+                self.connection = None;
+            }
+            match runtime::timeout(patience, self.attempt()).await {
+                Ok(Ok(None)) => return true,
+                Ok(Ok(Some(ResponseError::UnknownTopicOrPartition))) => return false,
+                Ok(Ok(Some(error))) if !error.is_retriable() => {
+                    kafka_once::on_refusal(self.cluster, self.file.id, error);
+                    return false;
+                }
+                Ok(_) => self.cluster.sleep_between_ms(5, 1000).await,
+                Err(_) => patience = Duration::from_secs(30).min(4 * patience),
+            }
+        }
+    }
+
+    /// Sends every unacknowledged batch, and gives the first error. The connection is kept only if there is none.
+    async fn attempt(&mut self) -> io::Result<Option<ResponseError>> {
+        let (cluster, random) = (self.cluster, self.cluster.random());
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => KafkaConnection::open(&random.pick(&cluster.clients).machine, &self.file).await?,
+        };
+        for (_, batch) in &self.unacknowledged {
+            let request =
+                connection.produce_request(batch.clone()).with_timeout_ms(*random.pick(&[0, 30_000]));
+            connection.send(&request).await?;
+        }
+        while let Some((indices, _)) = self.unacknowledged.front() {
+            let number = match connection.receive_produced().await? {
+                Ok(number) => number,
+                Err(ResponseError::DuplicateSequenceNumber) => None,
+                Err(error) => return Ok(Some(error)),
+            };
+            for (index, nth) in indices.clone().zip(0..) {
+                kafka_once::on_acknowledgement(
+                    cluster,
+                    self.file.id,
+                    Name { index, ..self.next },
+                    number.map(|it| it + nth),
+                );
+            }
+            self.unacknowledged.pop_front();
+        }
+        self.connection = Some(connection);
+        Ok(None)
+    }
+}

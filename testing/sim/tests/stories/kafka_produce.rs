@@ -1,0 +1,322 @@
+//! Kafka's producers, behind two gateways (K1 to K4). Each letter is a record.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use client::{Client, ReadOptions, Start};
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::{InitProducerIdRequest, TransactionalId};
+use protocol::RecordNumber;
+use protocol::frame::crc;
+use protocol::messages::width::WidthLimits;
+use runtime::sleep;
+use tallyfs_sim::{Cluster, KafkaClaim, KafkaConnection, Node, Produced, Settings, Stop};
+
+use crate::hidden_losses::story::{self, CHUNK_BYTES, PATH, SECOND, forget, read, while_down};
+use crate::numbered_reads::expect_by_number;
+
+fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
+    story::tell_on(Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) }, async |cluster, client| {
+        cluster.clients.iter().for_each(|node| cluster.serve_kafka(&node.machine));
+        sleep(2 * SECOND).await;
+        story(cluster, client, [Gateway::open(cluster, 0).await, Gateway::open(cluster, 1).await]).await;
+    });
+}
+
+struct Gateway(KafkaConnection);
+
+impl Gateway {
+    async fn open(cluster: &Cluster, nth: usize) -> Self {
+        Self(KafkaConnection::open(&cluster.clients[nth].machine, &cluster.files()[0]).await.unwrap())
+    }
+
+    async fn send(&mut self, batch: Bytes) {
+        self.0.send(&self.0.produce_request(batch)).await.unwrap();
+    }
+
+    async fn answer(&mut self) -> Produced {
+        self.0.receive_produced().await.unwrap()
+    }
+
+    async fn produce(&mut self, batch: Bytes) -> Produced {
+        self.send(batch).await;
+        self.answer().await
+    }
+}
+
+fn letters(claim: KafkaClaim, letters: &str) -> Bytes {
+    claim.batch(letters.bytes().map(|letter| vec![letter; 900].into()))
+}
+
+/// A batch of the one idempotent producer, whose records are the alphabet.
+fn batch(text: &str) -> Bytes {
+    letters(KafkaClaim { id: 7, epoch: 0, sequence: (text.as_bytes()[0] - b'a').into() }, text)
+}
+
+fn at(number: u64) -> Produced {
+    Ok(Some(RecordNumber(number)))
+}
+
+fn replicas(cluster: &Cluster) -> [Rc<Node>; 3] {
+    cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap())
+}
+
+/// The file has each letter once, and no copy that readers have to drop.
+async fn expect_stored(client: &Client, letters: &str) {
+    expect_by_number(client, letters).await;
+    assert_eq!(client.numbers(PATH).await.unwrap().end.0, letters.len() as u64);
+}
+
+#[test]
+fn a_retry_through_any_gateway_gets_its_old_number_and_a_gap_is_refused() {
+    tell(async |_, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("c")).await, Err(OutOfOrderSequenceNumber));
+        assert_eq!(one.produce(batch("ab")).await, at(0));
+        assert_eq!(other.produce(letters(KafkaClaim::NONE, "X")).await, at(2));
+        assert_eq!(other.produce(batch("ab")).await, at(0));
+        assert_eq!(other.produce(batch("d")).await, Err(OutOfOrderSequenceNumber));
+        assert_eq!(other.produce(batch("c")).await, at(3));
+        assert_eq!(other.produce(batch("d")).await, at(4));
+        // The first gateway takes this batch for the next, and the primary has forgotten it.
+        assert_eq!(one.produce(batch("c")).await, at(3));
+        assert_eq!(other.produce(batch("e")).await, at(5));
+        assert_eq!(one.produce(batch("f")).await, at(6));
+        assert_eq!(one.produce(batch("ab")).await, at(0));
+        expect_stored(&client, "abXcdef").await;
+    });
+}
+
+#[test]
+fn a_newer_epoch_fences_the_older_at_every_gateway() {
+    tell(async |_, client, [mut one, mut other]| {
+        let newer = |sequence, text| letters(KafkaClaim { id: 7, epoch: 1, sequence }, text);
+        assert_eq!(one.produce(batch("ab")).await, at(0));
+        assert_eq!(other.produce(newer(2, "X")).await, Err(OutOfOrderSequenceNumber));
+        assert_eq!(other.produce(newer(0, "A")).await, at(2));
+        assert_eq!(one.produce(batch("c")).await, Err(InvalidProducerEpoch));
+        assert_eq!(one.produce(newer(1, "B")).await, at(3));
+        expect_stored(&client, "abAB").await;
+    });
+}
+
+#[test]
+fn batches_whose_acknowledgements_die_with_their_primary_are_not_stored_again() {
+    for is_idempotent in [true, false] {
+        tell(async move |cluster, client, [mut gateway, _]| {
+            let all = if is_idempotent { "abcdef" } else { "abcdefghijklmnopqrst" };
+            let nth = |nth: usize| {
+                if is_idempotent {
+                    batch(&all[nth..=nth])
+                } else {
+                    letters(KafkaClaim::NONE, &all[nth..=nth])
+                }
+            };
+            assert_eq!(gateway.produce(nth(0)).await, at(0));
+            let [primary, ..] = replicas(cluster);
+            cluster.world.network().cut(&primary.machine, &cluster.clients[0].machine);
+            for index in 1..all.len() - 1 {
+                gateway.send(nth(index)).await;
+            }
+            sleep(SECOND / 10).await;
+            primary.stop(Stop::Crash);
+            let died = runtime::now();
+            gateway.send(nth(all.len() - 1)).await;
+            for number in 1..all.len() as u64 {
+                assert_eq!(gateway.answer().await, at(number));
+            }
+            assert!(died.elapsed() < SECOND / 2, "the producer stalled for {:?}", died.elapsed());
+            expect_stored(&client, all).await;
+        });
+    }
+}
+
+#[test]
+fn a_batch_that_only_the_primary_has_is_not_taken_for_stored() {
+    tell(async |cluster, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("a")).await, at(0));
+        // The secondaries still confirm the primary's commit marks.
+        let [primary, secondaries @ ..] = replicas(cluster);
+        secondaries.iter().for_each(|it| it.disks[0].1.hang(sim_runtime::Hang::AllCalls));
+        one.send(batch("b")).await;
+        sleep(SECOND / 20).await;
+        cluster.clients[0].stop(Stop::Crash);
+        other.send(batch("b")).await;
+        sleep(SECOND / 5).await;
+        primary.stop(Stop::PowerCut);
+        while_down(&secondaries, || secondaries.iter().for_each(|it| it.disks[0].1.end_hang()));
+        forget(&client, &[primary]).await;
+        assert_eq!(other.answer().await, at(1));
+        expect_stored(&client, "ab").await;
+    });
+}
+
+#[test]
+fn a_batch_that_a_second_seal_cuts_is_stored_again_and_read_once() {
+    tell(async |cluster, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("a")).await, at(0));
+        let [primary, near, far] = replicas(cluster);
+        cluster.world.network().cut(&primary.machine, &far.machine);
+        primary.disks[0].1.hang(sim_runtime::Hang::AllCalls);
+        one.send(batch("bc")).await;
+        sleep(SECOND / 20).await;
+
+        // The seal has the batch, from the one disk that took it. Nobody can copy that, so the seal stays provisional.
+        cluster
+            .servers
+            .iter()
+            .for_each(|it| cluster.world.network().raise_firewall(&it.machine, &near.machine));
+        [&cluster.clients[0], &primary, &far].iter().for_each(|it| it.stop(Stop::PowerCut));
+        sleep(5 * SECOND).await;
+        let mut early = client.reader(PATH, ReadOptions::default()).await.unwrap();
+        for letter in *b"ab" {
+            assert_eq!(early.next().await.unwrap().unwrap().data[0], letter);
+        }
+        other.send(batch("d")).await;
+        assert_eq!(other.answer().await, Err(RequestTimedOut));
+
+        near.stop(Stop::PowerCut);
+        primary.disks[0].1.end_hang();
+        cluster.world.network().heal();
+        [primary, far].iter().for_each(|it| it.restart());
+        sleep(5 * SECOND).await;
+        forget(&client, &[near]).await;
+        let number = other.produce(batch("bc")).await.unwrap().unwrap();
+        assert_eq!(other.produce(batch("d")).await, at(number.0 + 2));
+        expect_by_number(&client, "abcd").await;
+        let from = Start::Cursor(early.cursor());
+        let mut resumed = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
+        for letter in [Some(b'c'), Some(b'd'), None] {
+            assert_eq!(resumed.next().await.unwrap().map(|record| record.data[0]), letter);
+        }
+    });
+}
+
+#[test]
+fn a_batch_that_a_late_disk_brings_back_is_read_once() {
+    tell(async |cluster, client, [mut gateway, _]| {
+        assert_eq!(gateway.produce(batch("a")).await, at(0));
+        let [primary, secondaries @ ..] = replicas(cluster);
+        secondaries.iter().for_each(|it| cluster.world.network().cut(&primary.machine, &it.machine));
+        gateway.send(batch("bc")).await;
+        sleep(SECOND / 20).await;
+        primary.stop(Stop::PowerCut);
+        while_down(&secondaries, || cluster.world.network().heal());
+        _ = gateway.answer().await;
+        let number = gateway.produce(batch("bc")).await.unwrap().unwrap();
+        assert_eq!(gateway.produce(batch("d")).await, at(number.0 + 2));
+
+        primary.restart();
+        sleep(90 * SECOND).await;
+        assert_eq!(client.stat(PATH).await.unwrap().file.unwrap().records, 6);
+        assert_eq!(read(&client).await, ("abcd".to_owned(), None));
+        expect_by_number(&client, "abcd").await;
+        let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+        for letter in "abcd".bytes().map(Some).chain([None]) {
+            assert_eq!(reader.next().await.unwrap().map(|record| record.data[0]), letter);
+            let from = Start::Cursor(reader.cursor());
+            reader = client.reader(PATH, ReadOptions { from, ..ReadOptions::default() }).await.unwrap();
+        }
+        assert_eq!(gateway.produce(batch("bc")).await, Ok(Some(number)));
+    });
+}
+
+#[test]
+fn a_producer_is_remembered_through_restarts_and_after_its_records_are_trimmed() {
+    tell(async |cluster, client, [mut one, mut other]| {
+        assert_eq!(one.produce(batch("abc")).await, at(0));
+        assert_eq!(one.produce(batch("def")).await, at(3));
+        while_down(&cluster.servers, || {});
+        assert_eq!(other.produce(batch("abc")).await, at(0));
+        for text in ["XXX", "YYY"] {
+            other.produce(letters(KafkaClaim::NONE, text)).await.unwrap();
+        }
+        sleep(3 * SECOND).await;
+        let second_lease = cluster.chunk_size().start_of(cluster.lease(cluster.files()[0].id).unwrap().first);
+        client.trim(PATH, &client::Stop::Offset(second_lease)).await.unwrap();
+        sleep(120 * SECOND).await;
+        while_down(&cluster.coordinators, || {});
+        sleep(30 * SECOND).await;
+        assert_eq!(cluster.leaders_catalog().unfolded_rows(cluster.files()[0].id).count(), 0);
+        assert_eq!(one.produce(batch("def")).await, Ok(None));
+        assert_eq!(one.produce(batch("h")).await, Err(OutOfOrderSequenceNumber));
+        assert_eq!(one.produce(batch("g")).await, at(12));
+        assert_eq!(read(&client).await, ("XXXYYYg".to_owned(), None));
+    });
+}
+
+#[test]
+fn producers_share_a_wide_file_and_each_is_told_its_numbers() {
+    tell(async |cluster, client, [mut gateway, mut consumer]| {
+        client.set_width_limits(PATH, Some(WidthLimits { min: 4, max: 4 })).await.unwrap();
+        let sent = Vec::from_iter((0..3).flat_map(|sequence| (0..8).map(move |id| (id, sequence))));
+        let value = |(id, sequence)| Bytes::from(format!("{id} {sequence}"));
+        for &(id, sequence) in &sent {
+            gateway.send(KafkaClaim { id, epoch: 0, sequence }.batch([value((id, sequence))])).await;
+        }
+        let mut told = Vec::new();
+        for name in sent {
+            told.push((gateway.answer().await.unwrap().unwrap(), value(name)));
+        }
+        assert!((0..16).all(|nth| told[nth].0 < told[nth + 8].0));
+        assert!(cluster.leaders_catalog().leases().filter(|it| it.open_chunk.records > 0).count() > 1);
+        told.sort();
+        assert_eq!(consumer.0.fetch(RecordNumber(0), RecordNumber(24)).await.unwrap(), told);
+    });
+}
+
+#[test]
+fn what_we_cannot_store_is_refused_with_kafkas_own_error_and_uses_no_sequence_number() {
+    tell(async |_, client, [mut gateway, _]| {
+        let edited = |position: usize, byte: u8| {
+            let mut bytes = batch("ab").to_vec();
+            bytes[position] = byte;
+            let checksum = crc(&bytes[21..]);
+            bytes[17..21].copy_from_slice(&checksum.to_be_bytes());
+            Bytes::from(bytes)
+        };
+        let good = batch("ab");
+        for (what, bytes, error) in [
+            ("a bad checksum", [&good[..99], b"!", &good[100..]].concat().into(), CorruptMessage),
+            ("a short header", good.slice(..30), CorruptMessage),
+            ("a short batch", good.slice(..100), CorruptMessage),
+            ("no batch", Bytes::new(), InvalidRecord),
+            ("two batches", good.repeat(2).into(), InvalidRecord),
+            ("an old format", edited(16, 1), InvalidRecord),
+            ("a transaction", edited(22, 0x10), TransactionalIdAuthorizationFailed),
+            ("a control batch", edited(22, 0x30), InvalidRecord),
+            ("an unknown codec", edited(22, 5), UnsupportedCompressionType),
+            ("the wrong codec", edited(22, 4), InvalidRecord),
+            ("a wrong last offset", edited(26, 2), InvalidRecord),
+            ("a negative sequence", edited(53, 0xff), InvalidRecord),
+            ("a wrong count", edited(60, 3), InvalidRecord),
+            ("a record's wrong offset", edited(65, 2), InvalidRecord),
+            ("too many bytes", batch("abcde"), MessageTooLarge),
+        ] {
+            assert_eq!(gateway.produce(bytes).await, Err(error), "{what}");
+        }
+        let (request, id) = (gateway.0.produce_request(good), Some(TransactionalId("mine".into())));
+        gateway.0.send(&request.clone().with_acks(2)).await.unwrap();
+        assert_eq!(gateway.answer().await, Err(InvalidRequiredAcks));
+        gateway.0.send(&request.clone().with_transactional_id(id.clone())).await.unwrap();
+        assert_eq!(gateway.answer().await, Err(TransactionalIdAuthorizationFailed));
+        gateway.0.send(&InitProducerIdRequest::default().with_transactional_id(id)).await.unwrap();
+        let response = gateway.0.receive::<InitProducerIdRequest>().await.unwrap();
+        assert_eq!(response.error_code, TransactionalIdAuthorizationFailed.code());
+
+        // With acks=0, success gets no response, and a failure closes the connection.
+        gateway.0.send(&request.with_acks(0)).await.unwrap();
+        assert_eq!(gateway.produce(batch("c")).await, at(2));
+        gateway.0.send(&gateway.0.produce_request(batch("z")).with_acks(0)).await.unwrap();
+        assert!(gateway.0.receive_produced().await.is_err());
+        expect_stored(&client, "abc").await;
+    });
+}
+
+#[test]
+fn a_batch_for_a_removed_file_is_refused() {
+    tell(async |_, client, [mut gateway, _]| {
+        assert_eq!(gateway.produce(batch("a")).await, at(0));
+        client.remove(PATH, false).await.unwrap();
+        assert_eq!(gateway.produce(batch("b")).await, Err(UnknownTopicOrPartition));
+    });
+}
