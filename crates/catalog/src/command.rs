@@ -174,6 +174,8 @@ pub enum Command {
     SetByteQuota(SetByteQuota),
     /// Records how much the disks could hold in three copies, for the quotas that are a percentage of that.
     SetCapacity(Added<1>, u64),
+    CreateTopic(protocol::messages::topics::CreateTopic),
+    AddPartitions(protocol::messages::topics::AddPartitions),
 }
 
 impl Command {
@@ -294,6 +296,15 @@ impl Catalog {
             Command::MakeDirectory(creation, path) => {
                 return self
                     .create_once(creation, &path, |it| it.make_directory(&path).map(|_| Answer::Done));
+            }
+            Command::CreateTopic(request) => {
+                let create =
+                    |it: &mut Self| it.create_topic(&request.path, request.partitions).map(|()| Answer::Done);
+                return self.create_once(request.creation, &request.path, create);
+            }
+            Command::AddPartitions(request) => {
+                return self
+                    .apply_once(request.nonce, |it| it.add_partitions(&request).map(|()| Answer::Done));
             }
             Command::Rename(rename) => {
                 return self

@@ -47,6 +47,7 @@ mod suspensions;
 pub mod tallies;
 mod times;
 mod tokens;
+mod topics;
 mod uptime;
 mod width;
 #[cfg(test)]

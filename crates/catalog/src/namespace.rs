@@ -572,6 +572,18 @@ impl Catalog {
         Ok(())
     }
 
+    /// Puts a new directory in a file's place, with the file in it under `inner_name`, and returns the directory.
+    pub(super) fn wrap_in_directory(&mut self, file: FileId, inner_name: &str) -> FileId {
+        let place = self.namespace[file].location.clone();
+        let NodeLocation::In { directory: above, .. } = place else { panic!("the file has a path") };
+        // No other entry can have this name, which the directory has only until it moves.
+        let directory = self.add_node(above, "/", None);
+        self.namespace.path_sizes.link(directory, &self.namespace.nodes);
+        self.move_node(file, NodeLocation::In { directory, name: inner_name.into() });
+        self.move_node(directory, place);
+        directory
+    }
+
     fn add_node(&mut self, directory: FileId, name: &str, file: Option<File>) -> FileId {
         let id = self.head.last_file + 1;
         self.head.last_file = id;

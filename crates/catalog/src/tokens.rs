@@ -113,7 +113,7 @@ impl Catalog {
             Access::Somewhere(needed) => rights.cover_one_of(needed),
             Access::Observer => covers(Rights::READ, &FilePath::root()),
             Access::Admin => covers(Rights::ADMIN, &FilePath::root()),
-            Access::Operator | Access::Chunkserver | Access::Coordinator => {
+            Access::Operator | Access::Chunkserver | Access::Coordinator | Access::Gateway => {
                 return Err(Refusal::Forbidden("no token allows that; it takes --credentials".to_owned()));
             }
         };

@@ -13,6 +13,7 @@ use protocol::messages::namespace::{Creation, MakeDirectory, Remove, Rename};
 use protocol::messages::quotas::{SetByteQuota, SetQuota};
 use protocol::messages::recovery::{AcceptLoss, ForgetUnknown, Resume};
 use protocol::messages::tokens::{CreateToken, RevokeToken, RotateSigningKey};
+use protocol::messages::topics::{AddPartitions, CreateTopic};
 use protocol::messages::upgrade::Finalize;
 use protocol::messages::width::SetWidth;
 use protocol::{FilePath, LogIndex, Nonce, Request};
@@ -74,6 +75,7 @@ macro_rules! sent_over_members {
 
 sent_as_they_are!(MakeDirectory, Rename, Remove, Undelete, EmptyTrash, TrimTo, GiveUp, FailOver);
 sent_as_they_are!(CreateToken, RevokeToken, AcceptLoss, Finalize);
+sent_as_they_are!(CreateTopic, AddPartitions);
 sent_over_members!(AddMember, RemoveMember);
 
 sent_once! {
@@ -129,7 +131,8 @@ impl Client {
 
     /// Looks at `path`, unless the caller has just `looked`, and has `send` create it. If it is removed in between, this
     /// caller still wants it made, and so looks again. A copy of the request that arrives late has nobody to do that for it.
-    pub(crate) async fn create<T, F: Future<Output = Result<T, Error>>>(
+    #[doc(hidden)]
+    pub async fn create<T, F: Future<Output = Result<T, Error>>>(
         &self,
         path: &FilePath,
         mut looked: Option<LogIndex>,

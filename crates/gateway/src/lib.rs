@@ -107,6 +107,7 @@ struct Shared {
     unpackers: Arc<Semaphore>,
     leaving: watch::Sender<bool>,
     meter: Mutex<metrics::Meter>,
+    more_metrics: Mutex<Vec<metrics::Source>>,
 }
 
 impl Shared {
@@ -127,6 +128,7 @@ impl Shared {
             unpackers: Arc::new(Semaphore::new(config.unpackers)),
             leaving: watch::Sender::new(false),
             meter: Mutex::default(),
+            more_metrics: Mutex::default(),
             config,
         }
     }

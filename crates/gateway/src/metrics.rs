@@ -19,6 +19,9 @@ use crate::failure::Failure;
 use crate::request::{NoParameters, Parameters};
 use crate::session::Admitted;
 
+/// Adds the metrics of something else in the gateway's process.
+pub type Source = Box<dyn Fn(&mut Scrape) + Send>;
+
 #[derive(Default)]
 pub struct Meter {
     /// By status.
@@ -86,5 +89,6 @@ pub async fn handle(
         "What appends and reads under way hold of --memory",
         shared.memory.used(),
     );
+    shared.more_metrics.lock().iter().for_each(|add| add(&mut scrape));
     Ok(([(header::CONTENT_TYPE, Scrape::CONTENT_TYPE)], scrape.finish()).into_response())
 }

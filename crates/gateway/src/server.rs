@@ -57,6 +57,11 @@ impl Gateway {
         self.addr
     }
 
+    /// Has /metrics also show what `source` adds.
+    pub fn add_metrics(&self, source: impl Fn(&mut monitor::Scrape) + Send + 'static) {
+        self.shared.more_metrics.lock().push(Box::new(source));
+    }
+
     /// Answers the appends that are under way, and cuts reads short so that their clients go elsewhere.
     pub async fn leave(self) {
         drop(self.accepting);

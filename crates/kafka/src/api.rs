@@ -12,7 +12,7 @@ use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use rpc::Reservation;
 
-use crate::{Context, fetch, groups, metadata, wire};
+use crate::{Context, admin, fetch, groups, metadata, wire};
 
 /// The calls and versions that clients are told of. The ceilings stop short of topic ids.
 const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
@@ -28,6 +28,13 @@ const SERVED: &[(ApiKey, RangeInclusive<i16>)] = &[
     (ApiKey::Fetch, 4..=12),
     (ApiKey::ListOffsets, 1..=6),
     (ApiKey::DescribeCluster, 0..=0),
+    (ApiKey::CreateTopics, 2..=6),
+    (ApiKey::DeleteTopics, 1..=5),
+    (ApiKey::CreatePartitions, 0..=3),
+    (ApiKey::DeleteRecords, 0..=2),
+    (ApiKey::DescribeConfigs, 1..=4),
+    (ApiKey::AlterConfigs, 0..=2),
+    (ApiKey::IncrementalAlterConfigs, 0..=1),
     // Groups.
     (ApiKey::FindCoordinator, 0..=4),
     (ApiKey::JoinGroup, 0..=9),
@@ -49,10 +56,17 @@ pub async fn dispatch(call: Call) -> Result<Reply, Hangup> {
         ApiKey::Produce => crate::produce::produce(call).await,
         ApiKey::InitProducerId => call.answer(crate::produce::init_producer_id),
         // The cluster, its topics, and reading.
-        ApiKey::Metadata => call.answer(metadata::handle),
+        ApiKey::Metadata => metadata::handle(call),
         ApiKey::Fetch => call.answer(fetch::handle),
         ApiKey::ListOffsets => call.answer(fetch::offsets::handle),
         ApiKey::DescribeCluster => call.answer(metadata::describe_cluster),
+        ApiKey::CreateTopics => call.answer(admin::topics::create),
+        ApiKey::DeleteTopics => call.answer(admin::topics::delete),
+        ApiKey::CreatePartitions => call.answer(admin::topics::create_partitions),
+        ApiKey::DeleteRecords => call.answer(admin::records::delete),
+        ApiKey::DescribeConfigs => call.answer(admin::configs::describe),
+        ApiKey::AlterConfigs => call.answer(admin::configs::replace),
+        ApiKey::IncrementalAlterConfigs => call.answer(admin::configs::alter),
         // Groups.
         ApiKey::FindCoordinator => call.answer(groups::find_coordinator),
         ApiKey::JoinGroup => call.answer(groups::join),
@@ -81,6 +95,7 @@ pub struct Encoded {
 
 impl Encoded {
     pub fn new(frame: Vec<u8>, context: &Context) -> Self {
+        context.broker.meter.count_response(frame.len());
         Self { _memory: context.broker.memory.overdraw(context.account(), frame.len()), frame }
     }
 }
@@ -111,6 +126,7 @@ pub struct Call {
 impl Call {
     pub fn new(mut frame: Bytes, memory: Reservation, mut context: Context) -> Result<Self, Hangup> {
         let (key, header) = wire::decode_header(&mut frame)?;
+        context.broker.meter.count_request(key, frame.len());
         context.version = header.request_api_version;
         // A slice would keep the whole request in memory for as long as a group remembers its member.
         context.client_id = header.client_id.unwrap_or_default().to_string().into();

@@ -3,6 +3,7 @@
 //! A topic is a file, or a directory of files named 0, 1, 2 and so on. An offset is a record's number. No gateway owns a
 //! partition, so any number of gateways can serve one cluster, and any of them can be killed.
 
+mod admin;
 mod api;
 mod connection;
 mod errors;
@@ -14,6 +15,7 @@ mod produce;
 mod registry;
 mod sasl;
 mod session;
+mod stats;
 mod topics;
 mod wire;
 
@@ -33,6 +35,7 @@ pub use crate::port::Port;
 pub use crate::produce::Batch;
 use crate::registry::Registry;
 use crate::session::{Session, Sessions};
+pub use crate::stats::Stats;
 
 #[derive(Clone, Debug)]
 pub struct StartOptions {
@@ -87,6 +90,7 @@ pub struct Broker {
     /// Half of the memory is for requests and replies, and half for what fetches read ahead.
     memory: Arc<MemoryBudget>,
     feed_memory: Arc<MemoryBudget>,
+    meter: stats::Meter,
     leaving: watch::Sender<bool>,
 }
 

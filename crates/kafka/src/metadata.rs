@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use client::Error;
 use futures::StreamExt;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::describe_cluster_response::DescribeClusterBroker;
@@ -13,18 +14,26 @@ use kafka_protocol::messages::{
     DescribeClusterRequest, DescribeClusterResponse, MetadataRequest, MetadataResponse, TopicName,
 };
 
+use crate::api::{Call, Hangup, Reply};
 use crate::registry::{Gateway, Gateways};
 use crate::topics::{LOOK_UPS_MAX, Partition, Topic};
 use crate::{Context, errors};
 
-pub async fn handle(context: Context, request: MetadataRequest) -> MetadataResponse {
+pub fn handle(mut call: Call) -> Result<Reply, Hangup> {
+    let response = respond(call.context.clone(), call.decode()?);
+    Ok(call.reply_if_any(async { response.await.map(Some) }))
+}
+
+/// The response has no error for a list that can't be had, and an empty list would be a wrong answer.
+async fn respond(context: Context, request: MetadataRequest) -> Result<MetadataResponse, Hangup> {
+    let cluster_id = context.broker.registry.cluster_id().await;
     let gateways = context.broker.registry.gateways();
     // Version 0 has no null, and asks for every topic with an empty list.
     let named = request.topics.filter(|topics| context.version > 0 || !topics.is_empty());
     let wants_all = named.is_none();
     let names: BTreeSet<_> = match named {
         Some(topics) => topics.into_iter().map(|topic| topic.name.unwrap_or_default()).collect(),
-        None => context.session.topics.names().await.unwrap_or_default().into_iter().collect(),
+        None => context.session.topics.names().await.map_err(Hangup::because)?.into_iter().collect(),
     };
     let may_create = request.allow_auto_topic_creation && !wants_all;
     let described = futures::stream::iter(names).map(|name| describe(&context, &gateways, name, may_create));
@@ -33,10 +42,11 @@ pub async fn handle(context: Context, request: MetadataRequest) -> MetadataRespo
     let broker = |Gateway { id, host, port }| {
         MetadataResponseBroker::default().with_node_id(id).with_host(host).with_port(port)
     };
-    MetadataResponse::default()
+    Ok(MetadataResponse::default()
+        .with_cluster_id(cluster_id)
         .with_brokers(gateways.all.iter().cloned().map(broker).collect())
         .with_controller_id(context.broker.registry.own.id)
-        .with_topics(topics)
+        .with_topics(topics))
 }
 
 async fn describe(
@@ -63,27 +73,29 @@ async fn describe(
 
 async fn find(context: &Context, name: &str, may_create: bool) -> Result<Arc<Topic>, ResponseError> {
     let topics = &context.session.topics;
-    match topics.fresh(name).await {
+    match topics.refreshed(name).await {
         Err(ResponseError::UnknownTopicOrPartition) if may_create => {
-            let path = topics.path_of(name)?;
-            context
-                .session
-                .client
-                .open(path.as_str(), true)
-                .await
-                .map_err(|error| errors::for_topic(&error))?;
-            topics.fresh(name).await
+            match topics.create(&topics.path_of(name)?, 1).await {
+                Ok(()) | Err(Error::Exists(_)) => topics.fresh(name).await,
+                // A consumer that may only read waits for a producer to make the topic.
+                Err(Error::Forbidden(_)) => Err(ResponseError::UnknownTopicOrPartition),
+                Err(error) => Err(errors::for_topic(&error)),
+            }
         }
         found => found,
     }
 }
 
 pub async fn describe_cluster(context: Context, _: DescribeClusterRequest) -> DescribeClusterResponse {
+    let Some(cluster_id) = context.broker.registry.cluster_id().await else {
+        return DescribeClusterResponse::default().with_error_code(ResponseError::BrokerNotAvailable.code());
+    };
     let gateways = context.broker.registry.gateways();
     let broker = |Gateway { id, host, port }| {
         DescribeClusterBroker::default().with_broker_id(id).with_host(host).with_port(port)
     };
     DescribeClusterResponse::default()
+        .with_cluster_id(cluster_id)
         .with_brokers(gateways.all.iter().cloned().map(broker).collect())
         .with_controller_id(context.broker.registry.own.id)
 }

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use crate::registry::Registry;
 use crate::session::Sessions;
-use crate::{Broker, StartOptions, connection};
+use crate::{Broker, StartOptions, Stats, connection};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -38,6 +38,7 @@ impl Port {
             producers: Default::default(),
             memory: MemoryBudget::new(options.config.memory_bytes / 2),
             feed_memory: MemoryBudget::new(options.config.memory_bytes / 2),
+            meter: Default::default(),
             leaving: watch::Sender::new(false),
             certificate: options.certificate,
             config: options.config,
@@ -53,8 +54,16 @@ impl Port {
         &self.addr
     }
 
+    /// A function that gives the port's counts, as they then are.
+    pub fn watch_stats(&self) -> impl Fn() -> Stats + Send + Sync + use<> {
+        let broker = self.broker.clone();
+        let connections = self.connections.clone();
+        move || broker.meter.stats(connections.receiver_count(), broker.registry.tenure().is_some())
+    }
+
     /// Answers the requests that are under way, and closes every connection, so that clients go to another gateway.
     pub async fn leave(self) {
+        self.broker.registry.leave().await;
         drop(self.accepting);
         self.broker.leaving.send_replace(true);
         self.connections.closed().await;

@@ -4,9 +4,16 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use client::Client;
 use kafka_protocol::messages::BrokerId;
 use kafka_protocol::protocol::StrBytes;
-use protocol::{Addr, FileId, Fingerprint};
+use parking_lot::Mutex;
+use protocol::level::{self, Added, Feature};
+use protocol::messages::topics::{GatewayList, RegisterGateway};
+use protocol::messages::upgrade::GetLevel;
+use protocol::{Addr, ClusterId, FileId, Fingerprint};
+use runtime::{Instant, Task};
+use tokio::sync::watch;
 
 use crate::StartOptions;
 
@@ -22,20 +29,124 @@ pub struct Gateways {
     pub all: Vec<Gateway>,
 }
 
+/// This gateway's registration with the leader, and what that has told it of the others.
 pub struct Registry {
     pub own: Gateway,
+    view: watch::Sender<View>,
+    client: Client,
+    request: RegisterGateway,
+    renewing: Mutex<Option<Task>>,
+}
+
+#[derive(Default)]
+struct View {
+    cluster: Option<ClusterId>,
+    listed: Vec<Gateway>,
+    /// The leader can't have dropped this gateway before then.
+    registered_until: Option<Instant>,
+    /// How many times it has registered anew.
+    tenure: u64,
 }
 
 impl Registry {
-    pub fn start(advertised: &Addr, _: &StartOptions) -> io::Result<Self> {
+    pub fn start(advertised: &Addr, options: &StartOptions) -> io::Result<Self> {
         let own =
             Gateway::at(advertised).ok_or_else(|| io::Error::other(format!("{advertised} has no port")))?;
-        Ok(Self { own })
+        let credentials = options.certificate.as_ref().map(|it| it.credentials.clone());
+        let config = client::Config { timeout: RegisterGateway::TIMEOUT, ..client::Config::default() };
+        let client = Client::with_credentials(options.coordinators.clone(), config, credentials);
+        let root = options.config.root.clone();
+        let request = RegisterGateway { added: Added, addr: advertised.clone(), root, is_leaving: false };
+        let view = watch::Sender::default();
+        let renewing = Task::spawn(keep_registered(client.clone(), request.clone(), view.clone()));
+        Ok(Self { own, view, client, request, renewing: Mutex::new(Some(renewing)) })
     }
 
+    /// A gateway that has lost touch with the leader sends its clients to the others, if it knows any.
     pub fn gateways(&self) -> Arc<Gateways> {
-        Arc::new(Gateways { all: vec![self.own.clone()] })
+        let view = self.view.borrow();
+        let mut all = view.listed.clone();
+        all.retain(|gateway| *gateway != self.own || view.is_registered());
+        if all.is_empty() {
+            all.push(self.own.clone());
+        }
+        Arc::new(Gateways { all })
     }
+
+    /// `None` while the leader may have dropped this gateway. The number is higher after each such lapse.
+    pub fn tenure(&self) -> Option<u64> {
+        let view = self.view.borrow();
+        view.is_registered().then_some(view.tenure)
+    }
+
+    /// The cluster's id. A gateway that has only just started waits a moment to learn it, and the other gateways with it.
+    pub async fn cluster_id(&self) -> Option<StrBytes> {
+        let mut view = self.view.subscribe();
+        let learning = view.wait_for(|view| view.cluster.is_some());
+        let cluster = runtime::timeout(2 * RegisterGateway::INTERVAL, learning).await.ok()?.ok()?.cluster?;
+        Some(cluster.to_string().into())
+    }
+
+    /// Returns once the other gateways should have heard that this one is gone.
+    pub async fn leave(&self) {
+        self.renewing.lock().take();
+        self.view.send_modify(|view| view.registered_until = None);
+        let request = RegisterGateway { is_leaving: true, ..self.request.clone() };
+        let left = runtime::timeout(RegisterGateway::INTERVAL, self.client.call(&request)).await;
+        if matches!(left, Ok(Ok(others)) if !others.addrs.is_empty()) {
+            runtime::sleep(RegisterGateway::INTERVAL).await;
+        }
+    }
+}
+
+impl View {
+    fn is_registered(&self) -> bool {
+        Some(runtime::now()) < self.registered_until
+    }
+
+    fn handle_list(&mut self, list: GatewayList, sent: Instant) {
+        self.tenure += u64::from(!self.is_registered());
+        self.registered_until = Some(sent + RegisterGateway::TIMEOUT);
+        self.cluster = Some(list.cluster);
+        // A new leader's list only adds, since each change moves clients and groups.
+        if list.is_complete {
+            self.listed.clear();
+        }
+        self.listed.extend(list.addrs.iter().filter_map(Gateway::at));
+        self.listed.sort_by_key(|gateway| gateway.id);
+        self.listed.dedup_by_key(|gateway| gateway.id);
+    }
+}
+
+async fn keep_registered(client: Client, request: RegisterGateway, view: watch::Sender<View>) {
+    let mut last_error = None;
+    loop {
+        let sent = runtime::now();
+        let is_first = view.borrow().cluster.is_none();
+        match register(&client, &request, is_first).await {
+            Ok(list) => {
+                view.send_modify(|view| view.handle_list(list, sent));
+                last_error = None;
+            }
+            Err(error) if last_error.as_ref() == Some(&error) => {}
+            Err(error) => {
+                tracing::warn!(%error, "the Kafka port can't register with the cluster");
+                last_error = Some(error);
+            }
+        }
+        runtime::sleep_until(sent + RegisterGateway::INTERVAL).await;
+    }
+}
+
+async fn register(
+    client: &Client,
+    request: &RegisterGateway,
+    is_first: bool,
+) -> Result<GatewayList, client::Error> {
+    if is_first && !client.call(&GetLevel).await?.has(Feature::Numbers) {
+        return Err(level::not_finalized("Kafka's clients").into());
+    }
+    client.call(request).await
 }
 
 impl Gateway {

@@ -85,6 +85,7 @@ impl Login {
             response.error_code = self.fail(ResponseError::IllegalSaslState);
         } else if let Err(reason) = self.log_in(&request.auth_bytes, context).await? {
             response.error_code = self.fail(ResponseError::SaslAuthenticationFailed);
+            context.broker.meter.count_failed_login();
             response.error_message = Some(reason.into());
         }
         Ok(call.reply(ready(response)))

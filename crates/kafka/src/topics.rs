@@ -1,35 +1,47 @@
 //! Which files a topic's name stands for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use client::{Client, Error, Opened};
-use futures::{StreamExt, TryStreamExt};
+use futures::FutureExt;
+use futures::future::Shared;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use parking_lot::Mutex;
-use protocol::FilePath;
-use protocol::level::Level;
+use protocol::level::{Added, Feature};
+use protocol::messages::topics::{CreateTopic, OpenTopic, OpenedTopic, PARTITIONS_MAX};
 use protocol::messages::upgrade::GetLevel;
-use runtime::Instant;
+use protocol::{FileId, FilePath};
+use runtime::{Instant, Task};
 use tokio::sync::OnceCell;
 
 use crate::errors;
 
-/// The most partitions that a topic may have.
-pub const PARTITIONS_MAX: usize = 1024;
 /// Kafka's limit.
 const NAME_BYTES_MAX: usize = 249;
 /// How long a name is taken to stand for the same files, before the leader is asked again.
 const CACHE_AGE_MAX: Duration = Duration::from_secs(1);
+/// How long the leader's answer is waited for if an earlier one is at hand, so that records flow on through an election.
+const REFRESH_WAIT: Duration = Duration::from_millis(50);
+/// A topic that hasn't been looked up in this long leaves the cache.
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(60);
 /// How many look-ups one request has in flight.
 pub const LOOK_UPS_MAX: usize = 32;
 
 pub struct Topic {
     /// Its only partition, or the directory of its partitions.
     pub path: FilePath,
+    /// The id of what is at that path.
+    pub node: FileId,
     pub partitions: Vec<Partition>,
+}
+
+impl Topic {
+    pub fn is_file(&self) -> bool {
+        self.partitions.first().is_some_and(|first| first.opened.file == self.node)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -46,15 +58,24 @@ pub struct Topics {
     finalized: OnceCell<()>,
 }
 
-/// Requests that want the same topic at once share one look-up.
 struct Cache {
-    topics: BTreeMap<String, Arc<OnceCell<Arc<Topic>>>>,
-    cleared: Instant,
+    topics: BTreeMap<String, LookUp>,
+    swept: Instant,
+}
+
+type Found = Result<Arc<Topic>, ResponseError>;
+
+/// The newest look-up of a topic, which may still be under way. Requests share it.
+#[derive(Clone)]
+struct LookUp {
+    began: Instant,
+    found: Shared<Task<Found>>,
+    earlier: Option<Arc<Topic>>,
 }
 
 impl Topics {
     pub fn new(client: Client, root: FilePath) -> Self {
-        let cache = Mutex::new(Cache { topics: BTreeMap::new(), cleared: runtime::now() });
+        let cache = Mutex::new(Cache { topics: BTreeMap::new(), swept: runtime::now() });
         Self { client, root, cache, finalized: OnceCell::new() }
     }
 
@@ -67,18 +88,41 @@ impl Topics {
         find(self.fresh(name).await?).ok_or(ResponseError::UnknownTopicOrPartition)
     }
 
-    /// The topic as it was at most a second ago. That a topic is missing is never cached.
-    pub async fn topic(&self, name: &str) -> Result<Arc<Topic>, ResponseError> {
-        let path = self.path_of(name)?;
-        self.require_finalized().await?;
-        let cell = self.cache.lock().cell(name);
-        cell.get_or_try_init(|| self.look_up(path)).await.cloned().map_err(|error| errors::for_topic(&error))
+    /// The topic as it was a second ago at most, unless the leader is slow to answer. That it is missing is never cached.
+    pub async fn topic(&self, name: &str) -> Found {
+        self.find(name, CACHE_AGE_MAX, REFRESH_WAIT).await
+    }
+
+    /// The topic as it is now, or as it was last seen if the leader takes over a second.
+    pub async fn refreshed(&self, name: &str) -> Found {
+        self.find(name, Duration::ZERO, CACHE_AGE_MAX).await
     }
 
     /// The topic as it is now.
-    pub async fn fresh(&self, name: &str) -> Result<Arc<Topic>, ResponseError> {
+    pub async fn fresh(&self, name: &str) -> Found {
         self.forget(name);
         self.topic(name).await
+    }
+
+    async fn find(&self, name: &str, age_max: Duration, wait: Duration) -> Found {
+        let path = self.path_of(name)?;
+        self.require_finalized().await?;
+        let begin =
+            || look_up(self.client.clone(), path).map(|it| it.map_err(|error| errors::for_topic(&error)));
+        let LookUp { began, found, earlier } =
+            self.cache.lock().look_up(name, age_max, || Task::spawn(begin()));
+        let found = match earlier {
+            Some(earlier) => runtime::timeout_at(began + wait, found).await.unwrap_or(Ok(earlier)),
+            None => found.await,
+        };
+        found.inspect_err(|_| self.forget(name))
+    }
+
+    pub async fn create(&self, path: &FilePath, partitions: u32) -> Result<(), Error> {
+        let request = |creation| CreateTopic { added: Added, creation, path: path.clone(), partitions };
+        self.client
+            .create(path, None, |creation| async move { self.client.change(&request(creation)).await })
+            .await
     }
 
     pub fn forget(&self, name: &str) {
@@ -110,44 +154,43 @@ impl Topics {
     /// Records have numbers, and frames may hold Kafka's batches, only once the cluster's upgrade is finalized.
     pub async fn require_finalized(&self) -> Result<(), ResponseError> {
         let ask = async || match self.client.call(&GetLevel).await {
-            Ok(Level(0)) => Err(ResponseError::UnsupportedForMessageFormat),
+            Ok(level) if !level.has(Feature::Numbers) => Err(ResponseError::UnsupportedForMessageFormat),
             level => level.map(drop).map_err(|error| errors::for_topic(&error)),
         };
         self.finalized.get_or_try_init(ask).await.copied()
     }
+}
 
-    async fn look_up(&self, path: FilePath) -> Result<Arc<Topic>, Error> {
-        let partitions = match self.open(path.clone()).await {
-            Err(Error::IsADirectory(_)) => self.partitions_in(&path).await?,
-            file => vec![file?],
-        };
-        if partitions.is_empty() {
-            return Err(Error::NotFound(path));
-        }
-        Ok(Arc::new(Topic { path, partitions }))
-    }
-
-    async fn partitions_in(&self, directory: &FilePath) -> Result<Vec<Partition>, Error> {
-        let entries = self.client.list(directory.as_str()).await?;
-        let files = entries.iter().filter(|entry| entry.file.is_some());
-        let indices: BTreeSet<_> = files.filter_map(|entry| partition_index(&entry.name)).collect();
-        let count = (0..).take_while(|index| indices.contains(index)).count();
-        let open = |index: usize| async move { self.open(directory.join(&index.to_string())?).await };
-        futures::stream::iter(0..count).map(open).buffered(LOOK_UPS_MAX).try_collect().await
-    }
-
-    async fn open(&self, path: FilePath) -> Result<Partition, Error> {
-        Ok(Partition { opened: self.client.open(path.as_str(), false).await?, path })
-    }
+async fn look_up(client: Client, path: FilePath) -> Result<Arc<Topic>, Error> {
+    let OpenedTopic { node, partitions } =
+        client.call(&OpenTopic { added: Added, path: path.clone() }).await?;
+    let partition = |(index, opened): (usize, Opened)| {
+        let path = if opened.file == node { path.clone() } else { path.join(&index.to_string())? };
+        Ok(Partition { path, opened })
+    };
+    let partitions = partitions.into_iter().enumerate().map(partition).collect::<Result<_, Error>>()?;
+    Ok(Arc::new(Topic { path, node, partitions }))
 }
 
 impl Cache {
-    fn cell(&mut self, name: &str) -> Arc<OnceCell<Arc<Topic>>> {
-        if self.cleared.elapsed() > CACHE_AGE_MAX {
-            self.topics.clear();
-            self.cleared = runtime::now();
+    fn look_up(&mut self, name: &str, age_max: Duration, begin: impl FnOnce() -> Task<Found>) -> LookUp {
+        let now = runtime::now();
+        let earlier = match self.topics.get(name) {
+            Some(last) if now - last.began < age_max => return last.clone(),
+            Some(last) => match last.found.clone().now_or_never() {
+                None if now - last.began >= CACHE_AGE_MAX => return last.clone(),
+                None => last.earlier.clone(),
+                Some(found) => found.ok(),
+            },
+            None => None,
+        };
+        if now - self.swept >= CACHE_AGE_MAX {
+            self.topics.retain(|_, last| now - last.began < UNUSED_TIMEOUT);
+            self.swept = now;
         }
-        self.topics.entry(name.to_owned()).or_default().clone()
+        let look_up = LookUp { began: now, found: begin().shared(), earlier };
+        self.topics.insert(name.to_owned(), look_up.clone());
+        look_up
     }
 }
 
@@ -157,5 +200,5 @@ fn is_legal(name: &str) -> bool {
 }
 
 fn partition_index(name: &str) -> Option<usize> {
-    name.parse().ok().filter(|index: &usize| *index < PARTITIONS_MAX && index.to_string() == name)
+    name.parse().ok().filter(|index: &usize| *index < PARTITIONS_MAX as usize && index.to_string() == name)
 }

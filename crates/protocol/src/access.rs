@@ -28,6 +28,7 @@ pub enum Access<'a> {
     Operator,
     Chunkserver,
     Coordinator,
+    Gateway,
 }
 
 /// What a certificate says that its holder is.
@@ -35,7 +36,7 @@ pub enum Access<'a> {
 pub enum Role {
     Coordinator,
     Chunkserver,
-    /// A gateway has no rights of its own: it forwards the token of each request.
+    /// A gateway has no rights over files: it forwards the token of each request.
     Gateway,
     Operator,
     Monitor,
@@ -50,6 +51,7 @@ impl Role {
             (_, Access::Anyone) | (Self::Coordinator, _) => true,
             (Self::Operator, _) => !matches!(access, Access::Chunkserver | Access::Coordinator),
             (Self::Chunkserver, Access::Chunkserver) | (Self::Monitor, Access::Observer) => true,
+            (Self::Gateway, Access::Gateway) => true,
             _ => false,
         }
     }

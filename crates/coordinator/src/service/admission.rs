@@ -14,6 +14,7 @@ use protocol::messages::layout::{AwaitBucketLease, AwaitLease, CannotReach, Decl
 use protocol::messages::namespace::{Open, Stat};
 use protocol::messages::quotas::GetQuotas;
 use protocol::messages::recovery::{AcceptLoss, BeginBackup, GetLoss, ReadBackup};
+use protocol::messages::topics::RegisterGateway;
 use protocol::messages::traffic::GetTraffic;
 use protocol::messages::upgrade::GetUpgrade;
 use protocol::{Access, Principal, Refusal, Request};
@@ -65,7 +66,7 @@ impl Rule {
             _ if R::IS_READ_ONLY || any.downcast_ref().is_some_and(|it: &Open| it.create.is_none()) => {
                 Self::Read
             }
-            RenewClaim::METHOD => Self::Read,
+            RenewClaim::METHOD | RegisterGateway::METHOD => Self::Read,
             ChangeConsumer::METHOD | ClaimRange::METHOD | CommitRange::METHOD => Self::FrequentChange,
             ClaimBatch::METHOD => Self::FrequentChange,
             _ => Self::Change,

@@ -19,6 +19,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use self::batch::Batch;
+pub use self::feed::log_start;
 use self::feed::{Feed, Status, Taken};
 use crate::Context;
 use crate::topics::Partition;

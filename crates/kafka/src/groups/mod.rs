@@ -44,9 +44,7 @@ pub fn start_timers(broker: &Arc<Broker>) {
 /// The gateway's tenure in the registry, if it is the group's coordinator now.
 fn tenure_for(broker: &Broker, name: &ConsumerName) -> Option<u64> {
     let registry = &broker.registry;
-    (!*broker.leaving.borrow())
-        .then_some(0)
-        .filter(|_| *registry.gateways().for_group(name.as_str()) == registry.own)
+    registry.tenure().filter(|_| *registry.gateways().for_group(name.as_str()) == registry.own)
 }
 
 /// The group that a request names. Each use checks that this gateway is still its coordinator.

@@ -19,6 +19,7 @@
 //! | [`traffic`] | operator | coordinator | 701 |
 //! | [`recovery`] | operator | coordinator | 702… |
 //! | [`housekeeping`] | operator | coordinator | 720… |
+//! | [`topics`] | gateway | coordinator | 340… |
 //! | [`width`] | operator | coordinator | 740… |
 //! | [`changes`] | operator | coordinator | 750 |
 //! | [`tokens`] | operator, client | coordinator | 760… |
@@ -94,6 +95,7 @@ pub mod relay;
 pub mod replication;
 pub mod snapshots;
 pub mod tokens;
+pub mod topics;
 pub mod traffic;
 pub mod upgrade;
 pub mod width;
@@ -149,6 +151,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     traffic::visit(visitor);
     housekeeping::visit(visitor);
     upgrade::visit(visitor);
+    topics::visit(visitor);
     width::visit(visitor);
     producers::visit(visitor);
 }

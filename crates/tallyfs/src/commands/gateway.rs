@@ -101,6 +101,9 @@ async fn serve(options: gateway::StartOptions, kafka: Option<kafka::StartOptions
     let kafka = OptionFuture::from(kafka.map(start_kafka)).await.transpose()?;
     let gateway =
         gateway::Gateway::start(options).await.with_context(|| format!("can't listen on {listen}"))?;
+    if let Some(stats) = kafka.as_ref().map(kafka::Port::watch_stats) {
+        gateway.add_metrics(move |scrape| add_kafka_metrics(scrape, stats()));
+    }
     tracing::info!(addr = %gateway.addr(), "the gateway is listening");
     stop.await;
     node::leave_in_time(join(gateway.leave(), OptionFuture::from(kafka.map(kafka::Port::leave))).map(drop))
@@ -113,4 +116,17 @@ async fn start_kafka(options: kafka::StartOptions) -> Result<kafka::Port> {
     let port = kafka::Port::start(options).await.with_context(|| format!("can't listen on {listen}"))?;
     tracing::info!(kafka = %port.addr(), "the port for Kafka's clients is open");
     Ok(port)
+}
+
+fn add_kafka_metrics(scrape: &mut monitor::Scrape, stats: kafka::Stats) {
+    scrape.counters(("kafka_requests", "api"), "Requests of Kafka's clients, by call", stats.requests);
+    scrape.counter("kafka_received_bytes", "The bodies of those requests", stats.received_bytes);
+    scrape.counter("kafka_sent_bytes", "The responses to them", stats.sent_bytes);
+    scrape.counter("kafka_failed_logins", "SASL logins with a bad token", stats.failed_logins);
+    scrape.gauge("kafka_connections", "Open connections of Kafka's clients", stats.connections);
+    scrape.gauge(
+        "kafka_registered",
+        "1 while the leader lists this gateway for Kafka's clients",
+        usize::from(stats.is_registered),
+    );
 }

@@ -37,6 +37,7 @@ use protocol::messages::snapshots::{
     CreateSnapshot, ListSnapshotFiles, ListSnapshots, OpenInSnapshot, RemoveSnapshot, SnapshotInfo,
 };
 use protocol::messages::tokens::{GetFileToken, GetWriterId};
+use protocol::messages::topics::{AddPartitions, CreateTopic, OpenTopic, PARTITIONS_MAX};
 use protocol::messages::upgrade::GetLevel;
 use protocol::messages::width::{self, GetWidth, WidthLimits};
 use protocol::messages::{Visitor, visit_requests};
@@ -93,6 +94,21 @@ pub fn all() -> Result<Vec<Flood>> {
         MakeDirectory "deep" => {
             let path = path(&format!("{}{}", it.new_path(), "/x".repeat(60)));
             it.call(MakeDirectory { creation: Creation::regardless(nonce()), path }).await
+        };
+        OpenTopic => {
+            let topic = it.path("topic");
+            let open = OpenTopic { added: Default::default(), path: topic.clone() };
+            if it.call(open.clone()).await.is_none() {
+                _ = it.call(CreateTopic { added: Default::default(), creation: Creation::regardless(nonce()), path: topic, partitions: PARTITIONS_MAX }).await;
+            }
+            it.call(open).await
+        };
+        CreateTopic => {
+            it.call(CreateTopic { added: Default::default(), creation: Creation::regardless(nonce()), path: it.new_path(), partitions: PARTITIONS_MAX }).await
+        };
+        AddPartitions => {
+            let (path, node) = create(it).await?;
+            it.call(AddPartitions { added: Default::default(), nonce: nonce(), path, node, partitions: PARTITIONS_MAX }).await
         };
         Rename => {
             let (from, node) = create(it).await?;
@@ -282,6 +298,7 @@ impl Visitor for Missing<'_> {
             Access::Observer
             | Access::Admin
             | Access::Operator
+            | Access::Gateway
             | Access::Chunkserver
             | Access::Coordinator => false,
         };

@@ -37,6 +37,7 @@ enum Needs {
     Operator,
     Chunkserver,
     Coordinator,
+    Gateway,
 }
 
 fn needs(method: u16) -> Needs {
@@ -52,6 +53,10 @@ fn needs(method: u16) -> Needs {
         632 => Needs::Coordinator,
         250..=255 => Needs::ReadTarget,
         256 => Needs::Observer,
+        340 => Needs::AnyRightOnTarget,
+        341 => Needs::AppendTarget,
+        342 => Needs::AdminTarget,
+        343 => Needs::Gateway,
         225 => Needs::AppendSomewhere,
         290 => Needs::AppendTarget,
         330 => Needs::Coordinator,
@@ -286,7 +291,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
     let owns = [&reads[..], &appends, &[Needs::AdminTarget]].concat();
     let observes = [&reads[..], &[Needs::ReadRoot, Needs::Observer]].concat();
     let administers = [&owns[..], &observes, &[Needs::AdminRoot]].concat();
-    let operates = [&administers[..], &[Needs::Operator]].concat();
+    let operates = [&administers[..], &[Needs::Operator, Needs::Gateway]].concat();
     let mut retargeted = secured.file_token(&neighbour, OTHER);
     retargeted.file = file;
     for principal in [
@@ -304,7 +309,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
         file_token("a read file token", secured.file_token(&reader, TARGET), &reads),
         file_token("an append file token", secured.file_token(&writer, TARGET), &appends),
         file_token("an admin file token", secured.file_token(&root, TARGET), &owns),
-        holder(Role::Gateway, &[]),
+        holder(Role::Gateway, &[Needs::Gateway]),
         holder(Role::Monitor, &[Needs::Observer]),
         holder(Role::Chunkserver, &[Needs::Chunkserver]),
         holder(Role::Operator, &operates),

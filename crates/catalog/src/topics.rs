@@ -1,0 +1,68 @@
+//! Kafka's topics. The catalog keeps nothing for them but ordinary files and directories.
+
+use protocol::messages::topics::{AddPartitions, PARTITIONS_MAX};
+use protocol::messages::width::WidthLimits;
+use protocol::{FileId, FilePath, Refusal};
+
+use super::Catalog;
+use super::path_limits::PathSize;
+
+impl Catalog {
+    /// The node itself if it is a file, and otherwise its files 0, 1, 2 and so on, up to the first that is missing.
+    pub fn partitions_of(&self, node: FileId) -> Vec<FileId> {
+        if self.file(node).is_some() {
+            return vec![node];
+        }
+        let partition =
+            |index: u32| self.child(node, &index.to_string()).filter(|id| self.file(*id).is_some());
+        (0..PARTITIONS_MAX).map_while(partition).collect()
+    }
+
+    pub(super) fn create_topic(&mut self, path: &FilePath, partitions: u32) -> Result<(), Refusal> {
+        if self.resolve(path).is_ok() {
+            return Err(Refusal::Exists(path.clone()));
+        }
+        let files =
+            if partitions == 1 { vec![path.clone()] } else { self.missing_partitions(path, partitions)? };
+        files.iter().try_for_each(|file| self.create(file).map(drop))?;
+        self.set_width(path, Some(WidthLimits { min: 1, max: 1 }))
+    }
+
+    pub(super) fn add_partitions(&mut self, request: &AddPartitions) -> Result<(), Refusal> {
+        let &AddPartitions { ref path, node, partitions, .. } = request;
+        self.check_node_at(path, node)?;
+        let present = self.partitions_of(node).len();
+        if partitions as usize <= present {
+            return Err(Refusal::Invalid(format!(
+                "{path} has {present} partitions already, and can only get more"
+            )));
+        }
+        let files = self.missing_partitions(path, partitions)?;
+        if self.file(node).is_some() {
+            let directory = self.wrap_in_directory(node, "0");
+            let limits = self.width_rules.set(node, None);
+            self.width_rules.set(directory, limits);
+        }
+        files.iter().try_for_each(|file| self.create(file).map(drop))
+    }
+
+    /// The files to make, once it is sure that if the first can be made then all can.
+    fn missing_partitions(&self, topic: &FilePath, partitions: u32) -> Result<Vec<FilePath>, Refusal> {
+        if !(1..=PARTITIONS_MAX).contains(&partitions) {
+            return Err(Refusal::Invalid(format!("a topic has 1 to {PARTITIONS_MAX} partitions")));
+        }
+        let mut missing = Vec::new();
+        for index in 0..partitions {
+            let path = topic.join(&index.to_string()).map_err(|bad| Refusal::Invalid(bad.to_string()))?;
+            PathSize::default().check_under(&path)?;
+            match self.resolve_file(&path) {
+                Err(Refusal::NotFound(_)) => missing.push(path),
+                found => _ = found?,
+            }
+        }
+        let depth = topic.names().count();
+        let directories =
+            (1..=depth).filter(|names| self.resolve_from(super::ROOT, topic.names().take(*names)).is_none());
+        self.check_name_quota((directories.count() + missing.len()) as u64).map(|()| missing)
+    }
+}

@@ -1,0 +1,255 @@
+//! Describing and altering configs. A topic's retention is the only one that can be set, and no other is silently ignored.
+
+use std::time::Duration;
+
+use client::Client;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::describe_configs_response::{
+    DescribeConfigsResourceResult, DescribeConfigsResult,
+};
+use kafka_protocol::messages::{
+    AlterConfigsRequest, AlterConfigsResponse, DescribeConfigsRequest, DescribeConfigsResponse,
+    IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, alter_configs_response,
+    incremental_alter_configs_response,
+};
+use protocol::FilePath;
+use protocol::messages::housekeeping::{GetRetention, Retention, SetRetention};
+
+use super::{Failure, outcome};
+use crate::Context;
+use crate::session::Session;
+use crate::topics::Topic;
+
+// Kafka's numbers for the types of resources, for where a config comes from, and for the ways to alter one.
+const TOPIC: i8 = 2;
+const BROKER: i8 = 4;
+const FROM_TOPIC: i8 = 1;
+const FROM_DEFAULT: i8 = 5;
+const SET: i8 = 0;
+const DELETE: i8 = 1;
+
+const RETENTION_MS: &str = "retention.ms";
+const RETENTION_BYTES: &str = "retention.bytes";
+const UNLIMITED: &str = "-1";
+
+/// The configs that every topic has. The first value is the one that is shown, and ours keeps the promise of each. Tools
+/// compare `min.insync.replicas` with the metadata, which names one gateway for a partition.
+const FIXED: &[(&str, &[&str])] = &[
+    ("cleanup.policy", &["delete"]),
+    ("compression.type", &["producer"]),
+    ("message.timestamp.type", &["CreateTime"]),
+    ("min.insync.replicas", &["1", "2", "3"]),
+    ("unclean.leader.election.enable", &["false"]),
+];
+
+const OF_BROKER: &[(&str, &str)] = &[
+    ("auto.create.topics.enable", "true"),
+    ("default.replication.factor", "3"),
+    ("delete.topic.enable", "true"),
+    ("num.partitions", "1"),
+];
+
+/// What is to become of one of a topic's limits.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Change {
+    #[default]
+    Keep,
+    /// It becomes what the directories above have now.
+    Inherit,
+    Set(Option<u64>),
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Changes {
+    age_ms: Change,
+    bytes: Change,
+}
+
+impl Change {
+    fn parse(name: &str, value: Option<&str>) -> Result<Self, Failure> {
+        let refusal = |_| {
+            Failure::new(
+                ResponseError::InvalidConfig,
+                format!("{name} is a whole number, or -1 for no limit"),
+            )
+        };
+        match value {
+            None => Ok(Self::Inherit),
+            Some(UNLIMITED) => Ok(Self::Set(None)),
+            Some(number) => number.parse().map(Some).map(Self::Set).map_err(refusal),
+        }
+    }
+
+    fn applied<T>(self, present: Option<T>, inherited: Option<T>, convert: fn(u64) -> T) -> Option<T> {
+        match self {
+            Self::Keep => present,
+            Self::Inherit => inherited,
+            Self::Set(limit) => limit.map(convert),
+        }
+    }
+}
+
+impl Changes {
+    /// A value of `None` removes the config.
+    pub(super) fn parse<'a>(
+        configs: impl Iterator<Item = (&'a str, Option<&'a str>)>,
+    ) -> Result<Self, Failure> {
+        let mut changes = Self::default();
+        for (name, value) in configs {
+            match name {
+                RETENTION_MS => changes.age_ms = Change::parse(name, value)?,
+                RETENTION_BYTES => changes.bytes = Change::parse(name, value)?,
+                _ => value.map_or(Ok(()), |value| check_fixed(name, value))?,
+            }
+        }
+        Ok(changes)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub(super) async fn apply(
+        self,
+        client: &Client,
+        Topic { path, node, .. }: &Topic,
+    ) -> Result<(), Failure> {
+        if self.is_empty() {
+            return Ok(());
+        }
+        let seen = client.revision(Some(path)).await?;
+        let present = retention_at(client, path.clone()).await?;
+        let both = [self.age_ms, self.bytes];
+        let above = path.split_last().filter(|_| both.contains(&Change::Inherit));
+        let inherited = match above {
+            Some((root, _)) => retention_at(client, root).await?,
+            None => Retention::default(),
+        };
+        let retention = Retention {
+            age: self.age_ms.applied(present.age, inherited.age, Duration::from_millis),
+            bytes: self.bytes.applied(present.bytes, inherited.bytes, u64::from),
+        };
+        let needs_rule = retention != inherited || both.iter().any(|it| matches!(it, Change::Set(_)));
+        let rule =
+            SetRetention { path: path.clone(), node: *node, retention: needs_rule.then_some(retention) };
+        Ok(client.change_over(seen, rule).await?)
+    }
+}
+
+async fn retention_at(client: &Client, path: FilePath) -> Result<Retention, Failure> {
+    Ok(client.call(&GetRetention { path }).await?.map(|rule| rule.retention).unwrap_or_default())
+}
+
+fn check_fixed(name: &str, value: &str) -> Result<(), Failure> {
+    let reason = match FIXED.iter().find(|(fixed, _)| *fixed == name) {
+        Some((_, values)) if values.contains(&value) => return Ok(()),
+        Some((_, values)) => format!("in Tallyfs, {name} can only be {}", values.join(" or ")),
+        None => {
+            format!("Tallyfs has no config {name:.100}; a topic takes {RETENTION_MS} and {RETENTION_BYTES}")
+        }
+    };
+    Err(Failure::new(ResponseError::InvalidConfig, reason))
+}
+
+pub async fn describe(context: Context, request: DescribeConfigsRequest) -> DescribeConfigsResponse {
+    let mut response = DescribeConfigsResponse::default();
+    for resource in request.resources {
+        let mut result = DescribeConfigsResult::default();
+        let found = configs_of(&context.session, &resource).await;
+        (result.error_code, result.error_message) = outcome(found.map(|configs| result.configs = configs));
+        let keys = resource.configuration_keys.unwrap_or_default();
+        result.configs.retain(|config| keys.is_empty() || keys.contains(&config.name));
+        response.results.push(
+            result.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name),
+        );
+    }
+    response
+}
+
+async fn configs_of(
+    session: &Session,
+    resource: &DescribeConfigsResource,
+) -> Result<Vec<DescribeConfigsResourceResult>, Failure> {
+    if resource.resource_type == BROKER {
+        return Ok(OF_BROKER.iter().map(|(name, value)| fixed(name, value)).collect());
+    }
+    check_is_topic(resource.resource_type)?;
+    let topic = session.topics.fresh(&resource.resource_name).await?;
+    let rule = session.client.call(&GetRetention { path: topic.path.clone() }).await?;
+    let source =
+        if rule.as_ref().is_some_and(|rule| rule.set_on == topic.path) { FROM_TOPIC } else { FROM_DEFAULT };
+    let Retention { age, bytes } = rule.map(|rule| rule.retention).unwrap_or_default();
+    let limits = [(RETENTION_MS, age.map(|age| age.as_millis())), (RETENTION_BYTES, bytes.map(u128::from))];
+    let limits = limits.map(|(name, limit)| {
+        let value = limit.map_or(UNLIMITED.to_owned(), |limit| limit.to_string());
+        fixed(name, &value).with_read_only(false).with_config_source(source)
+    });
+    Ok(FIXED.iter().map(|(name, values)| fixed(name, values[0])).chain(limits).collect())
+}
+
+fn fixed(name: &'static str, value: &str) -> DescribeConfigsResourceResult {
+    let config = DescribeConfigsResourceResult::default()
+        .with_name(name.into())
+        .with_value(Some(value.to_owned().into()));
+    config.with_read_only(true).with_config_source(FROM_DEFAULT).with_documentation(None)
+}
+
+/// AlterConfigs, which removes each config that it doesn't name.
+pub async fn replace(context: Context, request: AlterConfigsRequest) -> AlterConfigsResponse {
+    let mut response = AlterConfigsResponse::default();
+    for resource in request.resources {
+        let named = resource.configs.iter().map(|it| (&*it.name, it.value.as_deref()));
+        let changes =
+            Changes::parse([(RETENTION_MS, None), (RETENTION_BYTES, None)].into_iter().chain(named));
+        let changes = check_is_topic(resource.resource_type).and(changes);
+        let mut result = alter_configs_response::AlterConfigsResourceResponse::default();
+        (result.error_code, result.error_message) =
+            outcome(change(&context.session, &resource.resource_name, changes, request.validate_only).await);
+        response.responses.push(
+            result.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name),
+        );
+    }
+    response
+}
+
+pub async fn alter(
+    context: Context,
+    request: IncrementalAlterConfigsRequest,
+) -> IncrementalAlterConfigsResponse {
+    let mut response = IncrementalAlterConfigsResponse::default();
+    for resource in request.resources {
+        let changes = if resource.configs.iter().all(|it| matches!(it.config_operation, SET | DELETE)) {
+            let named = resource.configs.iter();
+            Changes::parse(
+                named.map(|it| (&*it.name, it.value.as_deref().filter(|_| it.config_operation == SET))),
+            )
+        } else {
+            Err(Failure::new(ResponseError::InvalidConfig, "a config can only be set or deleted"))
+        };
+        let changes = check_is_topic(resource.resource_type).and(changes);
+        let mut result = incremental_alter_configs_response::AlterConfigsResourceResponse::default();
+        (result.error_code, result.error_message) =
+            outcome(change(&context.session, &resource.resource_name, changes, request.validate_only).await);
+        response.responses.push(
+            result.with_resource_type(resource.resource_type).with_resource_name(resource.resource_name),
+        );
+    }
+    response
+}
+
+async fn change(
+    session: &Session,
+    name: &str,
+    changes: Result<Changes, Failure>,
+    validate_only: bool,
+) -> Result<(), Failure> {
+    let changes = changes?;
+    let topic = session.topics.fresh(name).await?;
+    if validate_only { Ok(()) } else { changes.apply(&session.client, &topic).await }
+}
+
+fn check_is_topic(resource_type: i8) -> Result<(), Failure> {
+    let refusal = || Failure::new(ResponseError::InvalidRequest, "in Tallyfs, only topics can be configured");
+    (resource_type == TOPIC).then_some(()).ok_or_else(refusal)
+}
