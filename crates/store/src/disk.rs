@@ -63,6 +63,9 @@ pub struct Turn {
 impl Drop for Turn {
     fn drop(&mut self) {
         self.disk.state().queue.finish_turn(self.grant, self.began, runtime::now());
+        if self.grant.is_run {
+            crate::append::submit(&self.disk);
+        }
         self.disk.give_turns();
     }
 }
@@ -84,6 +87,18 @@ impl ReplicaGuard<'_> {
 impl Drop for ReplicaGuard<'_> {
     fn drop(&mut self) {
         self.disk.change(|state| state.unlock(self.handle));
+    }
+}
+
+/// The sole right to drain one replica. It holds up no seal or removal.
+pub struct DrainGuard {
+    disk: Arc<Disk>,
+    handle: Handle,
+}
+
+impl Drop for DrainGuard {
+    fn drop(&mut self) {
+        self.disk.change(|state| state.draining.remove(&self.handle));
     }
 }
 
@@ -220,6 +235,11 @@ impl Disk {
     pub fn try_lock(&self, handle: Handle) -> Option<ReplicaGuard<'_>> {
         let is_ours = self.state().locked.insert(handle);
         is_ours.then(|| ReplicaGuard { disk: self, handle })
+    }
+
+    pub async fn begin_draining(self: &Arc<Self>, handle: Handle) -> DrainGuard {
+        self.until(|state| state.draining.insert(handle).then_some(())).await;
+        DrainGuard { disk: self.clone(), handle }
     }
 
     /// Closes a replica, and waits until nothing more will be appended to it.

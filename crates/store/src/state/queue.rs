@@ -4,6 +4,9 @@
 //! that short, by learning how many bytes the drive gets through in a target time, much as TCP Vegas does for a link.
 //! One such limit is on commit groups, and another on a window that everything else shares. A flood of appends makes
 //! the window's requests late, and so squeezes it down to its floor. Within the window, each [`Class`] has a share.
+//!
+//! On a drive with slow syncs, commit groups and the drain's long writes take turns instead. A group that was queued behind
+//! such a write would have had its appends chosen too early, and its time would shrink the next group for no reason.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -52,9 +55,15 @@ const WINDOW_FACTOR_MAX: usize = 5;
 /// Nobody waits for a routine copy, so beside appends it gets a turn only while the window has less than this in flight.
 const REPAIR_WINDOW_FACTOR_MAX: usize = 2;
 const IDLE_WINDOW_FACTOR_MAX: usize = 32;
-/// How long one write of a run takes. Each costs a spinning disk two seeks besides, so shorter ones would fall behind.
-const RUN_TURN_TIME: Duration = Duration::from_millis(25);
+/// How long the runs that are written together take. Each costs a spinning disk a seek, so shorter turns would fall behind.
+const RUN_TURN_TIME: Duration = Duration::from_millis(40);
 const RUN_FACTOR_MAX: usize = 16;
+/// Each further run in a turn counts for this fraction of it besides its bytes, to allow for its seek.
+const RUN_SEEK_DIVISOR: usize = 5;
+/// In a flood, appends wait for many turns in any case, so turns that are this many times as long serve them sooner.
+const FLOOD_TURN_FACTOR: u32 = 3;
+/// A drive whose syncs take this long is taken to serve one request at a time.
+const SERIAL_SYNC_TIME: Duration = Duration::from_millis(4);
 
 /// What a read or a write is for, if it isn't an append.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +74,7 @@ pub enum Class {
     Tail,
     /// A seal, which such readers wait for.
     Seal,
-    /// The drain of a run from memory. It makes one request at a time, which may be longer than the window.
+    /// The drain of a run from memory. Its requests have a limit of their own, which may be longer than the window.
     Run,
     /// Any other reader.
     Scan,
@@ -102,6 +111,7 @@ pub struct Grant {
     in_flight_bytes: usize,
     /// The limit held it back. Only then does its time say anything about the limit.
     is_limited: bool,
+    pub is_run: bool,
     at: Instant,
 }
 
@@ -150,6 +160,8 @@ impl SyncTime {
 
 pub struct Queue<W> {
     floor_bytes: usize,
+    /// Commit groups go to the same drive as everything else.
+    has_own_log: bool,
     /// Nothing may start, so that a read can be timed.
     pub is_paused: bool,
     /// The bytes of each commit group in flight.
@@ -162,6 +174,16 @@ pub struct Queue<W> {
     last_limited_group: Option<Instant>,
     /// While a drain is forced, the bytes that may still be appended before more must be drained.
     allowance: Option<i64>,
+
+    /// The runs have nearly filled their memory, so their turns are longer.
+    pub are_runs_overflowing: bool,
+    /// The log is on its way to its limit, so the drain of its segments doesn't give way to runs.
+    pub is_log_filling: bool,
+    last_run: Option<Instant>,
+    runs_in_flight: usize,
+    run_bytes_in_flight: usize,
+    /// If a commit group and a run are both waiting, the group goes first.
+    is_group_next: bool,
 
     window_rate: Rate,
     window_bytes_in_flight: usize,
@@ -177,10 +199,11 @@ pub struct Queue<W> {
 }
 
 impl<W> Queue<W> {
-    pub fn new(floor_bytes: usize) -> Self {
+    pub fn new(floor_bytes: usize, has_own_log: bool) -> Self {
         let first_guess = 4.0 * floor_bytes as f64 / GROUP_TIME_MIN.as_secs_f64();
         Self {
             floor_bytes,
+            has_own_log,
             is_paused: false,
             groups: VecDeque::new(),
             group_began: Instant::BOOT,
@@ -189,6 +212,12 @@ impl<W> Queue<W> {
             last_group: None,
             last_limited_group: None,
             allowance: None,
+            are_runs_overflowing: false,
+            is_log_filling: false,
+            last_run: None,
+            runs_in_flight: 0,
+            run_bytes_in_flight: 0,
+            is_group_next: false,
             window_rate: Rate(first_guess / 2.0),
             window_bytes_in_flight: 0,
             bare_sync_time: SyncTime::default(),
@@ -210,6 +239,32 @@ impl<W> Queue<W> {
         self.sync_time.estimate() >= SLOW_SYNC_TIME
     }
 
+    /// Whether the drive is taken up by commit groups and runs in turn.
+    fn is_alternating(&self, now: Instant) -> bool {
+        self.alternates()
+            && self.is_taking_appends(now)
+            && self.last_run.is_some_and(|last| now - last < MEMORY)
+    }
+
+    /// Whether a routine drain of segments is to go slowly. Any run that it crowded out would only add to its own work.
+    pub fn does_drain_give_way(&self, now: Instant) -> bool {
+        self.is_alternating(now) && !self.is_log_filling
+    }
+
+    fn turn_factor(&self, now: Instant) -> u32 {
+        if self.is_alternating(now) && self.has_backlog(now) { FLOOD_TURN_FACTOR } else { 1 }
+    }
+
+    /// Whether commit groups and runs keep out of each other's way.
+    fn alternates(&self) -> bool {
+        self.has_own_log && (SERIAL_SYNC_TIME..SLOW_SYNC_TIME).contains(&self.sync_time.estimate())
+    }
+
+    /// A commit group of this size gains little by being longer.
+    pub fn long_group_bytes(&self) -> usize {
+        2 * self.floor_bytes
+    }
+
     /// When a second commit group may start, if just one is in flight.
     pub fn overlap_at(&self) -> Option<Instant> {
         let bytes = self.groups.front().filter(|_| self.groups.len() < GROUPS_IN_FLIGHT_MAX)?;
@@ -222,6 +277,10 @@ impl<W> Queue<W> {
         if waiting_bytes == 0 || self.is_paused || self.allowance.is_some_and(|bytes| bytes <= 0) {
             return None;
         }
+        let is_run_next = !self.is_group_next && !self.waiting[Class::Run as usize].is_empty();
+        if self.alternates() && (self.runs_in_flight > 0 || is_run_next) {
+            return None;
+        }
         if self.sync_time.is_stale(now) {
             // Where syncs are slow, a group of one append would cost the others a whole sync, and more barely lengthen it.
             let time = if self.has_slow_syncs() { self.sync_time.estimate() / 4 } else { Duration::ZERO };
@@ -230,7 +289,7 @@ impl<W> Queue<W> {
         }
         // Nagle's rule: while a group is in flight, a few bytes wait to share the next one.
         let may_overlap = waiting_bytes >= self.floor_bytes && self.overlap_at().is_some_and(|at| at <= now);
-        let limit = self.group_rate.bytes_in(self.group_time());
+        let limit = self.group_rate.bytes_in(self.group_time() * self.turn_factor(now));
         (self.groups.is_empty() || may_overlap)
             .then(|| limit.clamp(self.floor_bytes, GROUP_FACTOR_MAX * self.floor_bytes))
     }
@@ -242,11 +301,13 @@ impl<W> Queue<W> {
         self.groups.push_back(bytes);
         self.allowance = self.allowance.map(|allowance| allowance - bytes as i64);
         self.last_group = Some(now);
+        // A group that is kept short to time a sync has left the other appends waiting.
+        self.is_group_next = self.sync_time.is_stale(now) && self.sync_time.measured.is_some();
         let is_limited = bytes >= limit_bytes && !self.sync_time.is_stale(now);
         if is_limited {
             self.last_limited_group = Some(now);
         }
-        Grant { bytes, in_flight_bytes: self.groups.iter().sum(), is_limited, at: now }
+        Grant { bytes, in_flight_bytes: self.groups.iter().sum(), is_limited, is_run: false, at: now }
     }
 
     /// Groups finish in the order in which they started.
@@ -255,7 +316,7 @@ impl<W> Queue<W> {
         let time = now - mem::replace(&mut self.group_began, now);
         let is_short = grant.bytes <= self.floor_bytes || self.sync_time.is_stale(grant.at);
         if grant.is_limited {
-            self.group_rate.record(grant.bytes, time, self.group_time(), HALVINGS);
+            self.group_rate.record(grant.bytes, time, self.group_time() * self.turn_factor(now), HALVINGS);
         } else if is_short && grant.in_flight_bytes == grant.bytes {
             let sample = time.saturating_sub(self.group_rate.time_of(grant.bytes)).max(time / 2);
             self.sync_time.record(sample, now);
@@ -271,6 +332,11 @@ impl<W> Queue<W> {
 
     pub fn is_taking_appends(&self, now: Instant) -> bool {
         self.last_group.is_some_and(|last| now - last < MEMORY)
+    }
+
+    /// Whether other requests would delay appends.
+    fn shares_drive_with_appends(&self, now: Instant) -> bool {
+        self.has_own_log && self.is_taking_appends(now)
     }
 
     /// Whether appends have lately had to wait for a later group than the next.
@@ -297,6 +363,7 @@ impl<W> Queue<W> {
         let is_repairing = self.last_repair.is_some_and(|last| now - last < MEMORY);
         let factor = match class {
             Class::Scrub if is_repairing || self.is_taking_appends(now) => SCRUB_PAUSE_FACTOR,
+            Class::Drain if self.does_drain_give_way(now) => SCRUB_PAUSE_FACTOR,
             Class::Drain if is_repairing => DRAIN_PAUSE_FACTOR,
             _ => 0,
         };
@@ -314,18 +381,39 @@ impl<W> Queue<W> {
 
     /// Where syncs are slow, a request is late whatever its size, and appends lose little more by waiting for it.
     fn window_time(&self, now: Instant) -> Duration {
-        let usual = if self.is_taking_appends(now) { WINDOW_TIME } else { IDLE_WINDOW_TIME };
+        let usual = if self.shares_drive_with_appends(now) { WINDOW_TIME } else { IDLE_WINDOW_TIME };
         usual.max(3 * self.bare_sync_time.estimate())
+    }
+
+    /// How much of the first waiting run may be written now, if any may.
+    fn run_limit(&self, now: Instant) -> Option<usize> {
+        let (_, wanted_bytes) = self.waiting[Class::Run as usize].front()?;
+        let is_turn_over = self.is_group_next && self.runs_in_flight > 0;
+        if self.alternates() && (is_turn_over || !self.groups.is_empty()) {
+            return None;
+        }
+        let turn_bytes = self
+            .group_rate
+            .bytes_in(RUN_TURN_TIME)
+            .clamp(self.floor_bytes, RUN_FACTOR_MAX * self.floor_bytes);
+        let turn_bytes = turn_bytes * self.turn_factor(now) as usize;
+        let turn_bytes = if self.are_runs_overflowing { turn_bytes * 3 / 2 } else { turn_bytes };
+        let taken_bytes = self.run_bytes_in_flight + self.runs_in_flight * turn_bytes / RUN_SEEK_DIVISOR;
+        Some(turn_bytes.saturating_sub(taken_bytes))
+            .filter(|left| *left >= (turn_bytes / 2).min(*wanted_bytes))
     }
 
     /// The next waiter that has its turn, and how much it may transfer.
     pub fn poll_turn(&mut self, now: Instant) -> Option<(W, Grant)> {
-        let waiting_classes =
-            Class::ALL.into_iter().filter(|class| !self.waiting[*class as usize].is_empty());
+        let run_limit = self.run_limit(now);
+        let waiting_classes = Class::ALL.into_iter().filter(|class| match run_limit {
+            Some(_) => *class == Class::Run,
+            None => *class != Class::Run && !self.waiting[*class as usize].is_empty(),
+        });
         let class =
             waiting_classes.min_by_key(|class| self.served[*class as usize]).filter(|_| !self.is_paused)?;
         let factor_max = match class {
-            _ if !self.is_taking_appends(now) => IDLE_WINDOW_FACTOR_MAX,
+            _ if !self.shares_drive_with_appends(now) => IDLE_WINDOW_FACTOR_MAX,
             Class::Repair => REPAIR_WINDOW_FACTOR_MAX,
             _ => WINDOW_FACTOR_MAX,
         };
@@ -333,13 +421,10 @@ impl<W> Queue<W> {
         let window_bytes = window_bytes.clamp(self.floor_bytes, factor_max * self.floor_bytes);
 
         let wanted_bytes = self.waiting[class as usize].front()?.1;
-        let bytes = wanted_bytes.min(match class {
-            Class::Run => self
-                .group_rate
-                .bytes_in(RUN_TURN_TIME)
-                .clamp(self.floor_bytes, RUN_FACTOR_MAX * self.floor_bytes),
-            _ => window_bytes.saturating_sub(self.window_bytes_in_flight),
-        });
+        let bytes =
+            wanted_bytes.min(run_limit.unwrap_or(
+                window_bytes.saturating_sub(self.window_bytes_in_flight - self.run_bytes_in_flight),
+            ));
         if class != Class::Run && bytes < wanted_bytes.min(self.floor_bytes.max(window_bytes / 3)) {
             return None;
         }
@@ -348,6 +433,12 @@ impl<W> Queue<W> {
             self.last_repair = Some(now);
         }
         self.window_bytes_in_flight += bytes;
+        if class == Class::Run {
+            self.last_run = Some(now);
+            self.runs_in_flight += 1;
+            self.run_bytes_in_flight += bytes;
+            self.is_group_next = false;
+        }
         self.virtual_time = self.served[class as usize];
         let is_rescue_waiting = !self.waiting[Class::Rescue as usize].is_empty();
         self.served[class as usize] += bytes as u64 * class.cost_per_byte(is_rescue_waiting);
@@ -358,6 +449,7 @@ impl<W> Queue<W> {
                 bytes,
                 in_flight_bytes,
                 is_limited: class != Class::Run && 2 * in_flight_bytes > window_bytes,
+                is_run: class == Class::Run,
                 at: now,
             },
         ))
@@ -366,9 +458,14 @@ impl<W> Queue<W> {
     /// `began` is when the turn's transfer reached a disk thread, if it was made at all.
     pub fn finish_turn(&mut self, grant: Grant, began: Option<Instant>, now: Instant) {
         self.window_bytes_in_flight -= grant.bytes;
+        if grant.is_run {
+            self.runs_in_flight -= 1;
+            self.run_bytes_in_flight -= grant.bytes;
+            self.is_group_next = true;
+        }
         self.last_turn = now;
         let Some(began) = began.filter(|_| grant.is_limited) else { return };
-        let (time, halvings) = match self.is_taking_appends(now) {
+        let (time, halvings) = match self.shares_drive_with_appends(now) {
             true => (now - grant.at, WINDOW_HALVINGS_BESIDE_APPENDS),
             false => ((now - grant.at).saturating_sub(CPU_WAITS_PER_TURN * (began - grant.at)), HALVINGS),
         };

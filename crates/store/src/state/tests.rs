@@ -118,7 +118,7 @@ fn serve(queue: &mut Queue<Class>, count: usize) -> [usize; Class::ALL.len()] {
 
 #[test]
 fn each_class_gets_twice_the_bytes_of_the_next_and_nothing_for_having_been_idle() {
-    let mut queue = Queue::new(FLOOR_BYTES);
+    let mut queue = Queue::new(FLOOR_BYTES, true);
     queue.push(Class::Drain, FLOOR_BYTES, Class::Drain);
     assert_eq!(serve(&mut queue, 1000)[Class::Drain as usize], 1000 * FLOOR_BYTES);
     for class in [Class::Tail, Class::Scan, Class::Repair, Class::Scrub] {
@@ -133,7 +133,7 @@ fn each_class_gets_twice_the_bytes_of_the_next_and_nothing_for_having_been_idle(
 
 #[test]
 fn seals_have_a_tails_share_but_give_way_to_a_last_copy() {
-    let mut queue = Queue::new(FLOOR_BYTES);
+    let mut queue = Queue::new(FLOOR_BYTES, true);
     let mut turns_with = |class, count| {
         queue.push(class, FLOOR_BYTES, class);
         let [rescue, tail, seal, ..] = serve(&mut queue, count).map(|bytes| bytes / FLOOR_BYTES);
@@ -149,7 +149,7 @@ fn seals_have_a_tails_share_but_give_way_to_a_last_copy() {
 #[test]
 fn a_copy_that_asks_for_one_turn_at_a_time_gets_twice_as_many_as_the_drain() {
     const TURN_TIME: Duration = Duration::from_millis(200);
-    let (mut queue, mut now) = (Queue::new(FLOOR_BYTES), START);
+    let (mut queue, mut now) = (Queue::new(FLOOR_BYTES, true), START);
     let (mut drain_asks_at, mut turns) = (Some(now), [0; Class::ALL.len()]);
     queue.push(Class::Repair, usize::MAX, Class::Repair);
     let mut next = queue.poll_turn(now);
@@ -174,7 +174,7 @@ fn a_copy_that_asks_for_one_turn_at_a_time_gets_twice_as_many_as_the_drain() {
 
 #[test]
 fn held_appends_go_only_as_far_as_the_drain_has_and_owe_what_they_overdraw() {
-    let mut queue = Queue::<()>::new(FLOOR_BYTES);
+    let mut queue = Queue::<()>::new(FLOOR_BYTES, true);
     let may_append = |queue: &Queue<()>| queue.group_limit(1, START).is_some();
     queue.hold_appends_to_drain(true);
     assert!(!may_append(&queue));
@@ -200,7 +200,7 @@ fn a_flood_gets_most_of_a_drive_in_commit_groups_that_keep_a_quiet_files_wait_sh
     ] {
         // The drive serves its requests in order. The first ten seconds are for the queue to learn its speed.
         let (settled, end) = (START + Duration::from_secs(10), START + Duration::from_secs(20));
-        let (mut queue, mut in_flight) = (Queue::<()>::new(FLOOR_BYTES), VecDeque::new());
+        let (mut queue, mut in_flight) = (Queue::<()>::new(FLOOR_BYTES, true), VecDeque::new());
         let (mut now, mut written_bytes) = (START, 0);
         while now < end {
             while let Some(limit) = queue.group_limit(usize::MAX, now) {
@@ -250,7 +250,7 @@ fn a_read_may_wait_as_long_as_a_write_only_while_one_is_pending() {
 #[test]
 fn the_group_that_times_a_sync_takes_one_append_unless_syncs_are_slow() {
     for (sync_milliseconds, takes_many) in [(2, false), (100, false), (500, true)] {
-        let (mut queue, mut now) = (Queue::<()>::new(FLOOR_BYTES), START);
+        let (mut queue, mut now) = (Queue::<()>::new(FLOOR_BYTES, true), START);
         for _ in 0..2 {
             let grant = queue.start_group(1, FLOOR_BYTES, now);
             now = now + Duration::from_millis(sync_milliseconds);

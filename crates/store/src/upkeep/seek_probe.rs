@@ -50,14 +50,19 @@ pub async fn run(disk: Arc<Disk>) {
     }
 }
 
-/// The disk's kind matters only once it has a segment that flash would keep. Of those, the drive has cached the older ones least.
+/// The disk's kind matters only once it is saturated, or has a segment that flash would keep. The drive has cached the older
+/// segments least.
 fn choose_block(state: &State, disk: &Disk) -> Option<(PinnedSegment, u64)> {
     if !state.may_write_once() {
         return None;
     }
     let (path, live_bytes) = if state.log.shelf.is_empty() {
-        let kept =
-            Vec::from_iter(state.log.drainable().filter(|it| state.log.is_worth_keeping(it, &disk.config)));
+        let kept = Vec::from_iter(
+            state
+                .log
+                .drainable()
+                .filter(|it| state.pacer.is_saturated() || state.log.is_worth_keeping(it, &disk.config)),
+        );
         kept.first()?;
         let segment = kept[runtime::random() as usize % kept.len().div_ceil(2)];
         (segment.path.clone(), segment.live_bytes)

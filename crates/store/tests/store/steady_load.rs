@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::level::Level;
+use protocol::{LeaderEpoch, LogIndex, LogPosition};
 use sim_runtime::{DiskLatency, Volume};
 use tallyfs_store::Config;
 
@@ -241,5 +242,20 @@ fn a_shelf_is_drained_once_its_disk_proves_to_seek() {
         runtime::sleep(120 * SECOND).await;
         assert_eq!(store.stats().log_live_bytes, 0);
         check_reads(&store, chunks(24)).await;
+    });
+}
+
+#[test]
+fn log_positions_that_wait_together_share_their_syncs() {
+    in_a_process(async |disk| {
+        let store = open().await;
+        let_upkeep_finish().await;
+        let position =
+            |index| LogPosition { index: LogIndex(index), epoch: LeaderEpoch(1), servers: 0.into() };
+        let before = disk.syncs();
+        let saved = join_all((1..=50).map(|index| store.save_log_position(position(index)))).await;
+        assert!(saved.iter().all(Result::is_ok));
+        assert_eq!(store.log_position(), Some(position(50)));
+        assert!(disk.syncs() - before <= 4, "it took {} syncs", disk.syncs() - before);
     });
 }
