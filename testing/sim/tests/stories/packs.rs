@@ -79,6 +79,20 @@ fn a_record_waits_for_others_only_while_nobody_waits_for_it() {
 }
 
 #[test]
+fn a_writer_that_stops_awaiting_each_record_packs_again_from_its_second() {
+    tell(Level::NEWEST, async |cluster, client| {
+        let appender = client.appender(PATH).await.unwrap();
+        for line in lines(20).chunks(1) {
+            append_all(cluster, &appender, line).await;
+        }
+        let offsets = append_all(cluster, &appender, &lines(10)).await;
+        assert!(!are_in_one_pack(&offsets[..2]), "the first record was held for a pack");
+        assert!(are_in_one_pack(&offsets[1..]));
+        assert!(are_in_one_pack(&append_all(cluster, &appender, &lines(10)).await));
+    });
+}
+
+#[test]
 fn records_that_are_awaited_share_packs_once_they_would_have_to_queue() {
     tell(Level::NEWEST, async |cluster, client| {
         let appender = client.appender(PATH).await.unwrap();
