@@ -105,6 +105,26 @@ fn records_that_are_awaited_share_packs_once_they_would_have_to_queue() {
 }
 
 #[test]
+fn filling_a_pack_stops_at_a_bad_record_and_at_the_limit_of_the_queue() {
+    tell(Level::NEWEST, async |_, client| {
+        let options = AppendOptions { max_outstanding_bytes: 200, ..AppendOptions::default() };
+        let appender = client.appender_with(PATH, options).await.unwrap();
+        let fill = |values: &[&'static str]| appender.fill_pack(values.iter().map(|it| NewRecord::of(it.as_bytes())), None);
+        for _ in 0..2 {
+            assert!(fill(&["lost"]).is_none(), "no pack is open");
+            let first = appender.append("open").await.unwrap();
+            assert_eq!(fill(&["good", "", "lost"]).unwrap().0, 1);
+            // Each of these takes 20 bytes of the queue.
+            let (count, third) = fill(&["more"; 50]).unwrap();
+            assert_eq!(count, 8);
+            assert_eq!(third.await.unwrap(), first.await.unwrap() + 2);
+        }
+        let expected = [&["open", "good"][..], &["more"; 8]].concat().repeat(2);
+        assert_eq!(Vec::from_iter(read(&client).await.into_iter().map(|(_, data)| data)), expected);
+    });
+}
+
+#[test]
 fn an_explicit_linger_holds_a_pack_until_it_is_due_or_flushed_or_its_appender_is_dropped() {
     tell(Level::NEWEST, async |cluster, client| {
         let options = AppendOptions { linger: Some(5 * SECOND), give_up_after: 2 * SECOND, ..AppendOptions::default() };
