@@ -41,6 +41,18 @@ def test_records_come_back_at_their_offsets_from_any_starting_point(fs, path):
     assert contents(fs, path, cursor=reader.cursor) == data[1:]
 
 
+def test_extend_keeps_the_order_and_whatever_came_before_a_bad_record(fs, path):
+    many = [b"%d" % number for number in range(50_000)]
+    with fs.appender(path) as out:
+        held = out.append("first")
+        out.extend(iter(many))
+        pytest.raises(tallyfs.Invalid, out.extend, ["kept", b"", "never"])
+        pytest.raises(TypeError, out.extend, "one record")
+        out.append("last")
+    pytest.raises(ValueError, out.extend, ["closed"])
+    assert held.result() == 0 and contents(fs, path) == [b"first", *many, b"kept", b"last"]
+
+
 def test_the_namespace_and_its_errors(fs, path):
     fs.mkdir(f"{path}/directory")
     with fs.appender(f"{path}/a") as out:

@@ -6,12 +6,13 @@ use std::sync::{Arc, Mutex, Weak};
 use std::task::Poll;
 
 use client::{AppendError, AppendOptions, Bytes, Error, FileId, Offset, Reservation};
-use pyo3::exceptions::{PyKeyboardInterrupt, PyTimeoutError, PyValueError};
+use pyo3::exceptions::{PyKeyboardInterrupt, PyTimeoutError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMapping, PyMemoryView, PyString};
 
 use crate::errors::{raise, raise_outcome, seconds};
 use crate::exit;
+use crate::interrupts::is_main_thread;
 use crate::process::{ProcessLocal, ProcessRuntime, lock};
 use crate::receipt::{CallSite, Receipt};
 use crate::session::Session;
@@ -103,6 +104,13 @@ fn start_writer(py: Python<'_>, path: &str, appender: client::Appender) -> PyRes
     Ok(writer)
 }
 
+fn raise_refusal(writer: &Writer, error: Error) -> PyErr {
+    if writer.appender.closing_cause().as_ref() == Some(&error) {
+        writer.note_failure_reported();
+    }
+    raise(error)
+}
+
 impl Drop for Appender {
     fn drop(&mut self) {
         if let Some(writer) = self.existing() {
@@ -133,12 +141,7 @@ impl Appender {
             Some(_) => writer.hold(reservation, record),
             None => writer.queue(reservation, &record),
         });
-        let outcome = outcome.map_err(|error| {
-            if writer.appender.closing_cause().as_ref() == Some(&error) {
-                writer.note_failure_reported();
-            }
-            raise(error)
-        })?;
+        let outcome = outcome.map_err(|error| raise_refusal(&writer, error))?;
         let record = Arc::new(ProcessLocal::new(
             writer.runtime,
             Appended { writer: Arc::downgrade(&writer), outcome },
@@ -146,6 +149,21 @@ impl Appender {
         let confirmed = record.clone();
         let receipt = site.map(|site| site.leave(py, move || confirmed.get().map_or((), Appended::release)));
         Ok(Ack { record, receipt })
+    }
+
+    /// Queues each of the records as it is yielded, and makes no `Ack`s. If this raises, those before stay queued.
+    fn extend(&self, py: Python<'_>, records: &Bound<'_, PyAny>) -> PyResult<()> {
+        if records.is_instance_of::<PyString>() || records.is_instance_of::<PyBytes>() {
+            return Err(PyTypeError::new_err("extend takes an iterable of records; use append for one"));
+        }
+        let (writer, is_main_thread) = (self.writer(py)?, is_main_thread(py)?);
+        for data in records.try_iter()? {
+            let record = OwnedRecord { key: None, headers: Vec::new(), value: payload(&data?)? };
+            self.reserve(py, &writer, &record)?
+                .and_then(|reservation| writer.queue_unwatched(reservation, &record, is_main_thread))
+                .map_err(|error| raise_refusal(&writer, error))?;
+        }
+        Ok(())
     }
 
     /// Waits for every record queued so far, and raises if any of them has failed, however long ago.

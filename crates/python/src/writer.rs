@@ -34,6 +34,14 @@ struct State {
     late_refusal: Option<AppendError>,
 }
 
+impl State {
+    /// The program was told that an orphan wasn't queued, so the main thread's next record takes its place if they are equal.
+    fn adopt_orphan(&mut self, next: &OwnedRecord) -> Option<Outcome> {
+        let latest = self.latest.as_mut()?;
+        (std::mem::take(&mut latest.is_orphan) && latest.record == *next).then(|| latest.outcome.clone())
+    }
+}
+
 /// A record that has been copied out of Python.
 #[derive(PartialEq)]
 pub struct OwnedRecord {
@@ -106,6 +114,22 @@ impl Writer {
         Ok(Outcome::new(Stage::Queued(record.submit(&self.appender, reservation)?)))
     }
 
+    /// Queues a record whose outcome only a flush will give.
+    pub fn queue_unwatched(
+        &self,
+        reservation: Reservation,
+        record: &OwnedRecord,
+        is_main_thread: bool,
+    ) -> Result<(), Error> {
+        let mut state = lock(&self.state);
+        self.release_in(&mut state);
+        if is_main_thread && state.adopt_orphan(record).is_some() {
+            return Ok(());
+        }
+        let _entered = self.runtime.enter();
+        record.submit(&self.appender, reservation).map(drop)
+    }
+
     /// Holds a record of the main thread, until it is released or withdrawn.
     pub fn hold(self: &Arc<Self>, reservation: Reservation, record: OwnedRecord) -> Result<Outcome, Error> {
         if let Some(cause) = self.appender.closing_cause() {
@@ -113,10 +137,8 @@ impl Writer {
         }
         let mut state = lock(&self.state);
         self.release_in(&mut state);
-        // The program was told that the orphan wasn't queued, so an equal record that comes next takes its place.
-        if let Some(orphan) = state.latest.as_mut().filter(|it| it.is_orphan && it.record == record) {
-            orphan.is_orphan = false;
-            return Ok(orphan.outcome.clone());
+        if let Some(outcome) = state.adopt_orphan(&record) {
+            return Ok(outcome);
         }
         let outcome = Outcome::new(Stage::Held);
         state.latest = Some(Latest {

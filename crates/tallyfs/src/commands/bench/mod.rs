@@ -61,7 +61,7 @@ pub struct Bench {
     /// What records are made of: "random" bytes, or "text" from a made-up web server's log, which compresses
     #[arg(long, value_name = "KIND", default_value = "random")]
     payload: load::Content,
-    /// In a closed loop, the records that each writer keeps in flight
+    /// In a closed loop, the records that each writer keeps in flight. From 1024 on, it awaits only the oldest
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = units::count)]
     inflight: usize,
     /// MB/s in an open loop with Poisson arrivals; 0 is a closed loop; A,B,C climbs a ladder
