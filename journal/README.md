@@ -75,6 +75,8 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [The table of files](file-table.md): a rush of connections that stalled in the kernel.
 - [One sync for each group](one-sync-for-each-group.md): recycled segments, whose old sectors are known by their checksums.
 - [The cost of a batch](the-cost-of-a-batch.md): hash tables, and a profile with no peak.
+- [What a server spends on waking threads](wake-ups.md), and why small records were slower.
+- [How fast one client appends lines](one-clients-lines.md), by each interface.
 - [Two open questions of speed](two-open-questions-of-speed.md): where the logs level off on flash, and which side slowed small records.
 - [A log on another device](a-log-on-another-device.md): an SSD for the logs of spinning disks, and knowing when it is missing or old.
 

@@ -1,0 +1,29 @@
+# How fast one client appends lines
+
+## The problem
+
+Writers that don't wait should append 10 million records of 100 bytes a second on one machine, and one client should append such lines three times as fast as 0.1.0. Neither had been measured since records were packed.
+All the figures are from an idle VM with 32 cores, and a cell lists every run.
+
+## Many writers
+
+`scripts/bench lines` made 4.6 million records a second, at 5.5 µs of the client's CPU each. Most of that was the generator, which kept a future for each record in flight, and counted every record in atomics that all cores shared.
+It now keeps a queue, and awaits only the oldest record. With that it made **18.2 and 17.2 million**, over 2 s, and every record was read back. This gain is the generator's, and not the product's.
+
+## One client
+
+The lines were an nginx log, cut into pieces of 100 bytes and repeated, and the cluster had three servers. HTTP bodies were of 1 MB, and each connection waited for a reply before its next request.
+
+| MB/s | 0.1.0 | With packs | With `fill_pack` |
+|---|---|---|---|
+| `tallyfs append` | 106, 119, 121 | 256 | 296, 305 |
+| HTTP, one connection | 67, 73, 78 | 76 | 104, 102 |
+| HTTP, four connections | 120, 137, 146 | 116 | 197, 198 |
+| Python, a loop of `append` | 59, 53 | 75, 80 | |
+
+Each line took a lock, a permit and an acknowledgement, and in the gateway a reading of the clock. `fill_pack` takes them once for all the lines that fit in the open pack.
+The first figure of each of the first three rows, and the column "With packs", are from one sitting, which was about a tenth slower. So the command line's own gain from `fill_pack` is small.
+
+**Three times 0.1.0 is missed.** Compressing takes about 0.2 µs a line, on the thread that appends, which 0.1.0 didn't do at all. Going further means compressing packs on other threads, which wasn't built.
+
+Python's `append` has no peak in its profile. It looks at its caller's frame and holds each record back, so that Ctrl-C can withdraw it. `extend` promises less about Ctrl-C, and so does none of that.
