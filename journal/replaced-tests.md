@@ -1831,3 +1831,8 @@ The checker now excuses just that: a pool's missing record whose first copy was 
 ## Repeats of Kafka's batches below a trim
 
 `never_false` lets a primary answer a resent record with a first offset that has since been trimmed. Kafka's batches are never marked as resent (K3), so it now allows the same for them. Native records are judged as before. This has had no independent check.
+
+## A reopened seal of a wide file
+
+`on_a_wide_file_every_cursor_of_a_follower…` demanded that each of its four seeds reopen a seal. That needs the primary's disk to be ahead of the others at the power cut, which it isn't if the partition catches a batch's acknowledgements. Seed 1 came to do that.
+The story now compares the disks, and demands a reopening whenever the primary was ahead. It still judges the readers of those four seeds, and runs further ones until four have reopened a seal.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use client::{AppendOptions, Appender, Client, Cursor, Error, ReadOptions, Reader, Start};
@@ -314,7 +315,9 @@ async fn read_sequences(client: &Client, options: ReadOptions, mut read: Sequenc
 /// Half of the writers give up during the power cut, and the others resend.
 #[test]
 fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets() {
-    for seed in 0..4 {
+    static REOPENED: AtomicU64 = AtomicU64::new(0);
+    for seed in (0..).take_while(|_| REOPENED.load(Relaxed) < 4) {
+        assert!(seed < 12, "too few of the power cuts left a primary ahead");
         let mut settings = Settings::plain(CHUNK_BYTES);
         settings.client.cursor_writers = 3;
         tell_from(seed, settings, async |cluster, client| {
@@ -326,17 +329,25 @@ fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets
             let cutting = async {
                 sleep(SECOND).await;
                 let leases = client.call(&ListLeases { file: cluster.files()[0].id }).await.unwrap().leases;
-                let [primary, others @ ..] = cluster.replicas(&cluster.random().pick(&leases).lease);
-                let others = others.map(|it| it.machine.clone());
+                let lease = &cluster.random().pick(&leases).lease;
+                let [primary, secondaries @ ..] = cluster.replicas(lease);
+                let others = secondaries.each_ref().map(|it| it.machine.clone());
                 cluster.world.network().partition(std::slice::from_ref(&primary.machine), &others);
                 sleep(SECOND / 10).await;
                 cluster.servers.iter().for_each(|server| server.stop(Stop::PowerCut));
+                let stored_bytes = |node: &Node| -> usize {
+                    let replicas =
+                        (0..).map_while(|nth| node.stored_replica(lease.id.handle(lease.first + nth)));
+                    replicas.map(|replica| replica.length).sum()
+                };
+                // If the partition caught a batch's acknowledgements, the primary held the later records back in memory.
+                let is_ahead = secondaries.iter().all(|it| stored_bytes(it) < stored_bytes(&primary));
                 let late = LateDisks(vec![(primary.clone(), primary.images())]);
                 primary.disks[0].1.wipe();
                 sleep(SECOND).await;
                 cluster.world.network().heal();
                 cluster.servers.iter().for_each(|server| server.restart());
-                late
+                (late, is_ahead)
             };
             let mut follower = client.reader(PATH, following()).await.unwrap();
             let (mut had, mut cursors) = (Sequences::new(), Vec::new());
@@ -349,11 +360,14 @@ fn on_a_wide_file_every_cursor_of_a_follower_ends_up_with_what_a_new_reader_gets
                     }
                 }
             };
-            let (_, late, ()) = tokio::join!(futures::future::join_all(writers), cutting, follow());
+            let (_, (late, is_ahead), ()) =
+                tokio::join!(futures::future::join_all(writers), cutting, follow());
             late.mount().await;
             follow().await;
 
-            assert!(saved(&follower).to_string().contains("-r"), "no seal was reopened");
+            let is_reopened = saved(&follower).to_string().contains("-r");
+            assert!(is_reopened || !is_ahead, "no seal was reopened");
+            REOPENED.fetch_add(is_ahead.into(), Relaxed);
             let all = read_sequences(&client, ReadOptions::default(), Sequences::new()).await;
             assert_eq!(had, all);
             for (had, cursor) in cursors {
