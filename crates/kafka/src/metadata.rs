@@ -16,7 +16,7 @@ use kafka_protocol::messages::{
 
 use crate::api::{Call, Hangup, Reply};
 use crate::registry::{Gateway, Gateways};
-use crate::topics::{LOOK_UPS_MAX, Partition, Topic};
+use crate::topics::{LOOK_UPS_MAX, Topic};
 use crate::{Context, errors};
 
 pub fn handle(mut call: Call) -> Result<Reply, Hangup> {
@@ -55,15 +55,15 @@ async fn describe(
     name: TopicName,
     may_create: bool,
 ) -> MetadataResponseTopic {
-    let partition = |(partition, index): (&Partition, i32)| {
-        let leader = gateways.for_partition(partition.opened.file, context.peer).id;
+    let partition = |index| {
+        let leader = gateways.for_partition(&name, index, context.peer).id;
         let described = MetadataResponsePartition::default().with_partition_index(index);
         described.with_leader_id(leader).with_replica_nodes(vec![leader]).with_isr_nodes(vec![leader])
     };
     let found = find(context, &name, may_create).await;
-    let described = MetadataResponseTopic::default().with_name(Some(name));
+    let described = MetadataResponseTopic::default().with_name(Some(name.clone()));
     match found {
-        Ok(topic) => described.with_partitions(topic.partitions.iter().zip(0..).map(partition).collect()),
+        Ok(topic) => described.with_partitions((0..topic.partitions.len() as i32).map(partition).collect()),
         Err(ResponseError::NotLeaderOrFollower) => {
             described.with_error_code(ResponseError::LeaderNotAvailable.code())
         }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use protocol::level::{self, Added, Feature};
 use protocol::messages::topics::{GatewayList, RegisterGateway};
 use protocol::messages::upgrade::GetLevel;
-use protocol::{Addr, ClusterId, FileId, Fingerprint};
+use protocol::{Addr, ClusterId, Fingerprint};
 use runtime::{Instant, Task};
 use tokio::sync::watch;
 
@@ -169,8 +169,9 @@ impl Gateways {
     }
 
     /// The gateway that a client is told leads a partition. Any would do, so a busy partition's clients are spread over all.
-    pub fn for_partition(&self, file: FileId, client: IpAddr) -> &Gateway {
-        self.choose(format!("{file} {client}").as_bytes())
+    /// It goes by the name, so that the consumers of a file that is replaced stay with the gateway that can tell them so.
+    pub fn for_partition(&self, topic: &str, index: i32, client: IpAddr) -> &Gateway {
+        self.choose(format!("{topic} {index} {client}").as_bytes())
     }
 
     /// Rendezvous hashing: when a gateway comes or goes, only its own keys move.

@@ -18,8 +18,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::{Cluster, QueueFile};
 
 const PORT: u16 = 9092;
-/// Every call that this client makes has this version.
-const VERSION: i16 = 4;
+
+/// This client speaks version 4 of each call that has one.
+fn version<R: Request>() -> i16 {
+    R::VERSIONS.max.min(4)
+}
 
 impl Cluster {
     /// Runs a gateway's Kafka port on a machine, until its process dies.
@@ -95,21 +98,27 @@ impl KafkaConnection {
 
     pub async fn send<R: Request>(&mut self, request: &R) -> io::Result<()> {
         let mut frame = vec![0; 4];
-        let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(VERSION);
-        header.encode(&mut frame, R::header_version(VERSION)).expect("the header is sound");
-        request.encode(&mut frame, VERSION).expect("the request is sound");
+        let header =
+            RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version::<R>());
+        header.encode(&mut frame, R::header_version(version::<R>())).expect("the header is sound");
+        request.encode(&mut frame, version::<R>()).expect("the request is sound");
         let bytes = frame.len() as u32 - 4;
         (&mut frame[..4]).put_u32(bytes);
         self.stream.writer.write_all(&frame).await
+    }
+
+    pub async fn call<R: Request>(&mut self, request: &R) -> io::Result<R::Response> {
+        self.send(request).await?;
+        self.receive::<R>().await
     }
 
     pub async fn receive<R: Request>(&mut self) -> io::Result<R::Response> {
         let mut frame = vec![0; self.stream.reader.read_u32().await? as usize];
         self.stream.reader.read_exact(&mut frame).await?;
         let mut frame = Bytes::from(frame);
-        ResponseHeader::decode(&mut frame, R::Response::header_version(VERSION))
+        ResponseHeader::decode(&mut frame, R::Response::header_version(version::<R>()))
             .expect("gateways send sound headers");
-        Ok(R::Response::decode(&mut frame, VERSION).expect("gateways send sound responses"))
+        Ok(R::Response::decode(&mut frame, version::<R>()).expect("gateways send sound responses"))
     }
 
     pub fn produce_request(&self, batch: Bytes) -> ProduceRequest {

@@ -37,6 +37,8 @@ const RESPONSE_BYTES_MAX: usize = 16 << 20;
 #[derive(Default)]
 pub struct Feeds {
     by_file: Mutex<BTreeMap<FileId, Kept>>,
+    /// The file that each partition was at its last fetch. It outlasts the feeds, since a topic may be missing for a while.
+    last_files: Mutex<BTreeMap<(String, i32), FileId>>,
     changed: Arc<Notify>,
 }
 
@@ -87,6 +89,10 @@ async fn resolve(context: &Context, request: &FetchRequest) -> Vec<Result<Wanted
             all.push(found.and_then(|partition| {
                 let offset =
                     u64::try_from(asked.fetch_offset).map_err(|_| ResponseError::OffsetOutOfRange)?;
+                if context.feeds.note_file(&topic.topic, asked.partition, partition.opened.file) && offset > 0
+                {
+                    return Err(ResponseError::OffsetOutOfRange);
+                }
                 let is_new = files.insert(partition.opened.file);
                 is_new
                     .then_some(Wanted { partition, offset: RecordNumber(offset) })
@@ -149,6 +155,16 @@ fn size(given: i32) -> usize {
 }
 
 impl Feeds {
+    /// Returns whether the partition was another file at its last fetch, in which case the consumer's offset means nothing.
+    fn note_file(&self, topic: &str, index: i32, file: FileId) -> bool {
+        let mut last_files = self.last_files.lock();
+        let last = last_files.insert((topic.to_owned(), index), file);
+        if last_files.len() > FEEDS_MAX {
+            last_files.pop_first();
+        }
+        last.is_some_and(|last| last != file)
+    }
+
     /// Opens the feed, unless it is open at that offset. `None` if too many are open.
     fn status(&self, context: &Context, Wanted { partition, offset }: &Wanted) -> Option<Status> {
         let mut by_file = self.by_file.lock();

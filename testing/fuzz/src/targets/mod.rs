@@ -11,6 +11,7 @@ macro_rules! targets {
 pub mod catalog;
 mod frames;
 mod gateway;
+mod kafka_requests;
 pub mod messages;
 mod packs;
 mod raft_storage;
@@ -19,4 +20,16 @@ mod requests;
 mod store;
 mod text;
 
-targets!(catalog, frames, gateway, messages, packs, raft_storage, reader, requests, store, text);
+targets!(
+    catalog,
+    frames,
+    gateway,
+    kafka_requests,
+    messages,
+    packs,
+    raft_storage,
+    reader,
+    requests,
+    store,
+    text
+);

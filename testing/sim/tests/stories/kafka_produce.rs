@@ -15,7 +15,7 @@ use tallyfs_sim::{Cluster, KafkaClaim, KafkaConnection, Node, Produced, Settings
 use crate::hidden_losses::story::{self, CHUNK_BYTES, PATH, SECOND, forget, read, while_down};
 use crate::numbered_reads::expect_by_number;
 
-fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
+pub fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'static) {
     story::tell_on(Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) }, async |cluster, client| {
         cluster.clients.iter().for_each(|node| cluster.serve_kafka(&node.machine));
         sleep(2 * SECOND).await;
@@ -23,7 +23,7 @@ fn tell(story: impl AsyncFnOnce(&Rc<Cluster>, Client, [Gateway; 2]) + Send + 'st
     });
 }
 
-struct Gateway(KafkaConnection);
+pub struct Gateway(pub KafkaConnection);
 
 impl Gateway {
     async fn open(cluster: &Cluster, nth: usize) -> Self {
@@ -38,7 +38,7 @@ impl Gateway {
         self.0.receive_produced().await.unwrap()
     }
 
-    async fn produce(&mut self, batch: Bytes) -> Produced {
+    pub async fn produce(&mut self, batch: Bytes) -> Produced {
         self.send(batch).await;
         self.answer().await
     }
@@ -49,11 +49,11 @@ fn letters(claim: KafkaClaim, letters: &str) -> Bytes {
 }
 
 /// A batch of the one idempotent producer, whose records are the alphabet.
-fn batch(text: &str) -> Bytes {
+pub fn batch(text: &str) -> Bytes {
     letters(KafkaClaim { id: 7, epoch: 0, sequence: (text.as_bytes()[0] - b'a').into() }, text)
 }
 
-fn at(number: u64) -> Produced {
+pub fn at(number: u64) -> Produced {
     Ok(Some(RecordNumber(number)))
 }
 

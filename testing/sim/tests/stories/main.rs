@@ -16,6 +16,7 @@ mod failures;
 mod hidden_losses;
 mod hung_disks;
 mod kafka_produce;
+mod kafka_topics;
 mod known_faults;
 mod late_changes;
 mod leaps;

@@ -1,0 +1,190 @@
+//! Kafka's consumers and administrators, behind two gateways. Each letter is a record, and four fill a chunk.
+
+use kafka_protocol::ResponseError::{self, *};
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::{
+    CreatePartitionsRequest, CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest, MetadataRequest,
+    MetadataResponse, TopicName,
+};
+use protocol::RecordNumber;
+use protocol::messages::housekeeping::GetRetention;
+use runtime::sleep;
+use tallyfs_sim::Stop;
+
+use crate::hidden_losses::story::{PATH, SECOND};
+use crate::kafka_produce::{Gateway, at, batch, tell};
+
+fn topic(name: &'static str) -> TopicName {
+    TopicName(name.into())
+}
+
+fn outcome(code: i16) -> Result<(), ResponseError> {
+    ResponseError::try_from_code(code).map_or(Ok(()), Err)
+}
+
+impl Gateway {
+    async fn produce_each(&mut self, letters: &str) {
+        for nth in 0..letters.len() {
+            self.produce(batch(&letters[nth..=nth])).await.unwrap();
+        }
+    }
+
+    async fn consume(&mut self, from: u64, to: u64) -> Result<String, String> {
+        let records =
+            self.0.fetch(RecordNumber(from), RecordNumber(to)).await.map_err(|it| it.to_string())?;
+        Ok(records.iter().map(|(_, value)| char::from(value[0])).collect())
+    }
+
+    async fn metadata(&mut self) -> MetadataResponse {
+        self.0.call(&MetadataRequest::default().with_topics(None)).await.unwrap()
+    }
+
+    async fn delete_below(&mut self, offset: i64) -> Result<i64, ResponseError> {
+        let partitions = vec![DeleteRecordsPartition::default().with_offset(offset)];
+        let topics = vec![DeleteRecordsTopic::default().with_name(topic("0")).with_partitions(partitions)];
+        let response = self.0.call(&DeleteRecordsRequest::default().with_topics(topics)).await.unwrap();
+        let result = &response.topics[0].partitions[0];
+        outcome(result.error_code).map(|()| result.low_watermark)
+    }
+
+    async fn create(
+        &mut self,
+        name: &'static str,
+        partitions: i32,
+        config: [&'static str; 2],
+    ) -> Result<(), ResponseError> {
+        let config =
+            CreatableTopicConfig::default().with_name(config[0].into()).with_value(Some(config[1].into()));
+        let wanted = CreatableTopic::default().with_name(topic(name)).with_num_partitions(partitions);
+        let topics = vec![wanted.with_replication_factor(-1).with_configs(vec![config])];
+        outcome(
+            self.0.call(&CreateTopicsRequest::default().with_topics(topics)).await.unwrap().topics[0]
+                .error_code,
+        )
+    }
+
+    async fn grow(&mut self, name: &'static str, count: i32) -> Result<(), ResponseError> {
+        let topics = vec![
+            CreatePartitionsTopic::default().with_name(topic(name)).with_count(count).with_assignments(None),
+        ];
+        outcome(
+            self.0.call(&CreatePartitionsRequest::default().with_topics(topics)).await.unwrap().results[0]
+                .error_code,
+        )
+    }
+
+    async fn delete(&mut self, name: &'static str) -> Result<(), ResponseError> {
+        let request = DeleteTopicsRequest::default().with_topic_names(vec![topic(name)]);
+        outcome(self.0.call(&request).await.unwrap().responses[0].error_code)
+    }
+}
+
+#[test]
+fn a_consumer_whose_topic_is_replaced_is_told_that_its_offset_is_gone() {
+    tell(async |_, client, [mut gateway, _]| {
+        gateway.produce_each("abc").await;
+        assert_eq!(gateway.consume(0, 3).await.unwrap(), "abc");
+        let leader = gateway.metadata().await.topics[0].partitions[0].leader_id;
+        for _ in 0..5 {
+            client.remove(PATH, false).await.unwrap();
+            let appender = client.appender(PATH).await.unwrap();
+            for letter in ["v", "w", "x", "y", "z"] {
+                appender.append(letter).await.unwrap().await.unwrap();
+            }
+            let now_leader = gateway.metadata().await.topics[0].partitions[0].leader_id;
+            assert_eq!(
+                now_leader, leader,
+                "another gateway couldn't know what the consumer had been reading"
+            );
+            assert!(gateway.consume(3, 5).await.is_err_and(|error| error.contains("OffsetOutOfRange")));
+            assert_eq!(gateway.consume(0, 5).await.unwrap(), "vwxyz");
+        }
+    });
+}
+
+#[test]
+fn deleting_records_drops_whole_chunks_and_nothing_from_the_offset_on() {
+    tell(async |_, _, [mut gateway, mut other]| {
+        let letters = "abcdefghijklmn";
+        assert_eq!(gateway.delete_below(0).await, Ok(0));
+        gateway.produce_each(letters).await;
+        sleep(2 * SECOND).await;
+        for offset in [15, -2] {
+            assert_eq!(gateway.delete_below(offset).await, Err(OffsetOutOfRange));
+        }
+        for (offset, start) in [(0, 0), (3, 0), (4, 4), (11, 8), (2, 8), (-1, 12)] {
+            assert_eq!(gateway.delete_below(offset).await, Ok(start), "below {offset}");
+            assert_eq!(other.consume(start as u64, 14).await.unwrap(), letters[start as usize..]);
+        }
+        assert!(other.consume(11, 14).await.is_err_and(|error| error.contains("OffsetOutOfRange")));
+        assert_eq!(gateway.produce(batch("o")).await, at(14));
+    });
+}
+
+#[test]
+fn a_topic_that_gets_more_partitions_keeps_its_records_and_its_producers() {
+    tell(async |_, client, [mut gateway, mut other]| {
+        gateway.produce_each("ab").await;
+        assert_eq!(other.grow("0", 3).await, Ok(()));
+        assert_eq!(other.grow("0", 2).await, Err(InvalidPartitions));
+        assert_eq!((gateway.produce(batch("c")).await, other.produce(batch("c")).await), (at(2), at(2)));
+        assert_eq!(gateway.metadata().await.topics[0].partitions.len(), 3);
+        assert_eq!(gateway.consume(0, 3).await.unwrap(), "abc");
+        assert_eq!(client.numbers("/queues/0/0").await.unwrap().end.0, 3);
+    });
+}
+
+#[test]
+fn a_topics_retention_covers_later_partitions_and_deleting_it_takes_no_other_file() {
+    tell(async |_, client, [mut gateway, _]| {
+        let hour = ["retention.ms", "3600000"];
+        assert_eq!(gateway.create("new", 1, ["cleanup.policy", "compact"]).await, Err(InvalidConfig));
+        assert_eq!(gateway.create("new", 257, hour).await, Err(InvalidPartitions));
+        assert_eq!(gateway.create("..", 1, hour).await, Err(InvalidTopicException));
+        assert_eq!(gateway.create("new", 1, hour).await, Ok(()));
+        assert_eq!(gateway.create("0", 1, hour).await, Err(TopicAlreadyExists));
+        assert_eq!(gateway.grow("new", 2).await, Ok(()));
+        assert_eq!(client.width_limits("/queues/new/1").await.unwrap().limits.max, 1);
+        for (path, age) in
+            [("/queues/new/0", Some(3600 * SECOND)), ("/queues/new/1", Some(3600 * SECOND)), (PATH, None)]
+        {
+            let rule = client.call(&GetRetention { path: path.parse().unwrap() }).await.unwrap();
+            assert_eq!(rule.and_then(|rule| rule.retention.age), age, "{path}");
+        }
+
+        client.appender("/queues/new/notes").await.unwrap().append("mine").await.unwrap().await.unwrap();
+        assert_eq!(gateway.delete("new").await, Err(PolicyViolation));
+        client.remove("/queues/new/notes", false).await.unwrap();
+        assert_eq!(gateway.delete("new").await, Ok(()));
+        assert_eq!(gateway.delete("new").await, Err(UnknownTopicOrPartition));
+        assert_eq!(client.list("/queues").await.unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn a_dead_gateway_leaves_the_metadata_but_an_election_drops_nobody() {
+    tell(async |cluster, _, [mut gateway, _]| {
+        cluster.leader().stop(Stop::Crash);
+        for _ in 0..50 {
+            assert_eq!(gateway.metadata().await.brokers.len(), 2);
+            sleep(SECOND / 5).await;
+        }
+        cluster.clients[1].stop(Stop::PowerCut);
+        sleep(5 * SECOND).await;
+        let MetadataResponse { brokers, topics, .. } = gateway.metadata().await;
+        assert_eq!(Vec::from_iter(brokers.iter().map(|it| it.node_id)), [topics[0].partitions[0].leader_id]);
+    });
+}
+
+#[test]
+fn a_request_with_too_many_fields_closes_only_its_own_connection() {
+    tell(async |_, _, [mut gateway, mut other]| {
+        let topics = vec![MetadataRequestTopic::default().with_name(Some(topic(""))); 1 << 18];
+        assert!(gateway.0.call(&MetadataRequest::default().with_topics(Some(topics))).await.is_err());
+        sleep(5 * SECOND).await;
+        assert_eq!(other.metadata().await.brokers.len(), 2);
+    });
+}
