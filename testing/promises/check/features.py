@@ -1,6 +1,8 @@
 """The promises that were added after the list was frozen: packs, numbers, times, consumers, snapshots and a separate log."""
 import base64
+import contextlib
 import datetime
+import itertools
 import json
 import random
 import signal
@@ -91,6 +93,40 @@ def largest_record(p):
     got = parse(c.must("cat", "/keyed", "--format", "json"))
     got = [{name: r[name] for name in r.keys() & {"data", "key", "headers"}} for r in got]
     p.expect(91, got == sent, f"records with keys and headers come back as {got}")
+
+
+@probe
+def concurrent_posts(p):
+    """Long batches of short lines come from one address at once, so that they share packs, while primaries fail."""
+    c, over, told = Cluster(p, 6, 1, chunk="64MiB"), threading.Event(), {}
+    c.must("append", "/f")
+    c.must("width", "/f", "--max", 1)
+    together = threading.Barrier(4, action=lambda: time.sleep(0.3))
+
+    def post(name):
+        with contextlib.suppress(threading.BrokenBarrierError):
+            for batch in itertools.count():
+                lines = [f"{name}.{batch}.{n}".encode() for n in range(4000)]
+                body = b"\n".join(lines)
+                together.wait()
+                if (reply := c.http("POST", "/v1/files/f", body)).status == 200:
+                    told.update(zip(lines, json.loads(reply.body)["offsets"], strict=True))
+                if over.is_set():
+                    together.abort()
+    threads = [spawn(post, name) for name in range(4)]
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        time.sleep(4)
+        primary = c.holders("/f")[0]
+        primary.stop() if number == signal.SIGKILL else primary.tell(number)
+        time.sleep(2)
+        c.heal()
+    over.set()
+    for thread in threads:
+        thread.join()
+    assert until(c.whole, 90) and len(told) >= 48_000, f"only {len(told)} lines were acknowledged, or the cluster isn't whole"
+    stored = {frame["offset"]: base64.b64decode(frame.get("data") or "") for frame in parse(c.must("cat", "/f", "--frames"))}
+    wrong = [(line, offset, stored.get(offset)) for line, offset in told.items() if stored.get(offset) != line]
+    p.expect(99, not wrong, f"{len(wrong)} of {len(told)} lines aren't at the offsets in their replies, such as {wrong[:3]}")
 
 
 @probe
