@@ -1810,29 +1810,45 @@ An independent check read the change, and ran nothing. It is **as strict** about
 
 ## Ordinals in the check of numbers from bases
 
-`one_number` now counts every replicated record when it works out ordinals, and still judges every acknowledged one. [Two seeds](numbering-records.md#seeds-367-and-2401-and-a-wrong-guess) showed the miscount. This has had no independent check.
+`one_number` now counts every replicated record when it works out ordinals, and still judges every acknowledged one. [Two seeds](numbering-records.md#seeds-367-and-2401-and-a-wrong-guess) showed the miscount.
+
+**An independent check** read the change, without running it, and found it **as strict**. The same acknowledged records are judged, each against one exact number. Only the count of the records before them has changed.
 
 ## A secured seed that left the sweep
 
 Seed 1000000079 shows [H231](bug-H231-a-spinning-disk-taken-for-flash.md). It runs unchanged in a test of its own, which is expected to fail, and the sweep of secured seeds leaves it out.
-That is **looser** until the bug is fixed, since the checks after the failing one no longer run for that seed. This has had no independent check.
+That is **looser** until the bug is fixed, since the checks after the failing one no longer run for that seed.
 The bug has since been fixed, and the seed is back in the sweep.
+
+**An independent check** read both changes, without running them. The second undoes the first line for line, so the sweep is again **as strict**.
 
 ## The search for a torn write in a recycled segment
 
 `a_torn_write_takes_no_old_bytes_to_quarantine…` cuts the power on 60 seeds, and demanded that one of those cuts tear the write. One more read in the seek probe moved the random choices, and none did.
-It still runs and judges those 60, and now goes on through further seeds until a write has been torn. This has had no independent check.
+It still runs and judges those 60, and now goes on through further seeds until a write has been torn.
+
+**An independent check** read the change, without running it, and found it **as strict** about the store. All 60 seeds still run with the same assertions, and one torn write must still be judged. Only the search for that write is longer, at up to 1,000 seeds.
 
 ## A pool that a trim has overtaken
 
 `commit_once` demanded that a pool commit every acknowledged record that is still stored. In seed 358, one worker dropped a record's second copy, rightly, while another worker's claim had the first. That claim was never committed, a trim took its records, and the pool was told so.
-The checker now excuses just that: a pool's missing record whose first copy was trimmed after a batch with the second had been asked for. That is **looser** by this one case, which no consumer could have passed. This has had no independent check.
+The checker now excuses just that: a pool's missing record whose first copy was trimmed after a batch with the second had been asked for. That is **looser** by this one case, which no consumer could have passed.
+
+**An independent check** read the change, without running it, and agrees that it is **looser**, by slightly more than is said above. The excuse doesn't ask whether the pool was told of the trim, as the guide promises,
+or whether any worker had claimed the first copy. So a pool that skipped such a record in silence would pass this rule. Lone consumers, and records whose first copy is still stored, are judged as before.
 
 ## Repeats of Kafka's batches below a trim
 
-`never_false` lets a primary answer a resent record with a first offset that has since been trimmed. Kafka's batches are never marked as resent (K3), so it now allows the same for them. Native records are judged as before. This has had no independent check.
+`never_false` lets a primary answer a resent record with a first offset that has since been trimmed. Kafka's batches are never marked as resent (K3), so it now allows the same for them. Native records are judged as before.
+
+**An independent check** read the change, without running it. The rule is **as strict** for native records. For Kafka's it is **looser than the native rule**: it excuses a batch that is sent for the first time too, so it wouldn't notice a new batch that was acknowledged below a trim.
+The same commit made two changes that had no entry here. Unsecured seeds that leave 3 when divided by 5 gained Kafka's producers, so each of them is now a different run, with more clients. In those seeds, `read_once` no longer holds an unpacked native record
+to its exact size when it looks for overlaps. That is **looser**, though it is what seeds with packs already do.
 
 ## A reopened seal of a wide file
 
 `on_a_wide_file_every_cursor_of_a_follower…` demanded that each of its four seeds reopen a seal. That needs the primary's disk to be ahead of the others at the power cut, which it isn't if the partition catches a batch's acknowledgements. Seed 1 came to do that.
 The story now compares the disks, and demands a reopening whenever the primary was ahead. It still judges the readers of those four seeds, and runs further ones until four have reopened a seal.
+
+**An independent check** read the change, without running it, and found it **as strict**. Seeds 0 to 3 always run, with the same faults and the same assertions about readers, and four runs must still reopen a seal, within twelve seeds.
+Whether a reopening is due is read from the disks at the power cut, and not from the coordinator's answer.
