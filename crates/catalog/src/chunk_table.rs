@@ -1,14 +1,15 @@
-//! The chunk table: 48 bytes for each finished or sealed chunk, in copy-on-write pages.
+//! The chunk table: 48 bytes for each finished or sealed chunk and 28 more if it is coded, in copy-on-write pages.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
+use protocol::coding::{CodedChunk, PIECES, piece_bytes};
 use protocol::level::Since;
 use protocol::{ChunkDigest, ChunkIndex, FileId, Handle, LeaseId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{DiskNumber, Uptime};
+use super::{DiskNumber, Pieces, Uptime};
 
 /// A page has the rows of one file that fall in one run of this many indices. An index without a chunk takes
 /// no room, and nor does a page without any.
@@ -19,7 +20,47 @@ const GROWTH_ROWS: usize = 16;
 const PADDED: u32 = 1 << 31;
 
 pub(super) type PageId = (FileId, u32);
-pub(super) type Page = Arc<Vec<Row>>;
+
+/// Both lists are in order of index.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Page {
+    pub rows: Vec<Row>,
+    pub coded: Vec<CodedRow>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct CodedRow {
+    /// The row's index, counted from the page's first.
+    pub slot: u8,
+    pub pieces: Pieces,
+}
+
+const _: () = assert!(size_of::<CodedRow>() == 28);
+
+impl Page {
+    pub fn disks(&self) -> impl Iterator<Item = DiskNumber> {
+        let holders = self.rows.iter().flat_map(|row| row.holders.iter());
+        holders.chain(self.coded.iter().flat_map(|it| it.pieces.disks()))
+    }
+
+    pub fn has_a_row_for_all_pieces(&self) -> bool {
+        self.coded.is_empty() || self.with_pieces().filter_map(|it| it.1).count() == self.coded.len()
+    }
+
+    fn with_pieces(&self) -> impl Iterator<Item = (&Row, Option<Pieces>)> {
+        let mut coded = self.coded.iter().peekable();
+        let mut pieces_of = move |row: &Row| Some(coded.next_if(|it| it.slot == slot_of(row.index))?.pieces);
+        self.rows.iter().map(move |row| (row, pieces_of(row)))
+    }
+
+    fn find_coded(&self, index: ChunkIndex) -> Result<usize, usize> {
+        self.coded.binary_search_by_key(&slot_of(index), |it| it.slot)
+    }
+
+    fn pieces(&self, index: ChunkIndex) -> Option<Pieces> {
+        Some(self.coded[self.find_coded(index).ok()?].pieces)
+    }
+}
 
 /// Up to three different disks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +98,7 @@ pub struct Row {
     /// The version of the lease that it was written under.
     pub lease: Version,
     pub version: Version,
+    /// The disks with whole replicas. A coded chunk has none, unless it is on its way back to replicas.
     pub holders: Holders,
     pub(super) length_and_padded: u32,
     pub(super) checksum: u32,
@@ -96,6 +138,10 @@ impl Row {
         }
     }
 
+    pub fn coded_chunk(&self, file: FileId) -> CodedChunk {
+        CodedChunk { handle: self.handle(file), version: self.version, digest: self.digest() }
+    }
+
     /// When the chunk entered the table. Every record in it is older.
     pub fn finished(&self) -> Uptime {
         Uptime(Duration::from_secs(self.finished_uptime_seconds.into()))
@@ -118,7 +164,7 @@ impl Usage {
 
 #[derive(Clone, Debug, Default)]
 pub struct ChunkTable {
-    pub(super) pages: OrdMap<PageId, Page>,
+    pub(super) pages: OrdMap<PageId, Arc<Page>>,
     aggregates: Aggregates,
 }
 
@@ -126,6 +172,7 @@ pub struct ChunkTable {
 #[derive(Clone, Debug, Default)]
 struct Aggregates {
     total: Usage,
+    coded: Usage,
     /// By [`DiskNumber::index`].
     by_disk: Arc<Vec<Usage>>,
     short_of_holders: OrdSet<(FileId, ChunkIndex)>,
@@ -133,23 +180,44 @@ struct Aggregates {
 
 impl Aggregates {
     /// `sign` is 1 for rows that come, and -1 for rows that go.
-    fn count(&mut self, file: FileId, rows: &[Row], sign: i64) {
+    fn count(&mut self, file: FileId, row: &Row, pieces: Option<Pieces>, sign: i64) {
+        self.count_replicas(std::slice::from_ref(row), sign);
+        if let Some(pieces) = pieces {
+            let length = row.digest().length;
+            self.coded.count(sign, sign * i64::from(length));
+            self.count_on(pieces.disks(), sign, sign * i64::from(piece_bytes(length)));
+        }
+        match (pieces.map_or(row.holders.count() == 3, |pieces| pieces.count() == PIECES), sign) {
+            (true, _) => {}
+            (false, 1) => _ = self.short_of_holders.insert((file, row.index)),
+            (false, _) => _ = self.short_of_holders.remove(&(file, row.index)),
+        }
+    }
+
+    /// A shortcut for a cold start, which counts neighbours that have the same holders together.
+    fn count_page(&mut self, file: FileId, page: &Page) {
+        if page.coded.is_empty() && page.rows.iter().all(|row| row.holders.count() == 3) {
+            page.rows.chunk_by(|a, b| a.holders == b.holders).for_each(|rows| self.count_replicas(rows, 1));
+        } else {
+            page.with_pieces().for_each(|(row, pieces)| self.count(file, row, pieces, 1));
+        }
+    }
+
+    /// The rows all have the same holders.
+    fn count_replicas(&mut self, rows: &[Row], sign: i64) {
+        let chunks = sign * rows.len() as i64;
+        let bytes = sign * rows.iter().map(|row| i64::from(row.digest().length)).sum::<i64>();
+        self.total.count(chunks, bytes);
+        self.count_on(rows[0].holders.iter(), chunks, bytes);
+    }
+
+    fn count_on(&mut self, disks: impl Iterator<Item = DiskNumber>, chunks: i64, bytes: i64) {
         let by_disk = Arc::make_mut(&mut self.by_disk);
-        for rows in rows.chunk_by(|a, b| a.holders == b.holders) {
-            let (holders, chunks) = (rows[0].holders, sign * rows.len() as i64);
-            let bytes = sign * rows.iter().map(|row| i64::from(row.digest().length)).sum::<i64>();
-            self.total.count(chunks, bytes);
-            for disk in holders.iter() {
-                if by_disk.len() <= disk.index() {
-                    by_disk.resize(disk.index() + 1, Usage::default());
-                }
-                by_disk[disk.index()].count(chunks, bytes);
+        for disk in disks {
+            if by_disk.len() <= disk.index() {
+                by_disk.resize(disk.index() + 1, Usage::default());
             }
-            match (holders.count(), sign) {
-                (3, _) => {}
-                (_, 1) => self.short_of_holders.extend(rows.iter().map(|row| (file, row.index))),
-                _ => rows.iter().for_each(|row| _ = self.short_of_holders.remove(&(file, row.index))),
-            }
+            by_disk[disk.index()].count(chunks, bytes);
         }
     }
 }
@@ -164,14 +232,23 @@ impl PartialEq for ChunkTable {
 
 impl ChunkTable {
     pub fn row(&self, file: FileId, index: ChunkIndex) -> Option<&Row> {
-        let page = self.pages.get(&page_of(file, index))?;
+        let page = &self.pages.get(&page_of(file, index))?.rows;
         page.binary_search_by_key(&index, |row| row.index).ok().map(|nth| &page[nth])
+    }
+
+    /// `None` unless the chunk is coded.
+    pub fn pieces(&self, file: FileId, index: ChunkIndex) -> Option<Pieces> {
+        self.pages.get(&page_of(file, index))?.pieces(index)
+    }
+
+    pub fn rows_with_pieces(&self, file: FileId) -> impl Iterator<Item = (&Row, Option<Pieces>)> {
+        self.pages.range((file, 0)..=(file, u32::MAX)).flat_map(|(_, page)| page.with_pieces())
     }
 
     /// A file's rows in order, from an index on.
     pub fn rows(&self, file: FileId, from: ChunkIndex) -> impl DoubleEndedIterator<Item = &Row> {
         let pages = self.pages.range(page_of(file, from)..=(file, u32::MAX));
-        pages.flat_map(move |(_, page)| &page[page.partition_point(|row| row.index < from)..])
+        pages.flat_map(move |(_, page)| &page.rows[page.rows.partition_point(|row| row.index < from)..])
     }
 
     pub fn rows_within(
@@ -181,62 +258,103 @@ impl ChunkTable {
     ) -> impl DoubleEndedIterator<Item = &Row> {
         let pages =
             self.pages.range(page_of(file, indices.start)..=page_of(file, indices.end.max(indices.start)));
-        pages.flat_map(|(_, page)| page.iter()).filter(move |row| indices.contains(&row.index))
+        pages.flat_map(|(_, page)| &page.rows).filter(move |row| indices.contains(&row.index))
     }
 
     /// Every row, a page at a time. This takes long enough that it belongs on a clone, and on a thread.
     pub fn pages(&self) -> impl Iterator<Item = (FileId, &[Row])> {
-        self.pages.iter().map(|((file, _), page)| (*file, page.as_slice()))
+        self.pages.iter().map(|((file, _), page)| (*file, page.rows.as_slice()))
+    }
+
+    /// Like [`pages`](Self::pages), with the pieces of each row that is coded.
+    pub fn pages_with_pieces(
+        &self,
+    ) -> impl Iterator<Item = (FileId, impl Iterator<Item = (&Row, Option<Pieces>)>)> {
+        self.pages.iter().map(|((file, _), page)| (*file, page.with_pieces()))
+    }
+
+    /// The part of the [`total`](Self::total) that is coded.
+    pub fn coded(&self) -> Usage {
+        self.aggregates.coded
     }
 
     pub fn total(&self) -> Usage {
         self.aggregates.total
     }
 
+    /// A piece counts as a chunk, at its own size.
     pub fn usage_of(&self, disk: DiskNumber) -> Usage {
         self.aggregates.by_disk.get(disk.index()).copied().unwrap_or_default()
     }
 
-    /// The chunks whose rows name fewer than three holders, whatever the state of those.
+    /// The chunks whose rows name fewer than three holders, or if coded fewer than nine pieces, whatever the state of those.
     pub fn short_of_holders(&self) -> &OrdSet<(FileId, ChunkIndex)> {
         &self.aggregates.short_of_holders
     }
 
-    /// Inserts a row, and returns the row that it replaces.
+    /// Inserts a row, and returns the row that it replaces. A coded chunk keeps its pieces, unless the new row is of other bytes.
     pub(super) fn put(&mut self, file: FileId, row: Row) -> Option<Row> {
         let page = Arc::make_mut(self.pages.entry(page_of(file, row.index)).or_default());
-        let before = match page.binary_search_by_key(&row.index, |row| row.index) {
-            Ok(nth) => Some(std::mem::replace(&mut page[nth], row)),
-            Err(nth) => {
-                if page.len() == page.capacity() {
-                    page.reserve_exact(
-                        page.len().clamp(1, GROWTH_ROWS).min(PAGE_INDICES as usize - page.len()),
-                    );
-                }
-                page.insert(nth, row);
-                None
-            }
-        };
-        self.aggregates.count(file, before.as_slice(), -1);
-        self.aggregates.count(file, &[row], 1);
+        let place = page.rows.binary_search_by_key(&row.index, |row| row.index);
+        let before = put_at(&mut page.rows, place, row);
+        let pieces = page.pieces(row.index);
+        before.inspect(|before| self.aggregates.count(file, before, pieces, -1));
+        self.aggregates.count(file, &row, pieces, 1);
+        if pieces.is_some() && before.is_some_and(|it| it.coded_chunk(file) != row.coded_chunk(file)) {
+            self.set_pieces(file, row.index, None);
+        }
         before
+    }
+
+    pub(super) fn set_pieces(&mut self, file: FileId, index: ChunkIndex, pieces: Option<Pieces>) {
+        let row = *self.row(file, index).expect("only a chunk in the table has pieces");
+        let page = Arc::make_mut(&mut self.pages[&page_of(file, index)]);
+        let place = page.find_coded(index);
+        let before = match pieces {
+            Some(pieces) => put_at(&mut page.coded, place, CodedRow { slot: slot_of(index), pieces }),
+            None => place.ok().map(|nth| page.coded.remove(nth)),
+        };
+        if page.coded.is_empty() {
+            page.coded.shrink_to_fit();
+        }
+        self.aggregates.count(file, &row, before.map(|it| it.pieces), -1);
+        self.aggregates.count(file, &row, pieces, 1);
     }
 
     pub(super) fn remove(&mut self, file: FileId, index: ChunkIndex) -> Option<Row> {
         let row = *self.row(file, index)?;
         let page = Arc::make_mut(&mut self.pages[&page_of(file, index)]);
-        page.retain(|row| row.index != index);
-        if page.is_empty() {
+        let pieces = page.find_coded(index).ok().map(|nth| page.coded.remove(nth).pieces);
+        page.rows.retain(|row| row.index != index);
+        if page.rows.is_empty() {
             self.pages.remove(&page_of(file, index));
         }
-        self.aggregates.count(file, &[row], -1);
+        self.aggregates.count(file, &row, pieces, -1);
         Some(row)
     }
 
-    pub(super) fn restore_page(&mut self, id: PageId, rows: Vec<Row>) {
-        self.aggregates.count(id.0, &rows, 1);
-        self.pages.insert(id, Arc::new(rows));
+    pub(super) fn restore_page(&mut self, id: PageId, page: Page) {
+        self.aggregates.count_page(id.0, &page);
+        self.pages.insert(id, Arc::new(page));
     }
+}
+
+/// Puts an entry at the place that a binary search of one of a page's lists gave, and returns the entry that was there.
+fn put_at<T>(list: &mut Vec<T>, place: Result<usize, usize>, entry: T) -> Option<T> {
+    match place {
+        Ok(nth) => Some(std::mem::replace(&mut list[nth], entry)),
+        Err(nth) => {
+            if list.len() == list.capacity() {
+                list.reserve_exact(list.len().clamp(1, GROWTH_ROWS).min(PAGE_INDICES as usize - list.len()));
+            }
+            list.insert(nth, entry);
+            None
+        }
+    }
+}
+
+fn slot_of(index: ChunkIndex) -> u8 {
+    (index.0 % PAGE_INDICES) as u8
 }
 
 fn page_of(file: FileId, index: ChunkIndex) -> PageId {

@@ -1,8 +1,9 @@
 //! A file's chunks: putting them in the table, and describing them to readers.
 
+use protocol::messages::coding::PieceHolders;
 use protocol::messages::layout::{Layout, LayoutTail, LeaseList, Locate, UnsealedLease};
 use protocol::{
-    Chunk, ChunkDigest, ChunkIndex, ClusterId, FileId, Holder, LeaseId, Offset, Refusal, Version,
+    Chunk, ChunkDigest, ChunkIndex, ClusterId, Coding, FileId, Holder, LeaseId, Offset, Refusal, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,7 @@ impl Catalog {
         read_order: impl Fn(DiskNumber) -> K,
     ) -> Vec<Chunk> {
         let (mut disks, mut holders) = (Holders::default(), Vec::new());
+        let source = self.source_of(file);
         let describe = |row: Row| {
             if row.holders != disks {
                 let mut ordered: Vec<_> = row.holders.iter().collect();
@@ -49,7 +51,12 @@ impl Catalog {
                 disks = row.holders;
                 holders = ordered.into_iter().filter_map(|disk| self.holder(disk)).collect();
             }
-            self.chunk_with_holders(file, &row, holders.clone())
+            match self.table.pieces(source, row.index) {
+                Some(pieces) => {
+                    self.chunk_with_pieces(file, &row, self.piece_holders(pieces, &read_order), &holders)
+                }
+                None => self.chunk_with_holders(file, &row, holders.clone()),
+            }
         };
         rows.map(describe).collect()
     }
@@ -64,7 +71,16 @@ impl Catalog {
             digest: row.digest(),
             holders,
             provisional: may_change && self.is_provisional(handle),
+            coding: None.into(),
         }
+    }
+
+    fn chunk_with_pieces(&self, file: FileId, row: &Row, pieces: PieceHolders, replicas: &[Holder]) -> Chunk {
+        let (pieces, mut holders): (_, Vec<_>) = pieces.into_iter().unzip();
+        holders.extend_from_slice(replicas);
+        let whole = self.table.row(self.source_of(file), row.index).unwrap_or(row);
+        let coding = Coding { chunk_length: whole.digest().length, pieces };
+        Chunk { coding: Some(Box::new(coding)).into(), ..self.chunk_with_holders(file, row, holders) }
     }
 
     /// Stops at the first unsealed lease from `locate.from` on, so that no reader passes over records that may be in it.
@@ -86,7 +102,15 @@ impl Catalog {
         let unlisted = unlisted.filter(|start| *start <= until);
         let mut rows =
             self.readable_rows(locate.file, from).take_while(|row| row.index < unlisted.unwrap_or(until));
-        let chunks = self.chunks(locate.file, rows.by_ref().take(locate.limit as usize), read_order);
+        // A coded chunk has three times the holders, and so counts three times towards the size of the reply.
+        let mut room = locate.limit;
+        let page = std::iter::from_fn(|| {
+            let row = (room > 0).then(|| rows.next())??;
+            let is_coded = self.table.pieces(self.source_of(locate.file), row.index).is_some();
+            room = room.saturating_sub(if is_coded { 3 } else { 1 });
+            Some(row)
+        });
+        let chunks = self.chunks(locate.file, page, read_order);
         let more = rows.next().map(|row| row.index).or(unlisted);
         let concurrent = concurrent().take(CONCURRENT_LEASES_PER_LAYOUT);
         let concurrent =

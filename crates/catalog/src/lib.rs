@@ -33,6 +33,7 @@ mod page_format;
 mod parts;
 mod path_index;
 mod path_limits;
+mod pieces;
 mod pins;
 mod producers;
 mod quotas;
@@ -59,6 +60,7 @@ use std::time::{Duration, SystemTime};
 use imbl::OrdMap;
 use protocol::level::{Hint, Level, Since};
 use protocol::messages::admin::Failover;
+use protocol::messages::coding::CodingRule;
 use protocol::messages::housekeeping::{Limits, Retention};
 use protocol::messages::width::WidthLimits;
 use protocol::{ChunkSize, DiskId, FileId, Incarnation, LeaderEpoch, LogIndex};
@@ -73,7 +75,8 @@ pub use disk_seals::Reopen;
 pub use failover_stats::STORM_WINDOW;
 pub use grants::MAX_LEASES_PER_SERVER;
 pub use housekeeping::{
-    AdoptReceipt, HolderChange, Holdings, Housekeeping, LEASE_COPIES_MAX, LeaseCopy, ReplicaState, Reseal,
+    AdoptReceipt, CodingGoal, Form, HolderChange, Holdings, Housekeeping, LEASE_COPIES_MAX, LeaseCopy,
+    PieceChange, ReplicaState, Reseal,
 };
 pub use kafka_writers::Fold;
 pub use lease_index::LeaseCounts;
@@ -81,6 +84,7 @@ pub use leases::{Grant, Stage};
 pub use namespace::{File, Node, NodeLocation, ROOT, Totals};
 pub use parts::PartBytes;
 pub use path_limits::MAX_PATH_DEPTH;
+pub use pieces::Pieces;
 pub use protocol::messages::housekeeping::Mode;
 pub use seal_decision::{SealDecision, SealedChunk};
 pub use servers::{Disk, DiskNumber, DiskState, Server, ServerNumber};
@@ -140,6 +144,9 @@ pub struct Catalog {
     provisional: lease_table::ProvisionalSeals,
     /// For each disk, the last entry that told it to discard a replica of a chunk that is in the table (S20).
     last_discards: OrdMap<DiskNumber, LogIndex>,
+    /// The same for pieces. It is kept apart, since coding discards replicas all the time on the disks that make pieces.
+    last_piece_discards: OrdMap<DiskNumber, LogIndex>,
+    coding_rules: rules::Rules<CodingRule, { snapshot::CODING_RULE }>,
     retentions: rules::Rules<Retention, { snapshot::RETENTION }>,
     width_rules: rules::Rules<WidthLimits, { snapshot::WIDTH_RULE }>,
     revisions: revisions::Revisions,

@@ -1,5 +1,6 @@
 //! Whether records that were acknowledged are still stored, for a writer that would otherwise not send them again.
 
+use protocol::coding::DATA_PIECES;
 use protocol::frame::HEADER_BYTES;
 use protocol::{FileId, Offset, Refusal};
 
@@ -44,11 +45,13 @@ impl Catalog {
         self.chunk_size().start_of(row.index) + u64::from(bytes)
     }
 
-    /// Whether every disk that had a chunk's acknowledged records is destroyed.
+    /// Whether every disk that had a chunk's acknowledged records is destroyed, or too many of its pieces' disks are.
     pub(super) fn is_lost(&self, file: FileId, row: &Row) -> bool {
         let seal = self.provisional(row.handle(file).lease).filter(|seal| row.index >= seal.first);
         let mut disks = row.holders.iter().chain(seal.into_iter().flat_map(|seal| seal.disks));
+        let pieces = self.table.pieces(file, row.index).unwrap_or_default();
         disks.all(|disk| self.is_destroyed(disk))
+            && pieces.disks().filter(|disk| !self.is_destroyed(*disk)).count() < DATA_PIECES
     }
 
     /// Counts a loss that [`Self::is_stored`] can't see.

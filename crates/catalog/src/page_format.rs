@@ -8,20 +8,24 @@ use std::num::NonZeroU32;
 use consensus::BadPart;
 use protocol::{ChunkIndex, Version};
 
-use super::{DiskNumber, Holders, Row};
+use super::chunk_table::{CodedRow, Page};
+use super::{DiskNumber, Holders, Pieces, Row};
 
 type Word = [u8; 4];
 
 const WORDS_PER_ROW: usize = 4;
 /// If any row of a page has packs, the page ends with each row's saved bytes. No page of level 0 does.
 const WORDS_PER_SAVING: usize = 2;
+/// The upper half of the first word counts the coded rows, whose entries follow that word. No page of level 0 has any.
+const WORDS_PER_CODED_ROW: usize = 7;
 
-pub fn encode(rows: &[Row]) -> Vec<u8> {
+pub fn encode(Page { rows, coded }: &Page) -> Vec<u8> {
     let follows = |a: &Row, b: &Row| {
         (a.index.0 + 1, a.lease, a.version, a.holders) == (b.index.0, b.lease, b.version, b.holders)
     };
     let mut words: Vec<Word> = Vec::with_capacity(2 * WORDS_PER_ROW * rows.len());
-    words.push((rows.len() as u32).to_le_bytes());
+    words.push(((coded.len() << 16 | rows.len()) as u32).to_le_bytes());
+    words.extend(coded.iter().flat_map(encode_coded_row));
     for run in rows.chunk_by(follows) {
         let Row { index, lease, version, holders, .. } = run[0];
         let [a, b, c] = holders.0.map(|disk| disk.map_or(0, |disk| disk.0.get()));
@@ -38,14 +42,29 @@ pub fn encode(rows: &[Row]) -> Vec<u8> {
     bytes
 }
 
-pub fn decode(bytes: &[u8]) -> Result<Vec<Row>, BadPart> {
+fn encode_coded_row(CodedRow { slot, pieces }: &CodedRow) -> [Word; WORDS_PER_CODED_ROW] {
+    let mut words = [[*slot, 0, 0, 0]; WORDS_PER_CODED_ROW];
+    words.as_flattened_mut()[1..].copy_from_slice(pieces.0.as_flattened());
+    words
+}
+
+fn decode_coded_row(words: &[Word; WORDS_PER_CODED_ROW]) -> CodedRow {
+    let mut pieces = Pieces::default();
+    pieces.0.as_flattened_mut().copy_from_slice(&words.as_flattened()[1..]);
+    CodedRow { slot: words[0][0], pieces }
+}
+
+pub fn decode(bytes: &[u8]) -> Result<Page, BadPart> {
     try_decode(bytes).ok_or_else(|| BadPart("a page of the chunk table is malformed".to_owned()))
 }
 
-fn try_decode(bytes: &[u8]) -> Option<Vec<Row>> {
+fn try_decode(bytes: &[u8]) -> Option<Page> {
     let (words, []) = bytes.as_chunks() else { return None };
-    let (count, mut words) = words.split_first()?;
-    let count = u32::from_le_bytes(*count) as usize;
+    let (counts, words) = words.split_first()?;
+    let counts = u32::from_le_bytes(*counts) as usize;
+    let (coded, mut words) = words.split_at_checked((counts >> 16) * WORDS_PER_CODED_ROW)?;
+    let coded = coded.as_chunks().0.iter().map(decode_coded_row).collect();
+    let count = counts & 0xFFFF;
     let mut rows = Vec::with_capacity(count.min(words.len()));
     while rows.len() < count {
         let (shared, rest) = words.split_first_chunk()?;
@@ -73,5 +92,6 @@ fn try_decode(bytes: &[u8]) -> Option<Vec<Row>> {
     for (row, saved_bytes) in rows.iter_mut().zip(words.as_flattened().as_chunks().0) {
         *row.saved_bytes = i64::from_le_bytes(*saved_bytes);
     }
-    (rows.len() == count && [0, WORDS_PER_SAVING * count].contains(&words.len())).then_some(rows)
+    let is_whole = rows.len() == count && [0, WORDS_PER_SAVING * count].contains(&words.len());
+    Some(Page { rows, coded }).filter(|page| is_whole && page.has_a_row_for_all_pieces())
 }

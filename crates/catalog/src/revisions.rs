@@ -6,6 +6,7 @@
 use consensus::{BadPart, PartId};
 use imbl::{OrdMap, OrdSet};
 use protocol::frame::crc;
+use protocol::level::Added;
 use protocol::messages::changes::Revision;
 use protocol::messages::housekeeping::{Retention, SetRetention};
 use protocol::messages::namespace::Creation;
@@ -37,6 +38,7 @@ pub(super) enum Setting {
     ByteQuotaPerToken,
     /// The names with this checksum in a directory. It is set when a node leaves one of them.
     Vacated(u32, FileId),
+    Coding(Added<1>, FileId),
 }
 
 impl PartKey for Setting {
@@ -53,6 +55,7 @@ impl PartKey for Setting {
             Self::RulesBeneath(node) => (6, node.0),
             Self::ByteQuota(node) => (20, node.0),
             Self::ByteQuotaPerToken => (21, 0),
+            Self::Coding(_, node) => (12, node.0),
             Self::Vacated(name, directory) => (1 << 32 | u64::from(name), directory.0),
         }
     }
@@ -70,6 +73,7 @@ impl PartKey for Setting {
             (6, node) => Self::RulesBeneath(FileId(node)),
             (20, node) => Self::ByteQuota(FileId(node)),
             (21, 0) => Self::ByteQuotaPerToken,
+            (12, node) => Self::Coding(Added, FileId(node)),
             (name, directory) if name >> 32 == 1 => Self::Vacated(name as u32, FileId(directory)),
             _ => return None,
         })
@@ -82,6 +86,7 @@ impl Setting {
             Self::Retention(_) => "the retention rule has been set",
             Self::Width(_) => "the limits on width have been set",
             Self::Quota(_) | Self::ByteQuota(_) | Self::ByteQuotaPerToken => "the quota has been set",
+            Self::Coding(..) => "the coding rule has been set",
             Self::RepairLimits => "the limits on repair have been set",
             Self::Mode(_) => "the server's mode has been set",
             Self::Registration(_) => "the server has registered again",
@@ -110,6 +115,7 @@ impl Revisions {
         for setting in [Setting::Retention, Setting::Width, Setting::RulesBeneath, Setting::ByteQuota] {
             self.last_set.remove(&setting(node));
         }
+        self.last_set.remove(&Setting::Coding(Added, node));
     }
 
     fn check_unset(&self, setting: Setting, seen: LogIndex) -> Result<(), Refusal> {
@@ -286,6 +292,10 @@ impl Catalog {
             Command::Housekeeping(Housekeeping::SetRetention(SetRetention { path, node, retention })) => {
                 self.check_node_at(path, *node)?;
                 (Setting::Retention(seen_at(path)?), self.retentions.on(*node) == *retention)
+            }
+            Command::Housekeeping(Housekeeping::SetCoding(change)) => {
+                let node = seen_at(&change.path)?;
+                (Setting::Coding(Added, node), self.coding_rules.on(node) == change.rule)
             }
             Command::SetWidth(SetWidth { path, limits }) => {
                 let node = seen_at(path)?;

@@ -5,9 +5,9 @@ use consensus::{BadPart, PartId, PreparedPart, StateMachine};
 use protocol::level::{Feature, Level};
 use protocol::{FileId, LogIndex};
 
-use super::chunk_table::PageId;
+use super::chunk_table::{Page, PageId};
 use super::parts::{Diff, PartBytes, Parts, Table, differences, encode, restore_entry};
-use super::{Catalog, Outcome, Proposal, Row, page_format};
+use super::{Catalog, Outcome, Proposal, page_format};
 
 pub const HEAD: u8 = 0;
 pub const EPOCH: u8 = 1;
@@ -50,6 +50,8 @@ pub const KAFKA_WRITER: u8 = 81;
 pub const UNFOLDED_CHUNK: u8 = 82;
 pub const BYTE_SETTINGS: u8 = 90;
 pub const BYTE_RULE: u8 = 91;
+pub const CODING_RULE: u8 = 70;
+pub const LAST_PIECE_DISCARD: u8 = 71;
 
 impl StateMachine for Catalog {
     type Command = Proposal;
@@ -97,6 +99,8 @@ impl StateMachine for Catalog {
         Table::save(catalog.of(|it| &it.leases), &mut parts);
         Table::save(catalog.of(|it| &it.provisional), &mut parts);
         parts.add_map(LAST_DISCARD, catalog.of(|it| &it.last_discards));
+        parts.add_map(LAST_PIECE_DISCARD, catalog.of(|it| &it.last_piece_discards));
+        Table::save(catalog.of(|it| &it.coding_rules), &mut parts);
         parts.add_value(PLANNED_MOVES, catalog.of(|it| &it.planned_move_count));
         Table::save(catalog.of(|it| &it.concurrent), &mut parts);
         parts.add_map(BATCH, catalog.of(|it| &it.batches.by_claim));
@@ -151,6 +155,8 @@ impl Catalog {
             LEASE => self.leases.restore(id, bytes)?,
             PROVISIONAL => self.provisional.restore(id, bytes)?,
             LAST_DISCARD => restore_entry(&mut self.last_discards, id, bytes)?,
+            LAST_PIECE_DISCARD => restore_entry(&mut self.last_piece_discards, id, bytes)?,
+            CODING_RULE => self.coding_rules.restore(id, bytes)?,
             PLANNED_MOVES => self.planned_move_count = bytes.decode()?,
             CONCURRENT_LEASE => self.concurrent.restore(id, bytes)?,
             BATCH => restore_entry(&mut self.batches.by_claim, id, bytes)?,
@@ -182,12 +188,12 @@ impl Catalog {
     }
 
     /// The table sizes an array by the disk numbers in its rows, so those are checked before it sees them.
-    fn restore_page(&mut self, id: PageId, rows: Vec<Row>) -> Result<(), BadPart> {
+    fn restore_page(&mut self, id: PageId, page: Page) -> Result<(), BadPart> {
         let last = self.servers.last_disk();
-        if rows.iter().any(|row| row.holders.iter().any(|disk| disk > last)) {
+        if page.disks().any(|disk| disk > last) {
             return Err(BadPart("a chunk is on a disk that never registered".to_owned()));
         }
-        self.table.restore_page(id, rows);
+        self.table.restore_page(id, page);
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 use protocol::messages::admin::FailOver;
 use protocol::messages::changes::{GetRevision, Once, Revision};
+use protocol::messages::coding::SetCoding;
 use protocol::messages::housekeeping::{
     EmptyTrash, Forget, GiveUp, PreviewDrop, Rebalance, SetLimits, SetMode, SetRetention, Trim, TrimTo,
     Undelete,
@@ -81,6 +82,7 @@ sent_over_members!(AddMember, RemoveMember);
 sent_once! {
     SetRetention: |it| Some(&it.path);
     SetWidth: |it| Some(&it.path);
+    SetCoding: |it| Some(&it.path);
     SetQuota: |_| None;
     SetByteQuota: |it| it.path.as_ref();
     SetLimits: |_| None;

@@ -63,6 +63,7 @@ fn heartbeat(server: u64) -> Heartbeat {
         stalled: false,
         late_replicas: Vec::new(),
         stamp: Default::default(),
+        damaged_pieces: Vec::new().into(),
     };
     Heartbeat {
         incarnation: Incarnation(server),

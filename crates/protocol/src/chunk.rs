@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::coding::PieceNumber;
 use crate::frame::{HEADER_BYTES, Header, Kind, LEVEL_0_RECORD_BYTES, MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES};
 use crate::level::{Feature, Level, Since};
 use crate::{Addr, ChunkIndex, DiskId, FileId, LeaseId, Offset, Version};
@@ -159,9 +160,19 @@ pub struct Chunk {
     /// A finished chunk keeps its lease's version. A sealed one has the seal's.
     pub version: Version,
     pub digest: ChunkDigest,
-    /// The disks that hold it. Those believed to be up come first.
+    /// The disks that answer reads of it. Those believed to be up come first.
     pub holders: Vec<Holder>,
     /// Its seal has yet to be confirmed by three holders, so records in it that were never acknowledged
     /// could still be truncated (S13).
     pub provisional: bool,
+    pub coding: Since<1, Option<Box<Coding>>>,
+}
+
+/// What a reader needs in order to ask the right holder of a coded chunk first. Any holder answers for the whole chunk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coding {
+    /// The length of the chunk that was coded. A snapshot may have only a prefix of it.
+    pub chunk_length: u32,
+    /// The piece that each of the first holders has. Any further holders have whole replicas.
+    pub pieces: Vec<PieceNumber>,
 }

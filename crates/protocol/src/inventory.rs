@@ -3,21 +3,29 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::coding::PieceNumber;
+use crate::level::Since;
 use crate::{Handle, Version};
 
 /// One of the 256 parts into which handles fall, evenly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Bucket(pub u8);
 
-/// A replica, as far as can be told without reading it.
+/// A replica or a piece, as far as can be told without reading it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Item {
     pub handle: Handle,
     pub version: Version,
+    /// For a piece, this is the length of its chunk.
     pub length: u32,
+    pub piece: Since<1, Option<PieceNumber>>,
 }
 
 impl Item {
+    pub fn replica(handle: Handle, version: Version, length: u32) -> Self {
+        Self { handle, version, length, piece: None.into() }
+    }
+
     pub fn bucket(&self) -> Bucket {
         Bucket(self.hash_of_handle() as u8)
     }
@@ -44,6 +52,7 @@ impl BucketHashes {
     pub fn add(&mut self, item: &Item) {
         let hash = item.hash_of_handle();
         let sum = &mut self.0.as_flattened_mut()[usize::from(hash as u8)];
+        let hash = item.piece.map_or(hash, |number| mix(hash ^ number.index() as u64));
         *sum = sum.wrapping_add(mix(hash ^ (u64::from(item.version.0) << 32 | u64::from(item.length))));
     }
 

@@ -128,6 +128,10 @@ pub enum Feature {
     #[error("snapshots")]
     Snapshots,
 
+    /// Cold chunks can be stored as nine pieces instead of three replicas (S24).
+    #[error("erasure coding")]
+    Coding,
+
     /// A disk that was given to its clone goes back to the process that had it.
     #[error("giving a disk back")]
     DisplacedDisks,

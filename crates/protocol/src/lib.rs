@@ -5,6 +5,7 @@
 mod access;
 mod authorization;
 mod chunk;
+pub mod coding;
 pub mod frame;
 mod ids;
 pub mod inventory;
@@ -24,7 +25,7 @@ pub use access::{Access, Rights, Role};
 pub use authorization::{
     Authorization, BadToken, FileToken, FileTokenRules, Fingerprint, NodeKey, Secret, Token, TokenKey,
 };
-pub use chunk::{Chunk, ChunkDigest, ChunkSize, Handle, Holder};
+pub use chunk::{Chunk, ChunkDigest, ChunkSize, Coding, Handle, Holder};
 pub use ids::{
     Addr, ChunkIndex, ClusterId, DiskId, FileId, Incarnation, LeaderEpoch, LogIndex, LogPosition, Nonce,
     Offset, RecordNumber, Sequence, TokenId, Version, WriterId,

@@ -90,7 +90,7 @@ impl Catalog {
                 break;
             }
         }
-        self.discard_requests(dropped.replicas)
+        self.discard_requests(dropped.replicas, dropped.pieces)
     }
 
     /// A skipped lease is out of the way, so readers can at last reach the chunks that followed it.

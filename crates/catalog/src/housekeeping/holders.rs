@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use protocol::coding::{PIECES, PieceName};
+use protocol::level::Since;
 use protocol::messages::chunkserver_control::{Discard, DiscardMode};
 use protocol::{ChunkDigest, Handle, Incarnation, LogIndex, Refusal, Version};
 use serde::{Deserialize, Serialize};
@@ -104,16 +106,7 @@ impl Catalog {
         replaces: Option<DiskNumber>,
     ) -> Result<(), Refusal> {
         let mut row = self.row_at_version(handle, version)?;
-        if self.incarnation_of(receipt.disk) != Some(receipt.incarnation) {
-            return Err(stale_command("the server restarted after it made its copy"));
-        }
-        if self
-            .last_discards
-            .get(&receipt.disk)
-            .is_some_and(|discarded_at| receipt.requested_at < *discarded_at)
-        {
-            return Err(stale_command("the disk was told to discard replicas while it made its copy"));
-        }
+        self.check_receipt(receipt, self.last_discards.get(&receipt.disk))?;
         if row.holders.contains(receipt.disk) {
             return Ok(());
         }
@@ -128,6 +121,31 @@ impl Catalog {
         row.holders = holders.into_iter().chain([receipt.disk]).collect();
         self.set_row(handle.lease.file, handle.index, Some(row));
         Ok(())
+    }
+
+    /// Refuses a receipt that may no longer be true. `last_discard` is the last entry that could have undone it.
+    pub(super) fn check_receipt(
+        &self,
+        receipt: AdoptReceipt,
+        last_discard: Option<&LogIndex>,
+    ) -> Result<(), Refusal> {
+        if self.incarnation_of(receipt.disk) != Some(receipt.incarnation) {
+            return Err(stale_command("the server restarted after it made its copy"));
+        }
+        if last_discard.is_some_and(|discarded_at| receipt.requested_at < *discarded_at) {
+            return Err(stale_command("the disk was told to discard replicas while it made its copy"));
+        }
+        Ok(())
+    }
+
+    /// Whether a chunk has all three of its replicas, or all nine of its pieces. Until then, nothing else of it is discarded.
+    pub(super) fn is_complete(&self, handle: Handle, row: &Row) -> bool {
+        self.count_present(row.holders.iter()) == 3
+            || self.pieces_of(handle).is_some_and(|pieces| self.count_present(pieces.disks()) == PIECES)
+    }
+
+    pub(super) fn count_present(&self, disks: impl Iterator<Item = DiskNumber>) -> usize {
+        disks.filter(|disk| self.disk(*disk).state == DiskState::Present).count()
     }
 
     fn remove_holder(&mut self, handle: Handle, version: Version, disk: DiskNumber) -> Result<(), Refusal> {
@@ -145,10 +163,9 @@ impl Catalog {
     pub(super) fn invalidate_replicas(&mut self, disk: DiskNumber, handles: &[Handle]) -> Answer {
         let mut discards = Vec::new();
         for &handle in handles {
-            let is_present = |holder: &DiskNumber| self.disk(*holder).state == DiskState::Present;
             let may_have_more = self.disk_seal(handle.lease).is_some();
             let mode = match self.classify_replica(disk, handle) {
-                ReplicaState::Excess(row) if row.holders.iter().filter(is_present).count() == 3 => {
+                ReplicaState::Excess(row) if self.is_complete(handle, &row) => {
                     self.last_discards.insert(disk, self.head.applied);
                     if may_have_more {
                         DiscardMode::PreserveIfLonger(row.digest(), self.frame_key())
@@ -169,23 +186,33 @@ impl Catalog {
             };
             discards.push((disk, handle, mode));
         }
-        self.discard_requests(discards)
+        self.discard_requests(discards, Vec::new())
     }
 
     /// Makes the `Discard` requests, as nothing else does. A disk that misses one is put right by its next audit.
     pub(super) fn discard_requests(
         &self,
-        replicas: impl IntoIterator<Item = (DiskNumber, Handle, DiscardMode)>,
+        replicas: Vec<(DiskNumber, Handle, DiscardMode)>,
+        pieces: Vec<(DiskNumber, PieceName, DiscardMode)>,
     ) -> Answer {
-        let mut by_disk = BTreeMap::<_, Vec<_>>::new();
+        let mut by_disk = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
         for (disk, handle, mode) in replicas {
-            by_disk.entry(disk).or_default().push((handle, mode));
+            by_disk.entry(disk).or_default().0.push((handle, mode));
         }
-        let request = |(disk, replicas)| {
+        for (disk, name, mode) in pieces {
+            by_disk.entry(disk).or_default().1.push((name, mode));
+        }
+        let request = |(disk, (replicas, pieces))| {
             let (holder, incarnation) = (self.holder(disk)?, self.incarnation_of(disk)?);
             Some((
                 holder.addr,
-                Discard { log_position: self.log_position(), incarnation, disk: holder.disk, replicas },
+                Discard {
+                    log_position: self.log_position(),
+                    incarnation,
+                    disk: holder.disk,
+                    replicas,
+                    pieces: Since(pieces),
+                },
             ))
         };
         Answer::Discard(by_disk.into_iter().filter_map(request).collect())

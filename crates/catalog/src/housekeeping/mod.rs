@@ -1,11 +1,13 @@
 //! The commands of repair, retention and the operator: all that happens to a chunk after it is recorded.
 
+mod coding_rules;
 mod decommission;
 mod drop_preview;
 mod expiry;
 mod holders;
 mod holdings;
 mod lease_copies;
+mod piece_holders;
 mod provisional_seals;
 mod resend_horizon;
 mod retention;
@@ -13,14 +15,19 @@ mod trash;
 
 use std::time::SystemTime;
 
+use protocol::inventory::Item;
+use protocol::level::Added;
+use protocol::messages::coding::SetCoding;
 use protocol::messages::housekeeping::{Keep, Limits, Mode, SetRetention, TrimTo};
 use protocol::messages::layout::DeclareRetryTime;
 use protocol::{Addr, DiskId, FileId, FilePath, Handle, LeaseId, LogIndex, Nonce, Refusal};
 use serde::{Deserialize, Serialize};
 
+pub use coding_rules::{CodingGoal, Form};
 pub use holders::{AdoptReceipt, HolderChange, ReplicaState};
 pub use holdings::Holdings;
 pub use lease_copies::{LEASE_COPIES_MAX, LeaseCopy};
+pub use piece_holders::PieceChange;
 pub use provisional_seals::Reseal;
 pub(super) use retention::DroppedChunks;
 pub(super) use trash::PURGING;
@@ -91,6 +98,16 @@ pub enum Housekeeping {
         copy: LeaseCopy,
     },
     DeclareRetryTime(DeclareRetryTime),
+
+    SetCoding(SetCoding),
+    /// Like `ChangeHolders`, for the pieces of coded chunks (S24).
+    ChangePieces(Added<1>, Vec<PieceChange>),
+    /// Like `InvalidateReplicas`, for pieces as an audit has listed them.
+    InvalidatePieces {
+        added: Added<1>,
+        disk: DiskNumber,
+        items: Vec<Item>,
+    },
 }
 
 impl Catalog {
@@ -99,6 +116,11 @@ impl Catalog {
             Housekeeping::ChangeHolders(changes) => self.change_holders(&changes)?,
             Housekeeping::InvalidateReplicas { disk, handles } => {
                 return Ok(self.invalidate_replicas(disk, &handles));
+            }
+            Housekeeping::SetCoding(request) => self.set_coding(request)?,
+            Housekeeping::ChangePieces(_, changes) => self.change_pieces(changes)?,
+            Housekeeping::InvalidatePieces { disk, items, .. } => {
+                return self.invalidate_pieces(disk, &items);
             }
             Housekeeping::FinalizeSeal { lease, rows } => self.finalize_seal(lease, &rows)?,
             Housekeeping::Reseal(reseal) => self.reseal(&reseal)?,

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use protocol::coding::PieceName;
 use protocol::messages::chunkserver_control::DiscardMode;
 use protocol::messages::housekeeping::{Keep, Retention, SetRetention};
 use protocol::messages::width::MAX_WIDTH;
@@ -21,11 +22,12 @@ pub(crate) struct DroppedChunks {
     /// How many more chunks the command may drop.
     pub chunks_left: u32,
     pub replicas: Vec<(DiskNumber, Handle, DiscardMode)>,
+    pub pieces: Vec<(DiskNumber, PieceName, DiscardMode)>,
 }
 
 impl DroppedChunks {
     pub fn with_limit(chunks_left: u32) -> Self {
-        Self { chunks_left, replicas: Vec::new() }
+        Self { chunks_left, replicas: Vec::new(), pieces: Vec::new() }
     }
 }
 
@@ -111,7 +113,7 @@ impl Catalog {
         self.live_file(file)?;
         let mut dropped = DroppedChunks::with_limit(chunks_max);
         self.drop_oldest(file, keep, &mut dropped);
-        Ok(self.discard_requests(dropped.replicas))
+        Ok(self.discard_requests(dropped.replicas, dropped.pieces))
     }
 
     pub(super) fn drop_oldest(&mut self, file: FileId, keep: Keep, dropped: &mut DroppedChunks) {
@@ -166,6 +168,9 @@ impl Catalog {
         let replicas = self.provisional(handle.lease).into_iter().flat_map(|seal| seal.disks);
         disks.extend(replicas.filter(|disk| !row.holders.contains(*disk)));
         dropped.replicas.extend(disks.into_iter().map(|disk| (disk, handle, DiscardMode::Delete)));
+        for (number, disk) in self.table.pieces(file, row.index).unwrap_or_default().iter() {
+            dropped.pieces.push((disk, row.coded_chunk(file).piece(number), DiscardMode::Delete));
+        }
         self.set_row(file, row.index, None);
     }
 

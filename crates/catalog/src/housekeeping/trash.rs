@@ -125,7 +125,7 @@ impl Catalog {
             self.purge_some_of(id, &mut dropped);
             last = id;
         }
-        self.discard_requests(dropped.replicas)
+        self.discard_requests(dropped.replicas, dropped.pieces)
     }
 
     fn mark_for_purge(&mut self, id: FileId) {
@@ -155,6 +155,7 @@ impl Catalog {
             self.ledgers.names.refund(&id, node.location.quota_units());
             self.retentions.set(id, None);
             self.width_rules.set(id, None);
+            self.coding_rules.set(id, None);
             self.revisions.forget_node(id);
             self.forget_concurrent_leases(id, ChunkIndex(0)..=ChunkIndex(u32::MAX));
         }

@@ -85,7 +85,7 @@ impl ReadPlan {
     }
 
     pub fn add_recorded(&mut self, chunk: Chunk) {
-        let Chunk { handle, version, holders, digest, provisional } = chunk;
+        let Chunk { handle, version, holders, digest, provisional, .. } = chunk;
         let finality = if provisional { Finality::Provisional } else { Finality::Final };
         self.add(handle, version, holders, digest.length, ExtentEnd::EndOfChunk, finality);
     }

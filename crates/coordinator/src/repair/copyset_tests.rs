@@ -73,6 +73,7 @@ impl Fleet {
                 stalled: false,
                 late_replicas: Vec::new(),
                 stamp: Default::default(),
+                damaged_pieces: Vec::new().into(),
             };
             let heartbeat = Heartbeat {
                 incarnation,

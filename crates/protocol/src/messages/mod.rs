@@ -21,6 +21,7 @@
 //! | [`housekeeping`] | operator | coordinator | 720… |
 //! | [`topics`] | gateway | coordinator | 340… |
 //! | [`width`] | operator | coordinator | 740… |
+//! | [`coding`] | several | chunkserver, coordinator | 340, 420…, 530, 670…, 745… |
 //! | [`changes`] | operator | coordinator | 750 |
 //! | [`tokens`] | operator, client | coordinator | 760… |
 //! | [`quotas`] | operator | coordinator | 780… |
@@ -77,6 +78,7 @@ pub mod amendments;
 pub mod batches;
 pub mod changes;
 pub mod chunkserver_control;
+pub mod coding;
 pub mod consumers;
 pub mod data;
 pub mod heartbeat;
@@ -129,6 +131,7 @@ pub fn visit_requests(visitor: &mut impl Visitor) {
     amendments::visit(visitor);
     batches::visit(visitor);
     changes::visit(visitor);
+    coding::visit(visitor);
     consumers::visit(visitor);
     data::visit(visitor);
     visitor.visit::<data::Read>();

@@ -97,7 +97,7 @@ fn a_discard_that_is_refused_does_not_keep_back_the_deletions_that_would_make_ro
 
         let mut replicas = vec![(chunk.handle, DiscardMode::Quarantine); 100];
         replicas.push((old[0], DiscardMode::Delete));
-        let order = Discard { log_position, incarnation, disk, replicas };
+        let order = Discard { log_position, incarnation, disk, replicas, pieces: Vec::new().into() };
         client.call_server(addr, &order, SECOND).await.unwrap_err();
         let server =
             cluster.servers.iter().find(|it| addr.to_string() == format!("{}:1", it.name())).unwrap();

@@ -124,6 +124,7 @@ fn a_late_discard_spares_a_replica_that_was_asked_for_since() {
                 incarnation,
                 disk,
                 replicas: vec![(handle, DiscardMode::Delete)],
+                pieces: Vec::new().into(),
             };
             let _ = client.call_server(addr, &order, SECOND).await;
             client.call_server(addr, &Check { disk, handle }, SECOND).await.is_ok()

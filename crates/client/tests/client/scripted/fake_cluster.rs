@@ -126,6 +126,7 @@ impl FakeCluster {
             digest,
             holders: holders.collect(),
             provisional: false,
+            coding: None.into(),
         });
         script.layout.tail = LayoutTail::End { next: handle.index + 1 };
     }

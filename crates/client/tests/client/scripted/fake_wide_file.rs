@@ -152,7 +152,10 @@ impl FakeLease {
             let provisional = self.stage != Stage::Finalized && handle.index >= lease.unrecorded;
             let holders = lease.replicas.iter().filter(|_| !self.lost.contains(&handle.index));
             let holders = holders.map(ReplicaSlot::holder).collect();
-            (Chunk { handle, version: self.version, digest, holders, provisional }, bytes)
+            (
+                Chunk { handle, version: self.version, digest, holders, provisional, coding: None.into() },
+                bytes,
+            )
         })
     }
 }

@@ -98,7 +98,8 @@ impl Leader {
             }
         };
         let registry = self.registry.read();
-        let holder = catalog.holder(disks.iter().min_by_key(|disk| registry.read_order(*disk))?)?;
+        let disks = disks.iter().chain(catalog.pieces_of(handle).unwrap_or_default().disks());
+        let holder = catalog.holder(disks.min_by_key(|disk| registry.read_order(*disk))?)?;
         let target = Target::Ordinal(record.ordinal);
         let request =
             FindFrame { added: Added, disk: holder.disk, handle, version, length: digest.length, target };

@@ -61,6 +61,7 @@ impl Harness {
             late_replicas: Vec::new(),
             stamp: Default::default(),
             device: 0,
+            damaged_pieces: Vec::new().into(),
         };
         let (incarnation, disks) = (Incarnation(server), vec![report]);
         let heartbeat = Heartbeat {

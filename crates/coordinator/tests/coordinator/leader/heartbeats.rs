@@ -22,6 +22,7 @@ fn heartbeat(lease: &Lease, replica: &ReplicaSlot, count: u64, time: Duration) -
         append_bytes_per_second: count,
         append_latency: time,
         damaged: Vec::new(),
+        damaged_pieces: Vec::new().into(),
     };
     let progress = Progress {
         lease: lease.id,

@@ -174,6 +174,7 @@ fn heartbeat(server: u64) -> Heartbeat {
         late_replicas: Vec::new(),
         stamp: Default::default(),
         device: server,
+        damaged_pieces: Vec::new().into(),
     };
     Heartbeat {
         incarnation: Incarnation(server),

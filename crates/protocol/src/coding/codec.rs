@@ -1,0 +1,138 @@
+//! Reed–Solomon over a stripe's cells. The code itself notices no error, so whatever it gives is checked against a digest.
+
+use bytes::{Bytes, BytesMut};
+use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use serde::{Deserialize, Serialize};
+
+use super::layout::CODE_WORD_BYTES;
+use super::{CodedChunk, DATA_PIECES, PARITY_PIECES, PIECES, PieceNumber, Stripe};
+use crate::ChunkDigest;
+use crate::frame::{self, Header, Walker};
+
+/// The same range of each piece that is at hand, by number.
+pub type Cells = [Option<Bytes>; PIECES];
+
+const VALID_SHAPE: &str = "the cells are of one length, and there are enough of them";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the bytes aren't those that the chunk's digest describes")]
+pub struct BadChunk;
+
+/// Covers a whole piece. It is folded from the checksum of each cell in turn.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PieceChecksum(pub(super) u32);
+
+impl PieceChecksum {
+    pub fn add(&mut self, cell: &[u8]) {
+        self.0 = frame::crc([self.0, frame::crc(cell)].map(u32::to_le_bytes).as_flattened());
+    }
+}
+
+/// The six data cells, from any six cells. `None` if there are fewer.
+///
+/// The cells must be [whole blocks](super::Layout::blocks_around), since any other range would be silently misdecoded.
+pub fn decode(cells: &Cells) -> Option<[Bytes; DATA_PIECES]> {
+    let length = cells.iter().flatten().nth(DATA_PIECES - 1)?.len();
+    assert!(cells.iter().flatten().all(|cell| cell.len() == length), "the cells are of one length");
+    assert!(length.is_multiple_of(CODE_WORD_BYTES as usize), "only whole blocks are decoded");
+    let (data, parity) = cells.split_at(DATA_PIECES);
+    let mut decoded = std::array::from_fn(|nth| data[nth].clone().unwrap_or_default());
+    if length == 0 || data.iter().all(Option::is_some) {
+        return Some(decoded);
+    }
+    let mut decoder = ReedSolomonDecoder::new(DATA_PIECES, PARITY_PIECES, length).expect(VALID_SHAPE);
+    for (nth, cell) in present(data) {
+        decoder.add_original_shard(nth, cell).expect(VALID_SHAPE);
+    }
+    for (nth, cell) in present(parity) {
+        decoder.add_recovery_shard(nth, cell).expect(VALID_SHAPE);
+    }
+    for (nth, cell) in decoder.decode().expect(VALID_SHAPE).restored_original_iter() {
+        decoded[nth] = Bytes::copy_from_slice(cell);
+    }
+    Some(decoded)
+}
+
+fn present(cells: &[Option<Bytes>]) -> impl Iterator<Item = (usize, &Bytes)> {
+    cells.iter().enumerate().filter_map(|(nth, cell)| Some((nth, cell.as_ref()?)))
+}
+
+impl Stripe {
+    /// Makes a cell of the chunk's bytes that belong in it.
+    pub fn fill_cell(&self, bytes: Bytes) -> Bytes {
+        if bytes.len() == self.in_piece.len() {
+            return bytes;
+        }
+        let mut cell = BytesMut::from(bytes);
+        cell.resize(self.in_piece.len(), 0);
+        cell.freeze()
+    }
+
+    /// Cuts all of the stripe's bytes into its data cells.
+    pub fn cut(&self, mut bytes: Bytes) -> [Bytes; DATA_PIECES] {
+        assert_eq!(bytes.len(), self.in_chunk.len(), "a stripe is cut only when it is all there");
+        let length_of = |nth| self.cell_in_chunk(PieceNumber(nth as u8)).len();
+        std::array::from_fn(|nth| self.fill_cell(bytes.split_to(length_of(nth))))
+    }
+}
+
+/// Checks a chunk's frames a stripe at a time.
+pub struct StripeWalker {
+    expected: ChunkDigest,
+    walker: Walker,
+}
+
+impl StripeWalker {
+    pub fn new(chunk: CodedChunk) -> Self {
+        Self { expected: chunk.digest, walker: Walker::new(chunk.handle, ChunkDigest::default()) }
+    }
+
+    /// Takes the next stripe, and shows `visit` the position, header and payload of each frame that it completes.
+    pub fn feed(
+        &mut self,
+        stripe: &Stripe,
+        data: &[Bytes; DATA_PIECES],
+        mut visit: impl FnMut(u32, &Header, &[u8]),
+    ) -> Result<(), BadChunk> {
+        for (number, cell) in PieceNumber::data().zip(data) {
+            let (bytes, filling) = cell.split_at(stripe.cell_in_chunk(number).len());
+            if self.walker.feed(bytes, &mut visit).is_err() || filling.iter().any(|byte| *byte != 0) {
+                return Err(BadChunk);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<(), BadChunk> {
+        if self.walker.digest() == self.expected { Ok(()) } else { Err(BadChunk) }
+    }
+}
+
+/// Makes a chunk's pieces a stripe at a time. Only this gives the checksums that a piece's footer needs, and only for bytes
+/// that match the chunk's digest (S24).
+pub struct Encoder {
+    walker: StripeWalker,
+    checksums: [PieceChecksum; PIECES],
+}
+
+impl Encoder {
+    pub fn new(chunk: CodedChunk) -> Self {
+        Self { walker: StripeWalker::new(chunk), checksums: Default::default() }
+    }
+
+    /// Takes the next stripe's data cells, and returns all its nine cells.
+    pub fn encode(&mut self, stripe: &Stripe, data: [Bytes; DATA_PIECES]) -> Result<Vec<Bytes>, BadChunk> {
+        self.walker.feed(stripe, &data, |_, _, _| ())?;
+        let mut encoder =
+            ReedSolomonEncoder::new(DATA_PIECES, PARITY_PIECES, stripe.in_piece.len()).expect(VALID_SHAPE);
+        data.iter().for_each(|cell| encoder.add_original_shard(cell).expect(VALID_SHAPE));
+        let mut cells = Vec::from(data);
+        cells.extend(encoder.encode().expect(VALID_SHAPE).recovery_iter().map(Bytes::copy_from_slice));
+        self.checksums.iter_mut().zip(&cells).for_each(|(checksum, cell)| checksum.add(cell));
+        Ok(cells)
+    }
+
+    pub fn finish(self) -> Result<[PieceChecksum; PIECES], BadChunk> {
+        self.walker.finish().map(|()| self.checksums)
+    }
+}
