@@ -41,6 +41,14 @@ impl Pieces {
     }
 }
 
+impl FromIterator<(PieceNumber, DiskNumber)> for Pieces {
+    fn from_iter<I: IntoIterator<Item = (PieceNumber, DiskNumber)>>(holders: I) -> Self {
+        let mut pieces = Self::default();
+        holders.into_iter().for_each(|(number, disk)| pieces.set(number, Some(disk)));
+        pieces
+    }
+}
+
 impl fmt::Debug for Pieces {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.debug_map().entries(self.iter().map(|(number, disk)| (number.index(), disk.0))).finish()

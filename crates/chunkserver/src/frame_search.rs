@@ -9,6 +9,7 @@ use protocol::frame::{BadFrame, HEADER_BYTES, Header, Kind};
 use protocol::messages::places::{FindFrame, FoundFrame, SEARCH_READ_BYTES, Target};
 use protocol::{Refusal, TimeOfDay};
 
+use crate::coding::read::read_chunk;
 use crate::server::Server;
 use crate::summaries::{ENTRY_INTERVAL_BYTES, Entry};
 
@@ -19,7 +20,8 @@ pub(crate) async fn find_frame(server: Arc<Server>, request: FindFrame) -> Resul
     let mut read_bytes = ENTRY_INTERVAL_BYTES;
     loop {
         let position = search.next.position;
-        let bytes = driver.store.read(handle, version, position, read_bytes.min(length - position)).await?;
+        let wanted = read_bytes.min(length - position);
+        let bytes = read_chunk(&server, &driver.store, (handle, version), position, wanted).await?;
         let outcome = search.handle_bytes(&bytes);
         driver.summaries.add((handle, version), std::mem::take(&mut search.entries));
         if let Some(found) = outcome.map_err(refusal_for)? {

@@ -53,6 +53,7 @@ impl Server {
         ChunkserverStats {
             health: if has_working_disk { self.heartbeat.health() } else { Err("every disk has failed") },
             appends: self.meter.lock().total.clone(),
+            coding: *self.coding.stats.lock(),
             primary_replicas,
             secondary_replicas,
             primary_queue_bytes: self.append_credits.held_bytes(),

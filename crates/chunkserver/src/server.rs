@@ -14,6 +14,8 @@ use store::Store;
 use tokio::sync::Notify;
 
 use crate::authorizer::FileTokenAuthorizer;
+use crate::coding::CodingState;
+use crate::coding::read::read_chunk;
 use crate::credits::Credits;
 use crate::disks::Disks;
 use crate::failure_reports::UnsentReports;
@@ -57,6 +59,7 @@ pub(crate) struct Server {
     pub unsent_reports: UnsentReports,
     pub heartbeat: HeartbeatState,
     pub repair: RepairState,
+    pub coding: CodingState,
     pub meter: Mutex<AppendMeter>,
     pub append_credits: Arc<Credits<LeaseId>>,
     pub batch_credits: Arc<Credits<DiskId>>,
@@ -86,6 +89,7 @@ impl Server {
             unsent_reports: UnsentReports::default(),
             heartbeat: HeartbeatState::default(),
             repair: RepairState::new(identity.clone(), &options.config),
+            coding: CodingState::new(identity.clone()),
             meter: Mutex::new(AppendMeter::new(runtime::now())),
             append_credits: Credits::for_many(options.config.primary_queue_bytes),
             batch_credits: Credits::new(options.config.secondary_queue_bytes),
@@ -107,7 +111,7 @@ impl Server {
         if length > MAX_READ_BYTES {
             return Err(Refusal::Invalid(format!("a read may ask for {MAX_READ_BYTES} bytes at most")));
         }
-        Ok(((), self.disk(disk)?.read(handle, version, position, length).await?))
+        Ok(((), read_chunk(&self, self.disk(disk)?, (handle, version), position, length).await?))
     }
 
     /// Whether this process has a replica in the lease, and hasn't learned of its seal.

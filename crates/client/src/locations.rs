@@ -1,6 +1,7 @@
 //! Where a file's chunks are, for operators and tools.
 
 use futures::future::join_all;
+use protocol::coding::PieceNumber;
 use protocol::frame::{HEADER_BYTES, MAX_PAYLOAD_BYTES};
 use protocol::messages::data::{CommitMark, Read, Tail};
 use protocol::messages::layout::{LayoutTail, Locate};
@@ -23,8 +24,10 @@ pub struct Location {
     /// Why an open chunk's primary didn't give its commit mark, if it didn't. The chunk may then hold any number of
     /// records, and chunks that aren't listed may follow it.
     pub length_error: Option<Error>,
-    /// The server and disk of each replica.
+    /// The server and disk of each replica or piece.
     pub holders: Vec<Holder>,
+    /// If the chunk is erasure coded, the number of the piece that each of the first holders has. Any others have replicas.
+    pub pieces: Option<Vec<PieceNumber>>,
     /// Whether it is still being written.
     pub state: ChunkState,
 }
@@ -58,6 +61,18 @@ impl Location {
         self.handle.index
     }
 
+    /// The holders that have whole replicas.
+    pub fn replicas(&self) -> &[Holder] {
+        self.holders.get(self.pieces.as_ref().map_or(0, Vec::len)..).unwrap_or_default()
+    }
+
+    /// The holders that have pieces, in the order of their pieces' numbers.
+    pub fn piece_holders(&self) -> Vec<(PieceNumber, &Holder)> {
+        let mut holders = Vec::from_iter(self.pieces.iter().flatten().copied().zip(&self.holders));
+        holders.sort_by_key(|(number, _)| *number);
+        holders
+    }
+
     /// The chunk's primary, or `None` unless the chunk is open.
     pub fn primary(&self) -> Option<&Addr> {
         match &self.state {
@@ -66,8 +81,9 @@ impl Location {
         }
     }
 
-    fn new(Chunk { handle, version, digest, holders, .. }: Chunk, state: ChunkState) -> Self {
-        Self { handle, version, length: digest.length, length_error: None, holders, state }
+    fn new(Chunk { handle, version, digest, holders, coding, .. }: Chunk, state: ChunkState) -> Self {
+        let pieces = coding.0.map(|coding| coding.pieces);
+        Self { handle, version, length: digest.length, length_error: None, holders, pieces, state }
     }
 
     fn recorded(chunk: Chunk) -> Self {
@@ -83,6 +99,7 @@ impl Location {
             length: 0,
             length_error: None,
             holders: Vec::new(),
+            pieces: None,
             state: ChunkState::Unsealed,
         }
     }
@@ -140,6 +157,7 @@ impl Client {
             length,
             length_error: length_error.clone(),
             holders: lease.replicas.iter().map(ReplicaSlot::holder).collect(),
+            pieces: None,
             state,
         };
         let open = chunk_size.index_of(commit);

@@ -53,5 +53,13 @@ fn scrape(stats: &ChunkserverStats) -> Scrape {
     scrape.counters(("disk_drained_bytes", "dir"), help, each(|it| it.drained_bytes_total));
     let help = "Bytes read for clients, and for other servers' copies";
     scrape.counters(("disk_read_bytes", "dir"), help, each(|it| it.read_bytes_total));
+    scrape.gauges(("disk_pieces", "dir"), "Pieces of coded chunks on it", each(|it| it.pieces));
+    let damaged = open().map(|(dir, report)| (dir, report.damaged_pieces.len()));
+    scrape.gauges(("disk_damaged_pieces", "dir"), "Pieces on it that failed verification", damaged);
+    scrape.counter("pieces_made", "Pieces encoded, rebuilt or copied here", stats.coding.pieces_made_total);
+    let help = "Bytes decoded from parity, because a piece was missing, damaged or slow";
+    scrape.counter("decoded_bytes", help, stats.coding.decoded_bytes_total);
+    let help = "Reads refused because fewer than six of a chunk's pieces could be read";
+    scrape.counter("undecodable_reads", help, stats.coding.refused_reads_total);
     scrape
 }

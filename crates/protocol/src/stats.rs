@@ -24,6 +24,17 @@ pub struct ChunkserverStats {
     pub disks: Vec<(PathBuf, Option<DiskReport>)>,
     /// For each directory that is open.
     pub stores: Vec<(PathBuf, StoreStats)>,
+    pub coding: CodingStats,
+}
+
+/// What a chunkserver has done for coded chunks since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CodingStats {
+    pub pieces_made_total: u64,
+    /// What has been decoded from parity, for readers or for repair.
+    pub decoded_bytes_total: u64,
+    /// Reads that were refused because fewer than six pieces could be read.
+    pub refused_reads_total: u64,
 }
 
 /// The totals count from when the process started.
@@ -36,6 +47,7 @@ pub struct StoreStats {
     pub drained_bytes_total: u64,
     /// What has been read for clients, and for other servers' copies.
     pub read_bytes_total: u64,
+    pub pieces: u64,
 }
 
 #[derive(Clone, Debug)]

@@ -8,11 +8,11 @@ use protocol::{ChunkDigest, ClusterId, DiskId, Handle, LogPosition, Version};
 use runtime::disk::{self, Mode};
 
 use crate::identity::Identity;
-use crate::layout::{QUARANTINE, ReplicaName, replica_at};
+use crate::layout::{PIECES, QUARANTINE, ReplicaName, replica_at};
 use crate::log::Extent;
 use crate::recovery::{Indexes, read_contents};
 use crate::span::{self, Place, Span};
-use crate::{OpenError, log_home};
+use crate::{OpenError, PieceInspection, inspect_piece, log_home, piece_at};
 
 const PIECE_BYTES: usize = 4 << 20;
 
@@ -20,6 +20,7 @@ const PIECE_BYTES: usize = 4 << 20;
 pub enum Inspection {
     Disk(DiskInspection),
     Replica(ReplicaInspection),
+    Piece(PieceInspection),
 }
 
 #[derive(Debug)]
@@ -29,6 +30,7 @@ pub struct DiskInspection {
     pub log_position: Option<LogPosition>,
     /// In order of handle.
     pub replicas: Vec<ReplicaInspection>,
+    pub pieces: Vec<PieceInspection>,
     /// How many of the replicas' bytes are in the log, and have yet to be drained into their files.
     pub logged_bytes: u64,
     /// Oldest first.
@@ -68,6 +70,12 @@ pub enum InspectError {
         "{0} isn't named like a replica (such as 7-2-0.v3), and its frames can't be checked without that"
     )]
     NotAReplica(PathBuf),
+    #[error(
+        "{0} isn't named like a piece (such as 7-2-0.v3.67108864.piece4), and can't be checked without that"
+    )]
+    NotAPiece(PathBuf),
+    #[error("can't join those pieces, because {0}")]
+    CantJoin(String),
     #[error(transparent)]
     Identity(#[from] OpenError),
     #[error("can't read {path}: {error}")]
@@ -78,6 +86,7 @@ pub enum InspectError {
 pub async fn inspect(path: &Path) -> Result<Inspection, InspectError> {
     match disk::list(path).await {
         Ok(_) => inspect_disk(path).await.map(Inspection::Disk),
+        Err(_) if piece_at(path).is_some() => inspect_piece(path).await.map(Inspection::Piece),
         Err(error) if error.kind() == io::ErrorKind::NotADirectory || name_of(path).is_some() => {
             inspect_frames(path, |_, _, _| ()).await.map(Inspection::Replica)
         }
@@ -154,10 +163,14 @@ async fn inspect_disk(dir: &Path) -> Result<DiskInspection, InspectError> {
     for layout in inspect_layout(dir).await? {
         replicas.push(inspect_replica(layout, |_, _, _| ()).await?);
     }
+    let mut pieces = Vec::new();
+    for path in paths_in(&dir.join(PIECES)).await?.iter().filter(|path| piece_at(path).is_some()) {
+        pieces.push(inspect_piece(path).await?);
+    }
     let logged_bytes = replicas.iter().map(|replica| u64::from(replica.logged_bytes)).sum();
     let Identity { disk, cluster, log_position, .. } = identity;
     let quarantined = paths_in(&dir.join(QUARANTINE)).await?;
-    Ok(DiskInspection { disk, cluster, log_position, replicas, logged_bytes, quarantined })
+    Ok(DiskInspection { disk, cluster, log_position, replicas, pieces, logged_bytes, quarantined })
 }
 
 async fn paths_in(dir: &Path) -> Result<Vec<PathBuf>, InspectError> {

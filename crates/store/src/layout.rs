@@ -11,6 +11,7 @@ pub(crate) const RESERVE: &str = "reserve";
 pub(crate) const SCRUBBED: &str = "scrubbed";
 pub const STAMP: &str = "stamp";
 pub const CHUNKS: &str = "chunks";
+pub const PIECES: &str = "pieces";
 pub const LOG: &str = "log";
 pub const QUARANTINE: &str = "quarantine";
 pub(crate) const LENGTHS: &str = "lengths";

@@ -10,7 +10,7 @@
 //! | Formats | `layout`, `identity`, `log` | What the bytes and names on the disk mean |
 //! | Decisions | `state` | All that is known of the disk, and what it does next. No IO, lock or clock |
 //! | The owner | `disk` | Holds that state, and gives each call its turn |
-//! | Procedures | `append`, `read`, `scan`, `lost_frames`, `seal`, `receive`, `quarantine`, `damage_list`, `lengths`, `stamp`, `log_home`, `upkeep`, `recovery` | The calls to the disk, in the order that makes a crash harmless |
+//! | Procedures | `append`, `read`, `scan`, `lost_frames`, `seal`, `receive`, `pieces`, `quarantine`, `damage_list`, `lengths`, `stamp`, `log_home`, `upkeep`, `recovery` | The calls to the disk, in the order that makes a crash harmless |
 //!
 //! Any call may run beside any other, and a caller that stops waiting leaves nothing half done.
 
@@ -22,11 +22,13 @@ mod disk;
 mod error;
 mod identity;
 mod inspect;
+mod inspect_pieces;
 mod layout;
 mod lengths;
 mod log;
 mod log_home;
 mod lost_frames;
+mod pieces;
 mod quarantine;
 mod read;
 mod receive;
@@ -47,11 +49,14 @@ pub use inspect::{
     DiskInspection, InspectError, Inspection, ReplicaInspection, ReplicaLayout, inspect, inspect_frames,
     inspect_layout, inspect_replica,
 };
+pub use inspect_pieces::{PieceInspection, inspect_piece, join_pieces, piece_at};
 pub use layout::{
-    CHUNKS, INCOMING, LOG, QUARANTINE, ReplicaName, STAMP, SegmentId, identity_path, replica_at, replica_path,
+    CHUNKS, INCOMING, LOG, PIECES, QUARANTINE, ReplicaName, STAMP, SegmentId, identity_path, replica_at,
+    replica_path,
 };
 pub use log::{Extent, SectorSums, Table};
 pub use log_home::{find as log_home, is_pointer as is_log_pointer};
+pub use pieces::{IncomingPiece, Pieces, piece_path};
 pub use receive::Incoming;
 pub use recovery::{extents_in_index, extents_in_segment};
 pub use state::{Appended, ReplicaInfo};

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use protocol::frame::{BadFrame, Walker};
+use bytes::Bytes;
+use protocol::frame::{BadFrame, Header, Pack, Walker};
 use protocol::messages::chunkserver_control::LostFrame;
+use protocol::pack::unpack;
 use protocol::{ChunkDigest, Handle};
 use tokio::sync::oneshot;
 
@@ -32,13 +34,15 @@ pub struct Scan {
     pub fault: Option<BadFrame>,
     /// A read failed. That may pass, so there may be more good frames.
     pub read_error: Option<StoreError>,
+    /// The packs that it has passed and their positions, if its caller wants them.
+    packs: Option<Vec<(u32, Pack, Bytes)>>,
 }
 
 impl Scan {
     fn new(disk: &Disk, handle: Handle, after: ChunkDigest, at_most: u32) -> Self {
         let end = disk.state().replicas.get(handle).map_or(0, |replica| replica.length.min(at_most));
         let walker = Walker::new(handle, after);
-        Self { handle, walker, position: after.length, end, fault: None, read_error: None }
+        Self { handle, walker, position: after.length, end, fault: None, read_error: None, packs: None }
     }
 
     pub fn digest(&self) -> ChunkDigest {
@@ -56,7 +60,12 @@ impl Scan {
     fn feed(&mut self, piece: &[u8]) {
         if !self.is_over() {
             let piece = &piece[..piece.len().min((self.end - self.position) as usize)];
-            self.fault = self.walker.feed(piece, |_, _, _| ()).err();
+            let keep_pack = |position, header: &Header, payload: &[u8]| {
+                if let Some((packs, pack)) = self.packs.as_mut().zip(header.pack) {
+                    packs.push((position, pack, Bytes::copy_from_slice(payload)));
+                }
+            };
+            self.fault = self.walker.feed(piece, keep_pack).err();
             self.position += piece.len() as u32;
         }
     }
@@ -148,6 +157,29 @@ async fn pass_over_log(disk: Arc<Disk>) {
 pub async fn examine(disk: Arc<Disk>, handle: Handle, at_most: u32) -> Result<ChunkDigest, StoreError> {
     let scan = scan(&disk, handle, ChunkDigest::default(), at_most, Class::Scan, Source::Drive).await;
     Ok(scan.unless_unreadable()?.digest())
+}
+
+pub async fn examine_and_unpack(
+    disk: Arc<Disk>,
+    handle: Handle,
+) -> Result<(ChunkDigest, Option<u32>), StoreError> {
+    let mut scan = Scan::new(&disk, handle, ChunkDigest::default(), u32::MAX);
+    let mut undecodable = None;
+    while !scan.is_over() {
+        scan.packs = Some(Vec::new());
+        scan.read_to(
+            &disk,
+            scan.position.saturating_add(disk.config.piece_bytes()),
+            Class::Scan,
+            Source::Drive,
+        )
+        .await;
+        let mut packs = scan.packs.take().into_iter().flatten();
+        let unpacking =
+            async move { packs.find_map(|(at, pack, payload)| unpack(pack, payload).is_err().then_some(at)) };
+        undecodable = undecodable.or(runtime::on_disk_thread(unpacking).await);
+    }
+    Ok((scan.unless_unreadable()?.digest(), undecodable))
 }
 
 pub async fn examine_for_seal(

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use protocol::Handle;
+use protocol::coding::PieceName;
 use sim_runtime::{SECTOR_BYTES, Volume};
 use store::{Extent, ReplicaName, SegmentId, Table};
 
@@ -100,7 +101,27 @@ impl<'a> StoredReplica<'a> {
     }
 }
 
+/// The file of a piece, as a running server would find it.
+pub struct StoredPiece<'a> {
+    pub disk: &'a Volume,
+    pub name: PieceName,
+    pub path: PathBuf,
+}
+
 impl Node {
+    pub fn stored_pieces(&self) -> Vec<StoredPiece<'_>> {
+        let mut pieces = Vec::new();
+        for (dir, disk) in &self.disks {
+            let names = disk.names(dir.join(store::PIECES), PieceName::parse);
+            pieces.extend(names.into_iter().map(|name| StoredPiece {
+                disk,
+                name,
+                path: store::piece_path(dir, name),
+            }));
+        }
+        pieces
+    }
+
     pub fn stored_replica(&self, handle: Handle) -> Option<StoredReplica<'_>> {
         self.disks.iter().find_map(|disk| StoredReplica::find_on(self, disk, handle))
     }

@@ -32,10 +32,10 @@ use std::time::Duration;
 use protocol::level::{Feature, Level};
 
 pub use crate::cluster::{Cluster, QueueFile};
-pub use crate::damage::{Place, StoredReplica};
+pub use crate::damage::{Place, StoredPiece, StoredReplica};
 pub use crate::hostile::Attack;
 pub use crate::kafka_client::{KafkaClaim, KafkaConnection, Produced};
-pub use crate::nemesis::{Fault, Victim};
+pub use crate::nemesis::{FIRST_CODED_SEED, Fault, Victim};
 pub use crate::node::{Node, Stop};
 pub use crate::security::FIRST_SECURED_SEED;
 pub use crate::settings::Settings;
@@ -60,7 +60,10 @@ pub fn run(seed: u64, logs: Option<&str>) -> Report {
             world.show_logs(&filter);
         }
         let mut settings = Settings::draw(world.random());
-        if seed >= FIRST_SECURED_SEED || seed % 16 == 15 {
+        if seed >= FIRST_CODED_SEED {
+            settings.add_servers_for_coding(world.random());
+        }
+        if (FIRST_SECURED_SEED..FIRST_CODED_SEED).contains(&seed) || seed % 16 == 15 {
             settings.secure(world.random());
         }
         settings.consumers_per_client = (seed / 3 % 3) as usize;

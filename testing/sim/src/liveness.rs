@@ -9,10 +9,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use client::{AppendOptions, Client, Error, ReadOptions, Start};
+use protocol::level::{Added, Feature};
 use protocol::messages::admin::Status;
+use protocol::messages::coding::GetCoding;
 use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers, Mode, SetMode, UnreadableFrame};
 use protocol::messages::layout::{LayoutTail, Locate};
-use protocol::{Chunk, ChunkIndex, FileId, Offset, frame};
+use protocol::{Chunk, ChunkIndex, FileId, FilePath, Offset, frame};
 use sim_runtime::Volume;
 use store::SegmentId;
 
@@ -83,6 +85,9 @@ impl LivenessPhase<'_> {
             eventually("one more append", async || self.append(file, true).await).await;
         }
         eventually("the end of every client's work", async || self.are_done(|_| true)).await;
+        if self.cluster.settings.codes_chunks {
+            eventually("the coding that the rules ask for", async || self.is_coding_done().await).await;
+        }
         let contents = eventually("three good copies of each chunk, and no more", async || {
             self.read_disks(&files).await
         })
@@ -207,6 +212,17 @@ impl LivenessPhase<'_> {
         Ok(())
     }
 
+    async fn is_coding_done(&self) -> Result<(), String> {
+        let request = GetCoding { added: Added, path: FilePath::root() };
+        if !self.cluster.level().has(Feature::Coding) {
+            return Ok(());
+        }
+        let info = self.client.call(&request).await.map_err(|error| error.to_string())?;
+        let may_lack_servers = info.obstacle.is_some() && !self.cluster.permanent_faults.borrow().is_empty();
+        let is_done = info.bytes_to_replicate == 0 && (info.bytes_to_code == 0 || may_lack_servers);
+        if is_done { Ok(()) } else { Err(format!("{info:?}")) }
+    }
+
     async fn read_disks(&self, files: &[QueueFile]) -> Result<Vec<Contents>, String> {
         let (mut contents, mut expected) = (Vec::new(), BTreeSet::new());
         for file in files {
@@ -247,7 +263,8 @@ impl LivenessPhase<'_> {
                 return Err(format!("{} still has {}", server.name(), path.display()));
             }
             let replicas = files.iter().filter_map(|(path, _)| store::replica_at(path));
-            for (handle, version) in replicas {
+            let pieces = files.iter().filter_map(|(path, _)| store::piece_at(path));
+            for (handle, version) in replicas.chain(pieces.map(|it| (it.handle, it.version))) {
                 let is_hostile = self.cluster.wire_state.borrow_mut().file(handle.lease.file).is_hostile;
                 if !expected.remove(&(server.addr.clone(), handle)) && !is_hostile {
                     return Err(format!("{} still has version {version} of chunk {handle}", server.name()));

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use protocol::coding::PARITY_PIECES;
 use protocol::{Addr, Handle};
 use sim_runtime::Image;
 
@@ -20,6 +21,7 @@ pub(crate) struct LossBudget {
     /// The first server that the safety phase put back to an old image.
     first_image: Option<Addr>,
     rotten: BTreeMap<Handle, BTreeSet<Addr>>,
+    rotten_pieces: BTreeMap<Handle, BTreeSet<Addr>>,
     /// Some server was counted as lost for damage to its log, which may be to any of its replicas.
     has_damaged_log: bool,
     /// The coordinators that have lost data, each with whether it may be unable to tell that it has.
@@ -32,6 +34,22 @@ impl LossBudget {
     /// The most servers that can have lost their replica of `handle`.
     pub fn of(&self, handle: Handle) -> usize {
         self.rotten.get(&handle).map_or(self.servers.len(), |rotten| rotten.union(&self.servers).count())
+    }
+
+    /// The most servers that can have lost their piece of `handle`.
+    pub fn of_pieces(&self, handle: Handle) -> usize {
+        self.rotten_pieces
+            .get(&handle)
+            .map_or(self.servers.len(), |rotten| rotten.union(&self.servers).count())
+    }
+
+    /// Counts a server's piece of a chunk as lost, unless it would be the fourth.
+    pub fn try_lose_piece(&mut self, addr: &Addr, handle: Handle) -> bool {
+        let tolerated = self.of_pieces(handle) < PARITY_PIECES;
+        if tolerated {
+            self.rotten_pieces.entry(handle).or_default().insert(addr.clone());
+        }
+        tolerated
     }
 
     /// Whether this server's replica of `handle` was counted as lost.
@@ -56,7 +74,8 @@ impl LossBudget {
         let mut servers = self.servers.clone();
         servers.insert(addr.clone());
         let tolerated = servers.len() <= REPLICA_LOSSES_MAX
-            && self.rotten.values().all(|rotten| rotten.union(&servers).count() <= REPLICA_LOSSES_MAX);
+            && self.rotten.values().all(|rotten| rotten.union(&servers).count() <= REPLICA_LOSSES_MAX)
+            && self.rotten_pieces.values().all(|rotten| rotten.union(&servers).count() <= PARITY_PIECES);
         if tolerated {
             self.servers = servers;
         }

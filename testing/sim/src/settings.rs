@@ -50,6 +50,8 @@ pub struct Settings {
     pub width_limits: Option<WidthLimits>,
     /// Nodes have roles, and the workload has a token.
     pub secured: bool,
+    /// In the safety phase an operator turns erasure coding on, and then keeps changing the rules.
+    pub codes_chunks: bool,
 }
 
 impl Settings {
@@ -82,6 +84,7 @@ impl Settings {
             nemesis_tasks: 0,
             width_limits: None,
             secured: false,
+            codes_chunks: false,
         }
     }
 
@@ -135,6 +138,14 @@ impl Settings {
         randomizer.vary_store(&mut settings.chunkserver.store, chunk_bytes);
         randomizer.vary_client(&mut settings.client, chunk_bytes);
         settings
+    }
+
+    /// Leaves the twelve servers that coding needs even if two are destroyed, and time for chunks to be coded under faults.
+    pub fn add_servers_for_coding(&mut self, random: &Random) {
+        self.codes_chunks = true;
+        self.disks_by_server.resize(14, 1);
+        self.racks = random.between(4..=7);
+        self.safety_phase_duration += Duration::from_secs(8);
     }
 
     pub fn secure(&mut self, random: &Random) {

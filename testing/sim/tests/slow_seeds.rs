@@ -2,8 +2,8 @@
 
 use std::num::NonZero;
 
-use tallyfs_sim::FIRST_SECURED_SEED;
 use tallyfs_sim::sweep::{Totals, sweep};
+use tallyfs_sim::{FIRST_CODED_SEED, FIRST_SECURED_SEED};
 
 /// Seeds are counted by the core, so that the test takes the same time on any machine.
 const SEEDS_PER_CORE: u64 = 100;
@@ -101,6 +101,14 @@ fn every_promise_is_kept_in_a_secured_cluster() {
     let seeds = (FIRST_SECURED_SEED..).take(SEEDS_PER_CORE as usize / 4 * machine_cores());
     let totals = all_pass(seeds);
     for mark in ["a client renews a file token", "a chunkserver refuses a file token"] {
+        assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
+    }
+}
+
+#[test]
+fn every_promise_is_kept_while_chunks_are_coded() {
+    let totals = all_pass((FIRST_CODED_SEED..).take(SEEDS_PER_CORE as usize / 20 * machine_cores()));
+    for mark in ["a coded chunk is judged from its disks", "a piece is decoded", "a piece has rotted"] {
         assert!(totals.coverage.contains_key(mark), "no run got as far as: {mark}");
     }
 }

@@ -5,18 +5,24 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use protocol::messages::coding::{CheckPieces, CheckedPieces, LocatedPieces, Purpose};
 use protocol::messages::data::{CHECK_QUEUE_TIMEOUT, Check, Checked, ReportDamage};
 use protocol::{DiskId, Handle, Refusal};
 use rpc::{FairQueue, Principal, WeakMap};
 use tokio::sync::SetOnce;
 
+use crate::coding::gather::PieceSet;
+use crate::coding::read::locate;
+use crate::coding::verify::verify;
 use crate::server::Server;
 
 #[derive(Default)]
 pub struct CheckQueue {
     checks: Waiting<Checked>,
+    piece_checks: Waiting<CheckedPieces>,
     reports: Waiting<()>,
     turns: Mutex<BTreeMap<DiskId, Arc<FairQueue>>>,
 }
@@ -71,16 +77,33 @@ pub async fn check(
     let store = server.disk(disk)?.clone();
     store.replica(handle).ok_or(Refusal::NoReplica)?;
     let scan = async move {
-        let verified = store.examine(handle, u32::MAX).await?;
+        let (verified, undecodable_pack) = store.examine_and_unpack(handle).await?;
         let replica = store.replica(handle).ok_or(Refusal::NoReplica)?;
         if verified.length < replica.length {
             // A second look, in case the replica grew or was replaced during the first.
             let _ = store.verify(handle).await;
         }
-        Ok(Checked { version: replica.version, verified })
+        Ok(Checked { version: replica.version, verified, undecodable_pack: undecodable_pack.into() })
     };
     let checks = &server.repair.checks;
     checks.share(&checks.checks, (disk, handle), by, scan).await
+}
+
+pub async fn check_pieces(
+    server: Arc<Server>,
+    request: CheckPieces,
+    by: Principal,
+) -> Result<CheckedPieces, Refusal> {
+    let CheckPieces { disk, handle, .. } = request;
+    server.disk(disk)?.pieces().of(handle).pop().ok_or(Refusal::NoReplica)?;
+    let owned = server.clone();
+    let scan = async move {
+        let LocatedPieces { chunk, holders } = &*locate(&owned, handle, Duration::ZERO).await?;
+        let pieces = PieceSet { server: &owned, chunk: *chunk, sources: holders, purpose: Purpose::Repair };
+        Ok(verify(pieces, Duration::ZERO, true).await)
+    };
+    let checks = &server.repair.checks;
+    checks.share(&checks.piece_checks, (disk, handle), by, scan).await
 }
 
 /// Verifies a replica that a client or a peer found damaged. A refused report does no harm: it is made again, or a

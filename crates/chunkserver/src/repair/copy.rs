@@ -5,18 +5,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use protocol::messages::chunkserver_control::{Adopt, CopyState, MakeCopy};
+use protocol::messages::coding::Purpose;
 use protocol::messages::data::MAX_READ_BYTES;
 use protocol::messages::replication::{Fetch, Fetched};
 use protocol::{ChunkDigest, Refusal};
+use runtime::Instant;
 use store::StoreError;
+use tokio::sync::SemaphorePermit;
 
 use super::adopt_locked;
-use super::copy_jobs::Urgency;
+use super::copy_jobs::{JobKey, Urgency};
 use super::frame_fetcher::{FrameFetcher, NoFrame};
+use crate::coding::read::read_coded;
 use crate::server::Server;
 
 /// A copy that hasn't begun by now is refused, so that the leader can choose another target.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
+pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<(Fetched, Bytes), Refusal> {
     let Fetch { disk, handle, position, length, timeout, is_urgent } = request;
@@ -29,6 +33,17 @@ pub async fn fetch(server: Arc<Server>, request: Fetch) -> Result<(Fetched, Byte
         }
     };
     let busy = |_| Refusal::Unavailable(format!("the disk had no time for the read within {timeout:?}"));
+    if store.replica(handle).is_none()
+        && let Some(own) = store.pieces().of(handle).pop()
+    {
+        let purpose = if is_urgent { Purpose::UrgentRepair } else { Purpose::Repair };
+        let reading =
+            Box::pin(read_coded(&server, store, own, position..position.saturating_add(length), purpose));
+        return Ok((
+            Fetched { unreadable_bytes: 0 },
+            runtime::timeout(timeout, reading).await.map_err(busy)??,
+        ));
+    }
     match runtime::timeout(timeout, reading).await.map_err(busy)? {
         Err(StoreError::BadSector { unreadable_bytes }) => Ok((Fetched { unreadable_bytes }, Bytes::new())),
         piece => Ok((Fetched { unreadable_bytes: 0 }, piece?)),
@@ -41,16 +56,42 @@ pub async fn make_copy(server: Arc<Server>, request: MakeCopy) -> Result<CopySta
         // The permits for copies are shared by the whole server, so a hung disk mustn't keep any.
         async move { server.disk(request.adopt.disk)?.unless_hung(copy(&server, &request, &urgency)).await }
     };
-    server.repair.copy_jobs.begin_or_join(&request, copying).await
+    let adopt = &request.adopt;
+    let key = JobKey::Replica(
+        adopt.disk,
+        adopt.handle,
+        adopt.version,
+        adopt.digest.length,
+        adopt.log_position.index,
+    );
+    server.repair.copy_jobs.begin_or_join(key, request.is_urgent, copying).await
+}
+
+pub fn busy() -> Refusal {
+    Refusal::Unavailable("the server is busy with earlier copies".to_owned())
+}
+
+pub async fn copy_permit<'a>(
+    server: &'a Server,
+    urgency: &Urgency,
+    deadline: Instant,
+) -> Result<SemaphorePermit<'a>, Refusal> {
+    let permit = async {
+        tokio::select! {
+            biased;
+            _ = urgency.wait() => server.repair.urgent_copy_permits.acquire().await,
+            permit = server.repair.copy_permits.acquire() => permit,
+        }
+    };
+    Ok(runtime::timeout_at(deadline, permit).await.map_err(|_| busy())?.expect("it is never closed"))
 }
 
 async fn copy(server: &Server, request: &MakeCopy, urgency: &Urgency) -> Result<CopyState, Refusal> {
     let (began, chunk) = (runtime::now(), &request.adopt);
     let store = server.disk(chunk.disk)?;
     let deadline = began + QUEUE_TIMEOUT + request.spread_over;
-    let busy = |_| Refusal::Unavailable("the server is busy with earlier copies".to_owned());
     let guard = server.repair.chunk_locks.lock(chunk.disk, chunk.handle);
-    let guard = runtime::timeout_at(deadline, guard).await.map_err(busy)?;
+    let guard = runtime::timeout_at(deadline, guard).await.map_err(|_| busy())?;
     let has_more = store.replica(chunk.handle).is_some_and(|it| it.length > chunk.digest.length);
     let keeps_rest = request.is_prefix && has_more;
     let has_chunk = if keeps_rest {
@@ -70,14 +111,7 @@ async fn copy(server: &Server, request: &MakeCopy, urgency: &Urgency) -> Result<
         Ok(false) | Err(Refusal::DiskFailed(_)) => {}
         Err(refusal) => return Err(refusal),
     }
-    let permit = async {
-        tokio::select! {
-            biased;
-            _ = urgency.wait() => server.repair.urgent_copy_permits.acquire().await,
-            permit = server.repair.copy_permits.acquire() => permit,
-        }
-    };
-    let _permit = runtime::timeout_at(deadline, permit).await.map_err(busy)?.expect("it is never closed");
+    let _permit = copy_permit(server, urgency, deadline).await?;
     if !keeps_rest
         && fetch_missing_end(server, request, urgency).await.is_some()
         && adopt_locked(server, chunk, &guard, urgency.initialized()).await == Ok(true)

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use protocol::coding::{PIECES, PieceName};
 use protocol::messages::chunkserver_control::{CopyState, MakeCopy};
 use protocol::{DiskId, Handle, LogIndex, Refusal, Version};
 use runtime::Instant;
@@ -17,10 +18,15 @@ const ABANDON_TIMEOUT: Duration = Duration::from_secs(60);
 /// Requests share a copy only if they cite the same log index, since the copy protects its replica against the discards
 /// before that index and no others (S20). They must also ask for the same length, since an unsealed chunk grows without a
 /// new version or a log entry.
-type Key = (DiskId, Handle, Version, u32, LogIndex);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum JobKey {
+    Replica(DiskId, Handle, Version, u32, LogIndex),
+    Piece(DiskId, PieceName, LogIndex),
+    Verification(Handle, [DiskId; PIECES], LogIndex),
+}
 
 #[derive(Clone, Default)]
-pub struct CopyJobs(Arc<Mutex<BTreeMap<Key, Arc<Job>>>>);
+pub struct CopyJobs(Arc<Mutex<BTreeMap<JobKey, Arc<Job>>>>);
 
 /// Set once any request for a copy has said that the chunk is down to its last copy, which may happen while it is copied.
 pub type Urgency = Arc<SetOnce<()>>;
@@ -37,17 +43,16 @@ impl CopyJobs {
     /// Runs `copy` unless an earlier request has begun the same one, and waits a while for its outcome.
     pub async fn begin_or_join<F: Future<Output = Result<CopyState, Refusal>> + Send + 'static>(
         &self,
-        request: &MakeCopy,
+        key: JobKey,
+        is_urgent: bool,
         copy: impl FnOnce(Urgency) -> F,
     ) -> Result<CopyState, Refusal> {
-        let adopt = &request.adopt;
-        let key = (adopt.disk, adopt.handle, adopt.version, adopt.digest.length, adopt.log_position.index);
         let begin = || {
-            let urgency = Urgency::new(SetOnce::new_with(request.is_urgent.then_some(())));
+            let urgency = Urgency::new(SetOnce::new_with(is_urgent.then_some(())));
             self.begin(key, urgency.clone(), copy(urgency))
         };
         let job = self.0.lock().entry(key).or_insert_with(begin).clone();
-        if request.is_urgent && job.urgency.set(()).is_ok() {
+        if is_urgent && job.urgency.set(()).is_ok() {
             runtime::cover("a copy becomes urgent while it is made");
         }
         *job.asked_at.lock() = runtime::now();
@@ -61,7 +66,7 @@ impl CopyJobs {
 
     fn begin(
         &self,
-        key: Key,
+        key: JobKey,
         urgency: Urgency,
         copy: impl Future<Output = Result<CopyState, Refusal>> + Send + 'static,
     ) -> Arc<Job> {
@@ -89,7 +94,7 @@ impl CopyJobs {
         job
     }
 
-    fn remove(&self, key: Key, job: &Arc<Job>) {
+    fn remove(&self, key: JobKey, job: &Arc<Job>) {
         let mut jobs = self.0.lock();
         if jobs.get(&key).is_some_and(|listed| Arc::ptr_eq(listed, job)) {
             jobs.remove(&key);

@@ -103,7 +103,8 @@ impl ChunkSource {
         while self.fetches.len() < reads
             && let Some(extent) = self.extents.front_mut()
         {
-            let piece = extent.split_to(read_bytes);
+            let in_cell = extent.replicas.slice_at(extent.from).map(|slice| slice.in_piece.len() as u32);
+            let piece = extent.split_to(read_bytes.min(in_cell.unwrap_or(u32::MAX)));
             self.extents.pop_front_if(|extent| extent.from == extent.to);
             let length = piece.to - piece.from;
             let fetch =

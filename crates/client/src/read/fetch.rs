@@ -7,11 +7,12 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
+use protocol::coding::{Layout, Slice};
 use protocol::frame::{self, BadFrame, Header};
 use protocol::level::Added;
 use protocol::messages::data::{Ping, Read, ReportDamage};
 use protocol::messages::places::{FindFrame, FoundFrame, Target};
-use protocol::{Addr, Handle, Holder, Incarnation, Offset, Version};
+use protocol::{Addr, Coding, Handle, Holder, Incarnation, Offset, Version};
 use rpc::{CallError, Connection};
 use runtime::Instant;
 use rustc_hash::FxHashMap;
@@ -37,6 +38,20 @@ pub struct ChunkReplicas {
     pub holders: Vec<Holder>,
     /// The chunk isn't finalized, and a replica of its lease that isn't listed may yet become a holder (S13).
     pub may_have_others: bool,
+    pub coding: Option<Box<Coding>>,
+}
+
+impl ChunkReplicas {
+    /// For a coded chunk, the bytes from `position` on that one piece has.
+    pub fn slice_at(&self, position: u32) -> Option<Slice> {
+        Layout::of(self.coding.as_ref()?.chunk_length).slice_at(position)
+    }
+
+    /// The holder that can answer for `position` from its own piece. Any other would have to fetch or decode that piece.
+    fn piece_holder_at(&self, position: u32) -> Option<&Holder> {
+        let number = self.slice_at(position)?.number;
+        self.holders.get(self.coding.as_ref()?.pieces.iter().position(|piece| *piece == number)?)
+    }
 }
 
 /// Which of a chunk's healthy replicas a read goes to first.
@@ -198,7 +213,7 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = Result<T, FetchFailure>> + Send + 'static,
     {
-        let holders = self.rank(&replicas.holders, preference);
+        let holders = self.rank(&replicas.holders, replicas.piece_holder_at(position), preference);
         let began = runtime::now();
         let mut untried = holders.iter().enumerate();
         let (mut running, mut failures) = (FuturesUnordered::new(), Vec::new());
@@ -262,8 +277,8 @@ impl Client {
         }
     }
 
-    /// Sorts the holders by `preference`, with deprioritized servers last.
-    fn rank(&self, holders: &[Holder], preference: Preference) -> Vec<Holder> {
+    /// Sorts the holders by `preference`, with `nearest` first and deprioritized servers last.
+    fn rank(&self, holders: &[Holder], nearest: Option<&Holder>, preference: Preference) -> Vec<Holder> {
         let now = runtime::now();
         let state = self.shared.replica_selector.0.lock();
         let mut holders = holders.to_vec();
@@ -271,7 +286,7 @@ impl Client {
             let until = state.deprioritized_until.get(&holder.addr).filter(|until| **until > now);
             let reads =
                 state.reads_in_flight.get(&holder.addr).filter(|_| preference == Preference::LeastBusy);
-            (until.is_some(), reads, until)
+            (until.is_some(), Some(holder) != nearest, reads, until)
         });
         holders
     }
@@ -360,13 +375,23 @@ fn all_replicas_failed(
     if !replicas.may_have_others && !failures.is_empty() && failures.iter().all(is_damaged) {
         return Error::Damaged { offset };
     }
-    let reasons = failures.iter().map(|(_, failure)| match failure {
+    let describe = |(_, failure): &(usize, FetchFailure)| match failure {
         FetchFailure::Call(error) => format!("{error}; "),
         FetchFailure::Damaged => "a replica is damaged; ".to_owned(),
-    });
+    };
+    let mut reasons = Vec::from_iter(failures.iter().map(describe));
+    if replicas.coding.is_some() {
+        // Every holder that is up gives the same reason.
+        reasons.sort_by(|a, b| b.cmp(a));
+        reasons.dedup();
+        let (index, reasons) = (replicas.handle.index, reasons.concat());
+        return Error::Unavailable(format!(
+            "coded chunk {index} can't be read at offset {offset}: {reasons}see `tallyfs status`"
+        ));
+    }
     Error::Unavailable(format!(
         "no replica of chunk {} can be read at offset {offset}: {}see `tallyfs status`",
         replicas.handle.index,
-        reasons.collect::<String>(),
+        reasons.concat(),
     ))
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use protocol::{Chunk, ChunkIndex, ChunkSize, Handle, Holder, Lease, Offset, ReplicaSlot, Version};
+use protocol::{Chunk, ChunkIndex, ChunkSize, Coding, Handle, Holder, Lease, Offset, ReplicaSlot, Version};
 
 use super::fetch::ChunkReplicas;
 
@@ -85,9 +85,9 @@ impl ReadPlan {
     }
 
     pub fn add_recorded(&mut self, chunk: Chunk) {
-        let Chunk { handle, version, holders, digest, provisional, .. } = chunk;
+        let Chunk { handle, version, holders, digest, provisional, coding } = chunk;
         let finality = if provisional { Finality::Provisional } else { Finality::Final };
-        self.add(handle, version, holders, digest.length, ExtentEnd::EndOfChunk, finality);
+        self.add(handle, version, (holders, coding.0), digest.length, ExtentEnd::EndOfChunk, finality);
     }
 
     /// Adds what restarted replicas have verified of an unsealed lease. It stops after the first chunk that isn't
@@ -95,7 +95,7 @@ impl ReadPlan {
     pub fn add_verified(&mut self, chunks: Vec<Chunk>) {
         for Chunk { handle, version, holders, digest, .. } in chunks {
             let ending = if digest.padded { ExtentEnd::EndOfChunk } else { ExtentEnd::FrameBoundary };
-            self.add(handle, version, holders, digest.length, ending, Finality::Provisional);
+            self.add(handle, version, (holders, None), digest.length, ending, Finality::Provisional);
             if !digest.padded {
                 return;
             }
@@ -114,7 +114,7 @@ impl ReadPlan {
             self.add(
                 lease.id.handle(index),
                 lease.id.version,
-                lease.replicas.iter().map(ReplicaSlot::holder).collect(),
+                (lease.replicas.iter().map(ReplicaSlot::holder).collect(), None),
                 to,
                 ending,
                 Finality::Committed { lease_start: self.chunk_size.start_of(lease.first) },
@@ -126,7 +126,7 @@ impl ReadPlan {
         &mut self,
         handle: Handle,
         version: Version,
-        mut holders: Vec<Holder>,
+        (mut holders, coding): (Vec<Holder>, Option<Box<Coding>>),
         to: u32,
         ending: ExtentEnd,
         finality: Finality,
@@ -135,9 +135,10 @@ impl ReadPlan {
         let from = self.end.0.saturating_sub(start.0);
         if from < u64::from(to) {
             let first = self.seed.wrapping_add(handle.index.0) as usize % holders.len().max(1);
-            holders.rotate_left(first);
+            holders.rotate_left(if coding.is_some() { 0 } else { first });
             let may_have_others = finality == Finality::Provisional && holders.len() < 3;
-            let replicas = Arc::new(ChunkReplicas { handle, start, version, holders, may_have_others });
+            let replicas =
+                Arc::new(ChunkReplicas { handle, start, version, holders, may_have_others, coding });
             self.extents.push_back(Extent { replicas, from: from as u32, to, ending, finality });
         }
         let covered = if ending == ExtentEnd::EndOfChunk { self.chunk_size.bytes() } else { to };

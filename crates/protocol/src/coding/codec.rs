@@ -71,7 +71,7 @@ impl Stripe {
     /// Cuts all of the stripe's bytes into its data cells.
     pub fn cut(&self, mut bytes: Bytes) -> [Bytes; DATA_PIECES] {
         assert_eq!(bytes.len(), self.in_chunk.len(), "a stripe is cut only when it is all there");
-        let length_of = |nth| self.cell_in_chunk(PieceNumber(nth as u8)).len();
+        let length_of = |nth: usize| self.cell_in_chunk(PieceNumber::ALL[nth]).len();
         std::array::from_fn(|nth| self.fill_cell(bytes.split_to(length_of(nth))))
     }
 }

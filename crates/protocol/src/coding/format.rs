@@ -52,10 +52,9 @@ impl PieceName {
 
     /// Checks what was read from the [`stored_range`](Self::stored_range) of some blocks, and returns the blocks.
     pub fn check_blocks(self, blocks: Range<u32>, mut stored: &[u8]) -> Result<Bytes, BadPiece> {
-        let block_bytes = self.layout().block_bytes();
         let mut checked = Vec::with_capacity(blocks.len());
-        for position in blocks.clone().step_by(block_bytes as usize) {
-            let block = stored.split_off(..block_bytes.min(blocks.end - position) as usize);
+        for Range { start: position, end } in self.layout().each_block(blocks) {
+            let block = stored.split_off(..(end - position) as usize);
             let is_good = |block: &&[u8]| stored.try_get_u32_le() == Ok(self.block_checksum(position, block));
             checked.put_slice(block.filter(is_good).ok_or(BadPiece::Block(position))?);
         }
@@ -72,7 +71,7 @@ impl PieceName {
         let mut bytes = [0; NAME_BYTES];
         let mut rest = &mut bytes[..];
         rest.put_u64_le(handle.lease.file.0);
-        for word in [handle.lease.version.0, handle.index.0, version.0, chunk_length, number.0.into()] {
+        for word in [handle.lease.version.0, handle.index.0, version.0, chunk_length, number as u32] {
             rest.put_u32_le(word);
         }
         bytes

@@ -56,6 +56,12 @@ impl Layout {
         in_piece.start.min(end) / block * block..end
     }
 
+    /// Each of these whole blocks by itself.
+    pub fn each_block(self, blocks: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+        let (block, end) = (self.block_bytes(), blocks.end);
+        blocks.step_by(block as usize).map(move |start| start..end.min(start + block))
+    }
+
     pub fn stripes(self) -> impl Iterator<Item = Stripe> + Clone {
         (0..self.chunk_length).step_by(self.stripe_bytes() as usize).map(move |start| self.stripe_at(start))
     }
@@ -63,7 +69,7 @@ impl Layout {
     /// The bytes from `position` to the end of its cell. `None` if the chunk ends before that.
     pub fn slice_at(self, position: u32) -> Option<Slice> {
         let stripe = (position < self.chunk_length).then(|| self.stripe_at(position))?;
-        let number = PieceNumber(((position - stripe.in_chunk.start) / stripe.cell_bytes()) as u8);
+        let number = PieceNumber::ALL[((position - stripe.in_chunk.start) / stripe.cell_bytes()) as usize];
         let cell = stripe.cell_in_chunk(number);
         let in_piece = |position| stripe.in_piece.start + (position - cell.start);
         Some(Slice { number, in_piece: in_piece(position)..in_piece(cell.end) })
@@ -102,6 +108,6 @@ impl Stripe {
     pub fn cell_in_chunk(&self, number: PieceNumber) -> Range<u32> {
         let boundary =
             |nth: u32| self.in_chunk.start.saturating_add(nth * self.cell_bytes()).min(self.in_chunk.end);
-        boundary(number.0.into())..boundary(u32::from(number.0) + 1)
+        boundary(number as u32)..boundary(number as u32 + 1)
     }
 }

@@ -22,22 +22,35 @@ pub const PIECES: usize = DATA_PIECES + PARITY_PIECES;
 
 /// Which of a chunk's pieces this is. Numbers 0 to 5 hold data, and 6 to 8 hold parity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "u8")]
-pub struct PieceNumber(u8);
+pub enum PieceNumber {
+    Data0,
+    Data1,
+    Data2,
+    Data3,
+    Data4,
+    Data5,
+    Parity6,
+    Parity7,
+    Parity8,
+}
 
 impl PieceNumber {
-    pub const FIRST: Self = Self(0);
+    const ALL: [Self; PIECES] = {
+        use PieceNumber::*;
+        [Data0, Data1, Data2, Data3, Data4, Data5, Parity6, Parity7, Parity8]
+    };
+    pub const FIRST: Self = Self::Data0;
 
     pub fn all() -> impl DoubleEndedIterator<Item = Self> + Clone {
-        (0..PIECES as u8).map(Self)
+        Self::ALL.into_iter()
     }
 
     pub fn data() -> impl Iterator<Item = Self> + Clone {
-        (0..DATA_PIECES as u8).map(Self)
+        Self::all().take(DATA_PIECES)
     }
 
     pub fn index(self) -> usize {
-        self.0.into()
+        self as usize
     }
 
     pub fn is_parity(self) -> bool {
@@ -49,13 +62,13 @@ impl TryFrom<u8> for PieceNumber {
     type Error = &'static str;
 
     fn try_from(number: u8) -> Result<Self, Self::Error> {
-        if usize::from(number) < PIECES { Ok(Self(number)) } else { Err("pieces are numbered 0 to 8") }
+        Self::ALL.get(usize::from(number)).copied().ok_or("pieces are numbered 0 to 8")
     }
 }
 
 impl fmt::Display for PieceNumber {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(out)
+        self.index().fmt(out)
     }
 }
 

@@ -49,6 +49,8 @@ pub struct MakePiece {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VerifyPieces {
     pub added: Added<1>,
+    /// A position after the pieces were made. It keeps this request from getting the outcome of an earlier verification.
+    pub log_position: LogPosition,
     pub chunk: CodedChunk,
     /// By number.
     pub pieces: Vec<Holder>,

@@ -149,4 +149,6 @@ pub struct Checked {
     pub version: Version,
     /// As far as the bytes verify.
     pub verified: ChunkDigest,
+    /// The position of the first pack that passes its checksum, but can't be unpacked.
+    pub undecodable_pack: Hint<1, Option<u32>>,
 }

@@ -5,45 +5,59 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use protocol::frame::{Header, Kind};
 use protocol::pack::unpack;
 use serde_json::{Value, json};
-use store::{DiskInspection, Inspection, ReplicaInspection, ReplicaLayout};
+use store::{DiskInspection, Inspection, PieceInspection, ReplicaInspection, ReplicaLayout};
 
 use crate::Global;
+use crate::exit::Exit;
 use crate::output::{self, say, show};
 use crate::units::{show_bytes, show_count};
 
 const PREVIEW_BYTES: usize = 40;
 
-/// Dump a stopped chunkserver's directory, or one replica's file, with no cluster
+/// Dump a stopped chunkserver's directory, or the file of one replica or piece, with no cluster
 ///
 /// Checks every frame, changes nothing, and exits 1 if a replica has a torn or damaged one. A `.partial` file is read
-/// through its disk's log.
+/// through its disk's log. With --join, it decodes a coded chunk from the files of six or more of its pieces.
 #[derive(clap::Args)]
 pub struct Inspect {
-    #[arg(value_name = "DIR_OR_FILE")]
-    path: PathBuf,
+    #[arg(value_name = "DIR_OR_FILE", required = true)]
+    paths: Vec<PathBuf>,
     /// List every frame, as is done anyway for one file. With --json, that is a line each, with its data
     #[arg(long)]
     frames: bool,
+    /// Join the given pieces into a replica's file in this directory, and inspect that
+    #[arg(long, value_name = "DIR")]
+    join: Option<PathBuf>,
 }
 
 impl Inspect {
     pub async fn run(self, global: &Global) -> Result<()> {
+        let path = match (&self.join, &self.paths[..]) {
+            (Some(dir), pieces) => store::join_pieces(pieces, dir).await?,
+            (None, [path]) => path.clone(),
+            (None, _) => {
+                return Err(Exit::Usage.because("give one path, or --join DIR and the pieces to join"));
+            }
+        };
         // A replica's log is found from its path, however that was written.
-        let path = self.path.canonicalize().with_context(|| format!("can't read {}", self.path.display()))?;
+        let path = path.canonicalize().with_context(|| format!("can't read {}", path.display()))?;
         if path.extension().is_some_and(|it| it == "partial") && store::replica_at(&path).is_none() {
             say!("{} is apart from its disk's log, which may have more of its frames.", path.display());
         }
         let inspection = store::inspect(&path).await?;
-        let replicas = match &inspection {
-            Inspection::Disk(disk) => &disk.replicas[..],
-            Inspection::Replica(replica) => std::slice::from_ref(replica),
+        let (replicas, pieces) = match &inspection {
+            Inspection::Disk(disk) => (&disk.replicas[..], &disk.pieces[..]),
+            Inspection::Replica(replica) => (std::slice::from_ref(replica), &[][..]),
+            Inspection::Piece(piece) => (&[][..], std::slice::from_ref(piece)),
         };
         match &inspection {
             _ if global.json && self.frames => {}
             Inspection::Disk(disk) if global.json => output::json(&disk_to_json(disk))?,
             Inspection::Replica(replica) if global.json => output::json(&replica_to_json(replica))?,
+            Inspection::Piece(piece) if global.json => output::json(&piece_to_json(piece))?,
             Inspection::Disk(disk) => print_disk(disk)?,
             Inspection::Replica(_) => print_replicas(replicas)?,
+            Inspection::Piece(_) => print_pieces(pieces)?,
         }
         match &inspection {
             Inspection::Disk(_) if self.frames => {
@@ -51,13 +65,15 @@ impl Inspect {
                     print_frames(&layout.path.clone(), Some(layout), global.json).await?;
                 }
             }
-            Inspection::Replica(_) if self.frames || !global.json => {
+            Inspection::Replica(_) if self.frames || !global.json && self.join.is_none() => {
                 print_frames(&path, None, global.json).await?
             }
             _ => {}
         }
         let faulty = replicas.iter().filter(|replica| replica.fault.is_some()).count();
         ensure!(faulty == 0, "{faulty} of {} replicas have a torn or damaged frame", replicas.len());
+        let faulty = pieces.iter().filter(|piece| piece.fault.is_some()).count();
+        ensure!(faulty == 0, "{faulty} of {} pieces are damaged", pieces.len());
         Ok(())
     }
 }
@@ -72,7 +88,21 @@ fn print_disk(disk: &DiskInspection) -> Result<()> {
         ("quarantined", show_count(disk.quarantined.len() as u64)),
     ])?;
     show!("")?;
-    print_replicas(&disk.replicas)
+    print_replicas(&disk.replicas)?;
+    if disk.pieces.is_empty() {
+        return Ok(());
+    }
+    show!("")?;
+    print_pieces(&disk.pieces)
+}
+
+fn print_pieces(pieces: &[PieceInspection]) -> Result<()> {
+    let rows = pieces.iter().map(|PieceInspection { name, fault, .. }| {
+        let state = fault.map_or("ok".to_owned(), |fault| fault.to_string());
+        let length = name.layout().piece_bytes().to_string();
+        [name.handle.to_string(), name.version.to_string(), name.number.to_string(), length, state]
+    });
+    output::listing(["HANDLE", "VERSION", "PIECE", "LENGTH", "STATE"], rows)
 }
 
 fn print_replicas(replicas: &[ReplicaInspection]) -> Result<()> {
@@ -150,6 +180,7 @@ fn disk_to_json(disk: &DiskInspection) -> Value {
         "disk": disk.disk.to_string(),
         "cluster": disk.cluster.map(|cluster| cluster.to_string()),
         "chunks": Value::from_iter(disk.replicas.iter().map(replica_to_json)),
+        "pieces": Value::from_iter(disk.pieces.iter().map(piece_to_json)),
         "logged_bytes": disk.logged_bytes,
         "quarantined": Value::from_iter(disk.quarantined.iter().map(|path| path.to_string_lossy())),
     })
@@ -162,5 +193,12 @@ fn replica_to_json(replica: &ReplicaInspection) -> Value {
         "index": handle.index, "version": version, "stored_bytes": length, "length": digest.length,
         "records": digest.records, "checksum": digest.checksum, "padded": digest.padded,
         "logged_bytes": logged_bytes, "fault": fault.as_ref().map(ToString::to_string),
+    })
+}
+
+fn piece_to_json(PieceInspection { path, name, fault }: &PieceInspection) -> Value {
+    json!({
+        "path": path.to_string_lossy(), "handle": name.handle.to_string(), "version": name.version,
+        "number": name.number, "chunk_length": name.chunk_length, "fault": fault.map(|it| it.to_string()),
     })
 }

@@ -7,7 +7,7 @@ use crate::{Global, output};
 
 /// Show a file's chunks, and the servers that hold them
 ///
-/// A wide file has several open chunks, each with its own primary.
+/// A wide file has several open chunks, each with its own primary. A coded chunk has a numbered piece on each of nine servers.
 #[derive(clap::Args)]
 pub struct Locate {
     path: FilePath,
@@ -25,7 +25,10 @@ impl Locate {
             let name = |addr| {
                 if chunk.primary() == Some(addr) { format!("{addr} (primary)") } else { addr.to_string() }
             };
-            let replicas: Vec<_> = chunk.holders.iter().map(|holder| name(&holder.addr)).collect();
+            let pieces =
+                chunk.piece_holders().into_iter().map(|(number, it)| format!("{} (piece {number})", it.addr));
+            let replicas: Vec<_> =
+                chunk.replicas().iter().map(|holder| name(&holder.addr)).chain(pieces).collect();
             let (index, version) = (chunk.index().to_string(), chunk.version.to_string());
             [index, version, chunk.length.to_string(), state(chunk).to_owned(), replicas.join(", ")]
         });
@@ -35,6 +38,7 @@ impl Locate {
 
 fn state(chunk: &Location) -> &'static str {
     match chunk.state {
+        _ if chunk.pieces.is_some() => "coded",
         ChunkState::Recorded { provisional: true, .. } => "provisional",
         ChunkState::Recorded { .. } if chunk.version != chunk.handle.lease.version => "sealed",
         ChunkState::Recorded { .. } | ChunkState::Finished => "finished",
@@ -44,13 +48,16 @@ fn state(chunk: &Location) -> &'static str {
 }
 
 fn to_json(chunk: &Location) -> Value {
+    let pieces =
+        chunk.piece_holders().into_iter().map(|(number, it)| json!({ "number": number, "server": it.addr }));
     json!({
         "index": chunk.index(),
         "version": chunk.version,
         "length": chunk.length,
         "open": chunk.primary().is_some(),
         "primary": chunk.primary(),
-        "replicas": Vec::from_iter(chunk.holders.iter().map(|holder| &holder.addr)),
+        "replicas": Vec::from_iter(chunk.replicas().iter().map(|holder| &holder.addr)),
+        "pieces": Value::from_iter(pieces),
         "state": state(chunk),
         "handle": chunk.handle.to_string(),
     })

@@ -7,6 +7,7 @@ mod bench;
 mod cat;
 mod certify;
 mod chunkserver;
+mod coding;
 mod completions;
 mod consume;
 mod consumer;
@@ -76,6 +77,7 @@ pub enum Command {
     Trim(trim::Trim),
     Retention(retention::Retention),
     Width(width::Width),
+    Coding(coding::Coding),
     Status(status::Status),
     Member(member::Member),
     #[command(subcommand)]
@@ -140,6 +142,7 @@ impl Command {
             Self::Trash(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Trim(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Retention(command) => block_on(FEW_THREADS, command.run(global)),
+            Self::Coding(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Width(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Fsck(command) => block_on(FEW_THREADS, command.run(global)),
             Self::Server(command) => block_on(FEW_THREADS, command.run(global)),

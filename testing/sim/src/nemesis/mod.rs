@@ -4,6 +4,7 @@
 //! Nothing bounds them but [`LossBudget`](crate::loss_budget::LossBudget): every node may be down or cut off together.
 
 mod clones;
+mod coding;
 mod faults;
 mod late_copies;
 mod late_disks;
@@ -27,6 +28,7 @@ use futures::future::join_all;
 use protocol::Addr;
 use sim_runtime::{Image, Random};
 
+pub use self::coding::FIRST_CODED_SEED;
 pub use self::faults::Fault;
 pub use self::permanent::Victim;
 use crate::Cluster;
@@ -59,6 +61,7 @@ pub(crate) async fn run_safety_phase(cluster: &Rc<Cluster>) {
         nemesis_tasks,
         nemesis.finalize_upgrade(),
         nemesis.change_widths(),
+        nemesis.code_chunks(),
         nemesis.clone_a_server(),
         nemesis.deliver_late_copies(),
         nemesis.save_images_and_check_replicas()

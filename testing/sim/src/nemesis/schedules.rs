@@ -68,7 +68,11 @@ impl Nemesis {
 
     /// Fails the caller or the callee of a request, just as the reply is sent.
     pub(super) async fn fail_node_at_reply(&self) {
-        let trigger = self.cluster.next_exchange(*self.random().pick(&TRIGGERS));
+        self.fail_node_at_reply_to(&TRIGGERS).await;
+    }
+
+    pub(super) async fn fail_node_at_reply_to(&self, methods: &[u16]) {
+        let trigger = self.cluster.next_exchange(*self.random().pick(methods));
         let Ok(exchange) = runtime::timeout(TRIGGER_TIMEOUT, trigger).await else { return };
         let victim = if self.random().one_in(2) { exchange.caller } else { exchange.callee };
         if let Some(victim) = self.cluster.node(&victim) {

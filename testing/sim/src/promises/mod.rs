@@ -15,6 +15,8 @@
 //!
 //! [`commit_once`] checks consumers and pools, and [`kafka_once`] Kafka's producers.
 //!
+//! [`saved_as_pieces`] takes the place of [`saved_on_three`] for a chunk that has been erasure coded.
+//!
 //! The rules that need only what clients saw are in the `checker` crate, and [`read_once`] applies them. Those here need
 //! the wiretap or the disks.
 
@@ -36,6 +38,7 @@ mod one_primary;
 pub(crate) mod read_once;
 pub(crate) mod readers_agree;
 mod same_bytes;
+mod saved_as_pieces;
 pub(crate) mod saved_on_three;
 pub(crate) mod stops;
 
@@ -95,7 +98,11 @@ pub(crate) fn judge_exchange(cluster: &Cluster, exchange: &Exchange) {
     } else if let Some((adopt, true)) = exchange.granted::<Adopt>() {
         same_bytes::on_adoption(cluster, exchange, &adopt);
     } else if let Some((discard, ())) = exchange.granted::<Discard>() {
-        saved_on_three::copies_are_kept(cluster, discard.replicas.iter().map(|(handle, _)| *handle));
+        let pieces = discard.pieces.iter().map(|(name, _)| name.handle);
+        saved_on_three::copies_are_kept(
+            cluster,
+            discard.replicas.iter().map(|(handle, _)| *handle).chain(pieces),
+        );
     } else if let Some(refusal) = exchange
         .refusal::<Heartbeat>()
         .or(exchange.refusal::<Register>())

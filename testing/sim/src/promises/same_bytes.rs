@@ -4,7 +4,7 @@
 use protocol::messages::chunkserver_control::Adopt;
 use protocol::messages::data::Read;
 use protocol::messages::layout::{Layout, LayoutTail, Locate};
-use protocol::{FileId, LeaseId, Offset};
+use protocol::{FileId, Handle, LeaseId, Offset};
 
 use crate::Cluster;
 use crate::history::RecordId;
@@ -32,10 +32,18 @@ pub(crate) fn on_commit_mark(cluster: &Cluster, exchange: &Exchange, lease: Leas
 }
 
 /// A server whose only replica is older than the version asked for serves nothing (S14).
-pub(crate) fn on_read(cluster: &Cluster, exchange: &Exchange, &Read { disk, handle, version, .. }: &Read) {
+pub(crate) fn on_read(
+    cluster: &Cluster,
+    exchange: &Exchange,
+    &Read { disk, handle, version, position, .. }: &Read,
+) {
     let server = cluster.node(&exchange.callee).expect("a read goes to a server");
     if server.with_replica(handle, version, |_| ()).is_some() {
         return;
+    }
+    if server.stored_pieces().iter().any(|piece| (piece.name.handle, piece.name.version) == (handle, version))
+    {
+        return on_coded_read(cluster, exchange, handle, position);
     }
     // A fault can come between a reply and this check. If it has wiped the disk that was read, what is left on the
     // server's other disks says nothing of what was served.
@@ -48,6 +56,24 @@ pub(crate) fn on_read(cluster: &Cluster, exchange: &Exchange, &Read { disk, hand
         newest.is_none_or(|newest| newest >= version),
         "{} served version {version} of chunk {handle} from a replica at {newest:?}",
         server.name(),
+    );
+}
+
+/// What is read from pieces is exactly what was acknowledged. Only a replica, which may have been discarded a moment ago,
+/// ever gives damaged bytes.
+fn on_coded_read(cluster: &Cluster, exchange: &Exchange, handle: Handle, position: u32) {
+    let wire_state = cluster.wire_state.borrow();
+    let acknowledged =
+        wire_state.chunks.get(&handle).and_then(|it| it.acknowledged().get(position as usize..));
+    let is_same = acknowledged.unwrap_or_default().iter().zip(&exchange.reply.payload).all(|(a, b)| a == b);
+    require!(
+        is_same
+            || cluster
+                .loss_budget
+                .borrow()
+                .has_lost(&cluster.node(&exchange.callee).expect("it is a server").addr, handle),
+        "{} gave other bytes than were acknowledged at position {position} of coded chunk {handle}",
+        exchange.callee
     );
 }
 

@@ -3,10 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use protocol::coding::PIECES;
 use protocol::frame::{self, Kind};
 use protocol::{Chunk, ChunkDigest, FileId, Handle, Holder, LeaseId, Offset};
 
-use super::{Contents, frames};
+use super::{Contents, frames, saved_as_pieces};
 use crate::durable_state::with_replica_on;
 use crate::history::RecordId;
 use crate::{Cluster, StoredReplica};
@@ -42,9 +43,14 @@ pub(crate) fn copies_are_kept(cluster: &Cluster, handles: impl Iterator<Item = H
     }
     for (handle, holders) in holders {
         let lost = cluster.loss_budget.borrow().of(handle);
+        if holders.len() + lost >= 3 {
+            continue;
+        }
+        let pieces =
+            saved_as_pieces::count_durable(cluster, handle, wire_state.chunks[&handle].acknowledged());
         require!(
-            holders.len() + lost >= 3,
-            "the {} acknowledged bytes of chunk {handle} are durable only on {holders:?}, and at most {lost} copies were lost",
+            pieces + cluster.loss_budget.borrow().of_pieces(handle) >= PIECES,
+            "the {} acknowledged bytes of chunk {handle} are durable only on {holders:?} and in {pieces} pieces, and at most {lost} copies were lost",
             wire_state.chunks[&handle].acknowledged_bytes,
         );
     }
@@ -83,6 +89,9 @@ pub(crate) fn read_from_disks(cluster: &Cluster, chunks: &[Chunk]) -> Result<Con
 }
 
 fn read_replicas(cluster: &Cluster, chunk: &Chunk) -> Result<Vec<u8>, String> {
+    if let Some(coding) = &*chunk.coding {
+        return saved_as_pieces::read_pieces(cluster, chunk, coding);
+    }
     let destroyed = &cluster.loss_budget.borrow().destroyed;
     let servers = chunk.holders.iter().map(|holder| &holder.addr).filter(|addr| !destroyed.contains(addr));
     let servers: BTreeSet<_> = servers.collect();

@@ -1,30 +1,32 @@
+mod chunk;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
 use client::{ChunkState, Client, Location};
-use futures::future::join_all;
 use futures::{StreamExt, stream};
-use protocol::messages::data::{CHECK_QUEUE_TIMEOUT, Check, Checked};
+use protocol::coding::piece_bytes;
 use protocol::messages::namespace::ListFiles;
-use protocol::{Addr, ChunkIndex, ChunkSize, FileId, FilePath, Handle, Holder, LeaseId};
+use protocol::messages::snapshots::SnapshotInfo;
+use protocol::{Addr, ChunkIndex, ChunkSize, FileId, FilePath, Handle, LeaseId};
 use serde::Serialize;
 use serde_json::json;
 
+use self::chunk::{Fault, check_chunk};
 use crate::Global;
 use crate::exit::Exit;
 use crate::output::{self, show};
 use crate::progress::Progress;
 use crate::units::{self, show_bytes, show_count};
 
-const CHECK_TIMEOUT: Duration = Duration::from_secs(20);
-const BUSY_DISK_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a hand-over or a failover may take before it is a problem, as in `status`.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
 const SEAL_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Read every replica from its disk, and compare them with each other and with the coordinator
+/// Read every replica and piece from its disk, and compare them with each other and with the coordinator
 ///
+/// It decodes coded chunks, unpacks every pack, and includes the chunks that only snapshots have.
 /// Exits 0 if all is well, and 3 if not. The cluster repairs any damage that this finds.
 #[derive(clap::Args)]
 pub struct Fsck {
@@ -41,6 +43,7 @@ struct Report {
     files: u64,
     chunks: u64,
     replicas: u64,
+    pieces: u64,
     bytes: u64,
     problems: Vec<Problem>,
 }
@@ -48,13 +51,13 @@ struct Report {
 #[derive(Serialize)]
 struct Problem {
     path: FilePath,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    snapshot: Option<String>,
     index: ChunkIndex,
     server: Option<Addr>,
     problem: String,
 }
 
-/// The server at fault, if it is any one, and what is wrong.
-type Fault = (Option<Addr>, String);
 type CheckedChunk = (Location, Vec<Fault>);
 
 impl Fsck {
@@ -66,10 +69,14 @@ impl Fsck {
             report: Report::default(),
             progress: Progress::new(),
             seal_timeout: SEAL_TIMEOUT,
+            starts: BTreeMap::new(),
+            held_chunks: BTreeSet::new(),
         };
-        for file in files_at(&client, &self.path).await? {
+        let (files, chunk_size) = files_at(&client, &self.path).await?;
+        for file in files {
             checker.check_file(&file).await?;
         }
+        checker.check_snapshots(&self.path, chunk_size).await?;
         let Checker { report, progress, .. } = checker;
         drop(progress);
         let printed = report.print(global.json);
@@ -85,28 +92,46 @@ struct FoundFile {
     id: FileId,
     /// Where it was when it was listed.
     path: FilePath,
+    snapshot: Option<String>,
     chunk_size: ChunkSize,
     /// A chunk whose seal has lost records, and a server that has come back with them.
     short_seal: Option<(ChunkIndex, Addr)>,
 }
 
-/// The files at or beneath `top`, in order of path.
-async fn files_at(client: &Client, top: &FilePath) -> Result<Vec<FoundFile>> {
+/// The files at or beneath `top`, in order of path, and the cluster's chunk size.
+async fn files_at(client: &Client, top: &FilePath) -> Result<(Vec<FoundFile>, ChunkSize)> {
     let node = client.stat(top.as_str()).await?.id;
-    let (mut files, mut next) = (Vec::new(), Some(FileId(0)));
-    while let Some(from) = next {
+    let (mut files, mut from) = (Vec::new(), FileId(0));
+    loop {
         let mut page = client.call(&ListFiles { path: top.clone(), node, from }).await?;
         let chunk_size = page.chunk_size;
         files.extend(page.files.into_iter().map(|(id, path)| FoundFile {
             id,
             path,
+            snapshot: None,
             chunk_size,
             short_seal: page.short_seals.remove(&id),
         }));
-        next = page.next;
+        let Some(next) = page.next else {
+            files.sort_by(|a, b| a.path.names().cmp(b.path.names()));
+            return Ok((files, chunk_size));
+        };
+        from = next;
     }
-    files.sort_by(|a, b| a.path.names().cmp(b.path.names()));
-    Ok(files)
+}
+
+/// Every snapshot that the caller may see, which for a token may be only those at or beneath `top`.
+async fn visible_snapshots(client: &Client, top: &FilePath) -> Result<Vec<SnapshotInfo>, client::Error> {
+    match client.list_snapshots("/").await {
+        Err(client::Error::Forbidden(_)) => client.list_snapshots(top.as_str()).await,
+        // A cluster whose upgrade isn't finalized has none.
+        Err(client::Error::Invalid(_)) => Ok(Vec::new()),
+        snapshots => snapshots,
+    }
+}
+
+fn is_within(path: &FilePath, top: &FilePath) -> bool {
+    path.names().take(top.names().count()).eq(top.names())
 }
 
 struct Checker<'a> {
@@ -116,20 +141,55 @@ struct Checker<'a> {
     progress: Progress,
     /// It is zero once a lease has outlasted it, so that an outage doesn't cost that long for every file.
     seal_timeout: Duration,
+    /// The first chunk of each file that has been checked.
+    starts: BTreeMap<FileId, ChunkIndex>,
+    /// The chunks that have been checked for some snapshot.
+    held_chunks: BTreeSet<Handle>,
 }
 
 impl Checker<'_> {
+    /// Checks the chunks that snapshots keep of the files at or beneath `top`, and that those files no longer have.
+    async fn check_snapshots(&mut self, top: &FilePath, chunk_size: ChunkSize) -> Result<()> {
+        for SnapshotInfo { path, name, .. } in visible_snapshots(self.client, top).await? {
+            let shared = if is_within(&path, top) { &path } else { top };
+            if !is_within(shared, &path) {
+                continue;
+            }
+            let files = match self.client.list_snapshot_files(path.as_str(), &name).await {
+                // It has been removed meanwhile.
+                Err(client::Error::Invalid(_)) => continue,
+                files => files?,
+            };
+            for (path, entry) in files.into_iter().filter(|(path, _)| is_within(path, shared)) {
+                let snapshot = Some(name.clone());
+                self.check_file(&FoundFile { id: entry.id, path, snapshot, chunk_size, short_seal: None })
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
     /// A file that is removed meanwhile is left out of the report.
     async fn check_file(&mut self, file: &FoundFile) -> Result<()> {
-        let Some(listed) = self.locate(file).await? else { return Ok(()) };
+        let Some(mut listed) = self.locate(file).await? else { return Ok(()) };
+        if file.snapshot.is_some() {
+            listed.retain(|&Location { handle, .. }| {
+                let is_in_file =
+                    self.starts.get(&handle.lease.file).is_some_and(|start| handle.index >= *start);
+                !is_in_file && self.held_chunks.insert(handle)
+            });
+        } else {
+            self.starts.extend(listed.first().map(|first| (file.id, first.index())));
+        }
         let mut checked = self.check_chunks(file, listed).await;
         if checked.iter().any(|(_, faults)| !faults.is_empty()) {
             let Some(rechecked) = self.check_again(file, checked).await? else { return Ok(()) };
             checked = rechecked;
         }
-        self.report.files += 1;
+        self.report.files += u64::from(file.snapshot.is_none());
         self.report.problems.extend(file.short_seal.clone().map(|(index, server)| Problem {
             path: file.path.clone(),
+            snapshot: file.snapshot.clone(),
             index,
             server: Some(server),
             problem:
@@ -137,10 +197,14 @@ impl Checker<'_> {
         }));
         for (chunk, faults) in checked {
             self.report.chunks += 1;
-            self.report.replicas += chunk.holders.len() as u64;
-            self.report.bytes += chunk.holders.len() as u64 * u64::from(chunk.length);
+            let (replicas, pieces) = (chunk.replicas().len() as u64, chunk.piece_holders().len() as u64);
+            self.report.replicas += replicas;
+            self.report.pieces += pieces;
+            self.report.bytes +=
+                replicas * u64::from(chunk.length) + pieces * u64::from(piece_bytes(chunk.length));
             let problem = |(server, problem)| Problem {
                 path: file.path.clone(),
+                snapshot: file.snapshot.clone(),
                 index: chunk.index(),
                 server,
                 problem,
@@ -164,7 +228,7 @@ impl Checker<'_> {
     async fn check_chunks(&mut self, file: &FoundFile, chunks: Vec<Location>) -> Vec<CheckedChunk> {
         let (client, count) = (self.client, chunks.len());
         let checks = chunks.into_iter().map(|chunk| async move {
-            let faults = check_chunk(client, &chunk).await;
+            let faults = check_chunk(client, &chunk, file.snapshot.is_some()).await;
             (chunk, faults)
         });
         let (mut checks, mut checked) = (stream::iter(checks).buffered(self.jobs), Vec::new());
@@ -261,61 +325,12 @@ fn is_same(before: &Location, now: &Location) -> bool {
         && now.holders.iter().all(|holder| before.holders.contains(holder))
 }
 
-/// Asks again while the disk is busy with other checks, which may be this command's own.
-async fn check_replica(client: &Client, holder: &Holder, handle: Handle) -> Result<Checked, client::Error> {
-    let deadline = runtime::now() + BUSY_DISK_TIMEOUT;
-    loop {
-        let began = runtime::now();
-        match client.call_server(&holder.addr, &Check { disk: holder.disk, handle }, CHECK_TIMEOUT).await {
-            Err(client::Error::Unavailable(_))
-                if began.elapsed() >= CHECK_QUEUE_TIMEOUT && began < deadline => {}
-            checked => return checked,
-        }
-    }
-}
-
-async fn check_chunk(client: &Client, chunk: &Location) -> Vec<Fault> {
-    if let Some(error) = &chunk.length_error {
-        let problem = format!("it wasn't read, since its primary didn't say how much is committed: {error}");
-        return vec![(chunk.primary().cloned(), problem)];
-    }
-    let checks = chunk.holders.iter().map(|holder| check_replica(client, holder, chunk.handle));
-    let replicas = join_all(checks).await;
-    let fault = |replica: &Result<Checked, client::Error>| match replica {
-        Ok(replica) => replica_fault(chunk, replica),
-        Err(error) => Some(error.to_string()),
-    };
-    let each = chunk.holders.iter().zip(&replicas);
-    let mut faults: Vec<Fault> =
-        each.filter_map(|(holder, it)| Some((Some(holder.addr.clone()), fault(it)?))).collect();
-    let verified: Vec<_> = replicas.iter().flatten().map(|replica| replica.verified).collect();
-    if faults.is_empty() && verified.iter().any(|a| verified.iter().any(|b| a.length == b.length && a != b)) {
-        faults.push((None, "its replicas have different bytes".to_owned()));
-    }
-    if chunk.state == ChunkState::Unsealed {
-        faults.push((None, "its lease has failed, and can't be sealed yet; see `tallyfs status`".to_owned()));
-    } else if chunk.holders.len() < 3 {
-        faults.push((None, format!("it has {} of its three replicas", chunk.holders.len())));
-    }
-    faults
-}
-
-fn replica_fault(chunk: &Location, Checked { version, verified }: &Checked) -> Option<String> {
-    if *version != chunk.version {
-        Some(format!("the replica is at version {version}, and the chunk at {}", chunk.version))
-    } else if verified.length < chunk.length {
-        Some(format!("the replica is damaged: {} of its {} bytes verify", verified.length, chunk.length))
-    } else if matches!(chunk.state, ChunkState::Recorded { digest, .. } if digest != *verified) {
-        Some("the replica verifies, but isn't what the coordinator recorded".to_owned())
-    } else {
-        None
-    }
-}
-
 impl Report {
     fn digest(&self) -> String {
         let [files, chunks, replicas] = [self.files, self.chunks, self.replicas].map(show_count);
-        format!("{files} files, {chunks} chunks, {replicas} replicas, {}", show_bytes(self.bytes))
+        let pieces =
+            if self.pieces > 0 { format!("{} pieces, ", show_count(self.pieces)) } else { String::new() };
+        format!("{files} files, {chunks} chunks, {replicas} replicas, {pieces}{}", show_bytes(self.bytes))
     }
 
     fn print(&self, as_json: bool) -> Result<()> {
@@ -329,7 +344,8 @@ impl Report {
         }
         let rows = self.problems.iter().map(|it| {
             let server = it.server.as_ref().map_or("-".to_owned(), Addr::to_string);
-            [it.path.to_string(), it.index.to_string(), server, it.problem.clone()]
+            let snapshot = it.snapshot.as_ref().map(|name| format!(" (snapshot {name})")).unwrap_or_default();
+            [format!("{}{snapshot}", it.path), it.index.to_string(), server, it.problem.clone()]
         });
         output::listing(["FILE", "CHUNK", "SERVER", "PROBLEM"], rows)?;
         show!("{} problems in {}", show_count(self.problems.len() as u64), self.digest())
@@ -352,6 +368,7 @@ mod tests {
             length: 1,
             length_error: None,
             holders: Vec::new(),
+            pieces: None,
             state,
         };
         let open = chunk(1, ChunkState::Open { primary: "server:1".into() });
