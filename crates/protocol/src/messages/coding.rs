@@ -12,7 +12,7 @@ use crate::level::Added;
 use crate::{DiskId, FilePath, Handle, Holder, LogPosition, Rights};
 
 requests! {
-    340: CheckPieces => CheckedPieces, |it| File(Rights::READ, it.handle.lease.file), waits CHECK_QUEUE_TIMEOUT, reads 0;
+    320: CheckPieces => CheckedPieces, |it| File(Rights::READ, it.handle.lease.file), waits CHECK_QUEUE_TIMEOUT, reads 0;
     420: FetchPiece => (), |_| Chunkserver, reads 1 << 20;
     421: FetchFooter => Footer, |_| Chunkserver, reads 0;
     530: LocatePieces => Option<LocatedPieces>, |_| Chunkserver, reads 0;

@@ -21,7 +21,7 @@
 //! | [`housekeeping`] | operator | coordinator | 720… |
 //! | [`topics`] | gateway | coordinator | 340… |
 //! | [`width`] | operator | coordinator | 740… |
-//! | [`coding`] | several | chunkserver, coordinator | 340, 420…, 530, 670…, 745… |
+//! | [`coding`] | several | chunkserver, coordinator | 320, 420…, 530, 670…, 745… |
 //! | [`changes`] | operator | coordinator | 750 |
 //! | [`tokens`] | operator, client | coordinator | 760… |
 //! | [`quotas`] | operator | coordinator | 780… |
