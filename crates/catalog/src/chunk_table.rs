@@ -360,3 +360,23 @@ fn slot_of(index: ChunkIndex) -> u8 {
 fn page_of(file: FileId, index: ChunkIndex) -> PageId {
     (file, index.0 / PAGE_INDICES)
 }
+
+#[test]
+fn a_coded_chunk_takes_under_90_bytes() {
+    const ROWS: u32 = 1000;
+    /// A page's counts of references, and its entry in a map whose nodes are half empty.
+    const PAGE_OVERHEAD_BYTES: usize = 16 + 2 * size_of::<(PageId, Arc<Page>)>();
+    let (mut table, lease) = (ChunkTable::default(), LeaseId { file: FileId(1), version: Version(1) });
+    for handle in (0..ROWS).map(|index| lease.handle(ChunkIndex(index))) {
+        table.put(
+            lease.file,
+            Row::new(handle, lease.version, Default::default(), Default::default(), Uptime::ZERO),
+        );
+        table.set_pieces(lease.file, handle.index, Some(Pieces::default()));
+    }
+    let bytes_of = |page: &Arc<Page>| {
+        let lists = page.rows.capacity() * size_of::<Row>() + page.coded.capacity() * size_of::<CodedRow>();
+        lists + size_of::<Page>() + PAGE_OVERHEAD_BYTES
+    };
+    assert!(table.pages.values().map(bytes_of).sum::<usize>() < 90 * ROWS as usize);
+}

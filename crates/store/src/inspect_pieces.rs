@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use protocol::coding::{self, BadPiece, Cells, Footer, PieceChecksum, PieceName, StripeWalker};
+use protocol::coding::{self, BadPiece, Cells, Footer, PieceChecksum, PieceName};
+use protocol::{ChunkDigest, frame};
 use runtime::disk::{self, File, Mode};
 
 use crate::layout::INCOMING;
@@ -77,35 +78,31 @@ pub async fn join_pieces(paths: &[PathBuf], dir: &Path) -> Result<PathBuf, Inspe
     if pieces.iter().any(|piece| piece.name != chunk.piece(piece.name.number)) {
         return Err(cant_join("they aren't all of one chunk"));
     }
-    let (mut walker, mut joined) = (StripeWalker::new(chunk), Vec::new());
-    for stripe in chunk.layout().stripes() {
-        let mut data: [Vec<u8>; coding::DATA_PIECES] = Default::default();
-        for block in chunk.layout().each_block(stripe.in_piece.clone()) {
-            let mut cells = Cells::default();
-            for piece in &pieces {
-                let cell = &mut cells[piece.name.number.index()];
-                *cell = cell.take().or(piece.blocks(block.clone()).await.ok());
-            }
-            let too_few =
-                || cant_join(&format!("fewer than six have a sound block at position {}", block.start));
-            let decoded = coding::decode(&cells).ok_or_else(too_few)?;
-            data.iter_mut().zip(decoded).for_each(|(cell, block)| cell.extend_from_slice(&block));
+    let (layout, mut data) = (chunk.layout(), <[Vec<u8>; coding::DATA_PIECES]>::default());
+    for block in layout.each_block(0..layout.piece_bytes()) {
+        let mut cells = Cells::default();
+        for piece in &pieces {
+            let cell = &mut cells[piece.name.number.index()];
+            *cell = cell.take().or(piece.blocks(block.clone()).await.ok());
         }
-        let data = data.map(Bytes::from);
-        walker.feed(&stripe, &data, |_, _, _| ()).map_err(|error| cant_join(&error.to_string()))?;
-        joined.push(Bytes::from(data.concat()).slice(..stripe.in_chunk.len()));
+        let too_few = || cant_join(&format!("fewer than six have a sound block at position {}", block.start));
+        let decoded = coding::decode(&cells).ok_or_else(too_few)?;
+        data.iter_mut().zip(decoded).for_each(|(piece, block)| piece.extend_from_slice(&block));
     }
-    walker.finish().map_err(|error| cant_join(&error.to_string()))?;
-    write_replica(dir, ReplicaName { handle: chunk.handle, version: chunk.version, is_whole: true }, joined)
-        .await
+    let (joined, mut digest) = (layout.join(&data), ChunkDigest::default());
+    if frame::verify_all(&joined, chunk.handle, &mut digest).is_err() || digest != chunk.digest {
+        return Err(cant_join("they don't decode to the chunk that their footers describe"));
+    }
+    let name = ReplicaName { handle: chunk.handle, version: chunk.version, is_whole: true };
+    write_replica(dir, name, joined.into()).await
 }
 
-async fn write_replica(dir: &Path, name: ReplicaName, bytes: Vec<Bytes>) -> Result<PathBuf, InspectError> {
+async fn write_replica(dir: &Path, name: ReplicaName, bytes: Bytes) -> Result<PathBuf, InspectError> {
     let draft = dir.join(format!("{INCOMING}{name}-{:016x}", runtime::random()));
     let path = dir.join(name.to_string());
     let writing = async {
         let file = disk::open(&draft, Mode::Create).await?;
-        file.write_at(0, bytes).await?;
+        file.write_at(0, vec![bytes]).await?;
         file.sync().await?;
         disk::rename(&draft, &path).await?;
         disk::sync_dir(dir).await

@@ -27,6 +27,7 @@ fn replica(server: usize, lease: u32, frames: &[(u32, u64)]) -> Replica {
         rack: format!("rack{server}"),
         handle: LeaseId { file: FILE, version: Version(lease) }.handle(ChunkIndex(0)),
         current: true,
+        is_piece: false,
         tampered: false,
         state: ServerState::Here,
         frames: frames.iter().map(frame).collect(),

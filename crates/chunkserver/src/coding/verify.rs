@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::coding::{self, BadChunk, Cells, DATA_PIECES, PieceNumber, Stripe, StripeWalker};
+use protocol::coding::{self, BadChunk, Cells, PieceNumber, Stripe, StripeWalker};
 use protocol::messages::coding::CheckedPieces;
 use protocol::pack::unpack;
 
@@ -58,17 +58,9 @@ struct Found {
 }
 
 impl Checker {
-    /// Decodes from the last six cells, so that every parity piece is used, and compares the others with the result.
     fn check(mut self, stripe: &Stripe, cells: &Cells) -> Self {
-        let mut last_six = cells.clone();
-        last_six
-            .iter_mut()
-            .rev()
-            .filter(|cell| cell.is_some())
-            .skip(DATA_PIECES)
-            .for_each(|cell| *cell = None);
         self.walker = self.walker.and_then(|mut walker| {
-            let data = coding::decode(&last_six).ok_or(BadChunk)?;
+            let (data, mismatched) = coding::decode_from_parity(cells).ok_or(BadChunk)?;
             walker.feed(stripe, &data, |position, header, payload| {
                 if self.unpacks
                     && header.pack.is_some_and(|pack| unpack(pack, payload.to_vec().into()).is_err())
@@ -76,10 +68,7 @@ impl Checker {
                     self.found.undecodable_pack.get_or_insert(position);
                 }
             })?;
-            let differs = |number: &PieceNumber| {
-                cells[number.index()].as_ref().is_some_and(|it| *it != data[number.index()])
-            };
-            self.found.mismatched.extend(PieceNumber::data().filter(differs));
+            self.found.mismatched.extend(mismatched);
             Ok(walker)
         });
         self

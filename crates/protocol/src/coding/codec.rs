@@ -53,6 +53,17 @@ pub fn decode(cells: &Cells) -> Option<[Bytes; DATA_PIECES]> {
     Some(decoded)
 }
 
+/// Like [`decode`], but it uses every parity cell, and so tests them. It also names the data cells that were left over, and
+/// that aren't what the others decode to.
+pub fn decode_from_parity(cells: &Cells) -> Option<([Bytes; DATA_PIECES], Vec<PieceNumber>)> {
+    let mut last_six = cells.clone();
+    last_six.iter_mut().rev().filter(|cell| cell.is_some()).skip(DATA_PIECES).for_each(|cell| *cell = None);
+    let data = decode(&last_six)?;
+    let differs = |it: &PieceNumber| cells[it.index()].as_ref().is_some_and(|cell| *cell != data[it.index()]);
+    let mismatched = PieceNumber::data().filter(differs).collect();
+    Some((data, mismatched))
+}
+
 fn present(cells: &[Option<Bytes>]) -> impl Iterator<Item = (usize, &Bytes)> {
     cells.iter().enumerate().filter_map(|(nth, cell)| Some((nth, cell.as_ref()?)))
 }

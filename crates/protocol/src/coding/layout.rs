@@ -86,6 +86,14 @@ impl Layout {
         })
     }
 
+    /// The chunk's bytes, from its six whole data pieces.
+    pub fn join(self, data: &[impl AsRef<[u8]>; DATA_PIECES]) -> Vec<u8> {
+        let bytes_of = |Slice { number, in_piece }| {
+            &data[number.index()].as_ref()[in_piece.start as usize..in_piece.end as usize]
+        };
+        Vec::from_iter(self.slices(0..self.chunk_length).map(bytes_of)).concat()
+    }
+
     fn stripe_bytes(self) -> u32 {
         self.cell_bytes * CELLS_PER_STRIPE
     }

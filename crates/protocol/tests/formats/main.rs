@@ -7,6 +7,7 @@ mod frames;
 mod levels;
 mod packs;
 mod paths;
+mod pieces;
 mod wire;
 
 fn hex(text: &str) -> Vec<u8> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use checker::Ack;
 use load::Label;
+use protocol::coding::PIECES;
 use protocol::{ChunkIndex, ChunkSize, FileId, Handle};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,8 @@ pub struct Replica {
     pub handle: Handle,
     /// It is at its chunk's version, and readers are sent to it.
     pub current: bool,
+    /// It is a sound piece of a coded chunk, and its frames are those that the chunk's sound pieces decode to.
+    pub is_piece: bool,
     /// A fault changed its bytes, so they may be missing, but never those of another record.
     pub tampered: bool,
     pub state: ServerState,
@@ -74,7 +77,8 @@ pub fn check(scan: &ReplicaScan, appends: &AppendTable, violations: &mut Violati
             let whole = chunk.whole_replicas(violations);
             let servers = whole.iter().map(|replica| &replica.server).collect::<BTreeSet<_>>();
             let racks = whole.iter().map(|replica| &replica.rack).collect::<BTreeSet<_>>();
-            if servers.len() < 3 || racks.len() < scan.racks {
+            let needed = if whole.iter().any(|replica| replica.is_piece) { PIECES } else { 3 };
+            if servers.len() < needed || racks.len() < scan.racks {
                 let what = format_args!("{} is whole only on {servers:?}, in {racks:?}", chunk.name);
                 violations.add(Breach::TooFewReplicas, what);
             } else if scan.lacking_in_time.contains(&(file.id(), index)) {

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use load::{
     Arrivals, Attempt, Label, Observer, Outcome, Pace, Payloads, Producer, Record, Retry, Route, Zipf,
 };
+use protocol::messages::coding::{CodingRule, SetCoding};
 
 use super::shared_state::LatestAck;
 use super::worker::WorkerContext;
@@ -220,6 +221,11 @@ pub async fn preload(
     recorder: &Recorder,
 ) -> Result<()> {
     width_limits::set_initial(names, client).await?;
+    for (names, after_s) in names.iter().filter_map(|it| Some((it, it.set.code_after_s?))) {
+        let rule = Some(CodingRule::After(std::time::Duration::from_secs_f64(after_s)));
+        client.open(&names.path(0, 0), true).await?;
+        client.change(&SetCoding { added: Default::default(), path: names.dir.parse()?, rule }).await?;
+    }
     let files = names.iter().flat_map(|names| {
         let (records, count) =
             ((names.set.preload_mb * MB / PRELOAD_RECORD_BYTES as f64).ceil() as usize, names.set.count);

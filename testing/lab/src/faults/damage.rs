@@ -11,6 +11,7 @@ use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::disks::files_under;
+use crate::observe::piece_files;
 use crate::observe::replica_files::{self, ReplicaFile};
 use crate::rig::shim::SECTOR_BYTES;
 use crate::rig::{Node, NodeId};
@@ -18,6 +19,7 @@ use crate::rig::{Node, NodeId};
 #[derive(Default)]
 pub struct Damage {
     flips: Vec<Flip>,
+    piece_flips: Vec<Flip>,
     sectors: Vec<BadSector>,
 }
 
@@ -57,6 +59,11 @@ pub struct DamageRequest<'a> {
 impl Damage {
     /// Whether a server's replica of a chunk, whose file is at `path`, has a flipped bit or a bad sector.
     pub fn is_in(&self, id: NodeId, node: &Node, chunk: &Chunk, path: &Path, is_whole: bool) -> bool {
+        if store::piece_at(path).is_some() {
+            let is_there =
+                |it: &Flip| it.place.path == path && byte_at(path, it.place.offset) == Some(it.byte);
+            return self.piece_flips.iter().any(is_there);
+        }
         let is_ours = |it: &Place| it.handle == chunk.handle && it.position < chunk.digest.length.into();
         let is_in_log = |it: &Place| !is_whole && it.path.starts_with(node.dir.join(store::LOG));
         let is_flipped = |Flip { place, byte, .. }: &Flip| {
@@ -92,9 +99,27 @@ impl Damage {
         let flips = replicas.iter().filter_map(|replica| flip_bit(request.id, replica, &mut request.rng));
         let before = self.flips.len();
         self.flips.extend(flips.take(request.chunks));
-        let made = self.flips.len() - before;
+        let made = self.flips.len() - before + self.flip_bits_in_pieces(&mut request);
         eprintln!("           flipped a bit in {made} chunks on {}", request.node.name);
         made
+    }
+
+    /// No chunk is hit in a second piece, which leaves room for the loss of two servers.
+    fn flip_bits_in_pieces(&mut self, request: &mut DamageRequest) -> usize {
+        let mut pieces = piece_files::list(&request.node.dir);
+        pieces.shuffle(&mut request.rng);
+        pieces.retain(|(name, _)| self.piece_flips.iter().all(|flip| flip.place.handle != name.handle));
+        let flips = pieces.into_iter().filter_map(|(name, path)| {
+            let offset = request.rng.random_range(0..name.footer_range().start);
+            flip_bit_at(
+                request.id,
+                Place { handle: name.handle, position: offset, path, offset },
+                &mut request.rng,
+            )
+        });
+        let before = self.piece_flips.len();
+        self.piece_flips.extend(flips.take(request.chunks));
+        self.piece_flips.len() - before
     }
 
     /// Makes a sector unreadable in some files, and gives how many. Open replicas go first, and among them those of the
@@ -148,6 +173,10 @@ fn byte_at(path: &Path, offset: u64) -> Option<u8> {
 fn flip_bit(node: NodeId, replica: &ReplicaFile, rng: &mut load::Rng) -> Option<Flip> {
     let payload = replica.random_payload(rng)?;
     let place = Place::of(replica, rng.random_range(payload))?;
+    flip_bit_at(node, place, rng)
+}
+
+fn flip_bit_at(node: NodeId, place: Place, rng: &mut load::Rng) -> Option<Flip> {
     let byte = byte_at(&place.path, place.offset)? ^ (1 << rng.random_range(0..8));
     let file = replica_files::open(&place.path)?;
     file.write_all_at(&[byte], place.offset).and_then(|()| file.sync_data()).ok()?;

@@ -13,12 +13,12 @@ use parking_lot::Mutex;
 use protocol::messages::admin::Status;
 use protocol::messages::data::{MAX_READ_BYTES, Read};
 use protocol::messages::housekeeping::ListServers;
-use protocol::{ChunkIndex, FileId, Handle, Holder, Version};
+use protocol::{Chunk, ChunkIndex, FileId, Handle, Holder, Version};
 use rayon::prelude::*;
 use runtime::Instant;
 use tokio::task::JoinSet;
 
-use super::{Inspector, Placement, replica_files};
+use super::{Inspector, Placement, piece_files, replica_files};
 use crate::check::{Replica, ReplicaScan, ServerState};
 use crate::clients::{self, FileNames};
 use crate::faults::FaultInjector;
@@ -111,12 +111,32 @@ pub async fn from_disks(
             rack: node.rack.clone().unwrap_or_default(),
             handle: file.handle,
             current: in_place && placement.is_current(addr, file.handle, file.version),
+            is_piece: false,
             tampered: injector.was_tampered_with(server),
             state: states[&server],
             frames: replica_files::intact_frames(&bytes, file.handle, payloads),
         }
     };
-    by_chunk(ours.into_par_iter().map(examine).collect())
+    let examine_pieces = |chunk: &Chunk| {
+        let (servers, bytes) = piece_files::decode(rig, chunk);
+        let frames = replica_files::intact_frames(&bytes, chunk.handle, payloads);
+        Vec::from_iter(servers.into_iter().map(|server| Replica {
+            server: rig.nodes[server].name.clone(),
+            rack: rig.nodes[server].rack.clone().unwrap_or_default(),
+            handle: chunk.handle,
+            current: true,
+            is_piece: true,
+            tampered: false,
+            state: states[&server],
+            frames: frames.clone(),
+        }))
+    };
+    let coded = Vec::from_iter(
+        placements.values().flat_map(|it| it.chunks.values()).filter(|it| it.coding.is_some()),
+    );
+    by_chunk(
+        ours.into_par_iter().map(examine).chain(coded.into_par_iter().flat_map(examine_pieces)).collect(),
+    )
 }
 
 fn by_chunk(replicas: Vec<Replica>) -> Replicas {
@@ -153,6 +173,7 @@ pub async fn from_servers(
             rack: racks.get(&holder.addr).cloned().unwrap_or_default(),
             handle,
             current: true,
+            is_piece: false,
             tampered: false,
             state: ServerState::Here,
             frames: replica_files::intact_frames(&bytes, handle, payloads),

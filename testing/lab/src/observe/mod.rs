@@ -2,6 +2,7 @@
 
 pub mod evidence;
 mod inspector;
+pub mod piece_files;
 mod repair_traffic;
 pub mod replica_files;
 mod replication;

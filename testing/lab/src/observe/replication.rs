@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
+use protocol::coding::PIECES;
 use protocol::{Chunk, ChunkIndex, FileId, Handle};
 use store::ReplicaName;
 
-use super::{Inspector, Placement, Placements, replica_files};
+use super::{Inspector, Placement, Placements, piece_files, replica_files};
 use crate::check::ServerState;
 use crate::clients::FileNames;
 use crate::faults::FaultInjector;
@@ -52,7 +53,19 @@ impl ReplicationCheck<'_> {
         if !lacking.is_empty()
             && let Ok(later) = self.placements().await
         {
+            // Likewise, a chunk that was coded in between has had its replicas taken away.
+            let is_coded = |placements: &Placements, (file, index): &(FileId, ChunkIndex)| {
+                placements.get(file).and_then(|it| it.chunks.get(index)).is_some_and(|it| it.coding.is_some())
+            };
+            let is_newly_coded = |chunk: &_| !is_coded(&placements, chunk) && is_coded(&later, chunk);
+            if lacking.iter().any(is_newly_coded) {
+                let still_lacking = self.count(&later, counts, |_| false, None);
+                lacking.retain(|chunk| !is_newly_coded(chunk) || still_lacking.contains(chunk));
+            }
             lacking.retain(|chunk| {
+                if is_coded(&placements, chunk) || is_coded(&later, chunk) {
+                    return true;
+                }
                 let [before, after] = [&placements, &later].map(|it| self.listed(it, *chunk, counts));
                 !found.get(chunk).is_some_and(|found| has_moved(&before, found, &after))
             });
@@ -105,7 +118,8 @@ impl ReplicationCheck<'_> {
                     self.holds(*server, lengths.as_ref(), chunk).then_some(*server)
                 };
                 let servers = chunk.holders.iter().filter_map(|holder| by_addr.get(&Some(&holder.addr)));
-                if servers.filter_map(holding).collect::<BTreeSet<_>>().len() < 3 {
+                let needed = if chunk.coding.is_some() { PIECES } else { 3 };
+                if servers.filter_map(holding).collect::<BTreeSet<_>>().len() < needed {
                     lacking.insert((file, index));
                     if let Some(found) = &mut found {
                         found.insert((file, index), by_addr.values().filter_map(holding).collect());
@@ -125,6 +139,13 @@ impl ReplicationCheck<'_> {
         chunk: &Chunk,
     ) -> bool {
         let (dir, &Chunk { handle, version, .. }) = (&self.rig.nodes[server].dir, chunk);
+        if chunk.coding.is_some() {
+            let listed =
+                self.rig.nodes[server].addr.as_ref().and_then(|addr| piece_files::listed_on(chunk, addr));
+            return listed
+                .map(|name| store::piece_path(dir, name))
+                .is_some_and(|path| path.exists() && !self.injector.is_damaged(server, chunk, &path, true));
+        }
         let read_log = || replica_files::list(dir).iter().map(|it| (it.handle, it.length)).collect();
         // In this order, since the drain may rename the file at any moment.
         [false, true].into_iter().any(|is_whole| {

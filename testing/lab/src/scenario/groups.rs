@@ -28,6 +28,7 @@ pub struct FileSet {
     /// Whether removed generations stay in the trash, and so on the disks.
     #[serde(default)]
     pub keep_trash: bool,
+    pub code_after_s: Option<f64>,
     min_width: Option<u32>,
     max_width: Option<u32>,
     /// Times at which the limits change, each with the new minimum and maximum.
@@ -57,6 +58,7 @@ impl FileSet {
             ensure!((0.0..scenario.duration_s).contains(&at_s), "`width_steps` must be within `duration_s`");
             validate_width(WidthLimits { min, max }).context("in `width_steps`")?;
         }
+        not_negative("code_after_s", self.code_after_s)?;
         not_negative("zipf_s", Some(self.zipf_s))?;
         not_negative("preload_mb", Some(self.preload_mb))?;
         positive("rotate_every_s", self.rotate_every_s)

@@ -12,6 +12,7 @@ use protocol::frame::Header;
 use protocol::messages::amendments::ListAmendments;
 use protocol::messages::batches::{BatchId, ClaimBatch, FinishBatch, FirstRecord};
 use protocol::messages::changes::{GetRevision, Once};
+use protocol::messages::coding::{self, CheckPieces, CodingRule, GetCoding};
 use protocol::messages::consumers::{
     ChangeConsumer, ClaimRange, CommitRange, ConsumerChange, ConsumerHandle, GetConsumer, ListConsumers,
     RenewClaim,
@@ -51,6 +52,7 @@ use super::attacker::{DIRECTORY, FULL_PAGE, Sender};
 const RETENTION: Option<Retention> = Some(Retention { age: Some(Duration::from_secs(3600)), bytes: None });
 
 // The floods are named for what they change, and not for the requests that carry it.
+type SetCoding = Once<coding::SetCoding>;
 type SetRetention = Once<housekeeping::SetRetention>;
 type SetWidth = Once<width::SetWidth>;
 type Trim = TrimTo;
@@ -203,6 +205,13 @@ pub fn all() -> Result<Vec<Flood>> {
             set_width(it, it.path("data"), Some(WidthLimits { min: width, max: width })).await
         };
         SetWidth "directory" => set_width(it, path(DIRECTORY), None).await;
+        GetCoding => it.call(GetCoding { added: Default::default(), path: path(DIRECTORY) }).await;
+        SetCoding => {
+            let seen = it.call(GetRevision { path: Some(it.path("data")) }).await?;
+            let change =
+                coding::SetCoding { added: Default::default(), path: it.path("data"), rule: Some(CodingRule::Off) };
+            it.call(Once { nonce: nonce(), seen, change }).await
+        };
         GetRetention => it.call(GetRetention { path: path(FULL_PAGE) }).await;
         SetRetention => {
             let (path, node) = create(it).await?;
@@ -261,6 +270,10 @@ pub fn all() -> Result<Vec<Flood>> {
         Check => {
             let (addr, check) = any_replica(it);
             it.call_server(addr, check, &[]).await
+        };
+        CheckPieces => {
+            let (addr, Check { disk, handle }) = any_replica(it);
+            it.call_server(addr, CheckPieces { added: Default::default(), disk, handle }, &[]).await
         };
         ReportDamage => {
             let (addr, Check { disk, handle }) = any_replica(it);

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use protocol::coding::{self, Cells, Footer, PIECES, PieceName};
 use protocol::{Chunk, ChunkDigest, Coding, Handle, Holder, frame};
 
@@ -28,23 +27,10 @@ impl Found {
         true
     }
 
-    /// Decodes from the last six pieces, so that the parity is put to the test too.
     fn decode(&self) -> Option<Vec<u8>> {
-        let mut last_six = self.pieces.clone();
-        last_six
-            .iter_mut()
-            .rev()
-            .filter(|it| it.is_some())
-            .skip(coding::DATA_PIECES)
-            .for_each(|it| *it = None);
-        let (name, data) = (self.name?, coding::decode(&last_six)?);
-        let agrees =
-            |(decoded, stored): (&Bytes, &Option<Bytes>)| stored.as_ref().is_none_or(|it| it == decoded);
-        require!(data.iter().zip(&self.pieces).all(agrees), "the pieces of chunk {} disagree", name.handle);
-        let slices = name.layout().slices(0..name.chunk_length);
-        let parts =
-            slices.map(|it| &data[it.number.index()][it.in_piece.start as usize..it.in_piece.end as usize]);
-        Some(Vec::from_iter(parts).concat())
+        let (name, (data, mismatched)) = (self.name?, coding::decode_from_parity(&self.pieces)?);
+        require!(mismatched.is_empty(), "the pieces of chunk {} disagree", name.handle);
+        Some(name.layout().join(&data))
     }
 }
 

@@ -8,7 +8,7 @@ use tallyfs_coordinator::lease::seal::SealDecision;
 use super::*;
 
 /// Seals a new lease with nothing in it, and gives what would reopen it with a chunk and a half.
-fn seal_from_disks(log: &mut Log, file: FileId) -> Reopen {
+pub fn seal_from_disks(log: &mut Log, file: FileId) -> Reopen {
     let lease = log.grant(file);
     let grant = log.lease(lease).unwrap().clone();
     log.end(lease).unwrap();

@@ -57,7 +57,7 @@ impl Log {
         .unwrap();
     }
 
-    fn invalidate_replicas(&mut self, handle: Handle, disk: u64) -> Option<Discard> {
+    pub fn invalidate_replicas(&mut self, handle: Handle, disk: u64) -> Option<Discard> {
         let answer = self.apply_housekeeping(Housekeeping::InvalidateReplicas {
             disk: self.number(disk),
             handles: vec![handle],

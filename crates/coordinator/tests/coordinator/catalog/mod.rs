@@ -3,6 +3,7 @@
 mod batches;
 mod byte_quotas;
 mod closed_leases;
+mod coding;
 mod consumers;
 mod disk_seals;
 mod expiry;
