@@ -127,7 +127,7 @@ impl Fleet {
         };
         loop {
             let status_table = DiskStatusTable::new(&self.catalog, &self.registry, &clocks);
-            let scan = ReplicationScan::run(&self.catalog, &status_table, usize::MAX);
+            let scan = ReplicationScan::run(&self.catalog, &status_table, Uptime::ZERO, usize::MAX);
             let queued = Vec::from_iter(scan.queues.iter().flatten().copied());
             if queued.is_empty() {
                 return;
@@ -139,7 +139,9 @@ impl Fleet {
                     let health = ChunkHealth { status_table: &status_table, handle, holders: row.holders };
                     let planned = match health.priority() {
                         Some(priority) => {
-                            choose_repair_move(&self.catalog, &self.registry, &health, priority, None)
+                            choose_repair_move(&self.catalog, &self.registry, &health, priority, None, |_| {
+                                true
+                            })
                         }
                         None => {
                             find_rebalance_move(&self.catalog, &health, &row, scan.rebalance_reach, |_| true)

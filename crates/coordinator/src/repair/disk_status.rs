@@ -1,14 +1,16 @@
 //! The status of every disk at one moment, in an array so that a scan of the chunk table can look each one up
 //! quickly.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::time::{Duration, SystemTime};
 
 use protocol::Handle;
+use protocol::coding::{PARITY_PIECES, PIECES, PieceId};
 use protocol::messages::heartbeat::DiskHealth;
 use rustc_hash::FxBuildHasher;
 
+use super::piece_health::PIECES_PER_RACK_MAX;
 use super::rebalance::Vacancies;
 use crate::catalog::{Catalog, DiskNumber, DiskState, Mode, ServerNumber};
 use crate::servers::ServerRegistry;
@@ -17,6 +19,9 @@ use crate::servers::ServerRegistry;
 const NEW_DISK_FILL_RATIO: f64 = 0.9;
 /// Rebalancing fills any disk whose utilisation is this far below the mean.
 const IMBALANCE_THRESHOLD: f64 = 0.15;
+/// Routine copies leave a tenth of each disk for appends, beyond the reserve at which it gets no more leases. What other
+/// programs keep on the disk doesn't count towards its size.
+const APPEND_ROOM_DIVISOR: u64 = 10;
 
 /// How far a disk can be relied on as a holder, from best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +67,8 @@ pub struct DiskStatus {
     pub has_failed: bool,
     /// Zero until it has reported.
     pub total_bytes: u64,
+    /// How much of its free space isn't kept for appends.
+    pub spare_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -69,6 +76,11 @@ pub struct DiskStatusTable {
     /// By [`DiskNumber::index`].
     pub statuses: Vec<DiskStatus>,
     pub damaged: BTreeSet<(Handle, DiskNumber)>,
+    pub damaged_pieces: BTreeSet<(PieceId, DiskNumber)>,
+    /// How many servers have a disk that accepts copies.
+    pub accepting_servers: usize,
+    /// Those servers could take nine pieces with no more than three in a rack.
+    pub can_spread_pieces: bool,
     /// How many racks a chunk could be in: those with a disk that accepts copies, up to three.
     pub racks: usize,
     /// The disks that should be filled from the others.
@@ -87,7 +99,6 @@ impl DiskStatusTable {
     pub fn new(catalog: &Catalog, registry: &ServerRegistry, clocks: &LivenessClocks) -> Self {
         let slots = catalog.disks().last().map_or(0, |(disk, _)| disk.index() + 1);
         let mut status_table = Self { statuses: vec![DiskStatus::default(); slots], ..Self::default() };
-        let mut racks = BTreeSet::new();
         let has_steady_servers =
             registry.states().filter(|(_, it)| it.is_up() && !it.is_flapping(clocks.now)).nth(2).is_some();
         for (number, disk) in catalog.disks().filter(|(_, disk)| disk.state != DiskState::Destroyed) {
@@ -106,17 +117,25 @@ impl DiskStatusTable {
                     && report.is_some()
                     && registry.has_space(number),
                 in_maintenance: matches!(server.mode, Mode::Maintenance { .. }),
-                has_damage: report.is_some_and(|report| !report.damaged.is_empty()),
+                has_damage: report.is_some_and(|it| !it.damaged.is_empty() || !it.damaged_pieces.is_empty()),
                 has_failed: registry.has_failed(number),
                 total_bytes: report.map_or(0, |report| report.total_bytes),
+                spare_bytes: report.map_or(0, |report| {
+                    let usable_bytes =
+                        catalog.table().usage_of(number).bytes.saturating_add(report.free_bytes);
+                    report
+                        .free_bytes
+                        .saturating_sub(registry.reserve_bytes(report) + usable_bytes / APPEND_ROOM_DIVISOR)
+                }),
             };
             status_table
                 .damaged
                 .extend(report.iter().flat_map(|it| &it.damaged).map(|handle| (*handle, number)));
-            racks.extend(status.accepts_copies.then_some(status.location.rack));
+            let damaged_pieces = report.iter().flat_map(|it| it.damaged_pieces.iter());
+            status_table.damaged_pieces.extend(damaged_pieces.map(|piece| (*piece, number)));
             status_table.statuses[number.index()] = status;
         }
-        status_table.racks = racks.len().min(3);
+        status_table.count_accepting(catalog);
         status_table.underfilled = status_table.find_underfilled(catalog);
         status_table.vacancies = Vacancies::new(catalog, registry, &status_table.underfilled);
         status_table
@@ -140,6 +159,34 @@ impl DiskStatusTable {
             |it: &DiskStatus| (Liveness::Unknown..=Liveness::Lost).contains(&it.liveness) && !it.has_failed;
         let rack = self.status(disk).location.rack;
         self.statuses.iter().any(|it| it.location.rack == rack && is_away(it))
+    }
+
+    /// Why no chunk should be coded now. Three servers are to spare, so that any three pieces can be rebuilt.
+    pub fn coding_obstacle(&self) -> Option<&'static str> {
+        if self.accepting_servers < PIECES + PARITY_PIECES {
+            Some("coding needs twelve servers that are up, in service and have room; add some")
+        } else if !self.can_spread_pieces {
+            Some(
+                "coding needs nine servers of which no more than three share a rack; add servers in other racks",
+            )
+        } else {
+            None
+        }
+    }
+
+    fn count_accepting(&mut self, catalog: &Catalog) {
+        let mut servers_by_rack = BTreeMap::<_, usize>::new();
+        for (_, server) in catalog.servers() {
+            if let Some(status) =
+                server.disks.iter().map(|disk| self.status(*disk)).find(|it| it.accepts_copies)
+            {
+                *servers_by_rack.entry(status.location.rack).or_default() += 1;
+            }
+        }
+        self.racks = servers_by_rack.len().min(3);
+        self.accepting_servers = servers_by_rack.values().sum();
+        let places = servers_by_rack.into_values().map(|count| count.min(PIECES_PER_RACK_MAX));
+        self.can_spread_pieces = places.sum::<usize>() >= PIECES;
     }
 
     fn find_underfilled(&self, catalog: &Catalog) -> Vec<DiskNumber> {

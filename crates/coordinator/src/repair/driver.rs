@@ -6,10 +6,10 @@ use std::task::Poll;
 use tokio::sync::oneshot;
 
 use super::chunkserver_calls::{self, Sources};
-use super::gc;
 use super::manager::{Context, Demand, DemandId, Failure, Job, RepairManager, Work};
 use super::plan::Move;
 use super::priority::Priority;
+use super::{gc, piece_calls};
 use crate::catalog::DiskNumber;
 use crate::service::Leader;
 
@@ -33,11 +33,13 @@ fn choose_jobs(leader: &Leader) -> Vec<Job> {
     let was_audited = !repair.audits.lock().has_first_pass_pending();
     let (catalog, status_table) = &repair.cached_disk_status(leader);
     let is_audited = was_audited && !repair.audits.lock().has_first_pass_pending();
+    let uptime = leader.clock.uptime();
     let mut manager = repair.manager.lock();
     let (mut cycle, mut jobs) = (manager.begin_cycle(is_audited), Vec::new());
     loop {
         let (registry, audits) = (&*leader.registry.read(), &*repair.audits.lock());
-        match manager.poll_job(&mut cycle, &Context { config, catalog, registry, status_table, audits, now })
+        match manager
+            .poll_job(&mut cycle, &Context { config, catalog, registry, status_table, audits, now, uptime })
         {
             Poll::Ready(Some(job)) => jobs.push(job),
             Poll::Ready(None) => return jobs,
@@ -49,6 +51,11 @@ fn choose_jobs(leader: &Leader) -> Vec<Job> {
 async fn run(leader: Arc<Leader>, job: Job) {
     let outcome = match &job.work {
         Work::Replica { to, sources } => make_replica(&leader, &job, *to, sources).await,
+        Work::Piece { number, target, sources } => {
+            piece_calls::put(&leader, &job, *number, *target, sources).await
+        }
+        Work::Code { targets, sources } => piece_calls::code(&leader, &job, targets, sources).await,
+        Work::Uncode(pieces) => piece_calls::uncode(&leader, &job, *pieces).await,
     };
     leader.repair.manager.lock().handle_job_end(&job, outcome, &leader.config.repair, runtime::now());
     leader.repair.manager_changed.notify_one();
@@ -68,9 +75,9 @@ async fn make_replica(
     } else {
         copy.await
     };
-    outcome.map_err(|error| Failure { target: Some(to.target), reason: error.to_string() })?;
+    outcome.map_err(|error| error.at(to.target))?;
     if let Some(replaced) = to.replaces {
-        gc::discard_replicas(leader, replaced, &[job.handle]).await;
+        gc::discard_parts(leader, replaced, &[job.replica()]).await;
     }
     Ok(())
 }

@@ -1,14 +1,18 @@
-//! Garbage collection: discarding orphan and excess replicas, once that is safe (S20).
+//! Garbage collection: discarding orphan and excess replicas and pieces, once that is safe (S20).
 
 use std::sync::Arc;
 
 use protocol::Handle;
+use protocol::coding::PIECES;
+use protocol::inventory::Item;
+use protocol::level::{Added, Feature};
 
 use super::budget::Transfer;
 use super::disk_status::{DiskStatusTable, Liveness};
+use super::piece_health::PieceHealth;
 use super::priority::ChunkHealth;
 use super::{chunkserver_calls, long_calls, propose, reopen};
-use crate::catalog::{Catalog, DiskNumber, Housekeeping, ReplicaState};
+use crate::catalog::{Catalog, DiskNumber, Form, Housekeeping, ReplicaState, Row};
 use crate::service::Leader;
 
 /// A disk is told to delete at most this much at once.
@@ -18,11 +22,12 @@ const DELETIONS_PER_COPY: u64 = 3;
 
 /// Charges deletions to the budget while the disk takes appends. Freeing blocks holds up its syncs in a way that its
 /// queue can't see, and a server that returns after its chunks were re-replicated has all its replicas to delete.
-pub async fn throttle_discards(leader: &Leader, disk: DiskNumber, unwanted: &[Handle]) {
+pub async fn throttle_discards(leader: &Leader, disk: DiskNumber, unwanted: &[Item]) {
     let (catalog, status_table) = leader.repair.cached_disk_status(leader);
-    let excess_bytes = |handle: &Handle| match catalog.classify_replica(disk, *handle) {
-        ReplicaState::Excess(row) if can_discard(leader, &catalog, &status_table, disk, *handle) => {
-            row.digest().length.into()
+    let excess_bytes = |item: &Item| match classify(&catalog, disk, item) {
+        ReplicaState::Excess(row) if can_discard(leader, &catalog, &status_table, disk, item) => {
+            let length = row.digest().length;
+            item.piece.map_or(length, |_| protocol::coding::piece_bytes(length)).into()
         }
         _ => 0,
     };
@@ -37,61 +42,105 @@ pub async fn throttle_discards(leader: &Leader, disk: DiskNumber, unwanted: &[Ha
     }
 }
 
-/// Has a disk discard those of these replicas that can safely go. Returns whether that was all of them.
-pub async fn discard_replicas(leader: &Arc<Leader>, disk: DiskNumber, unwanted: &[Handle]) -> bool {
+/// Has a part that a job has made excess discarded shortly. One log entry then serves all of a disk's parts, and seldom makes
+/// the receipts of other jobs stale.
+pub fn discard_soon(leader: &Leader, disk: DiskNumber, item: Item) {
+    leader.repair.pending_discards.lock().entry(disk).or_default().push(item);
+}
+
+pub fn is_discard_pending(leader: &Leader, disk: DiskNumber, item: &Item) -> bool {
+    leader.repair.pending_discards.lock().get(&disk).is_some_and(|items| items.contains(item))
+}
+
+pub async fn discard_loop(leader: Arc<Leader>) {
+    loop {
+        runtime::sleep(leader.config.repair.retry_interval).await;
+        let pending = std::mem::take(&mut *leader.repair.pending_discards.lock());
+        for (disk, items) in pending {
+            let owned = leader.clone();
+            leader.spawn(async move { _ = discard_parts(&owned, disk, &items).await });
+        }
+    }
+}
+
+/// Has a disk discard those of these parts that can safely go. Returns whether that was all of them.
+pub async fn discard_parts(leader: &Arc<Leader>, disk: DiskNumber, unwanted: &[Item]) -> bool {
     if unwanted.is_empty() {
         return true;
     }
     let (catalog, status_table) = leader.repair.cached_disk_status(leader);
-    let can_discard = |handle: &Handle| {
-        status_table.status(disk).liveness.is_up()
-            && can_discard(leader, &catalog, &status_table, disk, *handle)
+    let can_discard = |item: &Item| {
+        status_table.status(disk).liveness.is_up() && can_discard(leader, &catalog, &status_table, disk, item)
     };
-    let discardable: Vec<_> = unwanted.iter().copied().filter(can_discard).collect();
+    let (items, replicas): (Vec<_>, Vec<_>) =
+        unwanted.iter().copied().filter(can_discard).partition(|item| item.piece.is_some());
     drop(catalog);
     let mut handles = Vec::new();
-    for handle in discardable {
+    for Item { handle, .. } in replicas {
         if reopen::check_seal(leader, disk, handle).await.is_ok() {
             handles.push(handle);
         }
     }
-    let is_all = handles.len() == unwanted.len();
-    let mut is_done = false;
-    if !handles.is_empty()
-        && let Ok(answer) = propose(leader, Housekeeping::InvalidateReplicas { disk, handles }).await
-    {
-        // Only this disk's audit waits for it.
-        chunkserver_calls::send_discards(leader, answer, long_calls::CALL_TIMEOUT).await;
-        is_done = true;
+    let mut is_all = handles.len() + items.len() == unwanted.len();
+    let for_replicas = (!handles.is_empty()).then_some(Housekeeping::InvalidateReplicas { disk, handles });
+    let for_pieces =
+        (!items.is_empty()).then_some(Housekeeping::InvalidatePieces { added: Added, disk, items });
+    for command in for_replicas.into_iter().chain(for_pieces) {
+        match propose(leader, command).await {
+            // Only this disk's audit waits for it.
+            Ok(answer) => chunkserver_calls::send_discards(leader, answer, long_calls::CALL_TIMEOUT).await,
+            Err(_) => is_all = false,
+        }
     }
-    if !(is_all && is_done) {
+    if !is_all {
         leader.repair.audits.lock().request_audit(disk);
     }
-    is_all && is_done
+    is_all
 }
 
-/// Whether a replica can be discarded. For an excess one the catalog requires three holders. This also requires that
-/// they are up, aren't known to be damaged, and have been audited since they last started, and so aren't old disk
-/// images.
+/// What the catalog makes of a replica or a piece that is found on a disk.
+pub fn classify(catalog: &Catalog, disk: DiskNumber, item: &Item) -> ReplicaState {
+    match *item.piece {
+        None => catalog.classify_replica(disk, item.handle),
+        Some(_) if catalog.has(Feature::Coding) => catalog.classify_piece(disk, item),
+        // A catalog that was restored from before the upgrade can't judge it yet.
+        Some(_) => ReplicaState::Undecided,
+    }
+}
+
 pub fn can_discard(
     leader: &Leader,
     catalog: &Catalog,
     status_table: &DiskStatusTable,
     disk: DiskNumber,
-    handle: Handle,
+    item: &Item,
 ) -> bool {
-    match catalog.classify_replica(disk, handle) {
+    match classify(catalog, disk, item) {
         ReplicaState::Deleted | ReplicaState::Unknown => true,
         ReplicaState::Undecided | ReplicaState::Counted(_) => false,
-        ReplicaState::Excess(row) => {
-            // Rot seldom comes alone, and the other holders may have yet to report theirs.
-            if row.holders.iter().any(|holder| leader.registry.read().is_newly_mended(holder, handle)) {
-                return false;
-            }
-            let audits = leader.repair.audits.lock();
-            ChunkHealth { status_table, handle, holders: row.holders }.holder_liveness()[2]
-                <= Liveness::Draining
-                && row.holders.iter().all(|holder| audits.is_verified(holder, catalog.incarnation_of(holder)))
-        }
+        ReplicaState::Excess(row) => sound_form(leader, catalog, status_table, item.handle, &row).is_some(),
     }
+}
+
+/// The form in which a chunk is so safe that its excess parts can go. The catalog requires three holders, or nine pieces.
+/// This also requires that they are up, aren't known to be damaged, and have been audited since they last started, and so
+/// aren't old disk images or entries of a restored catalog.
+pub fn sound_form(
+    leader: &Leader,
+    catalog: &Catalog,
+    status_table: &DiskStatusTable,
+    handle: Handle,
+    row: &Row,
+) -> Option<Form> {
+    let is_trusted = |holder| {
+        // Rot seldom comes alone, and the other holders may have yet to report theirs.
+        let is_newly_mended = leader.registry.read().is_newly_mended(holder, handle);
+        !is_newly_mended && leader.repair.audits.lock().is_verified(holder, catalog.incarnation_of(holder))
+    };
+    let replicas = ChunkHealth { status_table, handle, holders: row.holders };
+    if replicas.holder_liveness()[2].is_up() && row.holders.iter().all(is_trusted) {
+        return Some(Form::Replicas);
+    }
+    let health = PieceHealth { status_table, handle, pieces: catalog.pieces_of(handle)? };
+    (health.count(Liveness::is_up) == PIECES && health.pieces.disks().all(is_trusted)).then_some(Form::Pieces)
 }

@@ -1,4 +1,4 @@
-//! The leader's work of keeping three good replicas of every chunk, and no others. `docs/guide/repair.md` is the guide.
+//! The leader's work of keeping three good replicas or nine good pieces of every chunk, and no others. `docs/guide/repair.md` is the guide.
 //!
 //! | Task | Does |
 //! |---|---|
@@ -30,10 +30,13 @@ mod lease_copies;
 pub(crate) mod long_calls;
 mod manager;
 pub(crate) mod operator;
+mod piece_calls;
+mod piece_health;
 mod plan;
 mod priority;
 mod rebalance;
 mod reconcile;
+mod reconcile_pieces;
 mod reopen;
 mod scan;
 mod scrub;
@@ -45,6 +48,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use protocol::Refusal;
+use protocol::inventory::Item;
 use protocol::messages::housekeeping::{Limits, RepairTotals, ReplicationStats};
 use rpc::{Identity, Pool};
 use runtime::Instant;
@@ -79,6 +83,8 @@ pub(crate) struct Repair {
     /// The tasks whose demands the manager has yet to grant.
     demanders: Mutex<BTreeMap<DemandId, oneshot::Sender<DiskNumber>>>,
     audits: Mutex<Audits>,
+    /// The parts that jobs have just made excess, by their disks.
+    pending_discards: Mutex<BTreeMap<DiskNumber, Vec<Item>>>,
     totals: Mutex<RepairTotals>,
     scan_requests: watch::Sender<u64>,
     /// The latest scan's counts, with the value that `scan_requests` had when the scan began.
@@ -98,15 +104,27 @@ impl Repair {
             manager_changed: Notify::new(),
             demanders: Mutex::default(),
             audits: Mutex::default(),
+            pending_discards: Mutex::default(),
             totals: Mutex::default(),
             scan_requests: watch::Sender::new(0),
             replication: watch::Sender::new(None),
         }
     }
 
-    /// Has a sealed lease's disks audited soon, to collect the replicas that the seal left out.
-    pub fn request_audits(&self, disks: [DiskNumber; 3]) {
+    /// Has disks audited soon, to collect what a seal left out or a failed job left behind.
+    pub fn request_audits(&self, disks: impl IntoIterator<Item = DiskNumber>) {
         disks.into_iter().for_each(|disk| self.audits.lock().request_audit(disk));
+    }
+
+    /// Why no chunk can be coded now, if none can.
+    pub fn coding_obstacle(&self, leader: &Leader) -> Option<&'static str> {
+        self.cached_disk_status(leader).1.coding_obstacle()
+    }
+
+    fn count_copy(&self, bytes: u32) {
+        let mut totals = self.totals.lock();
+        totals.copies += 1;
+        totals.copied_bytes += u64::from(bytes);
     }
 
     /// The catalog and the disks' status as they are now.
@@ -166,6 +184,7 @@ pub(crate) fn start(leader: &Arc<Leader>) {
     leader.spawn(scan::scan_loop(leader.clone()));
     leader.spawn(driver::job_loop(leader.clone()));
     leader.spawn(audit::audit_loop(leader.clone()));
+    leader.spawn(gc::discard_loop(leader.clone()));
     leader.spawn(scrub::scrub_loop(leader.clone()));
 }
 

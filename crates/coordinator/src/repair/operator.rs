@@ -176,8 +176,12 @@ pub async fn get_repair_info(
             replication.unavailable,
         );
     }
+    if let Some(obstacle) = status_table.coding_obstacle().filter(|_| *replication.to_code > 0) {
+        stuck.insert(obstacle.to_owned(), *replication.to_code);
+    }
     let copies_under_way = repair.manager.lock().jobs_under_way() as u64;
-    let disks_to_reconcile = repair.audits.lock().outstanding() as u64;
+    let disks_to_discard_from = repair.pending_discards.lock().len();
+    let disks_to_reconcile = repair.audits.lock().outstanding().max(disks_to_discard_from) as u64;
     let unreadable_frames = repair.unreadable_frames.lock().list(&catalog);
     Ok(RepairInfo {
         replication,

@@ -22,6 +22,7 @@ pub fn choose_repair_move(
     health: &ChunkHealth,
     priority: Priority,
     excluded: Option<DiskNumber>,
+    has_room: impl Fn(DiskNumber) -> bool,
 ) -> Option<Move> {
     let ChunkHealth { status_table, handle, holders } = *health;
     let choose = |excluded| {
@@ -40,7 +41,8 @@ pub fn choose_repair_move(
             staying.swap(0, first);
         }
         let is_useful = |disk| priority != Priority::RackSpread || health.gains_rack(replaces, disk);
-        let is_acceptable = |disk| is_eligible(disk) && !holders.contains(disk) && is_useful(disk);
+        let is_acceptable =
+            |disk| is_eligible(disk) && has_room(disk) && !holders.contains(disk) && is_useful(disk);
         Some(Move { target: registry.place_copy(catalog, &staying, is_acceptable)?, replaces })
     };
     choose(excluded).or_else(|| excluded.and_then(|_| choose(None)))

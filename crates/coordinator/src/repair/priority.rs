@@ -3,7 +3,7 @@
 use protocol::Handle;
 
 use super::disk_status::{DiskStatusTable, Liveness};
-use crate::catalog::{DiskNumber, Holders};
+use crate::catalog::{DiskNumber, Form, Holders};
 
 /// A rebalancing move must leave the source fuller than the target by this factor, so that no move is ever undone.
 const REBALANCE_HYSTERESIS: f64 = 1.05;
@@ -13,16 +13,28 @@ const REBALANCE_HYSTERESIS: f64 = 1.05;
 pub enum Priority {
     /// One more failure could lose the chunk, so it gets no grace period.
     LastCopy,
+    /// It would survive one more failure.
     UnderReplicated,
+    /// A coded chunk lacks one piece, and would still survive two more failures.
+    Degraded,
     Drain,
     /// The chunk is in fewer racks than it could be.
     RackSpread,
     Rebalance,
+    /// The chunk is to be coded, or to go back to replicas. This takes turns with rebalancing.
+    Convert,
 }
 
 impl Priority {
-    pub const ALL: [Self; 5] =
-        [Self::LastCopy, Self::UnderReplicated, Self::Drain, Self::RackSpread, Self::Rebalance];
+    pub const ALL: [Self; 7] = [
+        Self::LastCopy,
+        Self::UnderReplicated,
+        Self::Degraded,
+        Self::Drain,
+        Self::RackSpread,
+        Self::Rebalance,
+        Self::Convert,
+    ];
 }
 
 /// How many parts of a chunk it takes to read it.
@@ -33,6 +45,7 @@ pub struct Redundancy {
 
 impl Redundancy {
     pub const REPLICAS: Self = Self { needed: 1 };
+    pub const PIECES: Self = Self { needed: protocol::coding::DATA_PIECES };
 
     /// Whether a chunk with this many good parts would survive no further loss.
     pub fn is_urgent(self, good_count: usize) -> bool {
@@ -156,18 +169,37 @@ impl ChunkHealth<'_> {
         bytes: u32,
         held: impl Fn(DiskNumber) -> u64,
     ) -> Option<f64> {
-        let fullness = |disk, change: f64| {
-            (held(disk) as f64 + change) / self.status_table.status(disk).total_bytes as f64
-        };
-        let can_move = self.status_table.status(source).total_bytes > 0
-            && !self.status_table.status(source).in_maintenance
-            && !self.holders.contains(target)
-            && fullness(source, -f64::from(bytes)) >= fullness(target, bytes.into()) * REBALANCE_HYSTERESIS
+        let gain = fullness_gain(self.status_table, source, target, bytes, held)?;
+        let can_move = !self.holders.contains(target)
             && self.racks_after(Some(source), target)
                 >= Some(count_racks(self.status_table, self.holders.iter()))
             && self.holder_liveness() == [Liveness::Up; 3];
-        can_move.then(|| fullness(source, 0.0) - fullness(target, 0.0))
+        can_move.then_some(gain)
     }
+
+    /// Whether the chunk should be coded now.
+    pub fn is_due_for_coding(&self, wanted: Form) -> bool {
+        wanted == Form::Pieces
+            && self.status_table.coding_obstacle().is_none()
+            && self.holder_liveness() == [Liveness::Up; 3]
+            && self.priority().is_none()
+    }
+}
+
+/// How much fuller `source` is than `target`, if moving `bytes` would bring the two closer.
+pub fn fullness_gain(
+    status_table: &DiskStatusTable,
+    source: DiskNumber,
+    target: DiskNumber,
+    bytes: u32,
+    held: impl Fn(DiskNumber) -> u64,
+) -> Option<f64> {
+    let fullness =
+        |disk, change: f64| (held(disk) as f64 + change) / status_table.status(disk).total_bytes as f64;
+    let can_move = status_table.status(source).total_bytes > 0
+        && !status_table.status(source).in_maintenance
+        && fullness(source, -f64::from(bytes)) >= fullness(target, bytes.into()) * REBALANCE_HYSTERESIS;
+    can_move.then(|| fullness(source, 0.0) - fullness(target, 0.0))
 }
 
 fn count_racks(status_table: &DiskStatusTable, disks: impl Iterator<Item = DiskNumber> + Clone) -> usize {

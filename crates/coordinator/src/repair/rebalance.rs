@@ -3,12 +3,16 @@
 //! The chance that several failures at once lose a chunk grows with the number of trios of servers that share one. If any
 //! chunk could move to any new server, nearly every move would make another trio.
 
+use std::collections::BTreeSet;
+
 use protocol::Handle;
+use protocol::coding::{PIECES, PieceNumber, piece_bytes};
 use rustc_hash::FxHashMap;
 
-use super::disk_status::DiskStatusTable;
+use super::disk_status::{DiskStatusTable, Liveness};
+use super::piece_health::PieceHealth;
 use super::plan::Move;
-use super::priority::ChunkHealth;
+use super::priority::{ChunkHealth, fullness_gain};
 use crate::catalog::{Catalog, DiskNumber, Row, ServerNumber};
 use crate::servers::ServerRegistry;
 
@@ -63,6 +67,10 @@ pub fn movable_chunks(
 ) -> (Reach, Vec<Handle>) {
     let within = |reach| {
         let has_move = |&&(handle, row): &&(Handle, &Row)| {
+            if let Some(pieces) = catalog.pieces_of(handle) {
+                let health = PieceHealth { status_table, handle, pieces };
+                return find_piece_move(catalog, &health, row, reach, |_| true).is_some();
+            }
             let health = ChunkHealth { status_table, handle, holders: row.holders };
             find_rebalance_move(catalog, &health, row, reach, |_| true).is_some()
         };
@@ -99,4 +107,33 @@ pub fn find_rebalance_move(
         }
     }
     moves.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, best)| best)
+}
+
+/// The same for a coded chunk. A target that shares a copyset with two of its holders is their neighbour in a ring.
+pub fn find_piece_move(
+    catalog: &Catalog,
+    health: &PieceHealth,
+    row: &Row,
+    reach: Reach,
+    is_free: impl Fn(DiskNumber) -> bool,
+) -> Option<(PieceNumber, DiskNumber)> {
+    let PieceHealth { status_table, pieces, .. } = *health;
+    let server = |disk| status_table.status(disk).location.server;
+    let held = |disk| catalog.table().usage_of(disk).bytes;
+    let vacancies =
+        pieces.disks().filter_map(|partner| status_table.vacancies.0.get(&server(partner))).flatten();
+    let is_in_reach =
+        |it: &&Vacancy| reach == Reach::Partners || pieces.disks().any(|disk| server(disk) == it.third);
+    let targets: BTreeSet<_> =
+        vacancies.filter(is_in_reach).map(|it| it.target).filter(|it| is_free(*it)).collect();
+    let mut moves = Vec::new();
+    for target in targets {
+        for (number, source) in pieces.iter().filter(|(number, _)| health.is_apart(*number, target)) {
+            let gain = fullness_gain(status_table, source, target, piece_bytes(row.digest().length), held)
+                .filter(|_| health.others_in_rack(number, target) <= health.others_in_rack(number, source));
+            moves.extend(gain.map(|gain| (gain, (number, target))));
+        }
+    }
+    let (_, best) = moves.into_iter().max_by(|a, b| a.0.total_cmp(&b.0))?;
+    (health.count(|it| it == Liveness::Up) == PIECES).then_some(best)
 }

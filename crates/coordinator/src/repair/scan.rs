@@ -6,17 +6,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::Handle;
+use protocol::coding::{DATA_PIECES, PIECES};
 use protocol::messages::housekeeping::ReplicationStats;
 
-use super::disk_status::{DiskStatus, DiskStatusTable, Liveness};
+use super::disk_status::{DiskStatus, DiskStatusTable, Liveness, NetworkLocation};
+use super::piece_health::{PIECES_PER_RACK_MAX, PieceHealth, is_going_back};
 use super::priority::{ChunkHealth, Priority};
 use super::rebalance::{Reach, movable_chunks};
 use super::{SCAN_PAUSE_FACTOR, propose};
-use crate::catalog::{Catalog, Housekeeping, Row};
+use crate::catalog::{Catalog, Form, Housekeeping, Pieces, Row, Uptime};
 use crate::service::Leader;
 
 /// With nothing known to be wrong, the table is scanned only once in this many cycles.
 const IDLE_CYCLES_PER_SCAN: u32 = 60;
+/// Chunks become due for coding with no sign on any disk, so while coding is in use the scans are closer together.
+const IDLE_CYCLES_PER_SCAN_WITH_CODING: u32 = 6;
 const TICKS_PER_CYCLE: u32 = 2;
 /// About this many chunks are considered for rebalancing in a scan, however many there are. Among 4,000 servers, only about
 /// one chunk in a thousand can move to any one of them.
@@ -35,7 +39,7 @@ pub struct ReplicationScan {
 }
 
 impl ReplicationScan {
-    pub fn run(catalog: &Catalog, status_table: &DiskStatusTable, queued_max: usize) -> Self {
+    pub fn run(catalog: &Catalog, status_table: &DiskStatusTable, now: Uptime, queued_max: usize) -> Self {
         let mut scan = Self::default();
         let mut offered = [0; Priority::ALL.len()];
         let mut offer = |queues: &mut Queues, priority: Priority, handle| {
@@ -45,26 +49,40 @@ impl ReplicationScan {
         let mut sample = Vec::new();
         let stride = catalog.table().total().chunks.div_ceil(REBALANCE_SAMPLE_CHUNKS).max(1);
         let phase = runtime::random_below(stride);
-        let healthy_rack = |status: &DiskStatus| {
-            (status.liveness == Liveness::Up && !status.has_damage).then_some(status.location.rack)
+        let healthy_location = |status: &DiskStatus| {
+            (status.liveness == Liveness::Up && !status.has_damage).then_some(status.location)
         };
-        let healthy_racks: Vec<_> = status_table.statuses.iter().map(healthy_rack).collect();
-        for (file, rows) in catalog.table().pages() {
-            for row in rows {
+        let healthy: Vec<_> = status_table.statuses.iter().map(healthy_location).collect();
+        let may_convert = is_coding_in_use(catalog);
+        for (file, rows) in catalog.table().pages_with_pieces() {
+            let goal = may_convert.then(|| catalog.coding_goal(file));
+            for (row, pieces) in rows {
                 scan.replication.chunks += 1;
                 let is_sampled =
                     !status_table.underfilled.is_empty() && scan.replication.chunks % stride == phase;
-                if !is_sampled && is_healthy_fast_path(&healthy_racks, row) {
+                let wanted = goal.map_or(Form::Either, |goal| catalog.wanted_form(goal, file, row, now));
+                let is_settled = match pieces {
+                    None => wanted != Form::Pieces && is_healthy_fast_path(&healthy, row),
+                    Some(pieces) => {
+                        !is_going_back(wanted, row.holders) && are_pieces_healthy_fast_path(&healthy, pieces)
+                    }
+                };
+                if is_settled && !is_sampled {
                     continue;
                 }
-                let health = ChunkHealth { status_table, handle: row.handle(file), holders: row.holders };
-                let priority = health.priority();
-                scan.count(&health, priority);
+                let handle = row.handle(file);
+                let priority = match pieces {
+                    None => scan
+                        .judge_replicas(&ChunkHealth { status_table, handle, holders: row.holders }, wanted),
+                    Some(pieces) => {
+                        scan.judge_pieces(&PieceHealth { status_table, handle, pieces }, row, wanted)
+                    }
+                };
                 match priority {
                     None if !is_sampled => {}
-                    _ if catalog.is_provisional(health.handle) => {}
-                    None => sample.push((health.handle, row)),
-                    Some(priority) => offer(&mut scan.queues, priority, health.handle),
+                    _ if catalog.is_provisional(handle) => {}
+                    None => sample.push((handle, row)),
+                    Some(priority) => offer(&mut scan.queues, priority, handle),
                 }
             }
         }
@@ -74,23 +92,65 @@ impl ReplicationScan {
         scan
     }
 
-    fn count(&mut self, health: &ChunkHealth, priority: Option<Priority>) {
-        let (replication, holder_liveness) = (&mut self.replication, health.holder_liveness());
-        let up = holder_liveness.iter().filter(|liveness| liveness.is_up()).count();
-        replication.under_replicated += u64::from(up < 3);
-        replication.one_copy += u64::from(up == 1);
-        replication.unavailable += u64::from(up == 0);
-        replication.in_grace += u64::from(up < 3 && up > 0 && priority.is_none());
-        replication.to_drain += u64::from(holder_liveness.contains(&Liveness::Draining));
+    fn judge_replicas(&mut self, health: &ChunkHealth, wanted: Form) -> Option<Priority> {
+        let (priority, liveness) = (health.priority(), health.holder_liveness());
+        let up = liveness.iter().filter(|liveness| liveness.is_up()).count();
+        self.count(up < 3, up.checked_sub(1), liveness.contains(&Liveness::Draining), priority);
+        self.replication.to_code.0 += u64::from(wanted == Form::Pieces);
+        priority.or_else(|| health.is_due_for_coding(wanted).then_some(Priority::Convert))
+    }
+
+    fn judge_pieces(&mut self, health: &PieceHealth, row: &Row, wanted: Form) -> Option<Priority> {
+        let (priority, up) = (health.need(wanted, row.holders), health.count(Liveness::is_up));
+        let replicas =
+            ChunkHealth { status_table: health.status_table, handle: health.handle, holders: row.holders };
+        let replicas_up = replicas.holder_liveness().iter().filter(|liveness| liveness.is_up()).count();
+        let spare_count = up.checked_sub(DATA_PIECES).max(replicas_up.checked_sub(1));
+        self.count(up < PIECES, spare_count, health.count(|it| it == Liveness::Draining) > 0, priority);
+        self.replication.to_uncode.0 += u64::from(is_going_back(wanted, row.holders));
+        priority
+    }
+
+    /// `spare_count` is how many more losses the chunk would survive, or `None` if it can't be read now.
+    fn count(
+        &mut self,
+        is_short: bool,
+        spare_count: Option<usize>,
+        is_draining: bool,
+        priority: Option<Priority>,
+    ) {
+        let replication = &mut self.replication;
+        replication.under_replicated += u64::from(is_short);
+        replication.one_copy += u64::from(spare_count == Some(0));
+        replication.unavailable += u64::from(spare_count.is_none());
+        replication.in_grace += u64::from(is_short && spare_count.is_some() && priority.is_none());
+        replication.to_drain += u64::from(is_draining);
         replication.to_spread += u64::from(priority == Some(Priority::RackSpread));
     }
 }
 
 /// Whether the chunk is on three healthy disks in three racks. Nearly every chunk is, and this is far quicker than
 /// working out its [`ChunkHealth`].
-fn is_healthy_fast_path(healthy_racks: &[Option<u64>], row: &Row) -> bool {
-    let mut racks = row.holders.iter().filter_map(|disk| *healthy_racks.get(disk.index())?);
+fn is_healthy_fast_path(healthy: &[Option<NetworkLocation>], row: &Row) -> bool {
+    let mut racks = row.holders.iter().filter_map(|disk| *healthy.get(disk.index())?).map(|it| it.rack);
     matches!([racks.next(), racks.next(), racks.next()], [Some(a), Some(b), Some(c)] if a != b && b != c && a != c)
+}
+
+/// The same for a coded chunk: whether it is on nine healthy disks, each of another server, and at most three to a rack.
+fn are_pieces_healthy_fast_path(healthy: &[Option<NetworkLocation>], pieces: Pieces) -> bool {
+    let mut seen = [NetworkLocation::default(); PIECES];
+    for (nth, disk) in pieces.disks().enumerate() {
+        let Some(&Some(location)) = healthy.get(disk.index()) else { return false };
+        let earlier = seen[..nth].iter().filter(|it| it.rack == location.rack);
+        if earlier
+            .enumerate()
+            .any(|(count, it)| it.server == location.server || count + 1 >= PIECES_PER_RACK_MAX)
+        {
+            return false;
+        }
+        seen[nth] = location;
+    }
+    pieces.count() == PIECES
 }
 
 /// Keeps a random sample of the chunks offered, in random order. In the table's order, long runs of chunks share
@@ -114,10 +174,14 @@ pub async fn scan_loop(leader: Arc<Leader>) {
         let (began, asked) = (runtime::now(), *repair.scan_requests.borrow());
         let (catalog, status_table) = repair.fresh_disk_status(&leader);
         let is_fully_replicated = is_fully_replicated(&catalog, &status_table);
-        let scan = if is_fully_replicated
-            && idle_with_racks == Some(status_table.racks)
-            && cycle % IDLE_CYCLES_PER_SCAN != 0
-        {
+        let is_scan_due = match is_coding_in_use(&catalog) {
+            true => {
+                cycle % IDLE_CYCLES_PER_SCAN_WITH_CODING == 0
+                    || repair.replication.borrow().is_some_and(|it| it.0 < asked)
+            }
+            false => cycle % IDLE_CYCLES_PER_SCAN == 0,
+        };
+        let scan = if is_fully_replicated && idle_with_racks == Some(status_table.racks) && !is_scan_due {
             let replication =
                 ReplicationStats { chunks: catalog.table().total().chunks, ..ReplicationStats::default() };
             ReplicationScan { replication, ..ReplicationScan::default() }
@@ -135,15 +199,23 @@ pub async fn scan_loop(leader: Arc<Leader>) {
             }
             let (catalog, status_table, queued_max) =
                 (catalog.clone(), status_table.clone(), config.queued_chunks_max);
-            runtime::on_disk_thread(async move { ReplicationScan::run(&catalog, &status_table, queued_max) })
-                .await
+            let now = leader.clock.uptime();
+            runtime::on_disk_thread(
+                async move { ReplicationScan::run(&catalog, &status_table, now, queued_max) },
+            )
+            .await
         };
         let pause = began.elapsed() * SCAN_PAUSE_FACTOR;
         // Only a scan finds the chunks that have two holders on one server.
         let is_placed_well = scan.replication.to_spread == 0 && scan.replication.under_replicated == 0;
-        idle_with_racks = (is_fully_replicated && is_placed_well).then_some(status_table.racks);
-        let is_balanced =
-            scan.replication.under_replicated == 0 && scan.queues.iter().all(VecDeque::is_empty);
+        let is_converted = *scan.replication.to_code + *scan.replication.to_uncode == 0;
+        idle_with_racks =
+            (is_fully_replicated && is_placed_well && is_converted).then_some(status_table.racks);
+        let is_balanced = scan.replication.under_replicated == 0
+            && scan.queues[..=Priority::Rebalance as usize].iter().all(VecDeque::is_empty);
+        if repair.audits.lock().outstanding() == 0 {
+            repair.manager.lock().handle_clean_audits();
+        }
         repair.manager.lock().handle_scan(scan.queues, scan.rebalance_reach);
         repair.manager_changed.notify_one();
         repair.replication.send_replace(Some((asked, scan.replication)));
@@ -170,6 +242,10 @@ fn is_fully_replicated(catalog: &Catalog, status_table: &DiskStatusTable) -> boo
         && status_table.damaged.is_empty()
         && status_table.underfilled.is_empty()
         && catalog.disks().all(|(disk, _)| is_fine(disk))
+}
+
+fn is_coding_in_use(catalog: &Catalog) -> bool {
+    catalog.has_coding_rules() || catalog.table().coded().chunks > 0
 }
 
 async fn finish_rebalance(leader: &Arc<Leader>, catalog: &Catalog, status_table: &DiskStatusTable) {

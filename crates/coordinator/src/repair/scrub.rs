@@ -38,7 +38,9 @@ pub async fn scrub_loop(leader: Arc<Leader>) {
     loop {
         runtime::sleep(config.tick_interval).await;
         let ((catalog, status_table), now) = (leader.repair.cached_disk_status(&leader), runtime::now());
-        if std::mem::replace(&mut damaged, status_table.damaged.len()) < damaged {
+        if std::mem::replace(&mut damaged, status_table.damaged.len() + status_table.damaged_pieces.len())
+            < damaged
+        {
             last_damage = now;
         }
         if leader.repair.manager.lock().has_under_replicated() {

@@ -74,7 +74,7 @@ impl ServerRegistry {
     }
 
     /// The load that a disk would have with a chunk a second more, weighted by its slowness and against its free space.
-    fn copy_cost(&self, disk: DiskNumber) -> (bool, u64) {
+    pub(super) fn copy_cost(&self, disk: DiskNumber) -> (bool, u64) {
         let rate = self.disk_rate(disk) + self.chunk_bytes;
         (self.is_stalled(disk), (rate as f64 * self.delays.slowness(disk) / self.space_weight(disk)) as u64)
     }

@@ -12,6 +12,7 @@ mod lease_rates;
 mod load;
 mod number_map;
 mod penalties;
+mod piece_placement;
 mod placement;
 mod planner;
 mod reach;
@@ -180,6 +181,16 @@ impl ServerRegistry {
         mended.len() > earlier_count
     }
 
+    /// The same for a piece.
+    pub fn note_piece_mended(&mut self, disk: DiskNumber, piece: protocol::coding::PieceId) -> bool {
+        let Some(DiskEntry { report: Some(report), mended, .. }) = self.disk_entries.get_mut(&disk) else {
+            return false;
+        };
+        let earlier_count = mended.len();
+        mended.extend(report.damaged_pieces.0.extract_if(.., |it| *it == piece).map(|it| it.handle));
+        mended.len() > earlier_count
+    }
+
     /// Whether a replica has been mended since its disk last reported.
     pub fn is_newly_mended(&self, disk: DiskNumber, handle: Handle) -> bool {
         self.disk_entries.get(&disk).is_some_and(|entry| entry.mended.contains(&handle))
@@ -344,7 +355,7 @@ impl ServerRegistry {
         self.copysets.len() >= 3 && self.copysets.racks() > 1
     }
 
-    fn reserve_bytes(&self, report: &DiskReport) -> u64 {
+    pub fn reserve_bytes(&self, report: &DiskReport) -> u64 {
         (report.total_bytes / 20).min(self.config.reserve_bytes).max(2 * self.chunk_bytes)
     }
 

@@ -21,7 +21,8 @@ impl Leader {
 
     pub async fn get_coding(self: Arc<Self>, request: GetCoding) -> Result<CodingInfo, Refusal> {
         let now = self.clock.uptime();
-        self.query(move |catalog| catalog.coding_info(&request.path, now)).await?
+        let info = self.query(move |catalog| catalog.coding_info(&request.path, now)).await??;
+        Ok(CodingInfo { obstacle: self.repair.coding_obstacle(&self).map(str::to_owned), ..info })
     }
 
     /// An old answer does no harm, since every block of a piece names its chunk and version.

@@ -50,6 +50,7 @@ fn weight(command: &Command) -> usize {
         Command::Seal { decision, next, .. } => 1 + decision.chunks.len() + next.len(),
         Command::Housekeeping(Housekeeping::FinalizeSeal { rows, .. }) => 1 + rows.len(),
         Command::Housekeeping(Housekeeping::ChangeHolders(changes)) => 1 + changes.len(),
+        Command::Housekeeping(Housekeeping::ChangePieces(_, changes)) => 1 + changes.len(),
         Command::ByToken(_, command) => weight(command),
         _ => 1,
     }
@@ -89,9 +90,11 @@ impl Leader {
     /// The queue for a command that may share its entry.
     pub(super) fn group_queue(&self, command: &Command) -> Option<&GroupQueue> {
         let queue = match command {
-            Command::Housekeeping(Housekeeping::ChangeHolders(_) | Housekeeping::FinalizeSeal { .. }) => {
-                Some(&self.groups.repair)
-            }
+            Command::Housekeeping(
+                Housekeeping::ChangeHolders(_)
+                | Housekeeping::ChangePieces(..)
+                | Housekeeping::FinalizeSeal { .. },
+            ) => Some(&self.groups.repair),
             _ => command.leased_file().map(|_| &self.groups.leases),
         };
         queue.filter(|_| self.read(|catalog| catalog.has(Feature::LeaseGroups)))

@@ -154,8 +154,9 @@ pub struct RepairInfo {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicationStats {
     pub chunks: u64,
-    /// Fewer than three good replicas are within reach.
+    /// Fewer than three good replicas, or nine good pieces, are within reach.
     pub under_replicated: u64,
+    /// Only one replica is, or only six pieces.
     pub one_copy: u64,
     pub unavailable: u64,
     /// Under-replicated, but left alone while their servers may yet return.
@@ -164,6 +165,10 @@ pub struct ReplicationStats {
     pub to_drain: u64,
     /// In fewer racks than they could be.
     pub to_spread: u64,
+    /// Replicated, and due to be coded.
+    pub to_code: crate::level::Hint<1, u64>,
+    /// Coded, and due to go back to replicas.
+    pub to_uncode: crate::level::Hint<1, u64>,
 }
 
 /// What the present leader has done since it was elected.

@@ -172,7 +172,11 @@ impl Limit {
 
 fn is_done(info: &RepairInfo) -> bool {
     let replication = info.replication;
-    let chunks = replication.under_replicated + replication.to_drain + replication.to_spread;
+    let chunks = replication.under_replicated
+        + replication.to_drain
+        + replication.to_spread
+        + *replication.to_code
+        + *replication.to_uncode;
     chunks + info.provisional_seals + info.copies_under_way + info.disks_to_reconcile == 0
         && info.unreadable_frames.is_empty()
         && !info.rebalancing
@@ -185,15 +189,28 @@ async fn follow(client: &Client, is_over: impl Fn(&RepairInfo) -> bool) -> Resul
         if is_over(&info) {
             return Ok(info);
         }
-        let left = format!(
+        let mut left = format!(
             "{} chunks under-replicated ({} in their grace period), {} disks to reconcile; {} copied",
             show_count(info.replication.under_replicated),
             show_count(info.replication.in_grace),
             show_count(info.disks_to_reconcile),
             show_bytes(info.totals.copied_bytes),
         );
+        left.extend(show_conversions(&info).map(|counts| format!("; {counts}")));
         progress.show(&left, &info.stuck).await;
     }
+}
+
+fn show_conversions(info: &RepairInfo) -> Option<String> {
+    let (to_code, to_uncode) = (*info.replication.to_code, *info.replication.to_uncode);
+    let describe = || {
+        format!(
+            "{} chunks to code, {} to turn back into replicas",
+            show_count(to_code),
+            show_count(to_uncode)
+        )
+    };
+    (to_code + to_uncode > 0).then(describe)
 }
 
 fn show_rate(bytes: u64) -> String {
@@ -249,9 +266,10 @@ fn print(info: &RepairInfo) -> Result<()> {
             ),
         ),
     ];
+    let coding = show_conversions(info).map(|counts| ("coding", counts));
     let stuck = info.stuck.iter().map(|(reason, chunks)| ("STUCK", describe_stuck(reason, *chunks)));
     let unreadable = info.unreadable_frames.iter().map(|frame| ("UNREADABLE", show_frame(frame)));
-    output::info(lines.into_iter().chain(stuck).chain(unreadable))
+    output::info(lines.into_iter().chain(coding).chain(stuck).chain(unreadable))
 }
 
 /// The counts of chunks and the totals are at the top level, beside the rest.

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use protocol::Handle;
+use protocol::coding::{CodedChunk, PIECES, PieceNumber};
+use protocol::inventory::Item;
 
-use crate::catalog::{DiskNumber, Row};
+use crate::catalog::{DiskNumber, Pieces, Row};
 use crate::repair::plan::Move;
 use crate::repair::priority::Priority;
 
@@ -21,10 +23,40 @@ pub struct Job {
     pub(super) disks: Vec<DiskNumber>,
 }
 
+impl Job {
+    pub fn chunk(&self) -> CodedChunk {
+        self.row.coded_chunk(self.handle.lease.file)
+    }
+
+    pub fn replica(&self) -> Item {
+        Item::replica(self.handle, self.row.version, self.row.digest().length)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Work {
     /// Makes one replica, from the first source that gives each frame.
     Replica { to: Move, sources: Vec<DiskNumber> },
+    /// Rebuilds or moves one piece of a coded chunk.
+    Piece { number: PieceNumber, target: DiskNumber, sources: PieceSources },
+    /// Makes all nine pieces, verifies them, and puts them in the place of the replicas. The targets are by number.
+    Code { targets: [DiskNumber; PIECES], sources: PieceSources },
+    /// Drops the pieces of a chunk that has three replicas again.
+    Uncode(Pieces),
+}
+
+/// The disks from which a piece can be made.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PieceSources {
+    pub replicas: Vec<DiskNumber>,
+    pub pieces: Vec<(PieceNumber, DiskNumber)>,
+}
+
+impl PieceSources {
+    /// The replicas in the order in which a piece asks them. Each is the first for a third of the pieces.
+    pub fn replicas_for(&self, number: PieceNumber) -> impl Iterator<Item = DiskNumber> {
+        self.replicas.iter().copied().cycle().skip(number.index()).take(self.replicas.len())
+    }
 }
 
 /// A job that has yet to be admitted.

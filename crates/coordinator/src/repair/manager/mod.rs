@@ -10,33 +10,40 @@
 
 mod demands;
 mod job;
+mod pieces;
 mod replicas;
+mod room;
 
 use std::collections::BTreeMap;
 use std::task::Poll;
 use std::time::Duration;
 
 use protocol::Handle;
+use protocol::coding::{DATA_PIECES, PieceId, PieceNumber, piece_bytes};
 use protocol::messages::housekeeping::Limits;
 use runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::demands::Demands;
 pub use self::demands::{Demand, DemandId, DemandKind};
-pub use self::job::{Job, Work};
+pub use self::job::{Job, PieceSources, Work};
 use self::job::{Plan, Skip};
+use self::room::RecentWrites;
 use super::Config;
 use super::audit::Audits;
 use super::budget::{Budget, Transfer};
 use super::disk_status::DiskStatusTable;
-use super::priority::Priority;
+use super::piece_health::PieceHealth;
+use super::priority::{ChunkHealth, Priority};
 use super::rebalance::Reach;
 use super::scan::Queues;
-use crate::catalog::{Catalog, DiskNumber};
+use crate::catalog::{Catalog, DiskNumber, Uptime};
 use crate::servers::ServerRegistry;
 
 /// A cycle looks at this many chunks of each priority, so that it is short even when every disk is busy.
 const CHUNKS_PER_CYCLE: usize = 512;
+/// Placing nine pieces takes far longer than placing one copy.
+const CONVERSIONS_PER_CYCLE: usize = 32;
 /// However tight the budget, a copy isn't paced over longer than this, so that a new limit soon takes effect.
 const COPY_PACING_MAX: Duration = Duration::from_secs(4);
 const RETRIES_KEPT_MAX: usize = 1 << 14;
@@ -53,9 +60,14 @@ pub struct RepairManager {
     rebalance_reach: Reach,
     running: FxHashSet<Handle>,
     jobs_by_disk: FxHashMap<DiskNumber, u32>,
+    recent_writes: RecentWrites,
     retries: FxHashMap<Handle, Retry>,
     /// For chunks with no good holder, the other disks on which audits have found some of the chunk.
     partial_sources: BTreeMap<Handle, Vec<DiskNumber>>,
+    /// The pieces that audits have found of chunks that the table has as replicated, and whose replicas may be gone.
+    found_pieces: BTreeMap<Handle, Vec<(PieceNumber, DiskNumber)>>,
+    /// Of rebalancing and conversion, it was rebalancing that last started a job.
+    is_conversions_turn: bool,
     /// Why chunks couldn't be copied, with counts: since the last scan, and in the period before it.
     stuck: [BTreeMap<String, u64>; 2],
 }
@@ -82,6 +94,7 @@ pub struct Context<'a> {
     pub status_table: &'a DiskStatusTable,
     pub audits: &'a Audits,
     pub now: Instant,
+    pub uptime: Uptime,
 }
 
 /// One pass over the queues, from the highest priority down.
@@ -99,8 +112,11 @@ impl RepairManager {
             rebalance_reach: Reach::default(),
             running: FxHashSet::default(),
             jobs_by_disk: FxHashMap::default(),
+            recent_writes: RecentWrites::default(),
             retries: FxHashMap::default(),
             partial_sources: BTreeMap::new(),
+            found_pieces: BTreeMap::new(),
+            is_conversions_turn: false,
             stuck: Default::default(),
         }
     }
@@ -109,6 +125,8 @@ impl RepairManager {
         self.rebalance_reach = rebalance_reach;
         // A scan knows only of holders, so it leaves out a chunk whose holders are all away.
         queues[Priority::LastCopy as usize].extend(self.partial_sources.keys());
+        let decodable = self.found_pieces.iter().filter(|(_, found)| found.len() >= DATA_PIECES);
+        queues[Priority::LastCopy as usize].extend(decodable.map(|(handle, _)| handle));
         if queues.iter().all(|queue| queue.is_empty()) {
             self.retries.clear();
             self.stuck = Default::default();
@@ -123,6 +141,15 @@ impl RepairManager {
             self.retries.remove(&handle);
             self.queues[Priority::LastCopy as usize].push_back(handle);
         }
+    }
+
+    pub fn handle_found_piece(&mut self, piece: PieceId, disk: DiskNumber) {
+        note_find(&mut self.found_pieces, piece.handle, (piece.number, disk));
+    }
+
+    /// No disk that is up has anything left that the table doesn't list.
+    pub fn handle_clean_audits(&mut self) {
+        self.found_pieces.clear();
     }
 
     /// Queues a copy of a chunk that has no final row yet. [`poll_grant`](Self::poll_grant) says when it may start.
@@ -140,7 +167,14 @@ impl RepairManager {
         job.disks.iter().for_each(|disk| *self.jobs_by_disk.entry(*disk).or_default() -= 1);
         let failures = self.retries.remove(&job.handle).map_or(0, |retry| retry.failures);
         let Err(failure) = outcome else {
+            let length = job.row.digest().length;
+            match job.work {
+                Work::Replica { to, .. } => self.recent_writes.add(to.target, length),
+                Work::Piece { target, .. } => self.recent_writes.add(target, piece_bytes(length)),
+                Work::Code { .. } | Work::Uncode(_) => {}
+            }
             self.partial_sources.remove(&job.handle);
+            self.found_pieces.remove(&job.handle);
             // The chunk may need another part.
             return self.queues[Priority::UnderReplicated as usize].push_back(job.handle);
         };
@@ -160,7 +194,11 @@ impl RepairManager {
 
     /// Until every disk has been audited, only chunks that lack a part are looked at.
     pub fn begin_cycle(&self, is_audited: bool) -> Cycle {
-        let priorities = Priority::ALL.into_iter().filter(|it| *it < Priority::RackSpread || is_audited);
+        let mut priorities = Priority::ALL;
+        if self.is_conversions_turn {
+            priorities.swap(Priority::Rebalance as usize, Priority::Convert as usize);
+        }
+        let priorities = priorities.into_iter().filter(|it| *it < Priority::RackSpread || is_audited);
         Cycle { remaining: priorities.rev().map(|priority| (priority, None)).collect() }
     }
 
@@ -170,12 +208,15 @@ impl RepairManager {
     pub fn poll_job(&mut self, cycle: &mut Cycle, context: &Context) -> Poll<Option<Job>> {
         let Some((priority, left)) = cycle.remaining.last_mut() else { return Poll::Ready(None) };
         let (priority, queued) = (*priority, self.queues[*priority as usize].len());
-        let left = left.get_or_insert(queued.min(CHUNKS_PER_CYCLE));
+        let count_max = if priority == Priority::Convert { CONVERSIONS_PER_CYCLE } else { CHUNKS_PER_CYCLE };
+        let left = left.get_or_insert(queued.min(count_max));
         if *left == 0 {
             cycle.remaining.pop();
-            return if queued == 0 { Poll::Pending } else { Poll::Ready(None) };
+            let holds_up_the_rest = queued > 0 && priority < Priority::Rebalance;
+            return if holds_up_the_rest { Poll::Ready(None) } else { Poll::Pending };
         }
         *left -= 1;
+        self.recent_writes.age(context.config, context.now);
         self.budget.limits = context.catalog.limits();
         if self.running.len() >= context.config.concurrent_copies_max
             || !self.budget.allows_anything(priority == Priority::LastCopy, context.now)
@@ -192,7 +233,13 @@ impl RepairManager {
             Err(Skip::Reclassify(priority)) => self.queues[priority as usize].push_back(handle),
             Err(Skip::Stuck(reason)) => *self.stuck[0].entry(reason).or_default() += 1,
             Err(Skip::Dequeue) => {}
-            Err(Skip::Forget) => _ = self.partial_sources.remove(&handle),
+            Err(Skip::Forget) => {
+                self.partial_sources.remove(&handle);
+                // Until its holders have been audited, a chunk whose replicas are gone looks healthy.
+                if self.found_pieces.contains_key(&handle) && !context.audits.has_first_pass_pending() {
+                    self.found_pieces.remove(&handle);
+                }
+            }
         }
         Poll::Pending
     }
@@ -223,8 +270,30 @@ impl RepairManager {
         if self.is_working_on(handle) {
             return Err(Skip::Dequeue);
         }
-        let row = context.catalog.row_of(handle).ok_or(Skip::Forget)?;
-        self.plan_replica(context, handle, row, queued_as)
+        let Context { catalog, status_table, uptime, .. } = *context;
+        let (row, file) = (catalog.row_of(handle).ok_or(Skip::Forget)?, handle.lease.file);
+        let wanted = catalog.wanted_form(catalog.coding_goal(file), file, row, uptime);
+        if let Some(pieces) = catalog.pieces_of(handle) {
+            return self.plan_coded(
+                context,
+                &PieceHealth { status_table, handle, pieces },
+                row,
+                wanted,
+                queued_as,
+            );
+        }
+        let health = ChunkHealth { status_table, handle, holders: row.holders };
+        if health.is_due_for_coding(wanted) {
+            return self.plan_conversion(context, &health, row, queued_as);
+        }
+        match self.plan_taking_back(context, &health, row, queued_as) {
+            None => self.plan_replica(context, handle, row, queued_as),
+            // Damaged replicas may still add up to a whole one.
+            Some(Err(stuck @ Skip::Stuck(_))) => {
+                self.plan_replica(context, handle, row, queued_as).or(Err(stuck))
+            }
+            Some(planned) => planned,
+        }
     }
 
     /// Succeeds if the chunk is in the right queue for its `need`, and isn't backing off. Gives the target to avoid.
@@ -271,6 +340,9 @@ impl RepairManager {
         for (transfer, bytes) in transfers {
             self.budget.spend(&transfer, bytes, now);
             spread_over = spread_over.max(self.budget.duration_of(&transfer, bytes).min(COPY_PACING_MAX));
+        }
+        if priority >= Priority::Rebalance {
+            self.is_conversions_turn = priority == Priority::Rebalance;
         }
         self.running.insert(handle);
         disks.iter().for_each(|disk| *self.jobs_by_disk.entry(*disk).or_default() += 1);

@@ -6,7 +6,7 @@ use super::job::{Flow, Plan, Skip};
 use super::{Context, RepairManager, Work};
 use crate::catalog::{DiskNumber, Row};
 use crate::repair::disk_status::Liveness;
-use crate::repair::plan::{self, Move, NO_TARGET};
+use crate::repair::plan::{self, NO_TARGET};
 use crate::repair::priority::{ChunkHealth, Priority};
 use crate::repair::rebalance::find_rebalance_move;
 
@@ -33,8 +33,10 @@ impl RepairManager {
                 find_rebalance_move(catalog, &health, row, self.rebalance_reach, is_free)
             })?
         } else {
-            plan::choose_repair_move(catalog, registry, &health, priority, avoided)
-                .ok_or_else(|| Skip::Stuck(NO_TARGET.to_owned()))?
+            plan::choose_repair_move(catalog, registry, &health, priority, avoided, |disk| {
+                self.has_room(context, disk, priority)
+            })
+            .ok_or_else(|| Skip::Stuck(NO_TARGET.to_owned()))?
         };
         check_target_is_settled(context, to.target, priority)?;
 
@@ -48,10 +50,10 @@ impl RepairManager {
     }
 
     /// A target takes one such move at a time, or it would be overfilled before the table showed it.
-    pub(super) fn choose_rebalance_move(
+    pub(super) fn choose_rebalance_move<M>(
         &self,
-        find: impl Fn(&dyn Fn(DiskNumber) -> bool) -> Option<Move>,
-    ) -> Result<Move, Skip> {
+        find: impl Fn(&dyn Fn(DiskNumber) -> bool) -> Option<M>,
+    ) -> Result<M, Skip> {
         find(&|target| self.jobs_on(target) == 0)
             .ok_or_else(|| if find(&|_| true).is_some() { Skip::Wait } else { Skip::Dequeue })
     }
