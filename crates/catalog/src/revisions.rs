@@ -55,8 +55,8 @@ impl PartKey for Setting {
             Self::RulesBeneath(node) => (6, node.0),
             Self::ByteQuota(node) => (20, node.0),
             Self::ByteQuotaPerToken => (21, 0),
-            Self::Coding(_, node) => (12, node.0),
             Self::Vacated(name, directory) => (1 << 32 | u64::from(name), directory.0),
+            Self::Coding(_, node) => (1 << 40, node.0),
         }
     }
 
@@ -73,8 +73,8 @@ impl PartKey for Setting {
             (6, node) => Self::RulesBeneath(FileId(node)),
             (20, node) => Self::ByteQuota(FileId(node)),
             (21, 0) => Self::ByteQuotaPerToken,
-            (12, node) => Self::Coding(Added, FileId(node)),
             (name, directory) if name >> 32 == 1 => Self::Vacated(name as u32, FileId(directory)),
+            (major, node) if major == 1 << 40 => Self::Coding(Added, FileId(node)),
             _ => return None,
         })
     }

@@ -1,13 +1,15 @@
 //! Finding the chunks of a lease that was unsealed when history was lost (S19).
 //!
-//! The lost history may have sealed such a lease, and moved its chunks to any disk. Audits find them there, and the lease's
+//! The lost history may have sealed such a lease, and moved its chunks to any disk, or coded them. Audits find them there, and the lease's
 //! seal waits for that search. What they found is only in memory: a new leader audits every disk again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use protocol::Handle;
+use protocol::coding::{CodedChunk, DATA_PIECES, PieceName};
 use protocol::inventory::Item;
+use protocol::messages::coding::LocatedPieces;
 use runtime::Instant;
 
 use crate::catalog::{Catalog, DiskNumber, DiskState};
@@ -21,18 +23,31 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Strays {
     searched: BTreeSet<DiskNumber>,
     found: BTreeMap<Handle, BTreeSet<DiskNumber>>,
+    coded: BTreeMap<Handle, CodedStray>,
     /// Whether the search was over, and until when that answer stands. Every lease asks often, and each server is looked at.
     is_over: Option<(bool, Instant)>,
 }
 
+#[derive(Default)]
+struct CodedStray {
+    pieces: BTreeSet<(PieceName, DiskNumber)>,
+    /// What the footer of one of the pieces says of the chunk.
+    chunk: Option<CodedChunk>,
+    /// The disk that has been given a replica from the pieces.
+    joined_on: Option<DiskNumber>,
+}
+
 impl Strays {
-    /// `orphans` must be all the replicas that the disk has and the table doesn't expect there.
+    /// `orphans` must be all the replicas and pieces that the disk has and the table doesn't expect there.
     pub fn note_listing(&mut self, catalog: &Catalog, disk: DiskNumber, orphans: &[Item]) {
         self.searched.insert(disk);
-        for Item { handle, .. } in orphans {
+        for item @ Item { handle, .. } in orphans {
             let is_undecided = catalog.lease(handle.lease).is_some() || catalog.is_provisional(*handle);
             if is_undecided && catalog.is_abandoned(handle.lease) {
-                self.found.entry(*handle).or_default().insert(disk);
+                match PieceName::of_item(item) {
+                    Some(piece) => self.coded.entry(*handle).or_default().pieces.insert((piece, disk)),
+                    None => self.found.entry(*handle).or_default().insert(disk),
+                };
             }
         }
     }
@@ -41,6 +56,30 @@ impl Strays {
     pub fn disks_with(&self, catalog: &Catalog, handle: Handle) -> Vec<DiskNumber> {
         let disks = self.found.get(&handle).into_iter().flatten().copied();
         disks.filter(|disk| catalog.disk(*disk).state != DiskState::Destroyed).collect()
+    }
+
+    /// The pieces that have been found of a chunk, if there are enough to decode it and that has yet to be done.
+    pub fn pieces_to_join(&self, catalog: &Catalog, handle: Handle) -> Vec<(PieceName, DiskNumber)> {
+        let survives = |disk: DiskNumber| catalog.disk(disk).state != DiskState::Destroyed;
+        let unjoined = self.coded.get(&handle).filter(|stray| !stray.joined_on.is_some_and(survives));
+        let pieces = unjoined.into_iter().flat_map(|it| &it.pieces).copied().filter(|it| survives(it.1));
+        let count = BTreeSet::from_iter(pieces.clone().map(|(piece, _)| piece.number)).len();
+        pieces.filter(|_| count >= DATA_PIECES).collect()
+    }
+
+    pub fn note_coded(&mut self, chunk: CodedChunk) {
+        self.coded.entry(chunk.handle).or_default().chunk = Some(chunk);
+    }
+
+    pub fn note_joined(&mut self, handle: Handle, disk: DiskNumber) {
+        self.coded.entry(handle).or_default().joined_on = Some(disk);
+        self.found.entry(handle).or_default().insert(disk);
+    }
+
+    pub fn locate_pieces(&self, catalog: &Catalog, handle: Handle) -> Option<LocatedPieces> {
+        let CodedStray { pieces, chunk, .. } = self.coded.get(&handle)?;
+        let holders = pieces.iter().filter_map(|(piece, disk)| Some((piece.number, catalog.holder(*disk)?)));
+        Some(LocatedPieces { chunk: (*chunk)?, holders: holders.collect() })
     }
 
     pub fn is_over(&mut self, catalog: &Catalog, registry: &ServerRegistry, now: Instant) -> bool {

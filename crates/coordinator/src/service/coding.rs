@@ -32,7 +32,8 @@ impl Leader {
     ) -> Result<Option<LocatedPieces>, Refusal> {
         Ok(self.read(|catalog| {
             let registry = self.registry.read();
-            catalog.locate_pieces(handle, |disk| registry.read_order(disk))
+            let listed = catalog.locate_pieces(handle, |disk| registry.read_order(disk));
+            listed.or_else(|| self.repair.strays.lock().locate_pieces(catalog, handle))
         }))
     }
 }

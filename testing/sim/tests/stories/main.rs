@@ -5,6 +5,7 @@ mod accepted_losses;
 mod buckets;
 mod byte_quotas;
 mod cloned_disks;
+mod coding;
 mod consumers;
 mod crowded_seals;
 mod dead_disks;

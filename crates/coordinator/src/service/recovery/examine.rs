@@ -4,6 +4,7 @@ use futures::future::join_all;
 use protocol::messages::chunkserver_control::Examine;
 use protocol::{ChunkDigest, Handle};
 
+use super::join::join_stray_pieces;
 use crate::catalog::DiskNumber;
 use crate::repair::chunkserver_calls;
 use crate::service::Leader;
@@ -21,10 +22,12 @@ pub async fn examine_strays(
     }
     // A server that joined in the lost history is unknown until it registers again.
     (leader.began.elapsed() >= leader.config.heartbeat_timeout).then_some(())?;
-    let mut disks = leader.read(|catalog| {
+    leader.read(|catalog| {
         let (registry, mut strays) = (leader.registry.read(), leader.repair.strays.lock());
-        strays.is_over(catalog, &registry, runtime::now()).then(|| strays.disks_with(catalog, handle))
+        strays.is_over(catalog, &registry, runtime::now()).then_some(())
     })?;
+    join_stray_pieces(leader, handle, asked).await?;
+    let mut disks = leader.read(|catalog| leader.repair.strays.lock().disks_with(catalog, handle));
     disks.retain(|disk| !asked.contains(disk));
     let verified = join_all(disks.iter().map(|disk| examine_replica(leader, *disk, handle, at_most))).await;
     let longest = verified.into_iter().flatten().max_by_key(|digest| digest.length);

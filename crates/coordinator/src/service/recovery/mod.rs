@@ -2,6 +2,7 @@
 
 mod examine;
 mod give_up;
+mod join;
 mod reseal;
 mod walk;
 
