@@ -71,6 +71,12 @@ pub struct DiskStatus {
     pub spare_bytes: u64,
 }
 
+impl DiskStatus {
+    pub fn may_be_readable(self) -> bool {
+        self.liveness.is_up() || self.has_failed
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct DiskStatusTable {
     /// By [`DiskNumber::index`].

@@ -70,10 +70,10 @@ impl PieceHealth<'_> {
         Redundancy::PIECES.is_urgent(self.count(|it| it < Liveness::InGrace))
     }
 
-    /// Damaged pieces may still have six good blocks for each stripe, and a disk that takes no writes may be read.
+    /// Damaged pieces may still have six good blocks for each stripe.
     pub fn may_be_readable(&self) -> bool {
-        let statuses = self.pieces.disks().map(|disk| self.status_table.status(disk));
-        statuses.filter(|status| status.liveness.is_up() || status.has_failed).count() >= DATA_PIECES
+        self.pieces.disks().filter(|disk| self.status_table.status(*disk).may_be_readable()).count()
+            >= DATA_PIECES
     }
 
     /// Ranks the chunk by how many more losses it can survive, as for replicas.

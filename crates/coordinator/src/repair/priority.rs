@@ -105,7 +105,7 @@ impl ChunkHealth<'_> {
                 .holders
                 .iter()
                 .map(|disk| self.status_table.status(disk))
-                .any(|status| status.liveness.is_up() || status.has_failed)
+                .any(|status| status.may_be_readable())
                 .then_some(Priority::LastCopy),
         }
     }

@@ -62,8 +62,14 @@ impl RepairManager {
         };
         check_target_is_settled(context, target, priority)?;
 
+        // The target would wait out a timeout for each source that is down.
+        let may_answer = |disk: &DiskNumber| context.status_table.status(*disk).may_be_readable();
+        let sources = PieceSources {
+            replicas: row.holders.iter().filter(may_answer).collect(),
+            pieces: health.pieces.iter().filter(|(_, disk)| may_answer(disk)).collect(),
+        };
         // A good piece is copied as it is, and any other is decoded from the six best.
-        let mut read = Vec::from_iter(health.pieces.iter());
+        let mut read = sources.pieces.clone();
         if health.liveness(number).is_up() {
             read.retain(|(other, _)| *other == number);
         }
@@ -71,8 +77,6 @@ impl RepairManager {
         let bytes = piece_bytes(row.digest().length).into();
         let flows =
             read.iter().take(DATA_PIECES).map(|&(_, from)| Flow { from, to: target, bytes }).collect();
-        let sources =
-            PieceSources { replicas: row.holders.iter().collect(), pieces: health.pieces.iter().collect() };
         Ok(Plan { row: *row, work: Work::Piece { number, target, sources }, flows })
     }
 
