@@ -16,6 +16,7 @@ use protocol::messages::places::SEARCH_READ_BYTES;
 use protocol::{ChunkDigest, ChunkIndex, Handle, Refusal, WriterId};
 use rpc::WeakMap;
 
+use crate::coding::read::read_chunk;
 use crate::frame_search::refusal_for;
 use crate::server::Server;
 
@@ -41,8 +42,8 @@ pub(crate) async fn list_batches(server: Arc<Server>, request: ListBatches) -> R
         }
         runtime::cover("a replica is scanned for Kafka's batches");
         let position = lists.scan_position(handle, length);
-        let bytes =
-            driver.store.read(handle, version, position, SEARCH_READ_BYTES.min(length - position)).await?;
+        let wanted = SEARCH_READ_BYTES.min(length - position);
+        let bytes = read_chunk(&server, &driver.store, (handle, version), position, wanted).await?;
         lists.handle_scanned(handle, position, &bytes).map_err(refusal_for)?;
     }
 }

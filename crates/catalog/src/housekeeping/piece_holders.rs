@@ -33,6 +33,11 @@ impl Catalog {
         self.table.pieces(handle.lease.file, handle.index).filter(|_| self.row_of(handle).is_some())
     }
 
+    /// The disks that answer reads of a chunk: those with its replicas, and those with its pieces.
+    pub fn disks_of(&self, file: FileId, row: &Row) -> Vec<DiskNumber> {
+        row.holders.iter().chain(self.table.pieces(file, row.index).unwrap_or_default().disks()).collect()
+    }
+
     pub fn locate_pieces<K: Ord>(
         &self,
         handle: Handle,

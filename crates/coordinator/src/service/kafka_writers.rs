@@ -113,7 +113,7 @@ impl Leader {
     fn unfolded_prefixes(&self, catalog: &Catalog, file: FileId) -> Vec<Prefix> {
         let registry = self.registry.read();
         let prefixes = catalog.unfolded_rows(file).map(|row| {
-            let mut disks = Vec::from_iter(row.holders.iter());
+            let mut disks = catalog.disks_of(file, row);
             disks.sort_by_key(|disk| registry.read_order(*disk));
             let holders = disks.into_iter().filter_map(|disk| catalog.holder(disk)).collect();
             Prefix { handle: row.handle(file), version: row.version, length: row.digest().length, holders }

@@ -46,11 +46,15 @@ fn the_code_and_the_file_are_as_they_were_first_stored() {
         crc(&name.add_checksums(0, &pieces[7])).to_be_bytes().to_vec(),
         footer.encode().to_vec(),
     ];
-    eprintln!(
-        "VECTORS {:?}",
-        found.clone().map(|it| String::from_iter(it.iter().map(|b| format!("{b:02x}"))))
-    );
-    assert_eq!(found, ["", "", "", ""].map(hex));
+    let expected = [
+        "3aa97a452411d617 9f439007e77fd096 9dad9e643fa78f11",
+        "3f91bcf2 94e620a7 ed50d3f5 03565bbe daa7a700 ce14e805 4d8f5cd3 1d90acf8 0ba995fd",
+        "fc177b0e",
+        "525331362d362b33 0700000000000000 02000000 1f000000 03000000 28090000 07000000
+         ec1286cc 03000000 00000000 0000000000000000
+         aa0aaac8 809f1ed9 d3e9b401 24b31714 c6270067 264d655a ff495d65 ec64baa3 f615e977 ed145cb7",
+    ];
+    assert_eq!(found, expected.map(hex));
     assert_eq!(name.to_string(), "7-2-31.v3.2344.piece7");
     assert_eq!(PieceName::parse("7-2-31.v3.2344.piece7"), Some(name));
     assert_eq!(["7-2-31.v3.2344.piece9", "7-2-31.v3.02344.piece7"].map(PieceName::parse), [None; 2]);

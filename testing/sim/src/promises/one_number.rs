@@ -212,6 +212,9 @@ fn stored_records(cluster: &Cluster, catalog: &Catalog, handle: Handle) -> Optio
             protocol::frame::verify_all(bytes, handle, &mut digest).is_ok() && digest == row.digest();
         is_intact.then(|| records_in(cluster, handle, bytes))
     };
+    if catalog.pieces_of(handle).is_some() {
+        return records_if_intact(&super::saved_as_pieces::decode_durable(cluster, handle)?);
+    }
     let mut disks =
         cluster.servers.iter().flat_map(|server| server.disks.iter().map(move |disk| (server, disk)));
     disks.find_map(|(server, disk)| {

@@ -34,9 +34,8 @@ impl Found {
     }
 }
 
-/// How many servers have a different sound piece of a chunk that would outlast a power cut. The pieces must decode to
-/// the acknowledged bytes.
-pub(super) fn count_durable(cluster: &Cluster, handle: Handle, acknowledged: &[u8]) -> usize {
+/// A chunk's sound pieces that would outlast a power cut, and how many servers have them.
+fn find_durable(cluster: &Cluster, handle: Handle) -> (Found, usize) {
     let (mut found, mut servers) = (Found::default(), BTreeSet::new());
     for server in &cluster.servers {
         for piece in server.stored_pieces().into_iter().filter(|it| it.name.handle == handle) {
@@ -45,11 +44,21 @@ pub(super) fn count_durable(cluster: &Cluster, handle: Handle, acknowledged: &[u
             }
         }
     }
+    (found, servers.len())
+}
+
+pub(super) fn decode_durable(cluster: &Cluster, handle: Handle) -> Option<Vec<u8>> {
+    find_durable(cluster, handle).0.decode()
+}
+
+/// How many servers have a different durable piece of a chunk. The pieces must decode to the acknowledged bytes.
+pub(super) fn count_durable(cluster: &Cluster, handle: Handle, acknowledged: &[u8]) -> usize {
+    let (found, server_count) = find_durable(cluster, handle);
     require!(
         found.decode().is_none_or(|bytes| bytes.starts_with(acknowledged)),
         "the pieces of chunk {handle} don't decode to what was acknowledged"
     );
-    servers.len().min(found.pieces.iter().flatten().count())
+    server_count.min(found.pieces.iter().flatten().count())
 }
 
 /// Decodes a chunk off its holders' disks, or says why it isn't yet nine sound pieces on nine servers.
