@@ -8,11 +8,11 @@ use protocol::inventory::Item;
 use protocol::level::Feature;
 use protocol::messages::chunkserver_control::DiscardMode;
 use protocol::messages::coding::{LocatedPieces, PieceHolders};
-use protocol::{Handle, Refusal, Version};
+use protocol::{FileId, Handle, Refusal, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{AdoptReceipt, ReplicaState, stale_command};
-use crate::{Answer, Catalog, DiskNumber, Pieces};
+use crate::{Answer, Catalog, DiskNumber, Pieces, Row};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PieceChange {

@@ -213,6 +213,8 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = Result<T, FetchFailure>> + Send + 'static,
     {
+        // Any holder of a coded chunk can decode for a missing one, so that work is spread over them.
+        let preference = if replicas.coding.is_some() { Preference::LeastBusy } else { preference };
         let holders = self.rank(&replicas.holders, replicas.piece_holder_at(position), preference);
         let began = runtime::now();
         let mut untried = holders.iter().enumerate();

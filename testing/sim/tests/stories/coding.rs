@@ -138,6 +138,8 @@ fn a_coded_file_is_read_in_every_way_without_three_servers_and_refused_without_f
 fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
     tell_checked(twelve_servers(), async |cluster, client| {
         let holders = holders_of(cluster, append_and_code(cluster, &client, "abcde").await);
+        // The lease lapses, so that the reader doesn't wait for a primary that happens to be one of these.
+        sleep(90 * SECOND).await;
         holders[0].machine.pause();
         holders[1].disks[0].1.evict();
         holders[1].disks[0].1.hang(sim_runtime::Hang::AllCalls);
@@ -165,37 +167,40 @@ fn a_reader_goes_on_while_its_chunks_are_coded_and_go_back_to_replicas() {
     });
 }
 
-/// Codes one chunk and brings it back, again and again. Each time the whole site loses power one sync later.
+/// Codes one chunk and brings it back, again and again. Each time the whole site loses power a few syncs later, and
+/// again as the first of the old replicas or pieces is discarded. Coding takes about 48 syncs, and going back half as many.
 fn cut_power_at_each_sync_of_converting(counts: impl Iterator<Item = u64> + Send + 'static) {
     tell_checked(twelve_servers(), async |cluster, client| {
-        append(cluster, &client, "abcde").await;
+        let (lease, _) = append(cluster, &client, "abcde").await;
+        let handle = lease.id.handle(lease.first);
         let nodes = Vec::from_iter(cluster.nodes().cloned());
         while_down(&nodes, || {});
         sleep(20 * SECOND).await;
         let syncs = || nodes.iter().map(|node| node.disks[0].1.syncs()).sum::<u64>();
-        let is_copying = |server: &Rc<Node>| {
+        let has_file = |server: &Node, prefix: &str| {
             let (dir, disk) = &server.disks[0];
-            !disk
-                .names(dir.join(store::CHUNKS), |name| name.starts_with(store::INCOMING).then_some(()))
-                .is_empty()
+            !disk.names(dir.join(store::CHUNKS), |name| name.starts_with(prefix).then_some(())).is_empty()
         };
         for (count, rule) in counts.flat_map(|count| [(count, ON), (count / 2, CodingRule::Off)]) {
             set_rule(&client, rule).await;
-            until(|| cluster.servers.iter().any(is_copying)).await;
+            until(|| cluster.servers.iter().any(|server| has_file(server, store::INCOMING))).await;
             let (began, before) = (runtime::now(), syncs());
             until(|| syncs() >= before + count || began.elapsed() > 10 * SECOND).await;
-            eprintln!(
-                "CUT {count} {rule:?} {:?} {} coded {}",
-                began.elapsed(),
-                syncs() - before,
-                cluster.leaders_catalog().table().coded().chunks
-            );
             while_down(&nodes, || {});
             assert_eq!(
                 read(&client).await,
                 ("abcde".to_owned(), None),
                 "after {count} syncs towards {rule:?}"
             );
+            let is_discarding = || match rule {
+                CodingRule::Off => pieces_of(cluster, handle).len() < 9,
+                _ => {
+                    cluster.servers.iter().filter(|server| has_file(server, &format!("{handle}."))).count()
+                        < 3
+                }
+            };
+            until(is_discarding).await;
+            while_down(&nodes, || {});
             until_converted(cluster, &client).await;
         }
         cluster.run_liveness_phase().await;
@@ -203,8 +208,18 @@ fn cut_power_at_each_sync_of_converting(counts: impl Iterator<Item = u64> + Send
 }
 
 #[test]
-fn nothing_is_lost_to_a_power_cut_at_any_step_of_coding_or_of_going_back() {
-    cut_power_at_each_sync_of_converting((0..120).step_by(12));
+fn nothing_is_lost_to_a_power_cut_early_in_a_conversion() {
+    cut_power_at_each_sync_of_converting((0..18).step_by(2));
+}
+
+#[test]
+fn nothing_is_lost_to_a_power_cut_in_the_middle_of_a_conversion() {
+    cut_power_at_each_sync_of_converting((18..36).step_by(2));
+}
+
+#[test]
+fn nothing_is_lost_to_a_power_cut_late_in_a_conversion() {
+    cut_power_at_each_sync_of_converting((36..54).step_by(2));
 }
 
 #[test]

@@ -1,0 +1,119 @@
+//! Erasure coding as an operator sees it, and what `fsck` reads besides the replicas of files.
+
+use std::fs;
+use std::path::PathBuf;
+
+use local::Shape;
+use protocol::frame::{Codec, Header, Pack};
+use protocol::messages::data::Append;
+use protocol::messages::layout::AwaitLease;
+use protocol::{Sequence, Version, WriterId};
+use rpc::{Connection, Identity};
+
+use crate::harness::{Cluster, eventually, tallyfs, uncompressed};
+use crate::replicas::flip_in;
+
+fn lines() -> Vec<String> {
+    (0..25).map(|nth| format!("{nth:04} ").repeat(20_000)).collect()
+}
+
+/// Gives `/q/good` and `/q/bad` two chunks and a half each. The second begins with a pack that isn't one.
+fn fill(cluster: &Cluster) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = cluster.client();
+        let file = client.open("/q/bad", true).await.unwrap().file;
+        let mut offers = Vec::new();
+        while offers.is_empty() {
+            offers = client.call(&AwaitLease { file, past: Version(0) }).await.unwrap();
+        }
+        let lease = &offers[0].lease;
+        let pack = Some(Pack { codec: Codec::Zstd, records: 2, appended_bytes: 9, is_kafka: false });
+        let header = Header { pack, ..Header::record(WriterId(1), Sequence(0), b"no pack") };
+        let append = Append { lease: lease.id, writer: WriterId(1), oldest_outstanding: Sequence(0) };
+        let primary = Connection::open(lease.primary().addr.clone(), Identity::client());
+        primary.send(&append, &[[&header.encode()[..], b"no pack"].concat().into()]).await.unwrap();
+        for path in ["/q/good", "/q/bad"] {
+            let appender = client.appender_with(path, uncompressed()).await.unwrap();
+            for line in lines() {
+                appender.append(line).await.unwrap().await.unwrap();
+            }
+        }
+    });
+}
+
+/// The files of a chunk in one directory of each node, each with its node, in order of name.
+fn files_of(cluster: &Cluster, directory: &str, handle: &str) -> Vec<(usize, PathBuf)> {
+    let mut files = Vec::new();
+    for (nth, node) in cluster.plan().nodes.iter().enumerate() {
+        let entries = fs::read_dir(node.dir.join(directory)).into_iter().flatten().flatten();
+        let ours = entries.filter(|it| it.file_name().to_string_lossy().starts_with(&format!("{handle}.")));
+        files.extend(ours.map(|entry| (nth, entry.path())));
+    }
+    files.sort_by(|a, b| a.1.file_name().cmp(&b.1.file_name()));
+    files
+}
+
+#[test]
+fn an_operator_codes_files_checks_their_pieces_and_brings_them_back() {
+    let mut cluster = Cluster::new(Shape {
+        servers: 12,
+        racks: 4,
+        coordinators: 1,
+        chunk_bytes: 1 << 20,
+        ..Shape::default()
+    });
+    let json = |cluster: &Cluster, command: &str| cluster.tallyfs(&format!("{command} --json")).run().json();
+    let fsck_says = |cluster: &Cluster, path: &str, words: &str| {
+        let report = cluster.tallyfs(&format!("fsck {path}")).run().fails(3, "repair status").stdout;
+        assert!(String::from_utf8_lossy(&report).contains(words), "{}", String::from_utf8_lossy(&report));
+    };
+    let assert_readable =
+        |cluster: &Cluster| assert!(cluster.tallyfs("cat /q/good").run().ok().lines().eq(lines()));
+    fill(&cluster);
+    fsck_says(&cluster, "/q/bad", "the pack at position 0");
+    assert!(cluster.tallyfs("coding /q").run().ok().starts_with("/q keeps three replicas"));
+
+    cluster.tallyfs("coding /q --after 1s").run().ok();
+    eventually("four chunks are coded", || {
+        (json(&cluster, "coding /q")["coded_bytes"].as_u64()? > 4_000_000).then_some(())
+    });
+    assert!(
+        cluster.tallyfs("coding /q/good").run().ok().starts_with("/q/good is coded after 1s, as set on /q")
+    );
+    let chunk = &json(&cluster, "locate /q/good")["chunks"][0];
+    let handle = chunk["handle"].as_str().unwrap();
+    eventually("the replicas are gone", || files_of(&cluster, "chunks", handle).is_empty().then_some(()));
+    let pieces =
+        eventually("nine pieces", || Some(files_of(&cluster, "pieces", handle)).filter(|it| it.len() == 9));
+    assert!(
+        chunk["state"] == "coded" && chunk["pieces"][8]["server"] == cluster.plan().nodes[pieces[8].0].addr
+    );
+    let stored_bytes: u64 = pieces.iter().map(|(_, path)| path.metadata().unwrap().len()).sum();
+    assert!(stored_bytes < chunk["length"].as_u64().unwrap() * 151 / 100);
+    assert!(json(&cluster, "fsck /q/good")["pieces"].as_u64() >= Some(18));
+
+    let join = |pieces: &[(usize, PathBuf)]| {
+        let paths = Vec::from_iter(pieces.iter().map(|(_, path)| path.display().to_string())).join(" ");
+        tallyfs(&format!("inspect --json --join {} {paths}", cluster.dir.path().display())).run()
+    };
+    assert_eq!(join(&pieces[3..]).json()["records"], 10);
+    join(&pieces[4..]).fails(1, "fewer than six");
+
+    cluster.tallyfs("snapshot create /q kept").run().ok();
+    cluster.tallyfs("rm /q/bad").run().ok();
+    fsck_says(&cluster, "/", "/q/bad (snapshot kept)");
+
+    let sound = fs::read(&pieces[7].1).unwrap();
+    cluster.tallyfs("repair limit 0").run().ok();
+    flip_in(&pieces[7].1, 5000);
+    tallyfs(&format!("inspect {}", pieces[7].1.display())).run().fails(1, "1 of 1 pieces are damaged");
+    fsck_says(&cluster, "/q/good", "piece 7");
+    cluster.tallyfs("repair limit --reset").run().ok();
+    eventually("the piece is rebuilt", || (fs::read(&pieces[7].1).ok()? == sound).then_some(()));
+
+    cluster.kill_together(&[pieces[0].0, pieces[1].0, pieces[2].0]);
+    assert_readable(&cluster);
+    cluster.tallyfs("coding /q --off").run().ok();
+    eventually("no chunk is coded", || (json(&cluster, "coding /q")["coded_bytes"] == 0).then_some(()));
+    assert_readable(&cluster);
+}

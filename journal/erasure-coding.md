@@ -1,0 +1,65 @@
+# Erasure coding of cold chunks
+
+**Chosen:** Reed–Solomon 6+3 within each chunk, striped in cells of 1 MiB. Each target pulls its own piece, any holder answers reads for the whole chunk, and the
+table keeps a coded row's disks beside the row. [The guide](../docs/guide/coding.md) describes it.
+
+## The problem
+
+3 PB of records take 9 PB of disks, and most of it is read once and then only kept. Coding halves that. But it is the first job that deletes all of a chunk's
+replicas on purpose, so most of the decisions below are about never trusting a wrong piece.
+
+## The code
+
+| Option | Result |
+|---|---|
+| `reed-solomon-simd` 3.1 | Chosen. On one busy core it encoded 6.2 GB of chunk a second, and rebuilt a piece at 1.3. It silently misdecodes a range that isn't aligned to 64 bytes, so only whole checksummed blocks are decoded, and `decode` asserts that. Test vectors pin the code |
+| `reed-solomon-erasure` 6 | It encoded 1.2 GB/s and rebuilt at 3.8, and has no maintainer |
+| Coding across chunks | A trimmed chunk would have to stay until its whole group went, and each lease's short last chunk would waste parity |
+| Locally repairable codes | They save a further 11%, but need sixteen servers |
+| Six contiguous pieces instead of stripes | Checking the frames in order would need the whole chunk in memory, where a stripe needs 9 MiB |
+
+The size of a cell follows from the chunk's length, and is 1 MiB from 6 MiB up. So the simulator's chunks of a few kilobytes have two stripes and many blocks, with
+no setting that only tests use.
+
+## No piece is stored unchecked
+
+In the first design, a data piece's target read only its own cells from a replica. It can't verify those, since frames cross the ends of cells, and the
+verification of all nine pieces was to catch any rot. That leaves a piece with rotten bytes under good checksums on a disk whenever a conversion fails. An audit could
+later adopt it, and a delayed request from an old leader could write one in the place of a damaged piece. Both crates turn such a piece into wrong bytes with no error.
+
+| Option | Bytes moved for each byte | |
+|---|---|---|
+| Cut data pieces unchecked, and track which pieces have been verified | 5.5 | Every path that adopts or copies a piece would need to know |
+| Every target reads and encodes the whole chunk | 10.5 | Simple, but nearly twice the traffic |
+| Each piece's footer has the checksums of all nine, and the parities are made first | 5.5 | Chosen. A data piece is cut from a replica, and compared with a parity's footer before it gets its name |
+| One server encodes and pushes the pieces | 3 | It needs a second way to transfer bytes |
+
+So every piece on any disk has been checked against its chunk's digest, and repair may adopt, copy or decode from any piece that it finds.
+The verification of all nine remains, since it alone shows that the drives hold what was written.
+
+The checksums follow each block of 64 KiB, and the file's name has the chunk's length. A read of any range is then one transfer, with no header to fetch first.
+
+## The table
+
+| Option | Bytes for a coded row | |
+|---|---|---|
+| Nine holders in every row | 72 | Replicated rows would grow by half |
+| Three disks in the row, and six beside it | 72 | All code that reads a row's holders would take three pieces for three replicas |
+| No holders in the row, and nine disks of three bytes each beside it | 76 | Chosen. Code that knows nothing of pieces sees a chunk with no replica, and so deletes nothing |
+
+The pieces are in the same page, and the same part of a snapshot, as their rows. As a part of their own they would be restored after all the rows, and a cold start would
+first list every coded chunk as short of holders.
+
+Pieces have their own record of each disk's last discard. With one record, the replicas that coding discards all the time would often have made one of the next
+chunk's nine receipts stale.
+
+## Seals
+
+Sealing again and reopening work only on replicas. So a provisional chunk isn't coded, and nor is the last chunk of a seal that a late disk could reopen.
+
+The design missed one case. A restored catalog may have a lease open whose chunks the lost history went on to seal and code. The seal would have found no replica, and ended the lease
+before records that were acknowledged ahead of the backup. The search for such a lease's chunks now notes pieces too, and has one holder decode a replica before the seal looks.
+
+## Mistakes that the simulator found
+
+- The revision of a coding rule was numbered below that of a vacated name, but sorted above it, so a snapshot's parts came out of order. Four of the first 24 seeds stopped on that.
