@@ -19,7 +19,7 @@ use runtime::disk::{self, Mode};
 
 use crate::StoreError;
 use crate::directory_sync::DirectorySyncs;
-use crate::disk::{Disk, run_to_completion};
+use crate::disk::{Disk, remove_leftover, run_to_completion};
 use crate::error::is_resource_exhaustion;
 use crate::layout::{PIECES, QUARANTINE};
 use crate::receive::Draft;
@@ -321,12 +321,19 @@ impl IncomingPiece {
                 disk.write(disk::create_dir_all(&disk.dir.join(PIECES))).await?;
             }
             let _guard = disk.lock(name.handle).await;
-            draft.rename(&piece_path(&disk.dir, name)).await?;
-            let synced = pieces.sync_directory().await;
-            // Even if the sync has failed, the file is there for audits to find.
+            let path = piece_path(&disk.dir, name);
+            draft.rename(&path).await?;
+            if let Err(error) = pieces.sync_directory().await {
+                // A later sync could succeed without making a new name durable. A piece that was replaced stays listed as damaged.
+                if !pieces.has(name) {
+                    remove_leftover(&path).await;
+                }
+                return Err(error);
+            }
             pieces.index.lock().names.insert(name);
+            pieces.clear_damage(name);
             disk.change(|state| state.is_active = true);
-            synced.map(|()| pieces.clear_damage(name))
+            Ok(())
         })
         .await
     }
