@@ -8,8 +8,9 @@ use protocol::coding::PieceNumber;
 use protocol::level::Added;
 use protocol::messages::coding::{CheckPieces, CodingRule, GetCoding, SetCoding};
 use protocol::messages::housekeeping::{Keep, Trim};
+use protocol::messages::kafka_batches::ListBatches;
 use protocol::messages::recovery::BeginBackup;
-use protocol::{Handle, Nonce, Offset, RecordNumber};
+use protocol::{Chunk, Handle, Holder, Nonce, Offset, RecordNumber};
 use runtime::sleep;
 use tallyfs_sim::{Cluster, Node, Settings, Stop, StoredPiece};
 
@@ -307,6 +308,15 @@ fn a_snapshot_of_half_a_chunk_is_read_from_its_pieces_and_keeps_them_until_it_is
         append(cluster, &client, &LETTERS[..2]).await;
         client.create_snapshot(PATH, "early").await.unwrap();
         let handle = append_and_code(cluster, &client, &LETTERS[2..]).await;
+        let Chunk { holders, version, digest, .. } = row_of(&client, handle).await;
+        for Holder { addr, disk } in holders {
+            let request =
+                ListBatches { added: Added, disk, handle, version, length: digest.length, writer: None };
+            client
+                .call_server(&addr, &request, SECOND)
+                .await
+                .expect("any holder can scan the chunk for Kafka");
+        }
         let keep = Keep::From(Offset(2 * u64::from(CHUNK_BYTES)));
         client.change(&Trim { path: PATH.parse().unwrap(), file: handle.lease.file, keep }).await.unwrap();
         sleep(5 * SECOND).await;
