@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use protocol::messages::coding::{CheckPieces, CheckedPieces, LocatedPieces, Purpose};
+use protocol::messages::coding::{CheckPieces, CheckedPieces, Purpose};
 use protocol::messages::data::{CHECK_QUEUE_TIMEOUT, Check, Checked, ReportDamage};
 use protocol::{DiskId, Handle, Refusal};
 use rpc::{FairQueue, Principal, WeakMap};
@@ -22,7 +22,7 @@ use crate::server::Server;
 #[derive(Default)]
 pub struct CheckQueue {
     checks: Waiting<Checked>,
-    piece_checks: Waiting<CheckedPieces>,
+    piece_checks: Waiting<Option<CheckedPieces>>,
     reports: Waiting<()>,
     turns: Mutex<BTreeMap<DiskId, Arc<FairQueue>>>,
 }
@@ -93,14 +93,25 @@ pub async fn check_pieces(
     server: Arc<Server>,
     request: CheckPieces,
     by: Principal,
-) -> Result<CheckedPieces, Refusal> {
+) -> Result<Option<CheckedPieces>, Refusal> {
     let CheckPieces { disk, handle, .. } = request;
-    server.disk(disk)?.pieces().of(handle).pop().ok_or(Refusal::NoReplica)?;
+    let store = server.disk(disk)?;
+    if store.pieces().of(handle).is_empty() && store.replica(handle).is_none() {
+        return Err(Refusal::NoReplica);
+    }
     let owned = server.clone();
     let scan = async move {
-        let LocatedPieces { chunk, holders } = &*locate(&owned, handle, Duration::ZERO).await?;
-        let pieces = PieceSet { server: &owned, chunk: *chunk, sources: holders, purpose: Purpose::Repair };
-        Ok(verify(pieces, Duration::ZERO, true).await)
+        let located = match locate(&owned, handle, Duration::ZERO).await {
+            Err(Refusal::NoReplica) => return Ok(None),
+            located => located?,
+        };
+        let pieces = PieceSet {
+            server: &owned,
+            chunk: located.chunk,
+            sources: &located.holders,
+            purpose: Purpose::Repair,
+        };
+        Ok(Some(verify(pieces, Duration::ZERO, true).await))
     };
     let checks = &server.repair.checks;
     checks.share(&checks.piece_checks, (disk, handle), by, scan).await

@@ -12,7 +12,7 @@ use crate::level::Added;
 use crate::{DiskId, FilePath, Handle, Holder, LogPosition, Rights};
 
 requests! {
-    320: CheckPieces => CheckedPieces, |it| File(Rights::READ, it.handle.lease.file), waits CHECK_QUEUE_TIMEOUT, reads 0;
+    320: CheckPieces => Option<CheckedPieces>, |it| File(Rights::READ, it.handle.lease.file), waits CHECK_QUEUE_TIMEOUT, reads 0;
     420: FetchPiece => (), |_| Chunkserver, reads 1 << 20;
     421: FetchFooter => Footer, |_| Chunkserver, reads 0;
     530: LocatePieces => Option<LocatedPieces>, |_| Chunkserver, reads 0;
@@ -95,7 +95,8 @@ pub struct LocatedPieces {
     pub holders: PieceHolders,
 }
 
-/// Has the holder of a piece do for a client what [`VerifyPieces`] does. Damage is reported, and so repaired.
+/// Has any holder of a chunk do for a client what [`VerifyPieces`] does. Damage is reported, and so repaired. The answer is
+/// `None` if the chunk isn't coded, as when it has just gone back to replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckPieces {
     pub added: Added<1>,

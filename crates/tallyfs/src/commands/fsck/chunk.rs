@@ -97,7 +97,11 @@ async fn check_pieces(client: &Client, chunk: &Location) -> Vec<Fault> {
     for holder in holders {
         let request = CheckPieces { added: Added, disk: holder.disk, handle: chunk.handle };
         match ask(client, &holder.addr, request, PIECES_TIMEOUT).await {
-            Ok(checked) => {
+            // The caller lists a chunk that has a fault again, and then checks its replicas.
+            Ok(None) => {
+                return vec![(None, "it has just gone back to replicas, which weren't read".to_owned())];
+            }
+            Ok(Some(checked)) => {
                 faults = piece_faults(checked);
                 break;
             }
