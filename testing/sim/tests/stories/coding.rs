@@ -236,7 +236,8 @@ fn five_pieces_with_rot_in_different_blocks_are_read_around_named_and_rebuilt() 
         let request = CheckPieces { added: Added, disk: holder.disk, handle };
         let (checked, letters) =
             futures::join!(client.call_server(&holder.addr, &request, SECOND), read(&client));
-        let mut named = Vec::from_iter(checked.unwrap().faults.iter().map(|fault| fault.number.index()));
+        let mut named =
+            Vec::from_iter(checked.unwrap().unwrap().faults.iter().map(|fault| fault.number.index()));
         named.sort();
         assert_eq!((named, letters), (rotten.to_vec(), ("abcde".to_owned(), None)));
 
