@@ -131,6 +131,32 @@ fn batches_whose_acknowledgements_die_with_their_primary_are_not_stored_again() 
 }
 
 #[test]
+fn a_crowd_of_producers_is_held_up_briefly_by_a_failover_and_hardly_by_an_election() {
+    const PRODUCERS: i64 = 250;
+    tell(async |cluster, client, mut gateways| {
+        for sequence in 0..3 {
+            match sequence {
+                1 => replicas(cluster)[0].stop(Stop::Crash),
+                2 => cluster.leader().stop(Stop::Crash),
+                _ => {}
+            }
+            let began = runtime::now();
+            for id in 0..2 * PRODUCERS {
+                gateways[id as usize % 2]
+                    .send(KafkaClaim { id, epoch: 0, sequence }.batch(["x".into()]))
+                    .await;
+            }
+            for id in 0..2 * PRODUCERS {
+                gateways[id as usize % 2].answer().await.unwrap().unwrap();
+            }
+            let limit = if sequence == 2 { SECOND / 10 } else { SECOND / 2 };
+            assert!(began.elapsed() < limit, "round {sequence} took {:?}", began.elapsed());
+        }
+        assert_eq!(client.numbers(PATH).await.unwrap().end.0, 6 * PRODUCERS as u64);
+    });
+}
+
+#[test]
 fn a_batch_that_only_the_primary_has_is_not_taken_for_stored() {
     tell(async |cluster, client, [mut one, mut other]| {
         assert_eq!(one.produce(batch("a")).await, at(0));
