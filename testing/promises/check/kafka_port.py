@@ -8,10 +8,11 @@ import threading
 import time
 
 from cluster import Cluster, Node, now, spawn, until
+from coding import coded
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from load import Appender, identify, parse, payload
 from probe_faults import ProbeFaults
-from probes import probe
+from probes import fill, probe
 
 TOPICS = [path[1:] for path in ProbeFaults.FILES]
 # Such a client leaves a silent gateway while that one still holds its batches, and retries them through another.
@@ -60,8 +61,8 @@ class GatewayFaults(ProbeFaults):
 
 
 class Clients:
-    def __init__(self, p):
-        self.p, self.c = p, Cluster(p, 6, 5)
+    def __init__(self, p, servers=6, secure=False):
+        self.p, self.c = p, Cluster(p, servers, 5, secure=secure)
         c = self.c
         for n in range(3):
             c.other_gateways.append(node := Node(c, f"k{n}", "gateway"))
@@ -73,6 +74,10 @@ class Clients:
         logging.basicConfig(filename=p.out / "clients.log", format="%(asctime)s %(message)s")
         self.config = {"bootstrap.servers": ",".join(f"{node.ip}:9092" for node in c.other_gateways),
                        "reconnect.backoff.max.ms": 1000, "logger": logging.getLogger()}
+        if secure:  # The certificate names only the cluster's first gateway.
+            self.config |= {"security.protocol": "SASL_SSL", "sasl.mechanism": "PLAIN", "sasl.username": "token",
+                            "sasl.password": c.token, "ssl.ca.location": str(c.root / "keys/ca.pem"),
+                            "ssl.endpoint.identification.algorithm": "none"}
         self.stop, self.done = threading.Event(), threading.Event()
         self.acked, self.failed, self.fetched = collections.defaultdict(list), [], collections.defaultdict(list)
         self.delivered, self.commits = collections.defaultdict(list), collections.defaultdict(list)
@@ -218,3 +223,98 @@ def kafka_servers(p):
 @probe
 def kafka_disks(p):
     Clients(p).run(["wipe", "old_image", "rot", "loss_in_a_storm", "coordinator_disks", "gateway_and_primary"])
+
+
+@probe
+def kafka_secured(p):
+    Clients(p, secure=True).run(GatewayFaults.NAMES + ["kill", "pause"])
+
+
+@probe
+def kafka_tokens(p):
+    clients = Clients(p, secure=True)
+    c = clients.c
+    sent = {"value": b"\0\xff" * 500, "key": b"\xfe", "headers": [("h", b"\xff"), ("h", b"")], "timestamp": 1234567}
+
+    def config(rights, path):
+        return clients.config | {"sasl.password": c.json("token", "create", "--rights", rights, "--path", path)["token"]}
+
+    def produce(config, **record):
+        producer, errors = Producer(config | {"message.timeout.ms": 10_000}), []
+        producer.produce("hot", partition=0, on_delivery=lambda error, _: errors.append(error), **record)
+        producer.flush(30)
+        return errors[0]
+
+    def consume(config):
+        consumer = Consumer(config | {"group.id": "none", "enable.auto.commit": False})
+        consumer.assign([TopicPartition("hot", 0, 0)])
+        return [{"value": m.value(), "key": m.key(), "headers": m.headers(), "timestamp": m.timestamp()[1]}
+                for m in consumer.consume(100, 10) if not m.error()]
+    records = [sent, sent | {"value": None}, sent | {"value": b"", "key": None}, sent | {"headers": None}, sent]
+    for codec, record in zip(("none", "gzip", "snappy", "lz4", "zstd"), records, strict=True):
+        error = produce(config("append", "/hot") | {"compression.type": codec}, **record)
+        p.expect(112, not error, f"a token with the right to append gets {error}")
+    for rights, path in (("read", "/hot"), ("admin", "/big")):
+        p.expect(112, produce(config(rights, path), value=b"no"), f"a token with {rights} on {path} produced to /hot")
+    for rights, path in (("append", "/hot"), ("admin", "/big")):
+        p.expect(112, not consume(config(rights, path)), f"a token with {rights} on {path} consumed /hot")
+    p.expect(111, (got := consume(config("read", "/hot"))) == records, f"the records come back as {got}")
+
+
+@probe
+def kafka_late_retry(p):
+    """A batch is stored, but its answer is lost. It is retried after forty more chunks, a change, and a restart of every node."""
+    clients = Clients(p, 12)
+    c = clients.c
+
+    def wipe(path):
+        c.kill(nodes := c.holders(path, 0)[:2])
+        for node in nodes:
+            node.wipe()
+
+    def widen(path):
+        c.must("width", path, "--min", 3, "--max", 3)
+        fill(c, path)
+
+    def code(path):
+        c.must("coding", path, "--after", "1s")
+        assert until(lambda: len(coded(c, path)) >= 38, 90), "the file wasn't coded"
+
+    def trim(path):
+        c.must("trim", path, "--size", "5MB", "--yes")
+        assert c.json("stat", path)["start"], "nothing was trimmed"
+
+    def retry_after(change):
+        topic, answers = change.__name__, []
+        producer = Producer(clients.config | {"enable.idempotence": True, "on_delivery": lambda *answer: answers.append(answer)})
+
+        def stored():
+            return [(identify(r)[1], r["number"]) for r in clients.cat(topic, "--order", "number") if identify(r)[0] == "wlate"]
+        c.must("append", path := f"/{topic}")
+        c.must("width", path, "--max", 1)
+        producer.produce(topic, payload("wlate", 0, 100))
+        assert producer.flush(60) == 0
+        (secondary := c.holders(path)[1]).tell(signal.SIGSTOP)
+        until(secondary.is_still, 1, 0.002)
+        producer.produce(topic, payload("wlate", 1, 100))
+        time.sleep(0.1)
+        c.cut(c.other_gateways, [c])
+        secondary.tell(signal.SIGCONT)
+        if not until(lambda: len(stored()) == 2, 20) or producer.flush(0.1) == 0:
+            return p.unchecked(101, "a batch wasn't stored, or its answer wasn't lost")
+        early = stored()
+        fill(c, path, 400)
+        change(path)
+        c.kill()
+        c.heal()
+        producer.produce(topic, payload("wlate", 2, 100))
+        producer.flush(90)
+        told, late = [error or entry(message)[1:] for error, message in answers], stored()
+        what = f"{early} were stored. After a {topic}, their producer is told {told}, and the file has {late}"
+        allowed = [early] + [[early[0], (1, None)]] * (change is trim)  # A trimmed record can't be read at any offset.
+        p.expect(101, len(told) == 3 and told[:2] in allowed and late == told[2 * (change is trim):], what)
+        c.must("rm", "--purge", path, "--yes")
+    for change in (trim, wipe, widen, code):
+        retry_after(change)
+        c.heal()
+        assert until(c.whole, 90)
