@@ -153,11 +153,23 @@ pub async fn read_shares(
     chooses: impl Fn(&State, &Replica) -> bool,
     note_progress: impl Fn(usize),
 ) -> (BTreeMap<Handle, Share>, Result<(), StoreError>) {
+    read_runs(disk, segment, None, class, chooses, note_progress).await
+}
+
+/// Like [`read_shares`]. A caller that knows where its replicas' `runs` begin saves a walk of all those in the segment.
+pub async fn read_runs(
+    disk: &Arc<Disk>,
+    segment: u32,
+    runs: Option<&[(Handle, u32)]>,
+    class: Class,
+    chooses: impl Fn(&State, &Replica) -> bool,
+    note_progress: impl Fn(usize),
+) -> (BTreeMap<Handle, Share>, Result<(), StoreError>) {
     let (mut spans, mut shares, mut outcome) = (VecDeque::new(), BTreeMap::new(), Ok(()));
     if let state = disk.state()
         && let Some(segment) = state.log.get(segment)
     {
-        for (handle, extent) in state.extents_in(segment) {
+        for (handle, extent) in state.extents_of_runs(segment, runs.unwrap_or(&segment.runs)) {
             let replica = state.replicas.get(handle).expect("it has an extent");
             if shares.contains_key(&handle) || chooses(&state, replica) {
                 let place = Place::Log { segment: segment.path.clone(), offset: extent.offset };

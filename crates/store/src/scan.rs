@@ -1,6 +1,6 @@
 //! Verifying a replica from the drive itself: for a seal (S10), for a check, and to find rot.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
@@ -13,7 +13,7 @@ use protocol::{ChunkDigest, Handle};
 use tokio::sync::oneshot;
 
 use crate::disk::{Disk, ReplicaGuard, State, run_to_completion};
-use crate::read::{Source, read, read_shares};
+use crate::read::{Source, read, read_runs};
 use crate::recovery::{Doubt, Recovered};
 use crate::state::{Access, Class, Damage, Replica, Stage, VERIFIED_LIFETIME, Verified};
 use crate::{StoreError, lost_frames, recovery};
@@ -129,16 +129,16 @@ pub async fn scan_for_seal(disk: &Arc<Disk>, guard: &ReplicaGuard<'_>, at_most: 
 async fn pass_over_log(disk: Arc<Disk>) {
     let _running = disk.log_passes.running.lock().await;
     let mut scans = mem::take(&mut *disk.log_passes.waiting.lock());
-    let mut segments = BTreeSet::new();
+    let mut segments = BTreeMap::<u32, Vec<_>>::new();
     for handle in scans.keys() {
         let mut state = disk.state();
         let runs = state.locked_replica(*handle).0.extents().chunk_by(|it, next| it.segment == next.segment);
-        segments.extend(runs.map(|run| run[0].segment));
+        runs.for_each(|run| segments.entry(run[0].segment).or_default().push((*handle, run[0].position)));
     }
-    for segment in segments {
+    for (segment, runs) in segments {
         let is_wanted =
             |_: &State, it: &Replica| scans.get(&it.name.handle).is_some_and(|it| !it.0.is_over());
-        for (handle, share) in read_shares(&disk, segment, Class::Seal, is_wanted, drop).await.0 {
+        for (handle, share) in read_runs(&disk, segment, Some(&runs), Class::Seal, is_wanted, drop).await.0 {
             let (scan, _) = scans.get_mut(&handle).expect("its share was wanted");
             for (position, piece) in share.pieces {
                 scan.read_to(&disk, position, Class::Seal, Source::Drive).await;

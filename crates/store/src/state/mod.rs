@@ -596,8 +596,13 @@ impl<W> State<W> {
 
     /// The live extents of one segment, in the order that they lie there.
     pub fn extents_in(&self, segment: &Segment) -> Vec<(Handle, Extent)> {
+        self.extents_of_runs(segment, &segment.runs)
+    }
+
+    /// The same, for only the runs that begin at these positions of these replicas.
+    pub fn extents_of_runs(&self, segment: &Segment, runs: &[(Handle, u32)]) -> Vec<(Handle, Extent)> {
         let mut extents = Vec::new();
-        for &(handle, position) in &segment.runs {
+        for &(handle, position) in runs {
             let run =
                 self.replicas.get(handle).into_iter().flat_map(|it| it.run_at(position, segment.id.number));
             extents.extend(run.map(|extent| (handle, *extent)));
