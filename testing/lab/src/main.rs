@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use tallyfs_lab::clients::{ClusterAccess, Share, worker};
-use tallyfs_lab::gather::Evidence;
+use tallyfs_lab::gather::Gatherer;
 use tallyfs_lab::history::HistoryBundle;
 use tallyfs_lab::observe::Inspector;
 use tallyfs_lab::remote::EvidenceSource;
@@ -39,6 +39,8 @@ enum Cli {
     Load(LoadArgs),
     /// Reads a share of the cluster back after `load`, so that several machines do that for `check`
     Gather(GatherArgs),
+    /// Does what `gather` does while `load` runs, so that a retention rule can drop each chunk once it has been read
+    Follow(FollowArgs),
     /// Merges the histories that `load` wrote, reads the cluster back, and judges both
     Check(CheckArgs),
     /// Takes the figures of docs/scale.md. It judges nothing
@@ -145,7 +147,7 @@ struct LoadArgs {
     /// Which of how many machines this is, from 0
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     share: Share,
-    /// Where to write the history
+    /// Where to write the history, or the evidence
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// The directory in Tallyfs for the scenario's files. Each run needs a new one
@@ -171,6 +173,15 @@ struct GatherArgs {
     /// Where to write the evidence
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+}
+
+#[derive(Args)]
+struct FollowArgs {
+    #[command(flatten)]
+    run: LoadArgs,
+    /// How long the retention rule keeps a finished chunk
+    #[arg(long, value_name = "SECONDS")]
+    retain_s: u64,
 }
 
 #[derive(Args)]
@@ -203,6 +214,7 @@ fn main() -> ExitCode {
         }
         Cli::Load(args) => args.load(),
         Cli::Gather(args) => args.gather().map(|()| true),
+        Cli::Follow(args) => args.follow().map(|()| true),
         Cli::Check(args) => args.output.show(&args.histories[0], args.check()),
         Cli::Scale { machine, measurement } => {
             machine.binary().and_then(|binary| measurement.take(&binary, &machine.dir())).map(|()| true)
@@ -340,10 +352,14 @@ impl SoakArgs {
 }
 
 impl LoadArgs {
+    fn start_at(&self) -> Option<SystemTime> {
+        self.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds))
+    }
+
     fn load(&self) -> Result<bool> {
         let scenario = scaled(Scenario::read(&self.scenario)?, self.scale)?;
-        let start_at = self.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
-        let history = remote::load(&scenario, self.cluster.access()?, &self.root, self.share, start_at)?;
+        let history =
+            remote::load(&scenario, self.cluster.access()?, &self.root, self.share, self.start_at())?;
         history.write(&self.out)?;
         history.exits.iter().for_each(|exit| eprintln!("{exit}"));
         Ok(history.exits.is_empty())
@@ -354,8 +370,29 @@ impl GatherArgs {
     fn gather(&self) -> Result<()> {
         let history = HistoryBundle::read(&self.history)?;
         let inspector = Inspector::new(self.cluster.access()?);
-        let evidence = Evidence::gather(&inspector, &history, self.share);
+        let scenario = Scenario::from_source(&history.source)?;
+        let evidence =
+            async { Gatherer::new(&inspector, &scenario, &history.root, self.share).await?.finish().await };
         tokio::runtime::Runtime::new()?.block_on(evidence)?.write(&self.out)
+    }
+}
+
+impl FollowArgs {
+    fn follow(&self) -> Result<()> {
+        let LoadArgs { scenario, cluster, share, out, root, .. } = &self.run;
+        let (scenario, inspector) = (Scenario::read(scenario)?, Inspector::new(cluster.access()?));
+        let start_at = self.run.start_at().context("give the --start-at that `load` has")?;
+        let start =
+            runtime::now() + start_at.duration_since(SystemTime::now()).context("--start-at has passed")?;
+        let evidence = async {
+            let mut gatherer = Gatherer::new(&inspector, &scenario, root, *share).await?;
+            runtime::sleep_until(start).await;
+            let load_end = start + Duration::from_secs_f64(scenario.duration_s);
+            gatherer.follow(Duration::from_secs(self.retain_s), load_end).await?;
+            runtime::sleep_until(start + Duration::from_secs_f64(scenario.end_s())).await;
+            gatherer.finish().await
+        };
+        tokio::runtime::Runtime::new()?.block_on(evidence)?.write(out)
     }
 }
 

@@ -338,6 +338,7 @@ impl Run<'_> {
         history_files.extend(self.tokio.block_on(read_back)?.into_iter().chain([own_history]));
         failures.extend(exits.into_iter().chain(rig.exits()).chain(panics_in(&rig.logs())));
         let scan = ReplicaScan {
+            trimmed_before: Default::default(),
             chunk_size: scenario.cluster.chunk_size(),
             racks: injector.racks_required(),
             replicas: self.tokio.block_on(evidence::from_disks(

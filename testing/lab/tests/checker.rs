@@ -86,6 +86,7 @@ impl Story {
             .map(|events| HistoryFile::of(&events));
         history_files[0].killed = self.killed;
         let scan = ReplicaScan {
+            trimmed_before: Default::default(),
             chunk_size: ChunkSize::DEFAULT,
             racks: 2,
             replicas: BTreeMap::from([((FILE, ChunkIndex(0)), self.replicas)]),

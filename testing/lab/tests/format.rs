@@ -171,6 +171,7 @@ fn measure(
     let mut history_file = HistoryFile::of(&events);
     history_file.disturbed_at = disturbed_at;
     let scan = ReplicaScan {
+        trimmed_before: Default::default(),
         chunk_size: ChunkSize::DEFAULT,
         racks: 2,
         replicas: BTreeMap::new(),
@@ -237,7 +238,13 @@ fn measure_wide(expect: &str, samples: &Samples) -> f64 {
         events.push((due + f64::from(index + 1) / 100.0, Event::Acked { label, offset }));
     }
     let (replicas, lacking_in_time) = Default::default();
-    let scan = ReplicaScan { chunk_size: ChunkSize::DEFAULT, racks: 2, replicas, lacking_in_time };
+    let scan = ReplicaScan {
+        trimmed_before: Default::default(),
+        chunk_size: ChunkSize::DEFAULT,
+        racks: 2,
+        replicas,
+        lacking_in_time,
+    };
     let findings = check::check(&[HistoryFile::of(&events)], &scan, load::Content::Random, 0.0);
     Measures { scenario: &scenario, findings: &findings, repairs: &Repairs::default(), samples }
         .value(&scenario.expects[0])

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use checker::Ack;
 use load::Label;
 use protocol::coding::PIECES;
-use protocol::{ChunkIndex, ChunkSize, FileId, Handle};
+use protocol::{ChunkIndex, ChunkSize, FileId, Handle, Offset};
 use serde::{Deserialize, Serialize};
 
 use super::append_table::FileAppends;
@@ -20,6 +20,8 @@ pub struct ReplicaScan {
     pub replicas: BTreeMap<(FileId, ChunkIndex), Vec<Replica>>,
     /// Chunks that were short of replicas when `settle_s` ran out, even if they no longer are.
     pub lacking_in_time: BTreeSet<(FileId, ChunkIndex)>,
+    /// Where retention has left each file starting. The chunks below were read before they went, and have no replicas.
+    pub trimmed_before: BTreeMap<FileId, Offset>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -63,7 +65,10 @@ impl Replica {
 pub fn check(scan: &ReplicaScan, appends: &AppendTable, violations: &mut Violations) {
     let size = scan.chunk_size;
     for file in appends.files().filter(|file| !appends.retired.contains(&file.id())) {
-        for acks in file.checker.acks().chunk_by(|a, b| size.index_of(a.offset) == size.index_of(b.offset)) {
+        let start = scan.trimmed_before.get(&file.id()).copied().unwrap_or_default();
+        let acks = file.checker.acks();
+        let kept = &acks[acks.partition_point(|ack| ack.offset < start)..];
+        for acks in kept.chunk_by(|a, b| size.index_of(a.offset) == size.index_of(b.offset)) {
             let index = size.index_of(acks[0].offset);
             let replicas = scan.replicas.get(&(file.id(), index)).map_or(&[][..], Vec::as_slice);
             let chunk = Chunk {

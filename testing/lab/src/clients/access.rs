@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use client::{Client, Token};
 use coordinator_client::{CoordinatorClient, FileTokenCache};
+use futures::{StreamExt, TryStreamExt};
 use protocol::{Addr, FileId};
 use rpc::{Identity, Pool};
 use serde::{Deserialize, Serialize};
@@ -45,9 +46,8 @@ impl ClusterAccess {
         let Some(token) = token else { return Ok(Pool::new(identity)) };
         let coordinators = CoordinatorClient::new(self.coordinators.clone(), identity.clone());
         let file_tokens = FileTokenCache::new(token, Arc::new(coordinators));
-        for file in files {
-            file_tokens.get(file, timeout).await?;
-        }
+        let fetches = futures::stream::iter(files).map(|file| file_tokens.get(file, timeout));
+        fetches.buffer_unordered(64).map_ok(drop).try_collect::<()>().await?;
         Ok(Pool::new(identity.with_authorization_source(file_tokens)))
     }
 }

@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use protocol::messages::admin::Status;
 use protocol::messages::data::{MAX_READ_BYTES, Read};
 use protocol::messages::housekeeping::ListServers;
-use protocol::{Chunk, ChunkIndex, FileId, Handle, Holder, Version};
+use protocol::{Chunk, ChunkIndex, FileId, Handle, Holder, Refusal, Version};
 use rayon::prelude::*;
+use rpc::CallError;
 use runtime::Instant;
 use tokio::task::JoinSet;
 
@@ -186,6 +187,7 @@ pub async fn from_servers(
         racks: racks.values().collect::<BTreeSet<_>>().len().min(2),
         replicas: by_chunk(replicas.into_iter().flatten().collect()),
         lacking_in_time: BTreeSet::new(),
+        trimmed_before: BTreeMap::new(),
     })
 }
 
@@ -208,11 +210,19 @@ async fn listed(placement: &Placement, client: &Client) -> Vec<ListedReplica> {
 }
 
 async fn fetch(pool: &rpc::Pool, holder: &Holder, handle: Handle, version: Version) -> Option<Vec<u8>> {
+    let began = runtime::now();
     let mut bytes = Vec::new();
     loop {
         let read =
             Read { disk: holder.disk, handle, version, position: bytes.len() as u32, length: MAX_READ_BYTES };
-        let ((), piece) = pool.get(&holder.addr).transfer(&read, &[], TIMEOUT).await.ok()?;
+        let ((), piece) = match pool.get(&holder.addr).transfer(&read, &[], TIMEOUT).await {
+            // A file token that ran out before its first use is now being renewed.
+            Err(CallError::Refused(Refusal::BadFileToken(_))) if began.elapsed() < TIMEOUT => {
+                runtime::sleep(TIMEOUT / 100).await;
+                continue;
+            }
+            outcome => outcome.ok()?,
+        };
         bytes.extend_from_slice(&piece);
         if piece.len() < MAX_READ_BYTES as usize {
             return Some(bytes);
