@@ -41,7 +41,24 @@ With both fixes, each scenario ran once, on a VM with 32 cores and one disk whos
 | | A rack of three servers, with over 13,000 leases | **2,789 ms** | 1,000 ms |
 
 No leader lost its quorum, and nothing was lost. After the rack's death, 188 chunks got their third replica later than the lab allows. The leader ends about 14,000 leases a second, in the order of the reports.
-Taking first those that writers are waiting for is the next thing to try. The five coordinators used 266 s of CPU in the first scenario, and we haven't found out what most of that is.
+
+## Taking turns
+
+At that rate, a rack's 13,000 failovers take a second of the leader's time, and each of a failover's four steps waited behind the same step of all the others. Yet only a twentieth of those files had an append in that second.
+Now 512 are under way at a time, the busiest first, and a lease that a client asks about begins at once. A report that has to wait is answered with a refusal after 300 ms, so its server repeats it, and an election loses none.
+
+The first version allowed 128, which suited loopback. Between VMs a failover takes about 100 ms, so the leader ended only 1,200 leases a second, and a rack's took 12 s. By then the last ones had run out, and
+were skipped at their first failed fence though two replicas were about to answer. A fence now gets a second before its lease is skipped.
+
+A server that registers again still ends all its remaining leases in one entry, with no turns. Changing that would change the catalog's rules.
+
+On an overloaded machine the same scenario had also left 1,196 appends unanswered for good. Files that were sealed with no successor needed 700 grants a second. Clients' commands could be in flight only up to 1 ms of
+work plus a sync, however long the leader's own entries made a commit take. They may now take a quarter of that time. This cause was read from the code: the next run, with both changes, answered every append, but neither was tried alone.
+
+A profile showed where the coordinators' 266 s of CPU go, and it isn't failovers. In this scenario nearly every record is its client's first for that file, so it costs an `Open` and an `AwaitLease`, each with a quorum round.
+With no fault that took 1.2 cores of the leader and 0.3 of each follower, over a third of the leader's in the kernel, and no function of ours had 4%.
+
+After a death, 20 to 50% of a chunkserver's time went to finding a few sealed replicas' extents, by walking every run in their segments. A seal's pass over the log now looks only at its own replicas' runs.
 
 ## The leader's periodic work
 

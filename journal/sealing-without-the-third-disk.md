@@ -46,3 +46,11 @@ A dead server beside a wiped disk or a known old image still needs `server forge
 
 `large/site-power-cut` cuts the power under 3,000 writers and 300 followers. The leader and one of twelve servers never return. In one run of an unoptimised build, on 12 cores of a busy machine,
 no record was missing, and the longest append took 44 s, of which the site was dark for 3. The coordinators wait 25 s for their absent member, and then the seals wait 15 s for theirs.
+
+## Appends needn't wait for the seal
+
+A lease that couldn't be sealed was skipped only once it had run out, which a new leader takes to be 11.25 s after its election. After a power cut, writers waited that long whenever a server was absent or was still verifying large open chunks.
+The wait is for a primary that may be running. So a lease is now skipped a second after its fence, if new processes have the addresses and the disks of its primary and of one other replica.
+
+Two restarted secondaries would be enough to stop acknowledgements. We didn't go that far, because a primary that is only cut off could still store records, which its seal might then keep, with times later than the next lease's.
+So a lease whose primary never boots still has to run out.

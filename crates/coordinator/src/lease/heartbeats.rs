@@ -156,11 +156,9 @@ impl LeaseManager {
     fn end_all(&mut self, leases: BTreeSet<LeaseId>, reason: Reason, suspect: Incarnation, cx: Context) {
         for lease in leases {
             if cx.catalog.lease(lease).is_some_and(|grant| grant.stage.is_open()) {
-                self.actions.push_back(Action::Propose(Command::End {
-                    lease,
-                    reason,
-                    suspect: Some(suspect),
-                }));
+                let end =
+                    self.queue_failover(lease, Command::End { lease, reason, suspect: Some(suspect) }, cx);
+                self.actions.extend(end.map(Action::Propose));
             }
         }
     }

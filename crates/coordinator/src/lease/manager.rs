@@ -9,6 +9,7 @@ use protocol::{Chunk, FileId, LeaseId, Version};
 use runtime::Instant;
 
 use super::assignments::SentAssignments;
+use super::failover_queue::FailoverQueue;
 use super::failure_reports::FailureReports;
 use super::hand_over::HandOverCause;
 use super::heartbeats::{LeasesByDisk, Listing};
@@ -34,6 +35,7 @@ pub struct LeaseManager {
     /// The files for which a grant is being proposed, each with the version that it had then.
     granting: BTreeSet<(FileId, Version)>,
     pub(super) reports: FailureReports,
+    pub(super) failovers: FailoverQueue,
     pub(super) progress: ProgressQueue,
     pub(super) sent: SentAssignments,
     sweep_at: Instant,
@@ -60,6 +62,7 @@ impl LeaseManager {
             width: WidthEnforcer::default(),
             granting: BTreeSet::new(),
             reports: FailureReports::default(),
+            failovers: FailoverQueue::default(),
             progress: ProgressQueue::default(),
             sent: SentAssignments::default(),
             sweep_at: cx.now + cx.servers.tick_interval(),
@@ -111,6 +114,7 @@ impl LeaseManager {
             self.leases.get_mut(&lease).expect("a timer goes with its lease").timer = None;
             self.step(lease, cx, |lifecycle, grant| lifecycle.handle_timeout(grant, cx));
         }
+        self.advance_failovers(cx);
         self.actions.extend(self.progress.handle_timeout(cx).map(Action::RecordProgress));
         if self.sweep_at <= cx.now {
             self.sweep(cx);
@@ -174,7 +178,7 @@ impl LeaseManager {
     /// When [`handle_timeout`](Self::handle_timeout) is next due.
     pub fn poll_timeout(&self) -> Instant {
         let timers = self.timers.first().map(|(due, _)| *due).into_iter().chain(self.progress.poll_timeout());
-        timers.fold(self.sweep_at, Instant::min)
+        timers.chain(self.failovers.poll_timeout()).fold(self.sweep_at, Instant::min)
     }
 
     pub fn has_actions(&self) -> bool {
@@ -253,6 +257,7 @@ impl LeaseManager {
             self.actions.push_back(Action::Lease(id, LeaseAction::Audit(entry.disks)));
         }
         self.actions.push_back(Action::Lease(id, LeaseAction::Forgotten));
+        self.finish_failover(id, cx);
     }
 
     fn sweep(&mut self, cx: Context) {

@@ -8,6 +8,7 @@
 mod announcement;
 mod assignments;
 mod failover;
+mod failover_queue;
 mod failure_reports;
 pub mod hand_over;
 mod heartbeats;
@@ -21,7 +22,7 @@ mod width_limits;
 use std::time::Duration;
 
 use protocol::messages::chunkserver_control::{Fence, FenceReply};
-use protocol::{Addr, ChunkDigest, Incarnation, LeaseId};
+use protocol::{Addr, ChunkDigest, FileId, Incarnation, LeaseId};
 use runtime::Instant;
 
 pub use self::manager::LeaseManager;
@@ -40,6 +41,8 @@ pub struct Context<'a> {
     pub uptime: Uptime,
     /// When this leader epoch began.
     pub elected: Instant,
+    /// Whether a client is waiting for a change to this file.
+    pub is_awaited: &'a dyn Fn(FileId) -> bool,
 }
 
 impl Context<'_> {

@@ -23,6 +23,7 @@ impl Leader {
         TailViaLeader { lease, from, wait }: TailViaLeader,
         principal: Principal,
     ) -> Result<CommitMark, Refusal> {
+        super::leases::hurry_failovers(&self, lease.file);
         let grant = self.read(|catalog| catalog.lease(lease).cloned());
         let grant = grant.filter(|grant| grant.stage.is_open()).ok_or(Refusal::NoLease)?;
         let request = Tail { lease, from, max_bytes: 0, wait };
@@ -103,6 +104,7 @@ impl Leader {
         let deadline = runtime::now() + LONG_POLL;
         loop {
             let changed = self.file_watchers.changed(file);
+            super::leases::hurry_failovers(&self, file);
             let version = self.read(|catalog| catalog.readable_file(file).map(|file| file.version))?;
             if version > past || runtime::timeout_at(deadline, changed).await.is_err() {
                 return Ok(version);

@@ -20,6 +20,10 @@ const IN_FLIGHT_MAX: usize = 512;
 /// Those may be expected to take this long to apply, and as long again as the log takes to sync. Any less would leave the
 /// leader idle during syncs, and any more would only be a queue for every other command and every read to wait in.
 const BACKLOG_MIN: Duration = Duration::from_millis(1);
+/// They may also take this part of the time that an entry now needs to commit, up to a limit. While failovers and repair
+/// make that long, clients would otherwise get only a command or two through in each such time.
+const COMMIT_TIME_DIVISOR: u32 = 4;
+const COMMIT_TIME_MAX: Duration = Duration::from_millis(200);
 /// A command that has waited this long for its turn is refused.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A log that is fuller than this is growing faster than it is purged.
@@ -119,6 +123,7 @@ impl Leader {
     ) -> Result<(Result<Answer, Refusal>, Duration), Refusal> {
         let _under_way = self.proposals_under_way.subscribe();
         self.check_history()?;
+        let proposed_at = runtime::now();
         let proposed =
             self.leadership.propose_with_cost(self.clock.stamp(command).authorised_by(token)).await;
         if matches!(proposed, Err(Refusal::InDoubt)) {
@@ -127,6 +132,7 @@ impl Leader {
         }
         let (outcome, cost) = proposed?;
         let began = runtime::now();
+        *self.commit_time.lock() = (began - proposed_at).min(COMMIT_TIME_MAX);
         let follow = || outcome.changes.iter().for_each(|change| self.handle_change(change));
         if outcome.changes.len() > 1 {
             self.leases.gathering_calls(follow)
@@ -156,6 +162,7 @@ impl Leader {
 
     pub(super) fn apply_backpressure(&self) {
         self.proposal_queue.set_turns_max(in_flight_max(self.consensus.log_percent()));
-        self.proposal_queue.set_backlog_max(BACKLOG_MIN + self.consensus.sync_time());
+        let share = *self.commit_time.lock() / COMMIT_TIME_DIVISOR;
+        self.proposal_queue.set_backlog_max(BACKLOG_MIN + self.consensus.sync_time().max(share));
     }
 }

@@ -28,6 +28,13 @@ pub async fn hand_over(
     leader.propose(command).await.map(drop)
 }
 
+/// Begins any failovers of the file that are waiting for their turn. The caller must hold no lock.
+pub(super) fn hurry_failovers(leader: &Leader, file: FileId) {
+    if leader.leases.manager().has_waiting_failovers() {
+        step(leader, |manager, cx| manager.hurry_failovers(file, cx));
+    }
+}
+
 /// The servers that the file's clients couldn't reach as primaries, oldest first.
 pub fn unreachable_primaries(leader: &Leader, file: FileId) -> Vec<ServerNumber> {
     leader.leases.manager().unreachable_primaries(file).to_vec()

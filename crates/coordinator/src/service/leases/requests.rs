@@ -1,6 +1,7 @@
 //! The requests that ask for a lease, give one back, or want one ended.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::messages::LONG_POLL;
@@ -16,6 +17,10 @@ use crate::catalog::{Catalog, Command, Grant, Stage};
 use crate::lease::hand_over::HandOverCause;
 use crate::lease::offers::{Decision, WaitingWriter};
 use crate::service::{Leader, placement};
+
+/// How long the answer to a report waits for a failover that has yet to begin. The server then reports it again, so that
+/// a new leader would hear of it too.
+const REPORT_DELAY: Duration = Duration::from_millis(300);
 
 /// A [`Decision`] that has let go of the catalog.
 enum Next {
@@ -52,6 +57,7 @@ async fn await_offers(
     loop {
         leader.authorise(token, Access::File(Rights::APPEND, file))?;
         let changed = leader.file_watchers.changed(file);
+        super::hurry_failovers(&leader, file);
         let next = leader.read(|catalog| {
             let version = catalog.live_file(file)?.version;
             let decision = writer.poll(catalog, &leader.leases.manager(), runtime::now());
@@ -162,17 +168,54 @@ pub async fn release(leader: Arc<Leader>, Release { progress, idle }: Release) -
 }
 
 pub async fn report_failure(leader: Arc<Leader>, report: ReportFailure) -> Result<(), Refusal> {
-    match step(&leader, |manager, cx| manager.handle_failure_report(&report, cx))? {
-        Some(command) => unless_ended(leader.propose(command).await),
-        None => leader.confirm().await,
+    answer_reports(&leader, &[report]).await.remove(0)
+}
+
+/// What the answer to a failure report waits for.
+enum Verdict {
+    Confirm,
+    Propose(Box<Command>),
+    Queued,
+}
+
+async fn answer_reports(leader: &Arc<Leader>, reports: &[ReportFailure]) -> Vec<Result<(), Refusal>> {
+    let verdicts: Vec<Result<_, Refusal>> = step(leader, |manager, cx| {
+        let judge = |report: &ReportFailure| {
+            let Some(end) = manager.handle_failure_report(report, cx)? else { return Ok(Verdict::Confirm) };
+            let end = manager.queue_failover(report.lease, end, cx);
+            Ok(end.map_or(Verdict::Queued, |end| Verdict::Propose(Box::new(end))))
+        };
+        reports.iter().map(judge).collect()
+    });
+    let queued = verdicts.iter().map(|verdict| matches!(verdict, Ok(Verdict::Queued)));
+    let queued: Vec<_> = queued.enumerate().filter_map(|(nth, is_queued)| is_queued.then_some(nth)).collect();
+    let carry_out = |verdict: Result<Verdict, Refusal>| async move {
+        match verdict? {
+            Verdict::Confirm => leader.confirm().await,
+            Verdict::Propose(end) => unless_ended(leader.propose(*end).await),
+            Verdict::Queued => Ok(()),
+        }
+    };
+    let mut outcomes = join_all(verdicts.into_iter().map(carry_out)).await;
+    if !queued.is_empty() {
+        runtime::sleep(REPORT_DELAY).await;
+        leader.read(|catalog| {
+            let is_open =
+                |nth: &usize| catalog.lease(reports[*nth].lease).is_some_and(|it| it.stage.is_open());
+            for nth in queued.into_iter().filter(is_open) {
+                outcomes[nth] =
+                    Err(Refusal::Unavailable("other leases are being failed over first".to_owned()));
+            }
+        });
     }
+    outcomes
 }
 
 pub async fn report_failures(
     leader: Arc<Leader>,
     ReportFailures(_, reports): ReportFailures,
 ) -> Result<Vec<bool>, Refusal> {
-    let outcomes = join_all(reports.into_iter().map(|report| report_failure(leader.clone(), report))).await;
+    let outcomes = answer_reports(&leader, &reports).await;
     // The caller looks for another leader only if the whole request is refused.
     let is_accepted = |outcome| match outcome {
         Err(refusal @ (Refusal::NotLeader { .. } | Refusal::InDoubt)) => Err(refusal),

@@ -132,6 +132,31 @@ fn silence_skips_a_lease_once_it_has_expired_and_never_seals_it() {
 }
 
 #[test]
+fn a_lease_that_ran_out_before_it_was_fenced_is_not_skipped_until_its_replicas_have_had_time_to_answer() {
+    let (mut leader, [lease]) = Leader::with_leases();
+    leader.advance(12_000);
+    leader.end(lease, Reason::MissedHeartbeats, Some(0));
+    leader.transcript();
+    assert_eq!(leader.fenced(lease, 0, None), NOTHING);
+    leader.advance(1000);
+    assert_eq!(leader.transcript(), ["fence 0", "skip"]);
+}
+
+#[test]
+fn a_lease_need_not_run_out_once_its_primary_and_another_replica_have_restarted() {
+    for (restarted, expected) in [(&[0, 2][..], &["skip"][..]), (&[0], &[]), (&[1, 2], &[])] {
+        let (mut leader, _) = Leader::fencing(None);
+        for &server in restarted {
+            leader.commit(Command::Register(registration(server, 100 + server, &[server])));
+        }
+        leader.advance(999);
+        assert_eq!(leader.transcript(), NOTHING);
+        leader.advance(1);
+        assert_eq!(leader.transcript(), expected, "{restarted:?}");
+    }
+}
+
+#[test]
 fn restarted_replicas_are_merged_and_one_that_restarts_meanwhile_is_asked_again() {
     let (mut leader, lease) = Leader::fencing(None);
     assert_eq!(leader.fenced(lease, 0, restarted(100)), NOTHING);
@@ -206,5 +231,59 @@ fn a_clients_second_report_fences_only_a_primary_that_has_not_acknowledged_the_h
             assert_eq!(command.is_some(), is_fenced);
             leader.advance(300);
         }
+    }
+}
+
+impl Leader {
+    /// With so many files, whose leases are all on a server that has just gone missing.
+    fn after_a_death(files: usize) -> (Self, Vec<LeaseId>) {
+        let mut leader = Self::new();
+        let grant = |nth| {
+            leader.file = leader.log.create(&format!("/{nth}"));
+            let lease = leader.grant(Version(0), 1)[0];
+            leader.announce(lease);
+            lease
+        };
+        let leases = (0..files).map(grant).collect();
+        leader.transcript();
+        let server = leader.log.server_of_incarnation(Incarnation(0)).unwrap();
+        leader.step(|manager, cx| manager.handle_missing_server(server, cx));
+        (leader, leases)
+    }
+
+    fn proposed_ends(&mut self) -> Vec<LeaseId> {
+        self.transcript();
+        let ended = |action: &Action| match action {
+            Action::Propose(Command::End { lease, .. }) => Some(*lease),
+            _ => None,
+        };
+        self.actions.iter().filter_map(ended).collect()
+    }
+}
+
+#[test]
+fn failovers_take_turns_except_for_one_that_a_writer_asks_about() {
+    let (mut leader, leases) = Leader::after_a_death(600);
+    assert_eq!(leader.proposed_ends(), leases[..512]);
+
+    leader.file = leases[0].file;
+    leader.end(leases[0], Reason::MissedHeartbeats, Some(0));
+    leader.fenced(leases[0], 1, live(0));
+    leader.fenced(leases[0], 2, live(0));
+    leader.seal();
+    assert_eq!(leader.proposed_ends(), [leases[512]]);
+
+    for expected in [&leases[599..], &[]] {
+        leader.step(|manager, cx| manager.hurry_failovers(leases[599].file, cx));
+        assert_eq!(leader.proposed_ends(), expected);
+    }
+}
+
+#[test]
+fn failovers_that_wait_for_their_servers_let_ever_more_begin() {
+    let (mut leader, _) = Leader::after_a_death(2000);
+    for count in [512, 1024, 464, 0] {
+        assert_eq!(leader.proposed_ends().len(), count);
+        leader.advance(500);
     }
 }

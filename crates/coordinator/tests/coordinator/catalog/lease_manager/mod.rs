@@ -158,7 +158,15 @@ impl Leader {
 }
 
 fn context<'a>(log: &'a Log, servers: &'a ServerRegistry, config: &'a Config, now: Instant) -> Context<'a> {
-    Context { catalog: log, servers, config, now, uptime: log.uptime(), elected: Instant::BOOT }
+    Context {
+        catalog: log,
+        servers,
+        config,
+        now,
+        uptime: log.uptime(),
+        elected: Instant::BOOT,
+        is_awaited: &|_| false,
+    }
 }
 
 fn heartbeat(server: u64) -> Heartbeat {
