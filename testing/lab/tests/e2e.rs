@@ -337,6 +337,30 @@ fn a_secured_cluster_is_loaded_with_a_token_and_read_back_in_shares() {
 }
 
 #[test]
+fn a_run_is_read_back_while_retention_drops_its_chunks() {
+    let (_permit, dir) = (ClusterPermit::take(), tempfile::tempdir().unwrap());
+    let shape = Shape { coordinators: 1, servers: 3, chunk_bytes: 1 << 20, ..Shape::default() };
+    let cluster =
+        LocalCluster::start(Plan::new(&TALLYFS, &dir.path().join("cluster"), shape).unwrap()).unwrap();
+    let text = "name = 'kept'\nduration_s = 15\nsettle_s = 2\nfiles = [{ name = 'q', preload_mb = 5 }]\n\
+                [[producers]]\nname = 'p'\nfiles = 'q'\nmode = 'open'\nmb_s = 0.5\nstop_s = 10\n\
+                sizes = [{ w = 1, dist = 'fixed', kib = 16 }]";
+    std::fs::write(dir.path().join("kept.toml"), text).unwrap();
+    let command = |mut command: Command, line: &str| {
+        command.current_dir(&dir).env("TALLYFS_CLUSTER", cluster.addrs()).args(line.split(' '));
+        command
+    };
+    let start_at = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 8;
+    let start = |line| command(lab(), &format!("{line} kept.toml --start-at {start_at}")).spawn().unwrap();
+    for mut child in ["load --out history", "follow --retain-s 10 --out evidence"].map(start) {
+        assert!(child.wait().unwrap().success());
+    }
+    let violations = |line| verdict(&mut command(lab(), line))["violations"].to_string();
+    assert_eq!(violations("check history --evidence evidence"), "[]");
+    assert!(violations("check history").contains("lost record"), "retention dropped nothing");
+}
+
+#[test]
 fn an_operator_gives_up_on_a_frame_that_no_disk_can_read() {
     let (_permit, dir) = (ClusterPermit::take(), tempfile::tempdir().unwrap());
     let root = dir.path().canonicalize().unwrap();

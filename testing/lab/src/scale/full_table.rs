@@ -5,10 +5,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use futures::{StreamExt, TryStreamExt, stream};
+use protocol::Version;
 use protocol::messages::admin::Status;
 use protocol::messages::housekeeping::Mode;
 use protocol::messages::namespace::Opened;
 
+use super::background_load::next_lease;
 use super::{TestCluster, show};
 use crate::rig::NodeId;
 use crate::synthetic::{self, Manifest, SyntheticChunks};
@@ -19,6 +21,12 @@ pub struct Options {
     chunks: u64,
     #[arg(long, default_value_t = 4000)]
     fake_servers: usize,
+    /// How many disks each fake server has
+    #[arg(long, default_value_t = 1)]
+    disks: u64,
+    /// How many idle leases the fake servers hold throughout
+    #[arg(long, default_value_t = 0)]
+    leases: usize,
     #[arg(long, default_value_t = 5)]
     coordinators: usize,
     /// How many files the `namespace` trial makes
@@ -63,9 +71,9 @@ pub(super) struct FullTable<'a> {
 
 impl Options {
     pub(super) fn cluster(&self) -> String {
-        let Self { chunks, fake_servers, coordinators, .. } = self;
+        let Self { chunks, fake_servers, disks, coordinators, .. } = self;
         format!(
-            "coordinators = {coordinators}, ballast_chunks = {chunks}, ballast_servers = {fake_servers}, repair_delay_s = 10"
+            "coordinators = {coordinators}, ballast_chunks = {chunks}, ballast_servers = {fake_servers}, ballast_disks = {disks}, repair_delay_s = 10"
         )
     }
 
@@ -74,6 +82,7 @@ impl Options {
         let synthetic = SyntheticChunks::load(&scenario.cluster, rig, client, &space.dirs.scratch, tokio)?;
         let manifest = Arc::new(Manifest::open(&space.dirs.scratch.join(synthetic::MANIFEST))?);
         let table = FullTable { bench, synthetic, manifest };
+        tokio.block_on(table.hold_leases(self.leases))?;
         let given = if self.trials.is_empty() && !self.more { Trial::value_variants() } else { &self.trials };
         given.iter().try_for_each(|trial| tokio.block_on(self.run_trial(&table, *trial)))?;
         for line in self.more.then(|| std::io::stdin().lines()).into_iter().flatten() {
@@ -117,6 +126,13 @@ impl FullTable<'_> {
         let (open, closed) = if to_real { (real, fake_servers) } else { (fake_servers, real) };
         synthetic::set_mode(client, open, Mode::InService).await?;
         synthetic::put_in_maintenance(client, closed).await
+    }
+
+    async fn hold_leases(&self, count: usize) -> Result<()> {
+        self.send_leases_to_real_servers(false).await?;
+        let lease = |opened: Opened| next_lease(&self.bench.client, opened.file, Version(0));
+        let leases = stream::iter(self.open("/held", count).await?).map(lease).buffer_unordered(64);
+        leases.map_ok(drop).try_collect().await
     }
 
     async fn show_memory(&self) -> Result<()> {

@@ -7,6 +7,7 @@ mod groups;
 mod target;
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU64;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -93,6 +94,7 @@ pub struct Cluster {
     pub secure: bool,
     pub ballast_chunks: u64,
     pub ballast_servers: Option<usize>,
+    pub ballast_disks: NonZeroU64,
     pub disk_mib_s: Option<f64>,
     pub sync_ms: Option<f64>,
     pub seek_ms: Option<f64>,
@@ -118,6 +120,7 @@ impl Default for Cluster {
             secure: false,
             ballast_chunks: 0,
             ballast_servers: None,
+            ballast_disks: NonZeroU64::MIN,
             disk_mib_s: None,
             sync_ms: None,
             seek_ms: None,

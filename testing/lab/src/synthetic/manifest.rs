@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use protocol::{ChunkIndex, FileId, LeaseId, Version};
+use rustc_hash::FxHashMap;
 
 use crate::rig::sys::SharedWords;
 
@@ -28,6 +29,8 @@ pub struct ChunkRange {
 pub struct Manifest {
     words: SharedWords,
     adding: Mutex<()>,
+    /// How many ranges this process has indexed, and which of them each disk holds.
+    index: Mutex<(u32, FxHashMap<u64, Vec<u32>>)>,
 }
 
 impl Manifest {
@@ -41,7 +44,7 @@ impl Manifest {
     }
 
     fn of(path: &Path, words: usize) -> Result<Self> {
-        Ok(Self { words: SharedWords::open(path, words)?, adding: Mutex::default() })
+        Ok(Self { words: SharedWords::open(path, words)?, adding: Mutex::default(), index: Mutex::default() })
     }
 
     pub fn set_dead_rack(&self, rack: Option<usize>) {
@@ -65,16 +68,23 @@ impl Manifest {
         Ok(())
     }
 
-    pub fn ranges(&self) -> impl Iterator<Item = ChunkRange> {
-        self.words[FIRST_RANGE..]
-            .as_chunks::<WORDS_PER_RANGE>()
-            .0
-            .iter()
-            .take(self.words[COUNT].load(SeqCst) as usize)
-            .map(|words| {
-                let [file, version, first, count, a, b, c] = words.each_ref().map(|word| word.load(SeqCst));
-                let lease = LeaseId { file: FileId(file), version: Version(version as u32) };
-                ChunkRange { lease, first: ChunkIndex(first as u32), count: count as u32, holders: [a, b, c] }
-            })
+    /// The ranges that one fake disk holds.
+    pub fn ranges_on(&self, disk: u64) -> Vec<ChunkRange> {
+        let (indexed, by_disk) = &mut *self.index.lock();
+        let count = self.words[COUNT].load(SeqCst) as u32;
+        for nth in std::mem::replace(indexed, count)..count {
+            self.range(nth)
+                .holders
+                .into_iter()
+                .for_each(|holder| by_disk.entry(holder).or_default().push(nth));
+        }
+        by_disk.get(&disk).into_iter().flatten().map(|nth| self.range(*nth)).collect()
+    }
+
+    fn range(&self, nth: u32) -> ChunkRange {
+        let words = &self.words[FIRST_RANGE..].as_chunks::<WORDS_PER_RANGE>().0[nth as usize];
+        let [file, version, first, count, a, b, c] = words.each_ref().map(|word| word.load(SeqCst));
+        let lease = LeaseId { file: FileId(file), version: Version(version as u32) };
+        ChunkRange { lease, first: ChunkIndex(first as u32), count: count as u32, holders: [a, b, c] }
     }
 }

@@ -21,6 +21,7 @@ use protocol::messages::admin::Status;
 use protocol::messages::heartbeat::{Progress, Release};
 use protocol::messages::housekeeping::{Mode, SetMode};
 use protocol::messages::layout::{AwaitLease, LeaseOffer};
+use protocol::messages::quotas::{GetQuotas, Resource, SetQuota};
 use protocol::{Addr, ChunkDigest, ChunkIndex, ChunkSize, Lease, Version};
 use tokio::runtime::Runtime;
 
@@ -75,6 +76,7 @@ impl SyntheticChunks {
                 numbers: process * FAKE_SERVERS_PER_PROCESS
                     ..count.min((process + 1) * FAKE_SERVERS_PER_PROCESS),
                 racks: (count / 40).max(3),
+                disks_each: cluster.ballast_disks.get(),
                 ip: node.ip,
                 cluster: rig.addrs(rig.coordinators.clone()),
                 manifest: scratch.join(MANIFEST),
@@ -84,6 +86,13 @@ impl SyntheticChunks {
             synthetic.addrs.extend(addrs);
         }
         tokio.block_on(until_up(client, count))?;
+        let chunks_max =
+            tokio.block_on(client.call(&GetQuotas))?.chunks.quota.cluster.max(2 * cluster.ballast_chunks);
+        tokio.block_on(client.change(&SetQuota {
+            resource: Resource::Chunks,
+            cluster: Some(chunks_max),
+            per_token: None,
+        }))?;
         tokio.block_on(fill(client, &manifest, cluster.ballast_chunks, count))?;
         rig.servers.clone().try_for_each(|server| rig.restart(server))?;
         tokio.block_on(until_up(client, count + cluster.servers))?;
