@@ -127,7 +127,7 @@ impl<'a> Gatherer<'a> {
         let mut listings = layouts(&self.inspector.client, files.iter().map(|(_, file)| *file));
         for (path, file) in &files {
             let pages = listings.next().await.expect("each file is listed")?;
-            for chunk in pages.iter().flat_map(|page| &page.chunks).filter(|chunk| !chunk.provisional) {
+            for chunk in pages.iter().flat_map(|page| &page.chunks) {
                 self.begin_read(path, chunk.handle);
             }
             self.note_leases(*file, pages);
@@ -277,8 +277,17 @@ async fn read_chunk(
     };
     let mut reader = client.reader(path, options).await?;
     let mut frames = Vec::new();
-    while let Some(record) = reader.next().await? {
-        frames.extend(clients::frame_event(0, &record, chunk_size, payloads));
+    let began = runtime::now();
+    loop {
+        match reader.next().await {
+            Ok(Some(record)) => frames.extend(clients::frame_event(0, &record, chunk_size, payloads)),
+            Ok(None) => break,
+            // A newly sealed chunk can't be read until one of its holders has adopted the seal.
+            Err(error) if error.is_transient() && began.elapsed() < 3 * TIMEOUT => {
+                runtime::sleep(TIMEOUT / 100).await
+            }
+            Err(error) => return Err(error),
+        }
     }
     let file_start = client.stat(path).await?.file.map_or(Offset(0), |file| file.start);
     Ok(Frames { events: frames, file_start })
