@@ -14,7 +14,8 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
-use super::{Linux, names};
+use super::movable_socket::MovableSocket;
+use super::{Linux, names, overflow};
 use crate::net::{Listener, Net, ReadHalf, Stream};
 
 /// The length of the accept queue. Thousands of writers connect to a new primary in the same millisecond.
@@ -156,6 +157,10 @@ async fn connect_and_reset(addr: SocketAddr) -> io::Result<()> {
 
 fn split(stream: TcpStream) -> io::Result<Stream> {
     stream.set_nodelay(true)?;
+    if overflow::may_move_tasks() {
+        let (reader, writer) = tokio::io::split(MovableSocket::new(stream));
+        return Ok(Stream { reader: Box::new(reader), writer: Box::new(writer) });
+    }
     let (reader, writer) = stream.into_split();
     Ok(Stream { reader: Box::new(reader), writer: Box::new(writer) })
 }

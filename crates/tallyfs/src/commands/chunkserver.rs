@@ -4,9 +4,10 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use protocol::{Addr, Role};
 use runtime::Instant;
+use tokio::runtime::Handle;
 
 use crate::exit::Exit;
 use crate::{Global, node, signals, units};
@@ -87,10 +88,20 @@ impl Chunkserver {
         // One thread alone holds a hot file back, and each further one costs CPU in waking the others.
         let wanted = NonZero::<usize>::MIN.saturating_add(options.disks.len()).min(THREADS_MAX);
         let usual = std::thread::available_parallelism().map(|cores| cores.min(wanted));
-        let mut builder = node::runtime_builder(self.node.threads.or(usual.ok()));
-        builder.thread_keep_alive(Duration::ZERO).on_thread_park(collect_own_heap);
+        let threads = self.node.threads.or(usual.ok()).unwrap_or(wanted);
+        let builder = |threads| {
+            let mut builder = node::runtime_builder(Some(threads));
+            builder.thread_keep_alive(Duration::ZERO).on_thread_park(collect_own_heap);
+            builder
+        };
         runtime::disk::reuse_threads(HEAP_INTERVAL, collect_own_heap);
-        node::block_on_with(builder, serve(options))
+        node::block_on_with(builder(NonZero::<usize>::MIN), async {
+            if threads.get() > 1 {
+                runtime::overflow_from(Handle::current(), &mut builder(threads))
+                    .context("can't start threads")?;
+            }
+            serve(options).await
+        })
     }
 }
 
