@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 
 use crate::host;
-pub use crate::linux::{release_buffers, reuse_threads};
+pub use crate::linux::{on_thread_done, release_buffers};
 
 /// A write under [`Mode::WriteDirect`] or [`Mode::WriteThrough`] begins and ends at multiples of this.
 pub const BLOCK_BYTES: usize = 4096;

@@ -4,7 +4,6 @@
 
 mod direct;
 mod disk;
-mod disk_threads;
 mod held_dirs;
 mod mounts;
 mod movable_socket;
@@ -21,7 +20,7 @@ use rand::TryRng;
 use rustix::time::{ClockId, clock_gettime};
 
 pub use self::direct::release_buffers;
-pub use self::disk_threads::reuse_threads;
+pub use self::disk::on_thread_done;
 pub use self::overflow::overflow_from;
 use crate::{Clock, Host, Instant};
 
@@ -33,7 +32,7 @@ impl Host for Linux {
     }
 
     fn spawn_on_disk_thread(&self, task: BoxFuture<'static, ()>) {
-        disk_threads::spawn(move || disk::block_on(task));
+        disk::spawn_blocking(move || disk::block_on(task));
     }
 
     fn wake_later(&self, waker: &Waker) {

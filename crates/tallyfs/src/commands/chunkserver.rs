@@ -91,10 +91,10 @@ impl Chunkserver {
         let threads = self.node.threads.or(usual.ok()).unwrap_or(wanted);
         let builder = |threads| {
             let mut builder = node::runtime_builder(Some(threads));
-            builder.thread_keep_alive(Duration::ZERO).on_thread_park(collect_own_heap);
+            builder.thread_keep_alive(HEAP_INTERVAL).on_thread_park(collect_own_heap);
             builder
         };
-        runtime::disk::reuse_threads(HEAP_INTERVAL, collect_own_heap);
+        runtime::disk::on_thread_done(collect_own_heap);
         node::block_on_with(builder(NonZero::<usize>::MIN), async {
             if threads.get() > 1 {
                 runtime::overflow_from(Handle::current(), &mut builder(threads))
@@ -128,7 +128,8 @@ async fn return_spare_memory() -> Infallible {
     }
 }
 
-/// Each thread has a heap of its own, whose free pages no other thread can give back.
+/// Each thread has a heap of its own, whose free pages no other thread can give back. Work goes round all the disk
+/// threads that a burst has started, so none of them exits while the server is busy.
 fn collect_own_heap() {
     thread_local! {
         static DUE: Cell<Instant> = const { Cell::new(Instant::BOOT) };
