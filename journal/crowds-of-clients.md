@@ -45,3 +45,9 @@ Once appends take 100 ms, the clients' long polls also cost the leader two cores
 - **Going back to the start of a connection's input buffer** after each message, so that small messages touch one page of its four. The chunkservers' peak fell from about 715 to 485 MiB in the runs above, but fewer connections explain some of that,
   and it wasn't measured alone. It also changes the sizes of the simulator's reads, and with those the leader of `a_wiped_member_is_sent_one_snapshot_under_a_light_load` still had its whole log, and so sent no snapshot.
 - **Remembering verified certificates for a whole process** would flatter the lab, whose clients share processes, and do nothing for real ones.
+
+## After the generator's timer lost its thread
+
+Seven more runs were made while [the servers' threads](wake-ups.md) were being compared, each with a different variant. None had a failover or a violation, and none met the target.
+The p99 at 75,000 records a second ranged from 19 to 2,242 ms, and at 150,000 from 889 to 4,235 ms, with a p50 of 36 to 296 ms. The variants couldn't be told apart, and the one that was finally chosen wasn't among them.
+The generator's busiest process used all of its threads. Giving the generator 24 threads in place of 16 didn't help. A profile of secured clients had a quarter of their time in `writev`, and no function of ours above 1.3%.

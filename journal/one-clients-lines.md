@@ -14,16 +14,17 @@ It now keeps a queue, and awaits only the oldest record. With that it made **18.
 
 The lines were an nginx log, cut into pieces of 100 bytes and repeated, and the cluster had three servers. HTTP bodies were of 1 MB, and each connection waited for a reply before its next request.
 
-| MB/s | 0.1.0 | With packs | With `fill_pack` |
+| MB/s | 0.1.0 | With packs | With `fill_pack` or `extend` |
 |---|---|---|---|
-| `tallyfs append` | 106, 119, 121 | 256 | 296, 305 |
-| HTTP, one connection | 67, 73, 78 | 76 | 104, 102 |
-| HTTP, four connections | 120, 137, 146 | 116 | 197, 198 |
-| Python, a loop of `append` | 59, 53 | 75, 80 | |
+| `tallyfs append` | 106, 119, 121 | 256 | 296, 305, 331, 224, 313 |
+| HTTP, one connection | 67, 73, 78 | 76 | 104, 102, 101, 76, 108 |
+| HTTP, four connections | 120, 137, 146 | 116 | 197, 198, 186, 148, 201 |
+| Python, a loop of `append` | 59, 53 | 75, 80, 83, 73, 71 | |
+| Python, `extend` | | | 195, 210, 173 |
 
 Each line took a lock, a permit and an acknowledgement, and in the gateway a reading of the clock. `fill_pack` takes them once for all the lines that fit in the open pack.
-The first figure of each of the first three rows, and the column "With packs", are from one sitting, which was about a tenth slower. So the command line's own gain from `fill_pack` is small.
+In the first three rows, the first figure for 0.1.0 and the one with packs are from one sitting, which was about a tenth slower. So the command line's own gain from `fill_pack` is small.
 
-**Three times 0.1.0 is missed.** Compressing takes about 0.2 µs a line, on the thread that appends, which 0.1.0 didn't do at all. Going further means compressing packs on other threads, which wasn't built.
+**Only `extend` reaches three times 0.1.0.** Compressing takes about 0.2 µs a line, on the thread that appends, which 0.1.0 didn't do at all. Going further means compressing packs on other threads, which wasn't built.
 
 Python's `append` has no peak in its profile. It looks at its caller's frame and holds each record back, so that Ctrl-C can withdraw it. `extend` promises less about Ctrl-C, and so does none of that.

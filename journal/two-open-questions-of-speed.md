@@ -43,4 +43,4 @@ Our guess was the drain from memory, so its commit ran against its parent on ano
 | The same after 9 s | 3.7, 3.7, 3.7 | 4.4, 4.4, 4.5 |
 
 It clearly writes more, but the rates overlap, so the guess is neither confirmed nor refuted. The chunkservers' profiles were alike: about 16% in switching and waking threads, 4.5% in `memmove`, 4% in the allocator, and no function of ours above 1.5%.
-The next step is to bisect the servers' commits with longer runs.
+[A later experiment](wake-ups.md#why-small-records-were-slower) switched that drain off, and confirmed the guess.
