@@ -11,6 +11,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use parking_lot::Mutex;
 use protocol::level::{Added, Feature};
+use protocol::messages::tokens::GetReadScope;
 use protocol::messages::topics::{CreateTopic, OpenTopic, OpenedTopic, PARTITIONS_MAX};
 use protocol::messages::upgrade::GetLevel;
 use protocol::{FileId, FilePath};
@@ -132,11 +133,24 @@ impl Topics {
     /// The names in the root that a topic could have. A directory among them is no topic unless it has a file named 0.
     pub async fn names(&self) -> Result<Vec<TopicName>, ResponseError> {
         let entries = match self.client.list(self.root.as_str()).await {
-            Err(Error::NotFound(_) | Error::Forbidden(_)) => Vec::new(),
+            Err(Error::NotFound(_)) => Vec::new(),
+            Err(Error::Forbidden(_)) => {
+                let scope = self.read_scope().await?;
+                return Ok(Vec::from_iter(scope.and_then(|it| self.name_of(&it)).map(|(name, _)| name)));
+            }
             entries => entries.map_err(|error| errors::for_topic(&error))?,
         };
         let names = entries.into_iter().map(|entry| entry.name).filter(|name| is_legal(name));
         Ok(names.map(|name| TopicName(name.into())).collect())
+    }
+
+    /// The path under which the session's token may read, if it may read at all.
+    pub async fn read_scope(&self) -> Result<Option<FilePath>, ResponseError> {
+        self.require_finalized().await?;
+        match self.client.call(&GetReadScope(Added)).await {
+            Err(Error::Forbidden(_)) => Ok(None),
+            scope => scope.map(Some).map_err(|error| errors::for_topic(&error)),
+        }
     }
 
     pub fn path_of(&self, name: &str) -> Result<FilePath, ResponseError> {

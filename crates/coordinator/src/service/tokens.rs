@@ -5,10 +5,10 @@ use std::sync::Arc;
 use protocol::messages::changes::Once;
 use protocol::messages::quotas::{GetQuotas, QuotaReport, SetQuota};
 use protocol::messages::tokens::{
-    CreateToken, GetFileToken, GetWriterId, GrantedFileToken, ListTokens, RevokeToken, RotateSigningKey,
-    TokenInfo,
+    CreateToken, GetFileToken, GetReadScope, GetWriterId, GrantedFileToken, ListTokens, RevokeToken,
+    RotateSigningKey, TokenInfo,
 };
-use protocol::{Access, Refusal, Secret, TokenId, WriterId};
+use protocol::{Access, FilePath, Refusal, Secret, TokenId, WriterId};
 
 use super::Leader;
 use crate::catalog::{Catalog, Command};
@@ -41,6 +41,14 @@ impl Leader {
 
     pub async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenInfo>, Refusal> {
         Ok(self.read(Catalog::clone).tokens().cloned().collect())
+    }
+
+    pub async fn get_read_scope(
+        self: Arc<Self>,
+        _: GetReadScope,
+        token: Option<TokenId>,
+    ) -> Result<FilePath, Refusal> {
+        token.map_or(Ok(FilePath::root()), |token| self.read(|catalog| catalog.scope_of(token)))
     }
 
     /// The router has confirmed leadership, so no file token is made for a token whose revocation has been acknowledged.

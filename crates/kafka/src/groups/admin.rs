@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use client::Error;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
 use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
@@ -13,15 +12,14 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::StrBytes;
 use protocol::TokenId;
-use protocol::messages::recovery::GetLoss;
 
 use super::membership::Membership;
-use super::offsets::{for_group, list_offsets};
+use super::offsets::{for_coordinator, list_offsets};
 use super::table::GroupKey;
 use super::{GroupRef, error_code};
 use crate::Context;
 
-/// Whose members a caller may see: its own token's, or everybody's if it may observe the whole cluster.
+/// Whose members a caller may see: its own token's, or everybody's if it may read every topic.
 #[derive(Clone, Copy)]
 enum View {
     Own(Option<TokenId>),
@@ -30,12 +28,9 @@ enum View {
 
 impl View {
     async fn of(context: &Context) -> Result<Self, ResponseError> {
-        // This is the cheapest of the requests that only an observer may make.
-        match context.session.client.call(&GetLoss).await {
-            Ok(_) => Ok(Self::All),
-            Err(Error::Forbidden(_)) => Ok(Self::Own(context.session.token)),
-            Err(error) => Err(for_group(&error)),
-        }
+        let scope = context.session.topics.read_scope().await.map_err(for_coordinator)?;
+        let reads_all = scope.is_some_and(|scope| context.broker.config.root.is_within(&scope));
+        Ok(if reads_all { Self::All } else { Self::Own(context.session.token) })
     }
 
     fn shows(self, (key, membership): &(&GroupKey, &Membership)) -> bool {

@@ -15,7 +15,7 @@ use protocol::messages::consumers::{
     ChangeConsumer, CommitRange, ConsumerChange, ConsumerHandle, ConsumerName, ConsumerState, GetConsumer,
     ListConsumers,
 };
-use protocol::{FileId, FilePath, Nonce, RecordNumber};
+use protocol::{FileId, Nonce, RecordNumber};
 
 use super::GroupRef;
 use super::membership::Identity;
@@ -169,31 +169,18 @@ pub async fn list_offsets(
     context: &Context,
     group: Option<&ConsumerName>,
 ) -> Result<Vec<StoredOffset>, ResponseError> {
-    match offsets_within(context, context.broker.config.root.clone(), group).await {
-        Err(Error::Forbidden(_)) => {}
-        offsets => return offsets.map_err(|error| for_group(&error)),
-    }
-    let topics = &context.session.topics;
-    let mut offsets = Vec::new();
-    for topic in topics.names().await.map_err(for_coordinator)? {
-        offsets.extend(
-            offsets_within(context, topics.path_of(&topic)?, group).await.map_err(|it| for_group(&it))?,
-        );
-    }
-    Ok(offsets)
-}
-
-async fn offsets_within(
-    context: &Context,
-    path: FilePath,
-    group: Option<&ConsumerName>,
-) -> Result<Vec<StoredOffset>, Error> {
+    let root = &context.broker.config.root;
+    let path = match context.session.topics.read_scope().await.map_err(for_coordinator)? {
+        Some(scope) if scope.is_within(root) => scope,
+        Some(scope) if root.is_within(&scope) => root.clone(),
+        _ => return Ok(Vec::new()),
+    };
     let mut request = ListConsumers { added: Added, path, name: group.cloned(), from: None };
     let mut offsets = Vec::new();
     loop {
         let page = match context.session.client.call(&request).await {
             Err(Error::NotFound(_)) => return Ok(offsets),
-            page => page?,
+            page => page.map_err(|error| for_group(&error))?,
         };
         offsets.extend(page.consumers.into_iter().filter_map(|it| {
             let (topic, partition) = context.session.topics.name_of(&it.path.parse().ok()?)?;
@@ -206,7 +193,7 @@ async fn offsets_within(
     }
 }
 
-pub fn for_group(error: &Error) -> ResponseError {
+fn for_group(error: &Error) -> ResponseError {
     match error {
         Error::Unauthenticated(_) | Error::Forbidden(_) => ResponseError::GroupAuthorizationFailed,
         // These replies have no room for a message.

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 
 use super::changes::Once;
+use crate::level::Added;
 use crate::{FileId, FilePath, FileToken, Fingerprint, Rights, TokenId, TokenKey, WriterId};
 
 requests! {
@@ -14,6 +15,7 @@ requests! {
     763: GetFileToken => GrantedFileToken, |it| File(Rights::ANY, it.file), reads 0;
     764: Once<RotateSigningKey> => (), |_| Admin, once nonce;
     770: GetWriterId => WriterId, |it| File(Rights::APPEND, it.file), reads 0;
+    775: GetReadScope => FilePath, |_| Somewhere(Rights::READ), reads 0;
 }
 
 /// Creates a token. The caller draws the id and the secret, so this is safe to repeat, and the secret is in no log.
@@ -36,6 +38,10 @@ pub struct RevokeToken {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListTokens;
+
+/// Asks for the path under which the caller may read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetReadScope(pub Added<1>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenInfo {

@@ -37,7 +37,7 @@ use protocol::messages::reach::{Echo, Identify};
 use protocol::messages::snapshots::{
     CreateSnapshot, ListSnapshotFiles, ListSnapshots, OpenInSnapshot, RemoveSnapshot, SnapshotInfo,
 };
-use protocol::messages::tokens::{GetFileToken, GetWriterId};
+use protocol::messages::tokens::{GetFileToken, GetReadScope, GetWriterId};
 use protocol::messages::topics::{AddPartitions, CreateTopic, OpenTopic, PARTITIONS_MAX};
 use protocol::messages::upgrade::GetLevel;
 use protocol::messages::width::{self, GetWidth, WidthLimits};
@@ -196,6 +196,7 @@ pub fn all() -> Result<Vec<Flood>> {
         AwaitFence => it.call(AwaitFence { lease: lease(it).id }).await;
         TailViaLeader => it.call(TailViaLeader { lease: lease(it).id, from: Offset(0), wait: false }).await;
         GetFileToken => it.call(GetFileToken { token: it.attacker.key, file: any_file(it) }).await;
+        GetReadScope => it.call(GetReadScope(Default::default())).await;
         GetWriterId => it.call(GetWriterId { file: any_file(it), writer: WriterId(1) }).await;
 
         GetRevision => it.call(GetRevision { path: Some(path(FULL_PAGE)) }).await;

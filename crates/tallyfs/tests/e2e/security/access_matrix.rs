@@ -30,6 +30,7 @@ enum Needs {
     ReadTarget,
     AppendTarget,
     AppendSomewhere,
+    ReadSomewhere,
     AdminTarget,
     ReadRoot,
     Observer,
@@ -61,6 +62,7 @@ fn needs(method: u16) -> Needs {
         341 => Needs::AppendTarget,
         342 => Needs::AdminTarget,
         343 => Needs::Gateway,
+        775 => Needs::ReadSomewhere,
         225 => Needs::AppendSomewhere,
         290 => Needs::AppendTarget,
         330 => Needs::Coordinator,
@@ -289,7 +291,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
     drop(stale);
 
     let (reads, appends) = (
-        [Needs::AnyRightOnTarget, Needs::ReadTarget],
+        [Needs::AnyRightOnTarget, Needs::ReadTarget, Needs::ReadSomewhere],
         [Needs::AnyRightOnTarget, Needs::AppendTarget, Needs::AppendSomewhere],
     );
     let owns = [&reads[..], &appends, &[Needs::AdminTarget]].concat();
@@ -302,7 +304,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
         showing("nobody", None, &[]),
         bearer("a wrong secret", forged, &[]),
         bearer("a revoked token", revoked, &[]),
-        bearer("admin on /a", neighbour, &[Needs::AppendSomewhere]),
+        bearer("admin on /a", neighbour, &[Needs::AppendSomewhere, Needs::ReadSomewhere]),
         bearer("read on /ab", reader, &reads),
         bearer("append on /ab", writer, &appends),
         bearer("admin on /ab", owner, &owns),
@@ -318,7 +320,7 @@ fn every_principal_is_refused_every_request_beyond_its_rights() {
         holder(Role::Chunkserver, &[Needs::Chunkserver]),
         holder(Role::Operator, &operates),
         relay("a relay for a revoked token", revoked, &[]),
-        relay("a relay for admin on /a", neighbour, &[Needs::AppendSomewhere]),
+        relay("a relay for admin on /a", neighbour, &[Needs::AppendSomewhere, Needs::ReadSomewhere]),
         relay("a relay for read on /ab", reader, &reads),
     ] {
         sweep(principal).run();
