@@ -31,6 +31,9 @@ jobs:
         with:
           # The test of a rolling upgrade builds the previous release from the history.
           fetch-depth: 0
+      - uses: actions/setup-go@v5
+        with:
+          go-version-file: testing/interop/kafka-clients/go/go.mod
       - run: git config --global --add safe.directory "$GITHUB_WORKSPACE"
       - run: rustup component add clippy rustfmt
       - run: .ci/run

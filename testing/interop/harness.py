@@ -99,6 +99,7 @@ class Cluster:
     def __init__(self, manifest):
         self.addrs, self.http, self.nodes = manifest["cluster"], manifest["http"], manifest["nodes"]
         self.gateway = Gateway(manifest["gateway"].partition("://")[2])
+        self.kafka = manifest.get("kafka")
 
     @classmethod
     @contextlib.contextmanager

@@ -1,7 +1,9 @@
 //! Installing the programs that tests and benchmarks need.
 
+use std::path::Path;
+
 use anyhow::Result;
-use xshell::{Cmd, cmd};
+use xshell::{Cmd, Shell, cmd};
 
 use crate::workspace::Workspace;
 
@@ -55,15 +57,52 @@ pub fn wheel<'a>(Workspace { sh, target, .. }: &'a Workspace, profile: &str) -> 
 /// Unpacks `prometheus` and `promtool` into the virtual environment. Installing their package would start a server.
 pub fn prometheus(Workspace { sh, target, .. }: &Workspace) {
     let unpack = || -> Result<()> {
-        let download = tempfile::tempdir()?;
-        let _in_download = sh.push_dir(download.path());
-        cmd!(sh, "apt-get download -qq prometheus").ignore_stderr().run()?;
-        let package = sh.read_dir(".")?;
-        cmd!(sh, "dpkg-deb --extract {package...} .").run()?;
-        sh.copy_file("usr/bin/prometheus", target.join("venv/bin"))?;
-        Ok(sh.copy_file("usr/bin/promtool", target.join("venv/bin"))?)
+        let unpacked = tempfile::tempdir()?;
+        unpack_debian_packages(sh, &["prometheus"], unpacked.path())?;
+        sh.copy_file(unpacked.path().join("usr/bin/prometheus"), target.join("venv/bin"))?;
+        Ok(sh.copy_file(unpacked.path().join("usr/bin/promtool"), target.join("venv/bin"))?)
     };
     if cmd!(sh, "prometheus --version").ignore_stderr().read().is_err() && unpack().is_err() {
         eprintln!("WARNING: some tests can't run without Prometheus");
     }
+}
+
+/// Installs Kafka's clients from Debian. rsyslog is only unpacked, since its package would replace a machine's own syslog daemon.
+pub fn debian_kafka_clients(workspace @ Workspace { sh, target, .. }: &Workspace) {
+    debian_packages(workspace, &["kcat", "libestr0", "libfastjson4"]);
+    if cmd!(sh, "mvn --version").ignore_stderr().read().is_err() {
+        debian_packages(workspace, &["maven"]);
+    }
+    let rsyslog = target.join("kafka/rsyslog");
+    if !rsyslog.exists() && unpack_debian_packages(sh, &["rsyslog", "rsyslog-kafka"], &rsyslog).is_err() {
+        eprintln!("WARNING: some tests can't run without rsyslog");
+    }
+}
+
+/// The commands that put Kafka's clients for Java and Go in `target/kafka`, each with a name. One whose build tool is missing is
+/// left out, and its tests are then skipped loudly.
+pub fn built_kafka_clients(Workspace { sh, target, .. }: &Workspace) -> Vec<(&'static str, Cmd<'_>)> {
+    let sources = "testing/interop/kafka-clients";
+    let copy = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies";
+    let jars = |name| {
+        cmd!(sh, "mvn -B -q -f {sources}/{name}.pom.xml {copy} -DoutputDirectory={target}/kafka/{name}")
+    };
+    let mut commands = Vec::new();
+    if cmd!(sh, "mvn --version").ignore_stderr().read().is_ok() {
+        commands.extend([("install-kafka-tools", jars("tools")), ("install-kafka-spark", jars("spark"))]);
+    }
+    if cmd!(sh, "go version").ignore_stderr().read().is_ok() {
+        commands.push(("install-franz-go", cmd!(sh, "go build -C {sources}/go -o {target}/kafka/franz")));
+    }
+    commands
+}
+
+fn unpack_debian_packages(sh: &Shell, packages: &[&str], into: &Path) -> Result<()> {
+    let download = tempfile::tempdir()?;
+    let _in_download = sh.push_dir(download.path());
+    cmd!(sh, "apt-get download -qq {packages...}").ignore_stderr().run()?;
+    sh.create_dir(into)?;
+    sh.read_dir(".")?
+        .iter()
+        .try_for_each(|package| Ok(cmd!(sh, "dpkg-deb --extract {package} {into}").run()?))
 }

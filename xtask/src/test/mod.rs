@@ -165,6 +165,9 @@ impl Suite<'_> {
                     &["chromium", "curl", "systemd", "syslog-ng-core", "syslog-ng-mod-http"],
                 );
                 install::prometheus(workspace);
+                install::debian_kafka_clients(workspace);
+                let clients = install::built_kafka_clients(workspace).into_iter();
+                start(clients.map(|(name, command)| job(name, command)).collect());
             }
             if self.includes(E2e) || self.includes(Interop) {
                 // Partitions are made with nftables, and the lab cuts the power to ext4 on loop devices.

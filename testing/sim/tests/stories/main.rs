@@ -16,6 +16,7 @@ mod failure_detection;
 mod failures;
 mod hidden_losses;
 mod hung_disks;
+mod kafka_groups;
 mod kafka_produce;
 mod kafka_topics;
 mod known_faults;

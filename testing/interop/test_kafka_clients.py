@@ -1,0 +1,144 @@
+"""Kafka's clients and tools on their default settings, with only a new address."""
+
+import json
+import os
+import sys
+from pathlib import Path
+
+import pytest
+from confluent_kafka import KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, NewTopic
+from harness import TIMEOUT, Cluster, eventually, running, tool
+from kafka_clients import JVM_FLAGS, consumer, create_topic, installed, java_tool, output_of, places, produce, take
+
+LINES = [f"línea {number}".encode() for number in range(2000)]
+TEXT = b"".join(line + b"\n" for line in LINES)
+CODECS = ["none", "gzip", "snappy", "lz4", "zstd"]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    """Its chunks take the batches of 1 MB that clients make by default."""
+    with Cluster.start(chunk_size="8MiB") as cluster:
+        cluster.settings = {"bootstrap.servers": cluster.kafka}
+        yield cluster
+
+
+def test_kafkas_own_tools_make_a_topic_fill_it_and_show_a_groups_lag_reach_zero(cluster):
+    def run(name, *arguments, input=b""):
+        return output_of(java_tool(name, "--bootstrap-server", cluster.kafka, *arguments), input).decode().splitlines()
+
+    def groups(*arguments):
+        return run("consumer.group.ConsumerGroupCommand", *arguments)
+
+    def lags():
+        rows = [line.split() for line in groups("--describe", "--group", "tools") if line]
+        return [int(row[rows[0].index("LAG")]) for row in rows[1:]]
+
+    run("TopicCommand", "--create", "--topic", "java", "--partitions", 3)
+    assert "java" in run("TopicCommand", "--list")
+    assert "PartitionCount: 3" in run("TopicCommand", "--describe", "--topic", "java")[0]
+    run("ConsoleProducer", "--topic", "java", input=TEXT)
+    groups("--reset-offsets", "--group", "tools", "--topic", "java", "--to-earliest", "--execute")
+    assert sum(lags()) == len(LINES)
+
+    read = run("consumer.ConsoleConsumer", "--topic", "java", "--group", "tools", "--max-messages", len(LINES))
+    assert sorted(read) == sorted(TEXT.decode().splitlines())
+    assert lags() == [lag for _, lag in places(cluster, "tools")] == [0, 0, 0]
+    assert "tools" in groups("--list")
+    groups("--delete", "--group", "tools")
+    assert places(cluster, "tools") == []
+    run("TopicCommand", "--delete", "--topic", "java")
+    assert b"java" not in cluster.run("ls", "/queues")
+
+
+def test_keys_headers_and_timestamps_survive_every_codec_and_each_record_is_at_its_acknowledged_offset(cluster):
+    sent, offsets = [], []
+    for nth, codec in enumerate(CODECS):
+        records = [
+            {"key": codec.encode(), "value": line, "headers": [("a", b"\xff"), ("a", None)], "timestamp": 10**12 + len(sent) + n}
+            for n, line in enumerate([*LINES, b"", None, os.urandom(900_000)])
+        ]
+        settings = {**cluster.settings, "compression.type": codec, "enable.idempotence": nth % 2 == 1}
+        offsets += [report.offset() for report in produce(settings, "codecs", records)]
+        sent += records
+    assert offsets == list(range(len(sent)))
+
+    with consumer(cluster.settings, "codecs") as reader:
+        reader.assign([TopicPartition("codecs", 0, 7)])
+        read = take(reader, len(sent) - 7)
+        assert [it.offset() for it in read] == offsets[7:]
+        assert [
+            {"key": it.key(), "value": it.value(), "headers": it.headers(), "timestamp": it.timestamp()[1]} for it in read
+        ] == sent[7:]
+        assert reader.get_watermark_offsets(TopicPartition("codecs", 0), TIMEOUT) == (0, len(sent))
+
+
+def test_kcat_and_the_command_line_share_a_file(cluster):
+    kcat = ["kcat", "-q", "-b", cluster.kafka, "-t", "shared"]
+    cluster.run("append", "/queues/shared", input=TEXT)
+    for codec in CODECS:
+        tool(*kcat, "-P", "-z", codec, input=TEXT.decode())
+    cluster.run("append", "/queues/shared", "--compression", "zstd", input=TEXT)
+    assert tool(*kcat, "-C", "-e").encode() == cluster.run("cat", "/queues/shared") == TEXT * 7
+    assert tool(*kcat, "-C", "-e", "-o", "-500").encode().splitlines() == LINES[-500:]
+
+
+def test_franz_go_reads_in_a_group_what_it_wrote(cluster):
+    create_topic(cluster.settings, "go", 4)
+    events = output_of([installed("franz"), cluster.kafka, "go", "go"], TEXT).splitlines()
+    sent, read = (sorted(event[5:] for event in events if event.startswith(kind)) for kind in [b"sent", b"read"])
+    assert len(sent) == len(LINES) and read == sent
+    assert sum(place for place, _ in places(cluster, "go")) == len(LINES)
+
+
+def test_rsyslog_delivers_a_real_log_byte_for_byte(cluster, tmp_path):
+    rsyslog, log = installed("rsyslog"), Path("/var/log/dpkg.log").read_bytes() + TEXT
+    (tmp_path / "log").write_bytes(log)
+    (tmp_path / "rsyslog.conf").write_text(f"""
+        global(workDirectory="{tmp_path}")
+        module(load="imfile")
+        module(load="omkafka")
+        template(name="line" type="string" string="%rawmsg%")
+        ruleset(name="ship") {{ action(type="omkafka" broker="{cluster.kafka}" topic="syslog" template="line") }}
+        input(type="imfile" file="{tmp_path}/log" tag="log" ruleset="ship")
+    """)
+    modules = next(rsyslog.glob("usr/lib/*/rsyslog"))
+    with running([rsyslog / "usr/sbin/rsyslogd", "-n", "-iNONE", "-M", modules, "-f", tmp_path / "rsyslog.conf"]):
+        eventually("every line has come", lambda: len(cluster.lines("/queues/syslog")) >= log.count(b"\n"))
+    assert cluster.run("cat", "/queues/syslog") == log
+
+
+SPARK_JOB = """
+import json, sys
+from pyspark.sql import SparkSession
+
+bootstrap, jars, flags = sys.argv[1:]
+builder = SparkSession.builder.master("local[1]").config("spark.ui.enabled", "false")
+spark = builder.config("spark.driver.extraClassPath", jars).config("spark.driver.extraJavaOptions", flags).getOrCreate()
+options = {"kafka.bootstrap.servers": bootstrap, "subscribe": "spark", "startingOffsets": "earliest"}
+stream = spark.readStream.format("kafka").options(**options, maxOffsetsPerTrigger=1500).load()
+stream.writeStream.format("memory").queryName("streamed").trigger(availableNow=True).start().awaitTermination()
+for frame in [spark.read.format("kafka").options(**options).load(), spark.table("streamed")]:
+    print(json.dumps([[row.offset, row.value.decode()] for row in frame.collect()]))
+"""
+
+
+def test_sparks_kafka_source_reads_a_native_file_to_its_end(cluster, tmp_path, monkeypatch):
+    for compression in ["none", "zstd"]:
+        cluster.run("append", "/queues/spark", "--compression", compression, input=TEXT)
+    jars = [str(jar) for pattern in ["*kafka*", "commons-pool2*"] for jar in installed("spark").glob(pattern)]
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("SPARK_LOCAL_IP", "127.0.0.1")
+    output = output_of([sys.executable, "-c", SPARK_JOB, cluster.kafka, ":".join(jars), " ".join(JVM_FLAGS)])
+    expected = [[number, line.decode()] for number, line in enumerate(LINES * 2)]
+    assert [json.loads(line) for line in output.splitlines()] == [expected, expected]
+
+
+def test_transactions_and_compaction_are_refused(cluster):
+    with pytest.raises(KafkaException) as refused:
+        Producer({**cluster.settings, "transactional.id": "t"}).init_transactions(TIMEOUT)
+    assert refused.value.args[0].fatal()
+    admin = AdminClient(cluster.settings)
+    creation = admin.create_topics([NewTopic("compacted", 1, config={"cleanup.policy": "compact"})])["compacted"]
+    assert creation.exception(TIMEOUT).args[0].code() == KafkaError.INVALID_CONFIG

@@ -1,0 +1,103 @@
+//! A Kafka group that moves between gateways (T11).
+
+use futures::future::join_all;
+use kafka_protocol::ResponseError::{self, *};
+use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use kafka_protocol::messages::{GroupId, JoinGroupRequest, OffsetCommitRequest, SyncGroupRequest, TopicName};
+use kafka_protocol::protocol::{Request, StrBytes};
+use runtime::sleep;
+use sim_runtime::Machine;
+use tallyfs_sim::{Cluster, KafkaConnection, Settings};
+
+use crate::hidden_losses::story::{self, CHUNK_BYTES, PATH, SECOND};
+
+struct Member<'a> {
+    gateway: &'a Machine,
+    connection: KafkaConnection,
+    id: StrBytes,
+}
+
+fn group() -> GroupId {
+    GroupId("group".into())
+}
+
+impl<'a> Member<'a> {
+    /// Joins at whichever running gateway has the group, as the only member of its first generation there.
+    async fn join(cluster: &'a Cluster) -> Self {
+        let gateways = cluster.clients.iter().map(|node| &node.machine).filter(|it| !it.is_paused());
+        let attempts = join_all(gateways.map(|gateway| Self::join_at(cluster, gateway))).await;
+        let mut members = Vec::from_iter(attempts.into_iter().flatten());
+        assert_eq!(members.len(), 1);
+        members.remove(0)
+    }
+
+    async fn join_at(cluster: &Cluster, gateway: &'a Machine) -> Option<Self> {
+        let connection = KafkaConnection::open(gateway, &cluster.files()[0]).await.unwrap();
+        let mut member = Self { gateway, connection, id: StrBytes::default() };
+        let join = JoinGroupRequest::default()
+            .with_group_id(group())
+            .with_session_timeout_ms(600_000)
+            .with_protocol_type("consumer".into())
+            .with_protocols(vec![JoinGroupRequestProtocol::default().with_name("range".into())]);
+        let offer = member.call(join.clone()).await;
+        if offer.error_code == NotCoordinator.code() {
+            return None;
+        }
+        member.id = offer.member_id;
+        assert_eq!(member.call(join.with_member_id(member.id.clone())).await.generation_id, 1);
+        let sync = SyncGroupRequest::default().with_group_id(group()).with_generation_id(1);
+        assert_eq!(member.call(sync.with_member_id(member.id.clone())).await.error_code, 0);
+        Some(member)
+    }
+
+    async fn call<R: Request>(&mut self, request: R) -> R::Response {
+        self.connection.send(&request).await.unwrap();
+        self.connection.receive::<R>().await.unwrap()
+    }
+
+    async fn commit(&mut self, offset: i64) -> Option<ResponseError> {
+        let topic = OffsetCommitRequestTopic::default()
+            .with_name(TopicName(PATH.trim_start_matches("/queues/").into()))
+            .with_partitions(vec![OffsetCommitRequestPartition::default().with_committed_offset(offset)]);
+        let request = OffsetCommitRequest::default().with_group_id(group()).with_member_id(self.id.clone());
+        let response =
+            self.call(request.with_generation_id_or_member_epoch(1).with_topics(vec![topic])).await;
+        ResponseError::try_from_code(response.topics[0].partitions[0].error_code)
+    }
+}
+
+#[test]
+fn a_gateway_that_was_paused_takes_no_commit_from_the_members_that_it_had() {
+    for has_committed in [false, true] {
+        story::tell_on(
+            Settings { clients: 2, ..Settings::plain(CHUNK_BYTES) },
+            async move |cluster, client| {
+                cluster.clients.iter().for_each(|node| cluster.serve_kafka(&node.machine));
+                let appender = client.appender(PATH).await.unwrap();
+                for _ in 0..10 {
+                    appender.append("record").await.unwrap().await.unwrap();
+                }
+                sleep(5 * SECOND).await;
+                let mut old = Member::join(cluster).await;
+                if has_committed {
+                    assert_eq!(old.commit(2).await, None);
+                }
+                old.gateway.pause();
+                sleep(5 * SECOND).await;
+                let mut new = Member::join(cluster).await;
+                assert_eq!(new.commit(8).await, None);
+
+                old.gateway.resume();
+                assert!(matches!(old.commit(3).await, Some(NotCoordinator | UnknownMemberId)));
+                sleep(5 * SECOND).await;
+                assert_eq!(old.commit(1).await, Some(UnknownMemberId));
+                assert_eq!(new.commit(9).await, Some(NotCoordinator));
+                assert_eq!(client.consumer_info("group", PATH).await.unwrap().place.0, 8);
+                assert_eq!(Member::join(cluster).await.commit(10).await, None);
+            },
+        );
+    }
+}
