@@ -84,6 +84,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 ## The coordinators
 
 - [Levels](levels.md): one number says what a cluster may send and store, and each connection learns it from its callee.
+- [Kafka's consumer groups](kafka-groups.md): membership in one gateway, offsets in the catalog, and how a paused gateway is fenced.
 - [Consumers and pools](consumers.md): places and claims in the catalog, with one log entry for all waiting commits.
 - [The chunk table](chunk-table.md): forty bytes a chunk, locations included.
 - [Growing to size](growing-to-size.md): what grew badly at 4,000 servers and 47 million chunks.
