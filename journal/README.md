@@ -101,6 +101,7 @@ taken on a busy machine, and say so. [docs/](../docs/README.md) describes what w
 - [Repair's budgets](repair-budgets.md): take the slack, and give it back when appends slow down.
 - [Discards and copies](discards-and-copies.md): two races between deleting a replica and making it again.
 - [One repair queue](one-repair-queue.md): a pure manager admits every copy.
+- [Space and disks](space-and-disks.md): room for appends, staggered boots, and swapping a disk.
 - [Keeping the copysets](keeping-the-copysets.md): rebalancing, drains and repair move a chunk only onto another copyset.
 - [Erasing purged records](erasing-purged-records.md): a segment that has a removed replica is rewritten after an hour.
 - [Ages](ages.md): counted in the cluster's uptime, so that no wall clock can expire data early.

@@ -315,6 +315,10 @@ impl Catalog {
                 let number = self.find_server(addr)?;
                 (Setting::Mode(number), self.server(number).is_some_and(|server| server.mode == *mode))
             }
+            Command::Housekeeping(Housekeeping::DrainDisk(request)) => {
+                let disk = self.disk(self.find_disk(&request.addr, request.disk)?);
+                (Setting::Mode(disk.server), *disk.is_draining == request.is_draining)
+            }
             Command::Housekeeping(Housekeeping::Forget(disks)) => {
                 // A disk that has moved since is on a server that has registered since.
                 let servers = disks.iter().filter_map(|id| Some(self.disk(self.disk_number(*id)?).server));

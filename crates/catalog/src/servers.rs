@@ -59,6 +59,8 @@ pub struct Disk {
     /// The server on which the disk was last seen.
     pub server: ServerNumber,
     pub state: DiskState,
+    /// It is to be emptied, whatever the mode of its server.
+    pub is_draining: protocol::level::Since<1, bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +95,10 @@ impl Servers {
 
     pub fn mark_destroyed(&mut self, disk: DiskNumber) {
         self.disks[&disk].state = DiskState::Destroyed;
+    }
+
+    pub fn set_draining(&mut self, disk: DiskNumber, is_draining: bool) {
+        self.disks[&disk].is_draining = is_draining.into();
     }
 
     pub fn set_down_since(&mut self, changes: Vec<(ServerNumber, Option<Uptime>)>) {
@@ -299,7 +305,10 @@ impl Catalog {
             }
             self.head.last_disk
         });
-        let before = self.servers.disks.insert(number, Disk { id, server, state: DiskState::Present });
+        let stays = self.servers.disks.get(&number).filter(|disk| disk.server == server);
+        let is_draining = stays.map(|disk| disk.is_draining).unwrap_or_default();
+        let before =
+            self.servers.disks.insert(number, Disk { id, server, state: DiskState::Present, is_draining });
         if let Some(before) = before.filter(|before| before.state != DiskState::Destroyed) {
             self.detach_disk(number, before);
         }

@@ -1,4 +1,5 @@
 //! A server's disks. The server runs as long as one of them works, and uses a failed or hung disk again if it recovers.
+//! An empty disk that is mounted in the place of a failed one is taken in.
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -31,12 +32,22 @@ struct Disk {
     driver: OnceLock<Arc<Driver>>,
     /// Why there is no driver yet.
     open_failure: Mutex<String>,
+    /// The disk that has been mounted in this one's place.
+    replacement: OnceLock<Box<Self>>,
 }
 
 impl Disk {
     fn new(dir: PathBuf) -> Self {
         let open_failure = "it hasn't finished opening, and may be hung".to_owned().into();
-        Self { dir, driver: OnceLock::new(), open_failure }
+        Self { dir, driver: OnceLock::new(), open_failure, replacement: OnceLock::new() }
+    }
+
+    fn with_replacements(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |disk| disk.replacement.get().map(Box::as_ref))
+    }
+
+    fn current(&self) -> &Self {
+        self.with_replacements().last().unwrap_or(self)
     }
 
     fn store(&self) -> Option<&Store> {
@@ -98,13 +109,14 @@ impl Disks {
         self.0.len()
     }
 
-    /// The stores of the disks that have opened. None is ever removed.
+    /// The stores of the disks that have opened, and haven't been replaced.
     pub fn iter(&self) -> impl Iterator<Item = &Store> {
-        self.0.iter().filter_map(Disk::store)
+        self.0.iter().filter_map(|disk| disk.current().store())
     }
 
+    /// None is ever removed, since the leases of a disk that has been replaced must still be fenced and forgotten.
     pub fn drivers(&self) -> impl Iterator<Item = &Arc<Driver>> {
-        self.0.iter().filter_map(|disk| disk.driver.get())
+        self.0.iter().flat_map(Disk::with_replacements).filter_map(|disk| disk.driver.get())
     }
 
     pub fn driver(&self, disk: DiskId) -> Result<&Arc<Driver>, Refusal> {
@@ -112,13 +124,15 @@ impl Disks {
     }
 
     pub fn reports(&self) -> Vec<(PathBuf, Option<DiskReport>)> {
-        self.0.iter().map(|disk| (disk.dir.clone(), disk.store().map(Store::report))).collect()
+        self.0.iter().map(|disk| (disk.dir.clone(), disk.current().store().map(Store::report))).collect()
     }
 
     pub fn failed(&self) -> Vec<FailedDisk> {
         let describe = |disk: &Disk| {
-            let cause =
-                disk.store().map_or_else(|| Some(disk.open_failure.lock().clone()), Store::failure)?;
+            let cause = disk
+                .current()
+                .store()
+                .map_or_else(|| Some(disk.current().open_failure.lock().clone()), Store::failure)?;
             Some(FailedDisk { dir: disk.dir.display().to_string(), cause })
         };
         self.0.iter().filter_map(describe).collect()
@@ -132,7 +146,7 @@ impl Disks {
         identity: &Identity,
         config: &Config,
     ) -> Result<&Store, StartError> {
-        let disk = &self.0[nth];
+        let disk = self.0[nth].current();
         if self.iter().any(|other| other.disk() == store.disk()) {
             return Err(StartError::SameDisk(disk.dir.clone()));
         }
@@ -147,12 +161,44 @@ impl Disks {
     }
 }
 
-/// Retries a disk until it opens, and from then on runs its driver. It tells the leader at once whenever the disk stalls,
-/// hangs, answers again or takes writes again.
-pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<OpenAttempt>) {
-    let disk = &server.disks.0[nth];
+/// Runs the driver of a disk, and of each that replaces it. It tells the leader at once whenever the disk stalls, hangs,
+/// answers again or takes writes again.
+pub(crate) async fn supervise(server: Arc<Server>, nth: usize, mut opening: Option<OpenAttempt>) {
+    let mut driving = Vec::new();
+    while let Some(driver) = bring_up(&server, nth, opening.take()).await {
+        driving.push(Task::spawn(driver.clone().run(server.clone())));
+        let reporting = async {
+            loop {
+                server.heartbeat.send_now();
+                driver.store.health_changed().await;
+            }
+        };
+        let dir = tokio::select! {
+            biased;
+            never = reporting => never,
+            dir = await_replacement(&driver.store) => dir,
+        };
+        tracing::info!(dir = %server.disks.0[nth].dir.display(), "an empty disk has taken the place of a failed one");
+        let replacement = server.disks.0[nth].current().replacement.get_or_init(|| Box::new(Disk::new(dir)));
+        opening = Some(replacement.open(server.config.store.clone().shared_by(server.disks.0.len())));
+    }
+    futures::future::join_all(driving).await;
+}
+
+async fn await_replacement(store: &Store) -> PathBuf {
+    loop {
+        runtime::sleep(REOPEN_INTERVAL).await;
+        if let Some(dir) = store.find_replacement().await {
+            return dir;
+        }
+    }
+}
+
+/// Retries a disk until it opens. `None` if it can't be part of this server.
+async fn bring_up(server: &Server, nth: usize, opening: Option<OpenAttempt>) -> Option<&Arc<Driver>> {
+    let disk = server.disks.0[nth].current();
     if disk.store().is_none() {
-        let store = retry_open(&server, disk, opening).await;
+        let store = retry_open(server, disk, opening).await;
         match server.disks.admit(nth, store, server.incarnation, &server.identity, &server.config) {
             Ok(store) => {
                 runtime::cover("a disk that failed to open comes back");
@@ -165,11 +211,7 @@ pub(crate) async fn supervise(server: Arc<Server>, nth: usize, opening: Option<O
             }
         }
     }
-    let _driving = disk.driver.get().map(|driver| Task::spawn(driver.clone().run(server.clone())));
-    while let Some(store) = disk.store() {
-        server.heartbeat.send_now();
-        store.health_changed().await;
-    }
+    disk.driver.get()
 }
 
 /// Retries for ever, since the seal of a failed lease may be waiting for this disk's report (S10).

@@ -4,8 +4,8 @@ use protocol::messages::admin::FailOver;
 use protocol::messages::changes::{GetRevision, Once, Revision};
 use protocol::messages::coding::SetCoding;
 use protocol::messages::housekeeping::{
-    EmptyTrash, Forget, GiveUp, PreviewDrop, Rebalance, SetLimits, SetMode, SetRetention, Trim, TrimTo,
-    Undelete,
+    DrainDisk, EmptyTrash, Forget, GiveUp, PreviewDrop, Rebalance, SetLimits, SetMode, SetRetention, Trim,
+    TrimTo, Undelete,
 };
 use protocol::messages::members::{
     Absence, AddMember, ForgetMember, GetAbsence, GetMembersRevision, OverMembers, RemoveMember,
@@ -87,6 +87,7 @@ sent_once! {
     SetByteQuota: |it| it.path.as_ref();
     SetLimits: |_| None;
     SetMode: |_| None;
+    DrainDisk: |_| None;
     Forget: |_| None;
     ForgetUnknown: |_| None;
     Resume: |_| None;

@@ -136,6 +136,10 @@ pub enum Feature {
     #[error("giving a disk back")]
     DisplacedDisks,
 
+    /// One of a server's disks can be emptied while the others stay in service.
+    #[error("draining one disk")]
+    DiskDrains,
+
     /// Retention waits for seals, and a trim to a cursor for the file's slowest writer (W8).
     #[error("holding back trims")]
     HeldTrims,

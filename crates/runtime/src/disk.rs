@@ -171,6 +171,12 @@ pub fn hold_dir(dir: &Path) -> Io<Arc<dyn HeldDir>> {
     host::with(|host| host.hold_dir(dir))
 }
 
+/// Another spelling of a held directory's path, which leads to whatever is there now. The old spelling goes on leading to the
+/// held directory, so its users can never write to the new one.
+pub fn around_hold(dir: &Path) -> io::Result<std::path::PathBuf> {
+    Ok(Path::new("/..").components().chain(std::path::absolute(dir)?.components().skip(1)).collect())
+}
+
 /// A directory at or above `path` where the machine is set up to mount a file system, and hasn't.
 pub fn missing_mount(path: &Path) -> Io<Option<PathBuf>> {
     host::with(|host| host.missing_mount(path))

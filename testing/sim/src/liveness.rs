@@ -12,7 +12,9 @@ use client::{AppendOptions, Client, Error, ReadOptions, Start};
 use protocol::level::{Added, Feature};
 use protocol::messages::admin::Status;
 use protocol::messages::coding::GetCoding;
-use protocol::messages::housekeeping::{Forget, GetRepairInfo, ListServers, Mode, SetMode, UnreadableFrame};
+use protocol::messages::housekeeping::{
+    DrainDisk, Forget, GetRepairInfo, ListServers, Mode, SetMode, UnreadableFrame,
+};
 use protocol::messages::layout::{LayoutTail, Locate};
 use protocol::{Chunk, ChunkIndex, FileId, FilePath, Offset, frame};
 use sim_runtime::Volume;
@@ -183,6 +185,16 @@ impl LivenessPhase<'_> {
         }
         for server in self.client.call(&ListServers).await? {
             let addr = server.addr;
+            for info in server.disks.iter().filter(|info| info.leases_to_drain.is_some()) {
+                self.client
+                    .change(&DrainDisk {
+                        added: Added,
+                        addr: addr.clone(),
+                        disk: info.disk,
+                        is_draining: false,
+                    })
+                    .await?;
+            }
             if self.cluster.loss_budget.borrow().destroyed.contains(&addr) {
                 self.client.change(&Forget { addr, disk: None }).await?;
             } else if server.mode != Mode::InService {

@@ -2,11 +2,12 @@
 
 use std::time::SystemTime;
 
+use protocol::level::Feature;
 use protocol::messages::admin::Reason;
-use protocol::messages::housekeeping::Mode;
+use protocol::messages::housekeeping::{DrainDisk, Mode};
 use protocol::{Addr, DiskId, Refusal};
 
-use crate::{Catalog, DiskState, ServerNumber};
+use crate::{Catalog, Change, DiskNumber, DiskState, ServerNumber};
 
 impl Catalog {
     pub fn find_server(&self, addr: &Addr) -> Result<ServerNumber, Refusal> {
@@ -27,6 +28,29 @@ impl Catalog {
         let mut server = self.take_server(number).expect("it was just found");
         server.mode = mode;
         self.put_server(number, server);
+        Ok(())
+    }
+
+    pub fn find_disk(&self, addr: &Addr, id: DiskId) -> Result<DiskNumber, Refusal> {
+        let server = self.server(self.find_server(addr)?).expect("it was just found");
+        let unknown = || Refusal::Invalid(format!("{addr} has no such disk; see `server list --json`"));
+        server.disks.iter().copied().find(|disk| self.disk(*disk).id == id).ok_or_else(unknown)
+    }
+
+    pub(super) fn drain_disk(&mut self, request: &DrainDisk) -> Result<(), Refusal> {
+        self.require(Feature::DiskDrains)?;
+        let (addr, disk) = (&request.addr, self.find_disk(&request.addr, request.disk)?);
+        let number = self.disk(disk).server;
+        let others = self.server(number).into_iter().flat_map(|it| &it.disks).filter(|other| **other != disk);
+        let has_other =
+            others.map(|it| self.disk(*it)).any(|it| it.state == DiskState::Present && !*it.is_draining);
+        if request.is_draining && !has_other {
+            return Err(Refusal::Invalid(format!(
+                "{addr} has no other disk in service; drain the whole server, with `server drain {addr}`"
+            )));
+        }
+        self.servers.set_draining(disk, request.is_draining);
+        self.changes.push(Change::Server(number));
         Ok(())
     }
 

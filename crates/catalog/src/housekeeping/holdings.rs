@@ -1,6 +1,6 @@
 //! What the cluster counts on each server for. A drain, the warning of `server forget` and the alarms all go by this.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::LeaseId;
 
@@ -58,6 +58,13 @@ impl<'a> Holdings<'a> {
             grant.lease.replicas.iter().all(|replica| replica.incarnation != server.incarnation)
         };
         self.ended_leases_on(server).filter(is_earlier).count() as u64
+    }
+
+    /// How many unsealed leases have a replica on one of a server's disks.
+    pub fn lease_count_on_disk(&self, server: &Server, disk: DiskNumber) -> u64 {
+        let written = self.catalog.leases_on(server.incarnation).filter(|grant| grant.disks.contains(&disk));
+        let ended = self.ended.get(&disk).into_iter().flatten().copied();
+        BTreeSet::from_iter(written.chain(ended).map(|grant| grant.lease.id)).len() as u64
     }
 
     pub fn ended_leases_on(&self, server: &Server) -> impl Iterator<Item = &'a Grant> {

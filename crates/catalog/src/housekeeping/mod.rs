@@ -18,7 +18,7 @@ use std::time::SystemTime;
 use protocol::inventory::Item;
 use protocol::level::Added;
 use protocol::messages::coding::SetCoding;
-use protocol::messages::housekeeping::{Keep, Limits, Mode, SetRetention, TrimTo};
+use protocol::messages::housekeeping::{DrainDisk, Keep, Limits, Mode, SetRetention, TrimTo};
 use protocol::messages::layout::DeclareRetryTime;
 use protocol::{Addr, DiskId, FileId, FilePath, Handle, LeaseId, LogIndex, Nonce, Refusal};
 use serde::{Deserialize, Serialize};
@@ -108,6 +108,7 @@ pub enum Housekeeping {
         disk: DiskNumber,
         items: Vec<Item>,
     },
+    DrainDisk(DrainDisk),
 }
 
 impl Catalog {
@@ -136,6 +137,7 @@ impl Catalog {
             Housekeeping::DeclareRetryTime(request) => self.raise_retry_time(request.file, request.time)?,
 
             Housekeeping::SetMode { addr, mode } => self.set_mode(&addr, mode)?,
+            Housekeeping::DrainDisk(request) => self.drain_disk(&request)?,
             Housekeeping::Forget(disks) => disks.into_iter().for_each(|disk| self.forget(disk)),
             Housekeeping::SetLimits(limits) => self.head.limits = limits,
             Housekeeping::SetRebalancedThrough(disk) => self.head.rebalanced_through = disk,

@@ -29,7 +29,7 @@ pub enum Liveness {
     Up,
     /// Up, but to be emptied.
     Draining,
-    /// Not heard from since a recent election, which isn't the same as missing.
+    /// Not heard from since a recent election, or while the whole cluster is booting, which isn't the same as missing.
     Unknown,
     /// Missing, and within its grace period.
     InGrace,
@@ -147,6 +147,12 @@ impl DiskStatusTable {
         status_table
     }
 
+    /// Has the servers in their grace period count as not yet heard from, so that not even a last copy is made for them.
+    pub fn expect_returns(&mut self) {
+        let in_grace = self.statuses.iter_mut().filter(|status| status.liveness == Liveness::InGrace);
+        in_grace.for_each(|status| status.liveness = Liveness::Unknown);
+    }
+
     /// A disk that registered after this was made counts as one that has yet to be heard from.
     pub fn status(&self, disk: DiskNumber) -> DiskStatus {
         self.statuses
@@ -200,7 +206,11 @@ impl DiskStatusTable {
             || catalog.disks().map(|(disk, _)| disk).filter(|disk| self.status(*disk).accepts_copies);
         let held = |disk| catalog.table().usage_of(disk).bytes as f64;
         let total = |disk| self.status(disk).total_bytes as f64;
-        let mean = accepting().map(held).sum::<f64>() / accepting().map(total).sum::<f64>();
+        // A disk that is too full to accept copies has the most to give.
+        let is_counted =
+            |disk: &DiskNumber| self.status(*disk).liveness == Liveness::Up && total(*disk) > 0.0;
+        let counted = || catalog.disks().map(|(disk, _)| disk).filter(is_counted);
+        let mean = counted().map(held).sum::<f64>() / counted().map(total).sum::<f64>();
         let is_underfilled = |disk: &DiskNumber| {
             let wanted = if catalog.is_awaiting_rebalance(*disk) {
                 mean * NEW_DISK_FILL_RATIO
@@ -220,7 +230,7 @@ fn liveness(
     clocks: &LivenessClocks,
 ) -> Liveness {
     let Some(state) = registry.state_of(catalog.disk(disk).server) else { return Liveness::Unknown };
-    let mode = state.server.mode;
+    let mode = if catalog.disk(disk).is_draining.0 { Mode::Draining } else { state.server.mode };
     if registry.is_up(disk) {
         return if mode == Mode::Draining { Liveness::Draining } else { Liveness::Up };
     }

@@ -17,6 +17,7 @@
 
 mod adoptions;
 mod audit;
+mod boot;
 mod budget;
 pub(crate) mod chunkserver_calls;
 mod config;
@@ -55,6 +56,7 @@ use runtime::Instant;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use self::audit::Audits;
+use self::boot::Boot;
 use self::budget::Transfer;
 pub use self::config::Config;
 use self::disk_status::{DiskStatusTable, LivenessClocks};
@@ -76,6 +78,7 @@ pub(crate) struct Repair {
     pub unreadable_frames: Mutex<UnreadableFrames>,
     pub strays: Mutex<Strays>,
     status_table: Mutex<Option<(Instant, Arc<DiskStatusTable>)>>,
+    boot: Mutex<Boot>,
     pending_seals: Mutex<PendingSeals>,
     starting_seals: Semaphore,
     manager: Mutex<RepairManager>,
@@ -98,6 +101,7 @@ impl Repair {
             unreadable_frames: Mutex::default(),
             strays: Mutex::default(),
             status_table: Mutex::default(),
+            boot: Mutex::default(),
             pending_seals: Mutex::default(),
             starting_seals: Semaphore::new(finalize_seals::STARTING_SEALS_MAX),
             manager: Mutex::new(RepairManager::new(limits)),
@@ -132,7 +136,18 @@ impl Repair {
         let (catalog, now) = (leader.read(Catalog::clone), runtime::now());
         let rediscovery_timeout = leader.config.repair.rediscovery_timeout;
         let clocks = LivenessClocks { now, wall: runtime::wall_time(), rediscovery_timeout };
-        let status_table = Arc::new(DiskStatusTable::new(&catalog, &leader.registry.read(), &clocks));
+        let registry = leader.registry.read();
+        let mut status_table = DiskStatusTable::new(&catalog, &registry, &clocks);
+        let up_count = registry.states().filter(|(_, state)| !state.missing).count();
+        let server_count = registry.states().count();
+        drop(registry);
+        let mut boot = self.boot.lock();
+        *boot = boot.next(up_count, server_count, 2 * rediscovery_timeout, now);
+        if boot.is_under_way() {
+            status_table.expect_returns();
+        }
+        drop(boot);
+        let status_table = Arc::new(status_table);
         // Whoever sees a disk up in this table must also see that its audit is pending.
         self.audits.lock().sync_with_disks(&catalog, &status_table, now);
         *self.status_table.lock() = Some((now, status_table.clone()));

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use protocol::messages::changes::{Once, Revision};
 use protocol::messages::housekeeping::{
-    DiskInfo, Forget, GetRepairInfo, ListServers, Mode, Rebalance, RepairInfo, ReplicationStats, ServerInfo,
-    SetLimits, SetMode,
+    DiskInfo, DrainDisk, Forget, GetRepairInfo, ListServers, Mode, Rebalance, RepairInfo, ReplicationStats,
+    ServerInfo, SetLimits, SetMode,
 };
 use protocol::{FileId, Holder, Refusal, TokenId};
 
@@ -23,6 +23,8 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
     let registry = leader.registry.read();
     let disk_info = |disk: &DiskNumber| {
         let (report, usage) = (registry.disk_report(*disk), holdings.replicas_on(*disk));
+        let drained_from =
+            catalog.server(catalog.disk(*disk).server).filter(|_| *catalog.disk(*disk).is_draining);
         DiskInfo {
             disk: catalog.disk(*disk).id,
             health: report.map(|report| report.health),
@@ -33,6 +35,7 @@ pub async fn list_servers(leader: Arc<Leader>, ListServers: ListServers) -> Resu
             load_bytes_per_second: registry.disk_rate(*disk),
             delay: registry.delays().delay(*disk),
             slowness_percent: (100.0 * registry.delays().slowness(*disk)).round() as u32,
+            leases_to_drain: drained_from.map(|server| holdings.lease_count_on_disk(server, *disk)).into(),
         }
     };
     let info = catalog.servers().map(|(number, server)| {
@@ -58,9 +61,9 @@ fn describe_drain(
     registry: &ServerRegistry,
     server: &Server,
 ) -> Vec<String> {
-    if server.mode != Mode::Draining {
-        return Vec::new();
-    }
+    let is_draining = |disk: &DiskNumber| server.mode == Mode::Draining || *catalog.disk(*disk).is_draining;
+    let server =
+        &Server { disks: server.disks.iter().copied().filter(is_draining).collect(), ..server.clone() };
     let describe = |what: &str, file: FileId, disks: Vec<DiskNumber>| {
         let away =
             disks.into_iter().filter(|disk| !registry.is_up(*disk)).filter_map(|disk| catalog.holder(disk));
@@ -108,6 +111,15 @@ async fn check_mode(leader: &Leader, SetMode { addr, mode }: SetMode) -> Result<
         )));
     }
     Ok(Command::Housekeeping(Housekeeping::SetMode { addr, mode }))
+}
+
+pub async fn drain_disk(
+    leader: Arc<Leader>,
+    request: Once<DrainDisk>,
+    token: Option<TokenId>,
+) -> Result<(), Refusal> {
+    let command = |change| Command::Housekeeping(Housekeeping::DrainDisk(change));
+    leader.set_once(request, token, command).await.map(drop)
 }
 
 pub async fn forget(
@@ -206,8 +218,11 @@ pub fn stuck_reasons(leader: &Leader, replication: &ReplicationStats) -> BTreeMa
             *stuck.entry(reason.clone()).or_default() += 1;
         }
     });
-    let waiting =
-        replication.under_replicated - replication.in_grace + replication.to_drain + replication.to_spread;
+    let waiting = replication.under_replicated - replication.in_grace
+        + replication.to_drain
+        + replication.to_spread
+        + *replication.to_code
+        + *replication.to_uncode;
     if waiting > 0 && [limits.server, limits.rack, limits.cluster].contains(&Some(0)) {
         stuck.insert("a limit is zero; raise it with `repair limit`".to_owned(), waiting);
     }

@@ -120,6 +120,7 @@ enum Eligibility {
 struct DiskEntry {
     id: DiskId,
     server: ServerNumber,
+    is_draining: bool,
     report: Option<DiskReport>,
     /// The replicas that have been taken off that report.
     mended: Vec<Handle>,
@@ -259,6 +260,7 @@ impl ServerRegistry {
             let entry = DiskEntry {
                 id: catalog.disk(*disk).id,
                 server: number,
+                is_draining: *catalog.disk(*disk).is_draining,
                 report: reports.remove(disk),
                 mended: Vec::new(),
             };
@@ -346,7 +348,7 @@ impl ServerRegistry {
             let nearly_full =
                 entry.report.as_ref().is_some_and(|it| it.free_bytes < self.reserve_bytes(it) / 2);
             let state = &self.states[&entry.server];
-            nearly_full || state.is_leaving_service() || state.is_unreachable()
+            nearly_full || entry.is_draining || state.is_leaving_service() || state.is_unreachable()
         })
     }
 
@@ -359,11 +361,14 @@ impl ServerRegistry {
         (report.total_bytes / 20).min(self.config.reserve_bytes).max(2 * self.chunk_bytes)
     }
 
-    /// A disk that hasn't reported to this leader is taken to be fine. If it isn't, a notification soon shows that.
+    /// A disk that hasn't reported to this leader is taken to be fine. If it isn't, a notification soon shows that. One that is being
+    /// drained has no space for anything new.
     pub fn has_space(&self, disk: DiskNumber) -> bool {
         let is_usable =
             |it: &DiskReport| it.health == DiskHealth::Healthy && it.free_bytes >= self.reserve_bytes(it);
-        self.disk_entries.get(&disk).is_some_and(|entry| entry.report.as_ref().is_none_or(is_usable))
+        self.disk_entries
+            .get(&disk)
+            .is_some_and(|entry| !entry.is_draining && entry.report.as_ref().is_none_or(is_usable))
     }
 
     fn update_eligibility(&mut self, number: ServerNumber, now: Instant) {

@@ -31,6 +31,7 @@ requests! {
         PreviewDrop::Rename { from, to } | PreviewDrop::Undelete { from, to } => Move(from, to),
     }, waits HEARTBEAT_WAIT_MAX, reads 0;
     733: GiveUp => (), |_| Admin, waits GIVE_UP_WAIT_MAX, repeatable "it names the frame, and is refused unless a seal waits for it";
+    734: Once<DrainDisk> => (), |_| Admin, once nonce;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +69,8 @@ pub struct DiskInfo {
     pub delay: Option<Duration>,
     /// 100 if it is like its peers, and more if its delay is longer than its load explains.
     pub slowness_percent: u32,
+    /// If this disk alone is being drained, the unsealed leases that still have a replica on it.
+    pub leases_to_drain: crate::level::Hint<1, Option<u64>>,
 }
 
 /// A server that isn't in service gets no new leases or copies, and hands over the leases that it has.
@@ -86,6 +89,15 @@ pub enum Mode {
 pub struct SetMode {
     pub addr: Addr,
     pub mode: Mode,
+}
+
+/// Begins or calls off the drain of one disk. Refused for the last of a server's disks that is in service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrainDisk {
+    pub added: crate::level::Added<1>,
+    pub addr: Addr,
+    pub disk: DiskId,
+    pub is_draining: bool,
 }
 
 /// Declares one of a server's disks destroyed, or all of them (S10). Refused for a disk that is working.

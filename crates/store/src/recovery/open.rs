@@ -157,6 +157,10 @@ pub async fn open(dir: &Path, mut config: Config) -> Result<Arc<Disk>, OpenError
     Ok(disk)
 }
 
+pub fn is_blank(entries: &[Entry]) -> bool {
+    entries.iter().all(|entry| BLANK_NAMES.contains(&entry.name.as_str()))
+}
+
 /// An empty directory would register as a new disk, and the one that belongs there would count as destroyed (S10).
 async fn check_is_mounted(dir: &Path) -> io::Result<()> {
     let Some(mount_point) = disk::missing_mount(dir).await? else { return Ok(()) };

@@ -14,6 +14,7 @@ mod consumer;
 mod coordinator;
 mod demo;
 mod dev;
+mod drain;
 mod du;
 mod fsck;
 mod gateway;

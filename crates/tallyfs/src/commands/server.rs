@@ -4,13 +4,12 @@ use anyhow::{Result, bail};
 use client::Client;
 use protocol::level::Added;
 use protocol::messages::heartbeat::DiskHealth;
-use protocol::messages::housekeeping::{
-    DiskInfo, Forget, GetRepairInfo, ListServers, Mode, ServerInfo, SetMode,
-};
+use protocol::messages::housekeeping::{DiskInfo, Forget, ListServers, Mode, ServerInfo, SetMode};
 use protocol::messages::recovery::ForgetUnknown;
 use protocol::{Addr, DiskId};
 use serde_json::{Value, json};
 
+use super::drain::Target;
 use crate::Global;
 use crate::consent::Consent;
 use crate::exit::{Exit, after_change};
@@ -23,10 +22,10 @@ use crate::units::{self, show_bytes, show_count, show_time};
 pub enum Server {
     /// Show every chunkserver, and what it holds
     List,
-    /// Move all of a server's replicas elsewhere, and wait until it can be stopped for good
+    /// Move everything off a server, one of its disks or a rack, and wait until that can be removed for good
     Drain {
-        #[arg(value_parser = units::addr)]
-        addr: Addr,
+        #[command(flatten)]
+        target: Target,
         /// Return at once, and let the drain go on by itself
         #[arg(long)]
         no_wait: bool,
@@ -39,10 +38,10 @@ pub enum Server {
         #[arg(long = "for", value_name = "TIME", default_value = "1h", value_parser = units::duration)]
         time: Duration,
     },
-    /// Put a server back in service, which ends its drain or its maintenance
+    /// Put a server, one of its disks or a rack back in service, which ends its drain or its maintenance
     Resume {
-        #[arg(value_parser = units::addr)]
-        addr: Addr,
+        #[command(flatten)]
+        target: Target,
     },
     /// Declare a stopped server's disks destroyed, so that nothing waits for them any longer
     Forget {
@@ -68,20 +67,13 @@ impl Server {
         let client = global.cluster.connect().await?;
         match self {
             Self::List => list(&client.call(&ListServers).await?, global.json),
-            Self::Drain { addr, no_wait } => {
-                client.change(&SetMode { addr: addr.clone(), mode: Mode::Draining }).await?;
-                if no_wait {
-                    Ok(())
-                } else {
-                    after_change("the drain was begun", follow_drain(&client, &addr).await)
-                }
-            }
+            Self::Drain { target, no_wait } => target.drain(&client, no_wait).await,
             Self::Maintain { addr, time } => {
                 let until = SystemTime::now() + time;
                 client.change(&SetMode { addr: addr.clone(), mode: Mode::Maintenance { until } }).await?;
                 after_change("the maintenance was begun", follow_maintenance(&client, &addr, until).await)
             }
-            Self::Resume { addr } => Ok(client.change(&SetMode { addr, mode: Mode::InService }).await?),
+            Self::Resume { target } => target.resume(&client).await,
             Self::Forget { addr: None, consent, .. } => {
                 let seen = client.revision(None).await?;
                 consent.ask(
@@ -99,29 +91,9 @@ impl Server {
     }
 }
 
-async fn find(client: &Client, addr: &Addr) -> Result<ServerInfo> {
+pub async fn find(client: &Client, addr: &Addr) -> Result<ServerInfo> {
     let found = client.call(&ListServers).await?.into_iter().find(|server| server.addr == *addr);
     found.ok_or_else(|| Exit::Failed.because(format!("no server has the address {addr}; see `server list`")))
-}
-
-async fn follow_drain(client: &Client, addr: &Addr) -> Result<()> {
-    let mut progress = Progress::new();
-    loop {
-        let server = find(client, addr).await?;
-        let (replicas, bytes) = (sum(&server, |it| it.replicas), sum(&server, |it| it.replica_bytes));
-        if server.mode != Mode::Draining {
-            bail!("the drain of {addr} was called off");
-        }
-        if replicas == 0 && server.leases == 0 {
-            drop(progress);
-            say!("{addr} is drained. Stop it, and then run `tallyfs server forget {addr}`.");
-            return Ok(());
-        }
-        let (replicas, bytes, leases) = (show_count(replicas), show_bytes(bytes), server.leases);
-        let mut left = format!("{addr} has {replicas} replicas ({bytes}) and {leases} leases left");
-        left.extend(server.drain_waits_for.iter().map(|reason| format!("\n  waiting for {reason}")));
-        progress.show(&left, &client.call(&GetRepairInfo).await?.stuck).await;
-    }
 }
 
 async fn follow_maintenance(client: &Client, addr: &Addr, until: SystemTime) -> Result<()> {
@@ -173,6 +145,9 @@ fn list(servers: &[ServerInfo], as_json: bool) -> Result<()> {
         let unwell =
             server.disks.iter().filter(|disk| server.silent_for.is_none() && health(disk) != "healthy");
         state.extend(unwell.map(|disk| format!(", disk {} {}", disk.disk, health(disk))));
+        state.extend(
+            server.disks.iter().filter_map(|it| Some(format!(", disk {} {}", it.disk, drain_state(it)?))),
+        );
         [
             server.addr.to_string(),
             server.rack.clone(),
@@ -201,6 +176,10 @@ fn state(server: &ServerInfo) -> &'static str {
     }
 }
 
+fn drain_state(disk: &DiskInfo) -> Option<&'static str> {
+    disk.leases_to_drain.map(|leases| if leases + disk.replicas == 0 { "drained" } else { "draining" })
+}
+
 fn health(disk: &DiskInfo) -> &'static str {
     match disk.health {
         Some(DiskHealth::Healthy) => "healthy",
@@ -216,7 +195,7 @@ fn to_json(server: &ServerInfo) -> Value {
             "id": disk.disk.to_string(), "health": health(disk), "replicas": disk.replicas,
             "replica_bytes": disk.replica_bytes, "free_bytes": disk.free_bytes, "total_bytes": disk.total_bytes,
             "load_bytes_per_second": disk.load_bytes_per_second, "slowness": f64::from(disk.slowness_percent) / 100.0,
-            "delay_ms": disk.delay.map(|delay| delay.as_secs_f64() * 1e3),
+            "delay_ms": disk.delay.map(|delay| delay.as_secs_f64() * 1e3), "drain": drain_state(disk),
         })
     };
     json!({

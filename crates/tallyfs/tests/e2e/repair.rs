@@ -314,6 +314,44 @@ fn a_drain_that_would_leave_too_few_servers_is_refused() {
 }
 
 #[test]
+fn a_rack_is_drained_and_then_a_disk_is_drained_and_swapped_beneath_its_running_server() {
+    let cluster = Stocked::new(3, 1, NEVER);
+    let rack = cluster.plan().nodes[1].rack.clone().unwrap();
+    cluster.tallyfs(&format!("server drain --rack {rack}")).run().fails(1, "three are needed");
+    cluster.tallyfs("server drain --rack nowhere").run().fails(1, "no server is in");
+
+    let [first, second, pulled] = ["first", "second", "pulled"].map(|name| cluster.dir.path().join(name));
+    let dirs = format!("--dir {} --dir {}", first.display(), second.display());
+    let server = cluster.tallyfs(&format!("chunkserver --listen 127.0.0.1:0 --rack new {dirs}")).start();
+    let listed = || cluster.json("server list").as_array()?.iter().find(|it| it["rack"] == "new").cloned();
+    let addr = eventually("it has joined", listed)["addr"].as_str().unwrap().to_owned();
+    let id_of =
+        |dir: &PathBuf| Some(store::disk_named_in(&fs::read(dir.join("identity")).ok()?)?.to_string());
+    let disk_in = |dir| {
+        listed()?["disks"].as_array()?.iter().find(|it| it["id"].as_str() == id_of(dir).as_deref()).cloned()
+    };
+
+    cluster.run(&format!("server drain --rack {rack}"));
+    eventually("the rack's disk is empty", || cluster.replicas(1).is_empty().then_some(()));
+    let old = id_of(&first).unwrap();
+    cluster.run(&format!("server drain {addr} --disk {old} --no-wait"));
+    cluster.run(&format!("server resume {addr}"));
+    assert_eq!(disk_in(&first).unwrap()["drain"], Value::Null);
+    cluster.run(&format!("server drain {addr} --disk {old}"));
+    assert_eq!(disk_in(&first).unwrap()["drain"], "drained");
+
+    fs::rename(&first, &pulled).unwrap();
+    fs::create_dir(&first).unwrap();
+    eventually("the new disk is filled", || disk_in(&first).filter(|it| it["replicas"] != 0));
+    assert_eq!((id_of(&pulled), disk_in(&pulled)), (Some(old), None));
+    cluster.run(&format!("server resume --rack {rack}"));
+    cluster.await_repair("all is done", |it| it["done"] == true);
+    cluster.run("status");
+    cluster.assert_readable();
+    assert!(server.is_alive());
+}
+
+#[test]
 fn a_server_under_maintenance_outstays_the_grace_period() {
     let mut cluster = Stocked::new(6, 1, SOON);
     let node = cluster.fullest();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use client::Client;
 use protocol::messages::housekeeping::{
-    Keep, Mode, Rebalance, Retention, SetMode, SetRetention, Trim, Undelete,
+    DrainDisk, Keep, ListServers, Mode, Rebalance, Retention, SetMode, SetRetention, Trim, Undelete,
 };
 use protocol::{FilePath, LogIndex, Nonce, Offset};
 
@@ -39,7 +39,11 @@ async fn routine_operation(cluster: Rc<Cluster>, time: Duration) {
         (1 | 2, Some(file)) => trim(&cluster, &client, file).await,
         (3, _) => drop(client.change(&Rebalance).await),
         _ => {
-            let addr = &random.pick(&cluster.servers).addr;
+            let server = random.pick(&cluster.servers);
+            let addr = &server.addr;
+            if server.disks.len() > 1 && random.one_in(2) {
+                return drain_a_disk(&cluster, &client, addr, time).await;
+            }
             let away =
                 *random.pick(&[Mode::Draining, Mode::Maintenance { until: runtime::wall_time() + time }]);
             tracing::info!("{addr} is set to {away:?}");
@@ -100,4 +104,16 @@ pub(crate) async fn trim(cluster: &Cluster, client: &Client, file: &QueueFile) {
     tracing::info!("trimming file {} to {from}", file.id);
     let path = file.path.parse().expect("it is a path");
     let _ = client.change(&Trim { path, file: file.id, keep: Keep::From(from) }).await;
+}
+
+async fn drain_a_disk(cluster: &Cluster, client: &Client, addr: &protocol::Addr, time: Duration) {
+    let servers = client.call(&ListServers).await.unwrap_or_default();
+    let Some(server) = servers.iter().find(|server| server.addr == *addr) else { return };
+    let disk = cluster.random().pick(&server.disks).disk;
+    tracing::info!("disk {disk} of {addr} is drained");
+    let request =
+        |is_draining| DrainDisk { added: protocol::level::Added, addr: addr.clone(), disk, is_draining };
+    let _ = client.change(&request(true)).await;
+    runtime::sleep(time).await;
+    let _ = client.change(&request(false)).await;
 }

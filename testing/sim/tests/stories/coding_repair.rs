@@ -1,0 +1,182 @@
+//! The leader's jobs for coded chunks: converting, rebuilding, moving, and going back to replicas (S24).
+
+use std::time::Duration;
+
+use client::Client;
+use protocol::level::Added;
+use protocol::messages::coding::{CodingRule, SetCoding};
+use protocol::messages::housekeeping::{Limits, Mode, RepairInfo, SetLimits, SetMode};
+use runtime::sleep;
+use tallyfs_sim::{Cluster, Stop};
+
+use crate::rolled_back_coordinators::accept_loss;
+use crate::space::{
+    PATH, SECOND, append, await_repair, expect_records, is_settled, remove_servers, settings, tell,
+};
+
+const CHUNKS: usize = 12;
+const RECORDS: usize = 4 * CHUNKS + 1;
+
+async fn set_rule(client: &Client, rule: CodingRule) {
+    client
+        .change(&SetCoding { added: Added, path: "/queues".parse().unwrap(), rule: Some(rule) })
+        .await
+        .unwrap();
+}
+
+fn piece_counts(cluster: &Cluster) -> Vec<usize> {
+    cluster.servers.iter().map(|server| server.stored_pieces().len()).collect()
+}
+
+/// How many replicas and pieces of the full chunks are on the disks.
+fn stored_counts(cluster: &Cluster) -> (usize, usize) {
+    let (catalog, file) = (cluster.leaders_catalog(), cluster.files()[0].id);
+    let handles =
+        Vec::from_iter(catalog.table().rows_with_pieces(file).take(CHUNKS).map(|it| it.0.handle(file)));
+    let servers = || cluster.servers.iter();
+    let replicas = servers().flat_map(|server| handles.iter().filter_map(|it| server.stored_replica(*it)));
+    let pieces =
+        servers().flat_map(|server| server.stored_pieces()).filter(|it| handles.contains(&it.name.handle));
+    (replicas.count(), pieces.count())
+}
+
+async fn await_coded(cluster: &Cluster, client: &Client) -> RepairInfo {
+    await_repair(client, |info| is_settled(info) && stored_counts(cluster) == (0, 9 * CHUNKS)).await
+}
+
+async fn code(cluster: &Cluster, client: &Client) {
+    set_rule(client, CodingRule::After(Duration::ZERO)).await;
+    await_coded(cluster, client).await;
+}
+
+async fn uncode(cluster: &Cluster, client: &Client) {
+    set_rule(client, CodingRule::Off).await;
+    await_repair(client, |info| is_settled(info) && stored_counts(cluster) == (3 * CHUNKS, 0)).await;
+}
+
+fn tell_coded(story: impl AsyncFnOnce(&Cluster, &Client) + Send + 'static) {
+    tell(settings(12, 4096), async |cluster, client| {
+        append(cluster, client, PATH, RECORDS).await;
+        code(cluster, client).await;
+        story(cluster, client).await;
+        expect_records(client, RECORDS).await;
+    });
+}
+
+/// Has the coordinators go back to what they knew before `lost_history`.
+async fn restore_after(cluster: &Cluster, client: &Client, lost_history: impl Future<Output = ()>) {
+    let backup = Vec::from_iter(cluster.coordinators.iter().map(|node| node.images()));
+    lost_history.await;
+    cluster.restore_coordinators(&backup);
+    sleep(10 * SECOND).await;
+    accept_loss(client).await;
+}
+
+#[test]
+fn coding_waits_for_twelve_servers_and_for_the_budget() {
+    tell(settings(12, 4096), async |cluster, client| {
+        remove_servers(client, &cluster.servers[11..]).await;
+        append(cluster, client, PATH, RECORDS).await;
+        set_rule(client, CodingRule::After(Duration::ZERO)).await;
+        let info = await_repair(client, |info| *info.replication.to_code == CHUNKS as u64).await;
+        assert!(info.stuck[0].0.contains("twelve servers"), "{info:?}");
+
+        client.change(&SetLimits(Limits { cluster: Some(0), ..Limits::default() })).await.unwrap();
+        cluster.servers[11].restart();
+        sleep(5 * SECOND).await;
+        await_repair(
+            client,
+            |info| matches!(&info.stuck[..], [(reason, _)] if reason.contains("limit is zero")),
+        )
+        .await;
+        assert_eq!(stored_counts(cluster), (3 * CHUNKS, 0));
+
+        client.change(&SetLimits(Limits::default())).await.unwrap();
+        await_coded(cluster, client).await;
+    });
+}
+
+#[test]
+fn a_lost_racks_pieces_are_rebuilt_as_far_as_servers_allow_and_it_takes_them_back_uncopied() {
+    tell_coded(async |cluster, client| {
+        let rack = || cluster.servers.iter().step_by(3);
+        rack().for_each(|server| server.stop(Stop::PowerCut));
+        expect_records(client, RECORDS).await;
+        let survivors = || cluster.servers.iter().filter(|server| server.machine.is_running());
+        let is_on_all = || survivors().all(|server| server.stored_pieces().len() == CHUNKS);
+        let info = await_repair(client, |info| is_on_all() && !info.stuck.is_empty()).await;
+        assert!(info.stuck[0].0.contains("nine servers"), "{info:?}");
+
+        rack().for_each(|server| server.restart());
+        let info = await_coded(cluster, client).await;
+        assert!(info.totals.adopted >= 3 * CHUNKS as u64, "{info:?}");
+    });
+}
+
+#[test]
+fn a_drain_moves_pieces_and_one_that_would_leave_under_nine_servers_waits_until_coding_is_off() {
+    tell_coded(async |cluster, client| {
+        let drain = |nth: usize| SetMode { addr: cluster.servers[nth].addr.clone(), mode: Mode::Draining };
+        for nth in 0..3 {
+            client.change(&drain(nth)).await.unwrap();
+        }
+        await_coded(cluster, client).await;
+        assert_eq!(piece_counts(cluster)[..4], [0, 0, 0, CHUNKS]);
+
+        client.change(&drain(3)).await.unwrap();
+        await_repair(client, |info| info.stuck.iter().any(|(reason, _)| reason.contains("--off"))).await;
+        uncode(cluster, client).await;
+    });
+}
+
+#[test]
+fn a_new_server_is_given_its_share_of_the_pieces() {
+    tell(settings(13, 4096), async |cluster, client| {
+        remove_servers(client, &cluster.servers[12..]).await;
+        append(cluster, client, PATH, RECORDS).await;
+        code(cluster, client).await;
+        cluster.servers[12].restart();
+        await_repair(client, |_| piece_counts(cluster)[12] >= CHUNKS / 2).await;
+        await_coded(cluster, client).await;
+        assert_eq!(piece_counts(cluster).into_iter().step_by(3).sum::<usize>(), 3 * CHUNKS);
+        expect_records(client, RECORDS).await;
+    });
+}
+
+#[test]
+fn a_catalog_from_before_the_coding_takes_the_pieces_back_though_a_server_has_lost_its_own() {
+    tell(settings(12, 4096), async |cluster, client| {
+        append(cluster, client, PATH, RECORDS).await;
+        await_repair(client, |info| info.replication.chunks == CHUNKS as u64).await;
+        let lost_history = async {
+            code(cluster, client).await;
+            cluster.wipe(&cluster.servers[0]);
+        };
+        restore_after(cluster, client, lost_history).await;
+        // The restored catalog has no rule, so the chunks go on to become replicas again.
+        await_repair(client, |info| is_settled(info) && stored_counts(cluster) == (3 * CHUNKS, 0)).await;
+        assert!(cluster.world.coverage().contains_key("a chunk's pieces are taken back"));
+        expect_records(client, RECORDS).await;
+    });
+}
+
+#[test]
+fn a_catalog_that_lists_pieces_takes_back_the_replicas_that_have_replaced_them() {
+    tell_coded(async |cluster, client| {
+        restore_after(cluster, client, uncode(cluster, client)).await;
+        await_coded(cluster, client).await;
+    });
+}
+
+#[test]
+fn a_catalog_that_lists_pieces_finds_them_after_they_have_all_moved() {
+    tell_coded(async |cluster, client| {
+        let lost_history = async {
+            uncode(cluster, client).await;
+            code(cluster, client).await;
+        };
+        restore_after(cluster, client, lost_history).await;
+        await_repair(client, |info| info.totals.adopted > 0).await;
+        await_coded(cluster, client).await;
+    });
+}

@@ -1,0 +1,199 @@
+//! Repair evens out the disks, leaves room for appends, and copies nothing that is about to come back.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use client::{Client, ReadOptions};
+use protocol::level::Added;
+use protocol::messages::admin::Status;
+use protocol::messages::housekeeping::{DrainDisk, Forget, GetRepairInfo, ListServers, RepairInfo};
+use runtime::{now, sleep};
+use tallyfs_sim::{Cluster, Node, Settings, Stop};
+
+pub const PATH: &str = "/queues/0";
+pub const SECOND: Duration = Duration::from_secs(1);
+const LARGE_CHUNK_BYTES: u32 = 256 << 10;
+
+pub fn settings(servers: usize, chunk_bytes: u32) -> Settings {
+    let mut settings = Settings { disks_by_server: vec![1; servers], ..Settings::plain(chunk_bytes) };
+    settings.coordinator.repair.scrub_bytes_per_second = 1;
+    settings.cluster.repair_delay = 8 * SECOND;
+    settings
+}
+
+pub fn tell(settings: Settings, story: impl AsyncFnOnce(&Cluster, &Client) + Send + 'static) {
+    sim_runtime::run(0, move |world| async move {
+        let cluster = Cluster::start(&world, settings).await;
+        let operator = cluster.operator.clone();
+        operator.run(async move { story(&cluster, &cluster.client()).await }).await;
+    });
+}
+
+/// Appends so many records, each of which takes most of a quarter of a chunk.
+pub async fn append(cluster: &Cluster, client: &Client, path: &str, count: usize) {
+    let appender = client.appender(path).await.unwrap();
+    let bytes = cluster.chunk_size().bytes() as usize / 4 - 100;
+    for nth in 0..count {
+        cluster.append(&appender, vec![nth as u8; bytes].into()).await.unwrap().await.unwrap();
+    }
+}
+
+pub async fn expect_records(client: &Client, count: usize) {
+    let mut reader = client.reader(PATH, ReadOptions::default()).await.unwrap();
+    for nth in 0..count {
+        assert!(reader.next().await.unwrap().unwrap().data.iter().all(|byte| *byte == nth as u8));
+    }
+    assert!(reader.next().await.unwrap().is_none());
+}
+
+pub async fn await_repair(client: &Client, is_reached: impl Fn(&RepairInfo) -> bool) -> RepairInfo {
+    let began = now();
+    loop {
+        sleep(SECOND).await;
+        let info = client.call(&GetRepairInfo).await.unwrap();
+        if is_reached(&info) {
+            return info;
+        }
+        assert!(began.elapsed() < 120 * SECOND, "{info:?}");
+    }
+}
+
+pub fn is_settled(info: &RepairInfo) -> bool {
+    let chunks = info.replication;
+    let waiting =
+        chunks.under_replicated + chunks.to_drain + chunks.to_spread + *chunks.to_code + *chunks.to_uncode;
+    waiting + info.provisional_seals + info.copies_under_way + info.disks_to_reconcile == 0
+        && !info.rebalancing
+}
+
+/// Leaves the servers stopped and empty, so that a restart has them join as new ones.
+pub async fn remove_servers(client: &Client, servers: &[Rc<Node>]) {
+    sleep(SECOND).await;
+    servers.iter().for_each(|server| server.stop(Stop::PowerCut));
+    sleep(6 * SECOND).await;
+    for server in servers {
+        client.change(&Forget { addr: server.addr.clone(), disk: None }).await.unwrap();
+        server.disks[0].1.wipe();
+    }
+}
+
+pub async fn part_counts(client: &Client) -> Vec<u64> {
+    client
+        .call(&ListServers)
+        .await
+        .unwrap()
+        .iter()
+        .flat_map(|it| &it.disks)
+        .map(|disk| disk.replicas)
+        .collect()
+}
+
+fn with_small_logs(mut settings: Settings) -> Settings {
+    settings.chunkserver.store.segment_bytes = LARGE_CHUNK_BYTES.into();
+    settings.chunkserver.store.reserve_bytes = 64 << 10;
+    settings
+}
+
+#[test]
+fn empty_servers_are_filled_from_disks_that_are_full() {
+    tell(with_small_logs(settings(6, LARGE_CHUNK_BYTES)), async |cluster, client| {
+        let (old, new) = cluster.servers.split_at(3);
+        remove_servers(client, new).await;
+        append(cluster, client, PATH, 81).await;
+        await_repair(client, is_settled).await;
+        for server in old {
+            let disk = &server.disks[0].1;
+            disk.set_capacity(Some(disk.used_bytes() + u64::from(LARGE_CHUNK_BYTES)));
+        }
+        sleep(8 * SECOND).await;
+        let alarms = client.call(&Status).await.unwrap().alarms.join("\n");
+        assert!(alarms.contains("space") && !alarms.contains("failed"), "{alarms}");
+
+        for server in new {
+            server.disks[0].1.set_capacity(Some(old[0].disks[0].1.used_bytes()));
+            server.restart();
+        }
+        await_repair(client, |info| info.totals.copies > 0 && is_settled(info)).await;
+        let counts = part_counts(client).await;
+        assert!(counts.iter().all(|count| (8..=12).contains(count)), "{counts:?}");
+    });
+}
+
+#[test]
+fn repair_leaves_room_for_appends() {
+    let mut settings = with_small_logs(settings(4, LARGE_CHUNK_BYTES));
+    (settings.racks, settings.files) = (4, 2);
+    tell(settings, async |cluster, client| {
+        append(cluster, client, PATH, 201).await;
+        let holders = cluster.replicas(&cluster.lease(cluster.files()[0].id).unwrap());
+        let spare = cluster.servers.iter().min_by_key(|server| server.disks[0].1.used_bytes()).unwrap();
+        let disk = &spare.disks[0].1;
+        disk.set_capacity(Some(disk.used_bytes() + 40 * u64::from(LARGE_CHUNK_BYTES)));
+        holders[0].stop(Stop::PowerCut);
+        sleep(30 * SECOND).await;
+
+        let info = await_repair(client, |info| !info.stuck.is_empty()).await;
+        assert!(info.totals.copies >= 25 && info.stuck[0].0.contains("room"), "{info:?}");
+        append(cluster, client, "/queues/1", 4).await;
+    });
+}
+
+#[test]
+fn nothing_is_copied_while_servers_boot_one_after_another_but_last_copies_are_once_no_more_come() {
+    let mut settings = Settings { files: 12, ..settings(9, 4096) };
+    settings.cluster.repair_delay = 300 * SECOND;
+    tell(settings, async |cluster, client| {
+        for file in cluster.files() {
+            append(cluster, client, &file.path, 9).await;
+        }
+        let boot = async |servers: &[Rc<Node>], interval| {
+            cluster.servers.iter().chain(&cluster.coordinators).for_each(|node| node.stop(Stop::PowerCut));
+            cluster.coordinators.iter().for_each(Node::restart);
+            for server in servers {
+                sleep(interval).await;
+                server.restart();
+            }
+        };
+        // This seals the open chunks, whose copies wait for nothing.
+        boot(&cluster.servers, Duration::ZERO).await;
+        await_repair(client, |info| info.replication.chunks == 36 && is_settled(info)).await;
+
+        boot(&cluster.servers, 6 * SECOND).await;
+        assert_eq!(await_repair(client, is_settled).await.totals.copies, 0);
+
+        boot(&cluster.servers[..4], 4 * SECOND).await;
+        await_repair(client, |info| info.replication.one_copy > 0).await;
+        await_repair(client, |info| info.replication.one_copy == 0).await;
+    });
+}
+
+#[test]
+fn a_drained_disk_is_emptied_into_its_neighbour_and_stays_drained_through_restarts() {
+    let settings = Settings { disks_by_server: vec![2; 3], ..settings(3, 4096) };
+    tell(settings, async |cluster, client| {
+        append(cluster, client, PATH, 21).await;
+        let primary = cluster.lease(cluster.files()[0].id).unwrap().primary().clone();
+        let drain = |disk| DrainDisk { added: Added, addr: primary.addr.clone(), disk, is_draining: true };
+        let disks = async || {
+            let servers = client.call(&ListServers).await.unwrap();
+            let mut disks = servers.into_iter().find(|server| server.addr == primary.addr).unwrap().disks;
+            disks.sort_by_key(|info| info.disk != primary.disk);
+            disks
+        };
+        client.change(&drain(primary.disk)).await.unwrap();
+        let refusal = client.change(&drain(disks().await[1].disk)).await.unwrap_err().to_string();
+        assert!(refusal.contains("no other disk in service"), "{refusal}");
+        await_repair(client, |info| info.totals.copies >= 6 && is_settled(info)).await;
+        let status = client.call(&Status).await.unwrap();
+        assert_eq!((status.failover_count, status.alarms, status.notices), (0, Vec::new(), Vec::new()));
+
+        for node in cluster.coordinators.iter().chain(cluster.node(&primary.addr)) {
+            node.stop(Stop::PowerCut);
+            node.restart();
+        }
+        await_repair(client, is_settled).await;
+        let drained = disks().await.remove(0);
+        assert_eq!((drained.replicas, *drained.leases_to_drain), (0, Some(0)));
+        expect_records(client, 21).await;
+    });
+}
