@@ -56,6 +56,12 @@ impl BucketHashes {
         *sum = sum.wrapping_add(mix(hash ^ (u64::from(item.version.0) << 32 | u64::from(item.length))));
     }
 
+    /// Adds all the items that `other` has.
+    pub fn add_all(&mut self, other: &Self) {
+        let sums = self.0.as_flattened_mut().iter_mut().zip(other.0.as_flattened());
+        sums.for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
+    }
+
     pub fn differ_in(&self, other: &Self, bucket: Bucket) -> bool {
         let index = usize::from(bucket.0);
         self.0.as_flattened()[index] != other.0.as_flattened()[index]

@@ -9,11 +9,13 @@ use protocol::messages::namespace::Creation;
 use protocol::{ChunkDigest, DiskId, Incarnation, LeaderEpoch, LogIndex, Nonce, Version};
 use runtime::Instant;
 
+use super::audit::{add_hashes, expected_hashes};
 use super::disk_status::{DiskStatusTable, LivenessClocks};
 use super::plan::{Move, choose_repair_move};
 use super::priority::ChunkHealth;
 use super::rebalance::find_rebalance_move;
 use super::scan::ReplicationScan;
+use super::shares::Share;
 use crate::catalog::{
     AdoptReceipt, Answer, Catalog, Command, HolderChange, Housekeeping, LeaseTerms, Mode, Proposal, Uptime,
 };
@@ -23,6 +25,8 @@ const SERVERS: u64 = 400;
 const SERVERS_PER_RACK: u64 = SERVERS / 100;
 const LEASES_PER_SERVER: u64 = 12;
 const CHUNKS_PER_LEASE: u32 = 8;
+const CLOCKS: LivenessClocks =
+    LivenessClocks { now: Instant::BOOT, wall: SystemTime::UNIX_EPOCH, rediscovery_timeout: Duration::ZERO };
 
 /// Server `n` runs as incarnation `n`, and has disk `n`.
 struct Fleet {
@@ -120,20 +124,15 @@ impl Fleet {
 
     /// Makes every copy that the scans call for.
     fn settle(&mut self) {
-        let clocks = LivenessClocks {
-            now: Instant::BOOT,
-            wall: SystemTime::UNIX_EPOCH,
-            rediscovery_timeout: Duration::ZERO,
-        };
         loop {
-            let status_table = DiskStatusTable::new(&self.catalog, &self.registry, &clocks);
+            let status_table = DiskStatusTable::new(&self.catalog, &self.registry, &CLOCKS);
             let scan = ReplicationScan::run(&self.catalog, &status_table, Uptime::ZERO, usize::MAX);
             let queued = Vec::from_iter(scan.queues.iter().flatten().copied());
             if queued.is_empty() {
                 return;
             }
             for batch in queued.chunks(SERVERS as usize / 4) {
-                let status_table = DiskStatusTable::new(&self.catalog, &self.registry, &clocks);
+                let status_table = DiskStatusTable::new(&self.catalog, &self.registry, &CLOCKS);
                 for &handle in batch {
                     let row = *self.catalog.row_of(handle).unwrap();
                     let health = ChunkHealth { status_table: &status_table, handle, holders: row.holders };
@@ -239,4 +238,42 @@ fn new_servers_are_filled_though_they_outnumber_the_old_ones() {
             assert!(shares[0] >= 0.75, "from {old} servers to {all}: {shares:?}");
         });
     }
+}
+
+#[test]
+fn the_shares_of_a_scan_add_up_to_the_whole() {
+    sim_runtime::run(0, |_| async {
+        let mut fleet = Fleet::filled(20, 50);
+        fleet.apply(Command::Housekeeping(Housekeeping::Forget(vec![DiskId(0)])));
+        fleet.add_servers(20..22);
+        let (catalog, disks) = (&fleet.catalog, Vec::from_iter(fleet.catalog.disks().map(|(disk, _)| disk)));
+        let status_table = DiskStatusTable::new(catalog, &fleet.registry, &CLOCKS);
+        let [whole, added] = [1, 3].map(|count| {
+            let shares = (0..count).map(|nth| Share { nth, count });
+            let run =
+                |share| ReplicationScan::run_share(catalog, &status_table, Uptime::ZERO, usize::MAX, share);
+            let scan = shares.clone().map(run).reduce(ReplicationScan::merge).unwrap();
+            let hashes = shares.map(|share| expected_hashes(catalog, &disks, share)).reduce(add_hashes);
+            (scan.replication, scan.rebalance_reach, scan.queues.map(BTreeSet::from_iter), hashes)
+        });
+        assert!(whole.0.under_replicated > 0 && whole == added);
+    });
+}
+
+#[test]
+fn pieces_keep_to_few_sets_of_nine_racks_and_a_rebuilt_piece_stays_beside_the_others() {
+    sim_runtime::run(0, |_| async {
+        let Fleet { catalog, registry, .. } = Fleet::filled(SERVERS, 0);
+        let place = |_| registry.place_pieces(&catalog, &[], 9, 3, |_| true).unwrap();
+        let sets = BTreeSet::from_iter((0..SERVERS * 20).map(place));
+        assert!(sets.len() <= 4 * SERVERS as usize);
+        let rack = |disk: &_| &catalog.server(catalog.disk(*disk).server).unwrap().rack;
+        assert!(sets.iter().all(|set| BTreeSet::from_iter(set.iter().map(rack)).len() == 9));
+
+        let stays_beside = |set: &&Vec<_>| {
+            let new = registry.place_pieces(&catalog, &set[1..], 1, 3, |disk| disk != set[0]).unwrap();
+            sets.contains(&[&set[1..], &new].concat())
+        };
+        assert!(sets.iter().filter(stays_beside).count() >= sets.len() * 9 / 10);
+    });
 }

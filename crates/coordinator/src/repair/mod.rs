@@ -41,11 +41,13 @@ mod reconcile_pieces;
 mod reopen;
 mod scan;
 mod scrub;
+mod shares;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use protocol::Refusal;
@@ -71,12 +73,16 @@ use crate::service::Leader;
 
 /// After scanning the chunk table, a task pauses for this many times as long as the scan took.
 pub(crate) const SCAN_PAUSE_FACTOR: u32 = 4;
+/// The table of disks is reused for this many times as long as it took to make, since that keeps heartbeats waiting.
+const STATUS_LIFETIME_FACTOR: u32 = 20;
+const STATUS_LIFETIME_MAX: Duration = Duration::from_secs(2);
 
 /// What repair keeps in memory for one leader epoch.
 pub(crate) struct Repair {
     pub connections: Pool,
     pub unreadable_frames: Mutex<UnreadableFrames>,
     pub strays: Mutex<Strays>,
+    /// With the time at which it expires.
     status_table: Mutex<Option<(Instant, Arc<DiskStatusTable>)>>,
     boot: Mutex<Boot>,
     pending_seals: Mutex<PendingSeals>,
@@ -150,17 +156,14 @@ impl Repair {
         let status_table = Arc::new(status_table);
         // Whoever sees a disk up in this table must also see that its audit is pending.
         self.audits.lock().sync_with_disks(&catalog, &status_table, now);
-        *self.status_table.lock() = Some((now, status_table.clone()));
+        let expires = now + status_lifetime(now.elapsed()).max(leader.config.repair.tick_interval);
+        *self.status_table.lock() = Some((expires, status_table.clone()));
         (catalog, status_table)
     }
 
-    /// Like [`fresh_disk_status`](Self::fresh_disk_status), but the disks' status may be a tick old.
+    /// Like [`fresh_disk_status`](Self::fresh_disk_status), but the disks' status may be a tick old, or a little more in a large cluster.
     fn cached_disk_status(&self, leader: &Leader) -> (Catalog, Arc<DiskStatusTable>) {
-        let recent = self
-            .status_table
-            .lock()
-            .clone()
-            .filter(|(made, _)| made.elapsed() < leader.config.repair.tick_interval);
+        let recent = self.status_table.lock().clone().filter(|(expires, _)| runtime::now() < *expires);
         recent.map_or_else(
             || self.fresh_disk_status(leader),
             |(_, status_table)| (leader.read(Catalog::clone), status_table),
@@ -190,6 +193,10 @@ impl Repair {
         }
         true
     }
+}
+
+fn status_lifetime(making_time: Duration) -> Duration {
+    (making_time * STATUS_LIFETIME_FACTOR).min(STATUS_LIFETIME_MAX)
 }
 
 /// Starts repair's tasks, which end with the leader epoch.

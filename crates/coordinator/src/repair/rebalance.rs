@@ -17,7 +17,7 @@ use crate::catalog::{Catalog, DiskNumber, Row, ServerNumber};
 use crate::servers::ServerRegistry;
 
 /// Which chunks an underfilled disk may take.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reach {
     /// Those that the move leaves on one of its server's copysets.
     #[default]

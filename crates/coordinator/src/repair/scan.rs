@@ -13,6 +13,7 @@ use super::disk_status::{DiskStatus, DiskStatusTable, Liveness, NetworkLocation}
 use super::piece_health::{PIECES_PER_RACK_MAX, PieceHealth, is_going_back};
 use super::priority::{ChunkHealth, Priority};
 use super::rebalance::{Reach, movable_chunks};
+use super::shares::{self, Share};
 use super::{SCAN_PAUSE_FACTOR, propose};
 use crate::catalog::{Catalog, Form, Housekeeping, Pieces, Row, Uptime};
 use crate::service::Leader;
@@ -40,6 +41,17 @@ pub struct ReplicationScan {
 
 impl ReplicationScan {
     pub fn run(catalog: &Catalog, status_table: &DiskStatusTable, now: Uptime, queued_max: usize) -> Self {
+        Self::run_share(catalog, status_table, now, queued_max, Share::ALL)
+    }
+
+    pub(super) fn run_share(
+        catalog: &Catalog,
+        status_table: &DiskStatusTable,
+        now: Uptime,
+        queued_max: usize,
+        share: Share,
+    ) -> Self {
+        let queued_max = queued_max.div_ceil(share.count);
         let mut scan = Self::default();
         let mut offered = [0; Priority::ALL.len()];
         let mut offer = |queues: &mut Queues, priority: Priority, handle| {
@@ -54,7 +66,7 @@ impl ReplicationScan {
         };
         let healthy: Vec<_> = status_table.statuses.iter().map(healthy_location).collect();
         let may_convert = is_coding_in_use(catalog);
-        for (file, rows) in catalog.table().pages_with_pieces() {
+        for (file, rows) in share.of(catalog.table().pages_with_pieces()) {
             let goal = may_convert.then(|| catalog.coding_goal(file));
             for (row, pieces) in rows {
                 scan.replication.chunks += 1;
@@ -90,6 +102,20 @@ impl ReplicationScan {
         scan.rebalance_reach = reach;
         movable.into_iter().for_each(|handle| offer(&mut scan.queues, Priority::Rebalance, handle));
         scan
+    }
+
+    /// Adds the scan of another share of the table.
+    pub(super) fn merge(mut self, mut other: Self) -> Self {
+        self.replication += other.replication;
+        // The reach widens only if no share has a move within the narrower one.
+        let reach = |it: &Self| (it.queues[Priority::Rebalance as usize].is_empty(), it.rebalance_reach);
+        let narrowest = reach(&self).min(reach(&other));
+        for scan in [&mut self, &mut other].into_iter().filter(|scan| reach(scan) != narrowest) {
+            scan.queues[Priority::Rebalance as usize].clear();
+        }
+        self.rebalance_reach = narrowest.1;
+        self.queues.iter_mut().zip(other.queues).for_each(|(queue, more)| queue.extend(more));
+        self
     }
 
     fn judge_replicas(&mut self, health: &ChunkHealth, wanted: Form) -> Option<Priority> {
@@ -173,6 +199,7 @@ pub async fn scan_loop(leader: Arc<Leader>) {
     for cycle in 0.. {
         let (began, asked) = (runtime::now(), *repair.scan_requests.borrow());
         let (catalog, status_table) = repair.fresh_disk_status(&leader);
+        let status_lifetime = super::status_lifetime(began.elapsed());
         let is_fully_replicated = is_fully_replicated(&catalog, &status_table);
         let is_scan_due = match is_coding_in_use(&catalog) {
             true => {
@@ -197,15 +224,14 @@ pub async fn scan_loop(leader: Arc<Leader>) {
                     .replication
                     .send_if_modified(|last| last.is_none() && last.replace((0, replication)).is_none());
             }
-            let (catalog, status_table, queued_max) =
-                (catalog.clone(), status_table.clone(), config.queued_chunks_max);
-            let now = leader.clock.uptime();
-            runtime::on_disk_thread(
-                async move { ReplicationScan::run(&catalog, &status_table, now, queued_max) },
-            )
-            .await
+            let (status_table, now, queued_max) =
+                (status_table.clone(), leader.clock.uptime(), config.queued_chunks_max);
+            let run = move |catalog: &Catalog, share| {
+                ReplicationScan::run_share(catalog, &status_table, now, queued_max, share)
+            };
+            shares::scan(&catalog, run, ReplicationScan::merge).await
         };
-        let pause = began.elapsed() * SCAN_PAUSE_FACTOR;
+        let pause = (began.elapsed() * SCAN_PAUSE_FACTOR).max(status_lifetime);
         // Only a scan finds the chunks that have two holders on one server.
         let is_placed_well = scan.replication.to_spread == 0 && scan.replication.under_replicated == 0;
         let is_converted = *scan.replication.to_code + *scan.replication.to_uncode == 0;

@@ -183,6 +183,22 @@ pub struct ReplicationStats {
     pub to_uncode: crate::level::Hint<1, u64>,
 }
 
+impl std::ops::AddAssign for ReplicationStats {
+    fn add_assign(&mut self, other: Self) {
+        *self = Self {
+            chunks: self.chunks + other.chunks,
+            under_replicated: self.under_replicated + other.under_replicated,
+            one_copy: self.one_copy + other.one_copy,
+            unavailable: self.unavailable + other.unavailable,
+            in_grace: self.in_grace + other.in_grace,
+            to_drain: self.to_drain + other.to_drain,
+            to_spread: self.to_spread + other.to_spread,
+            to_code: (*self.to_code + *other.to_code).into(),
+            to_uncode: (*self.to_uncode + *other.to_uncode).into(),
+        };
+    }
+}
+
 /// What the present leader has done since it was elected.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RepairTotals {
