@@ -22,3 +22,13 @@ None of these was timed, since the aim was to keep the behaviour.
 - A routine copy of a recorded chunk now counts the seals' copies from the same disk towards its limit of four. A last copy doesn't.
 - Unsealed leases are copied four at a time for each disk, and not 16 at a time in the whole cluster.
 - A seal that gives way to a last copy is woken when that ends. It used to poll every 50 ms.
+
+## At ten times the size
+
+A prototype at `444491b` timed three hot spots here, for 120,000 disks and 470 million chunks. The changes below have not been timed.
+
+| Hot spot | Change |
+|---|---|
+| The table of disks took 0.11 s, four times a second, under the registry's lock | It is reused for twenty times as long as it took to make, up to 2 s. Updating it as disks change would be cheaper still, but a disk's status also changes with the time alone |
+| The replication scan took 8 s | It takes a thread for each 33 million chunks, up to eight |
+| Auditing all disks took 2.5 hours | A pass already takes only eight scans. Their hashes now use the same threads |

@@ -109,7 +109,8 @@ fn a_lost_racks_pieces_are_rebuilt_as_far_as_servers_allow_and_it_takes_them_bac
 
         rack().for_each(|server| server.restart());
         let info = await_coded(cluster, client).await;
-        assert!(info.totals.adopted >= 3 * CHUNKS as u64, "{info:?}");
+        // The third of each chunk's pieces there was never replaced, so it needs no taking back.
+        assert!(info.totals.adopted >= 2 * CHUNKS as u64, "{info:?}");
     });
 }
 
