@@ -16,6 +16,9 @@ use super::priority::{ChunkHealth, fullness_gain};
 use crate::catalog::{Catalog, DiskNumber, Row, ServerNumber};
 use crate::servers::ServerRegistry;
 
+/// A chunk whose holders are all full is offered to this many underfilled disks.
+const TARGETS_PER_FULL_CHUNK: usize = 16;
+
 /// Which chunks an underfilled disk may take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reach {
@@ -24,6 +27,8 @@ pub enum Reach {
     Copysets,
     /// Those that keep a replica on a *partner*, which is a server that shares a copyset with its own.
     Partners,
+    /// Those too whose holders are all full. A full server is in no copyset, and so has no partners.
+    FullDisks,
 }
 
 /// An underfilled disk, as one of its server's partners sees it.
@@ -77,7 +82,10 @@ pub fn movable_chunks(
         let handles: Vec<_> = sample.iter().filter(has_move).map(|(handle, _)| *handle).collect();
         (!handles.is_empty()).then_some((reach, handles))
     };
-    within(Reach::Copysets).or_else(|| within(Reach::Partners)).unwrap_or_default()
+    within(Reach::Copysets)
+        .or_else(|| within(Reach::Partners))
+        .or_else(|| within(Reach::FullDisks))
+        .unwrap_or_default()
 }
 
 /// A move that brings the disks closer to holding equal shares. Of several, it is the one between the most unequal disks.
@@ -92,17 +100,22 @@ pub fn find_rebalance_move(
     let server = |disk| status_table.status(disk).location.server;
     let held = |disk| catalog.table().usage_of(disk).bytes;
     let mut moves = Vec::new();
+    let mut consider = |source, target| {
+        let gain =
+            health.rebalance_gain(source, target, row.digest().length, held).filter(|_| is_free(target));
+        moves.extend(gain.map(|gain| (gain, Move { target, replaces: Some(source) })));
+    };
+    for target in targets_off_full_disks(status_table, holders.iter(), reach) {
+        holders.iter().for_each(|source| consider(source, target));
+    }
     for partner in holders.iter() {
         for &Vacancy { target, third } in status_table.vacancies.0.get(&server(partner)).into_iter().flatten()
         {
             let keeps_third = |source| holders.iter().any(|disk| disk != source && server(disk) == third);
             for source in
-                holders.iter().filter(|it| *it != partner && (reach == Reach::Partners || keeps_third(*it)))
+                holders.iter().filter(|it| *it != partner && (reach >= Reach::Partners || keeps_third(*it)))
             {
-                let gain = health
-                    .rebalance_gain(source, target, row.digest().length, held)
-                    .filter(|_| is_free(target));
-                moves.extend(gain.map(|gain| (gain, Move { target, replaces: Some(source) })));
+                consider(source, target);
             }
         }
     }
@@ -123,9 +136,13 @@ pub fn find_piece_move(
     let vacancies =
         pieces.disks().filter_map(|partner| status_table.vacancies.0.get(&server(partner))).flatten();
     let is_in_reach =
-        |it: &&Vacancy| reach == Reach::Partners || pieces.disks().any(|disk| server(disk) == it.third);
-    let targets: BTreeSet<_> =
-        vacancies.filter(is_in_reach).map(|it| it.target).filter(|it| is_free(*it)).collect();
+        |it: &&Vacancy| reach >= Reach::Partners || pieces.disks().any(|disk| server(disk) == it.third);
+    let targets: BTreeSet<_> = vacancies
+        .filter(is_in_reach)
+        .map(|it| it.target)
+        .chain(targets_off_full_disks(status_table, pieces.disks(), reach))
+        .filter(|it| is_free(*it))
+        .collect();
     let mut moves = Vec::new();
     for target in targets {
         for (number, source) in pieces.iter().filter(|(number, _)| health.is_apart(*number, target)) {
@@ -136,4 +153,18 @@ pub fn find_piece_move(
     }
     let (_, best) = moves.into_iter().max_by(|a, b| a.0.total_cmp(&b.0))?;
     (health.count(|it| it == Liveness::Up) == PIECES).then_some(best)
+}
+
+/// The targets depend on the holders alone, so that chunks which shared a copyset make few new ones.
+fn targets_off_full_disks(
+    status_table: &DiskStatusTable,
+    holders: impl Iterator<Item = DiskNumber> + Clone,
+    reach: Reach,
+) -> impl Iterator<Item = DiskNumber> {
+    let applies =
+        reach == Reach::FullDisks && holders.clone().all(|disk| !status_table.status(disk).accepts_copies);
+    let targets = if applies { &status_table.underfilled[..] } else { &[] };
+    let (before, after) =
+        targets.split_at(holders.map(DiskNumber::index).sum::<usize>() % targets.len().max(1));
+    after.iter().chain(before).copied().take(TARGETS_PER_FULL_CHUNK)
 }
