@@ -7,7 +7,7 @@ An independent check of `444491b` found three faults in how repair treats space.
 Three full servers were joined by three empty ones, and nothing moved. The mean utilisation was taken over the disks that accept copies, so it was zero. It now covers every disk that is up and in service.
 
 That passed the first story, and still moved nothing on real processes. A full server also leaves the placement rings, and rebalancing took only chunks with a replica on one of the new server's partners there.
-The story had hidden this, since its disks were still draining their logs, and so didn't stay full. As a last resort, a chunk whose holders are all full may now go to any underfilled disk.
+As a last resort, a chunk whose holders are all full may now go to any underfilled disk. The story passes without that, perhaps because a full store frees a little of its log, so a test in `copyset_tests.rs` keeps the disks full.
 
 ## Repair took the space that appends need
 

@@ -54,6 +54,10 @@ impl Fleet {
     }
 
     fn add_servers(&mut self, servers: Range<u64>) {
+        self.hear_from(servers, 1 << 39);
+    }
+
+    fn hear_from(&mut self, servers: Range<u64>, free_bytes: u64) {
         for server in servers {
             let incarnation = Incarnation(server);
             self.apply(Command::Register(Register {
@@ -70,7 +74,7 @@ impl Fleet {
                 device: 0,
                 health: DiskHealth::Healthy,
                 total_bytes: 1 << 40,
-                free_bytes: 1 << 39,
+                free_bytes,
                 append_bytes_per_second: 0,
                 append_latency: Duration::ZERO,
                 damaged: Vec::new(),
@@ -275,5 +279,17 @@ fn pieces_keep_to_few_sets_of_nine_racks_and_a_rebuilt_piece_stays_beside_the_ot
             sets.contains(&[&set[1..], &new].concat())
         };
         assert!(sets.iter().filter(stays_beside).count() >= sets.len() * 9 / 10);
+    });
+}
+
+#[test]
+fn new_servers_are_filled_though_every_old_one_stays_full() {
+    sim_runtime::run(0, |_| async {
+        let mut fleet = Fleet::filled(3, 24);
+        fleet.hear_from(0..3, 0);
+        fleet.add_servers(3..6);
+        fleet.settle();
+        let shares = fleet.shares(3..6);
+        assert!(shares[0] >= 0.75, "{shares:?}");
     });
 }

@@ -100,9 +100,7 @@ fn empty_servers_are_filled_from_disks_that_are_full() {
         let (old, new) = cluster.servers.split_at(3);
         remove_servers(client, new).await;
         append(cluster, client, PATH, 81).await;
-        // Until the idle lease has ended and the logs have been drained, a full disk would free some space by itself.
-        await_repair(client, |info| info.replication.chunks == 21).await;
-        sleep(60 * SECOND).await;
+        await_repair(client, is_settled).await;
         for server in old {
             let disk = &server.disks[0].1;
             disk.set_capacity(Some(disk.used_bytes() + u64::from(LARGE_CHUNK_BYTES)));
