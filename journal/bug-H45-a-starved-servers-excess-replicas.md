@@ -48,3 +48,13 @@ Nothing. The work still grows with the number of replicas, whereas the checker's
 
 An independent review found that one slow disk now held up all expiry ([H51](bug-H51-a-slow-disk-held-up-expiry.md)). The mutant `fix-repairs-timeout` compiles, and its test catches it.
 It also ran 80 random stories of drains beside hung and slow disks, restarts, and paused leaders whose requests came late. Each ended with every record, and with exactly the listed replicas.
+
+## The margin was less than it seemed
+
+That story later ran out of its 120 s on one seed. Eight adoptions at once kept the starved server from its heartbeats, and it went missing for a quarter of a second. The story's grace period is 1 s, so the 50 replicas that it had taken back were copied away again.
+An audit now drops to groups of four once a group has taken a whole heartbeat timeout. The story is unchanged. These figures are for its seeds 0 to 15, in simulated time.
+
+| Groups of | Runs in which the server went missing | Times that it lost touch | Time to take all back |
+|---|---|---|---|
+| Eight | 3 | 11 | 56 to 62 s, but for one of 92 s and one of over 120 s |
+| Eight, and then four | 0 | 2 | 70 to 77 s |
