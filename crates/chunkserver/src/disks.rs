@@ -19,6 +19,7 @@ use crate::server::Server;
 use crate::{Config, StartError, StartOptions};
 
 const REOPEN_INTERVAL: Duration = Duration::from_secs(5);
+const REPLACEMENT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Once a disk has opened, the server waits for the next as long again as it has waited so far, and at least this.
 const OPEN_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
@@ -187,7 +188,7 @@ pub(crate) async fn supervise(server: Arc<Server>, nth: usize, mut opening: Opti
 
 async fn await_replacement(store: &Store) -> PathBuf {
     loop {
-        runtime::sleep(REOPEN_INTERVAL).await;
+        runtime::sleep(REPLACEMENT_CHECK_INTERVAL).await;
         if let Some(dir) = store.find_replacement().await {
             return dir;
         }
