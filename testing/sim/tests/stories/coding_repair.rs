@@ -181,3 +181,18 @@ fn a_catalog_that_lists_pieces_finds_them_after_they_have_all_moved() {
         await_coded(cluster, client).await;
     });
 }
+
+#[test]
+fn a_target_that_has_failed_is_tried_again_if_its_rack_has_no_other() {
+    tell(settings(16, 4096), async |cluster, client| {
+        // This leaves racks of six, three and three.
+        remove_servers(client, &[10, 11, 13, 14].map(|nth| cluster.servers[nth].clone())).await;
+        append(cluster, client, PATH, RECORDS).await;
+        let disk = &cluster.servers[1].disks[0].1;
+        disk.set_out_of_descriptors(true);
+        set_rule(client, CodingRule::After(Duration::ZERO)).await;
+        await_repair(client, |info| info.totals.failed_copies > 0).await;
+        disk.set_out_of_descriptors(false);
+        await_coded(cluster, client).await;
+    });
+}

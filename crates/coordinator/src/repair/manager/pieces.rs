@@ -154,11 +154,14 @@ impl RepairManager {
         let Context { catalog, registry, status_table, now, .. } = *context;
         let avoided = self.check_due(health.handle, Some(Priority::Convert), priority, now)?;
         // Coding frees more than it takes, so it may use the space that is kept for appends.
-        let is_acceptable = |disk| {
-            status_table.status(disk).accepts_copies && Pieces::can_name(disk) && Some(disk) != avoided
+        let place = |avoided| {
+            let is_acceptable = |disk| {
+                status_table.status(disk).accepts_copies && Pieces::can_name(disk) && Some(disk) != avoided
+            };
+            registry.place_pieces(catalog, &[], PIECES, PIECES_PER_RACK_MAX, is_acceptable)
         };
-        let mut targets = registry
-            .place_pieces(catalog, &[], PIECES, PIECES_PER_RACK_MAX, is_acceptable)
+        let mut targets = place(avoided)
+            .or_else(|| avoided.and_then(|_| place(None)))
             .ok_or_else(|| Skip::Stuck(NO_PIECE_TARGET.to_owned()))?;
         targets.sort_by_cached_key(|_| runtime::random());
         Ok(plan_code(row, targets, PieceSources { replicas: plan::sources(health), pieces: Vec::new() }))
