@@ -3,9 +3,11 @@
 //! If it stayed behind, the old runtime's thread would have to wake one of the new runtime's for every packet.
 
 use std::io::{self, IoSlice};
+use std::net::Shutdown;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{Handle, Id};
@@ -36,6 +38,15 @@ impl MovableSocket {
 
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
         self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl Drop for MovableSocket {
+    /// Closing a socket that has unread bytes resets it. This lets the peer read an orderly end first, as tokio's own halves do.
+    fn drop(&mut self) {
+        if let Some(stream) = &self.stream {
+            let _ = SockRef::from(stream).shutdown(Shutdown::Write);
+        }
     }
 }
 
@@ -76,4 +87,17 @@ impl AsyncWrite for MovableSocket {
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         self.stream()?.poll_shutdown(context)
     }
+}
+
+#[tokio::test]
+async fn a_peer_reads_an_orderly_end_even_if_its_last_bytes_were_never_read() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let mut listener = crate::net::listen("127.0.0.1:0").await.unwrap();
+    let mut socket = MovableSocket::new(TcpStream::connect(listener.addr()).await.unwrap());
+    let (mut peer, _) = listener.accept().await.unwrap();
+    peer.writer.write_all(b"ab").await.unwrap();
+    socket.read_u8().await.unwrap();
+    drop(socket);
+    assert_eq!(peer.reader.read(&mut [0]).await.map_err(|error| error.kind()), Ok(0));
 }
