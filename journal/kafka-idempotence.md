@@ -34,6 +34,23 @@ The design said that Kafka's producers store no duplicates, and that readers the
    The late disk now names the Kafka producers among its frames, and readers mark those producers' later copies as resent.
 2. **A second seal.** A reader takes a batch from a provisional chunk, a second seal cuts it, and the retry is stored. Two of the first hundred seeds with Kafka producers showed it. The duplicate filter now checks Kafka's frames against what it remembers.
 
+## Speed
+
+[The figures](../docs/performance.md#kafkas-own-tools) come from one set of three rounds. The VM's CPUs waited 2 to 6 s for their host in each run of the first round, and 300 to 650 s in the others. By the first round:
+
+| Goal | Outcome |
+|---|---|
+| Three times Kafka with a sync for each write | Met on default settings, at 16 times. Missed with large batches, at 1.7 times |
+| No less than Kafka with no sync, within a p99 of 50 ms | Missed, at 344 MB/s against 561. Only large batches were tried |
+| 70% of the native client | Missed, at 52 to 57% |
+| Consuming no slower than from Kafka | Met on default batches. Missed on large ones, at 53% |
+| A stall of under 0.5 s | Met in all three rounds |
+
+The misses haven't been profiled. Large batches were no faster than small ones, which suggests that the disk was the limit and not the gateway. That step also runs just after the previous topic's deletion,
+while the native client gets a fresh cluster, so the next try should give each step its own cluster. A fetch copies each byte twice, where Kafka uses `sendfile`.
+
+A seal's finalizing usually waits 100 ms, to leave the disks to the next lease's writers. A file with Kafka producers skips that wait, since they are waiting for the seal. Its gain wasn't measured by itself.
+
 ## Repeating it
 
     cargo test --workspace --test stories kafka_produce
