@@ -74,6 +74,13 @@ def test_keys_headers_and_timestamps_survive_every_codec_and_each_record_is_at_i
         assert reader.get_watermark_offsets(TopicPartition("codecs", 0), TIMEOUT) == (0, len(sent))
 
 
+def test_javas_consumer_starts_in_the_middle_of_a_batch(cluster):
+    """Unlike librdkafka, it holds a batch to the count in its header."""
+    produce({**cluster.settings, "linger.ms": 1000}, "middle", [{"value": line} for line in LINES])
+    flags = ["--topic", "middle", "--partition", 0, "--offset", 7, "--max-messages", len(LINES) - 7]
+    assert output_of(java_tool("consumer.ConsoleConsumer", "--bootstrap-server", cluster.kafka, *flags)).splitlines() == LINES[7:]
+
+
 def test_kcat_and_the_command_line_share_a_file(cluster):
     kcat = ["kcat", "-q", "-b", cluster.kafka, "-t", "shared"]
     cluster.run("append", "/queues/shared", input=TEXT)

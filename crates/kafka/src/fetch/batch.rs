@@ -126,7 +126,8 @@ impl Recipient {
         if let Some(times) = times {
             outline = Outline { attributes: 0, times, ..outline };
         }
-        let may_send_all = (wanted.start == 0 || *number == self.from) && wanted.end == pack.records;
+        let drops_the_rest = *number == self.from && u64::from(wanted.start) <= number.0;
+        let may_send_all = (wanted.start == 0 || drops_the_rest) && wanted.end == pack.records;
         if !may_send_all || (pack.codec == Codec::Zstd && !self.knows_zstd) {
             return Ok(Batch::new(outline, pack::unpack(pack, payload.clone())?.slice(wanted.clone())));
         }
@@ -135,6 +136,9 @@ impl Recipient {
             pack::unpack(pack, payload.clone())?;
         }
         outline.attributes |= pack.codec as u16;
+        // The header counts every record that is sent, wanted or not.
+        outline.first = RecordNumber(number.0 - u64::from(wanted.start));
+        outline.deltas = 0..pack.records;
         Ok(Batch::new(outline, payload.slice_ref(stored)))
     }
 }
