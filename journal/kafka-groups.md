@@ -53,3 +53,10 @@ a consumer that a group has made for that group's token. Two cases needed more:
 A commit carries a string. Refusing one would shut out franz-go, which always sends its member id, and dropping it would
 break programs that keep state there. It is stored with the place, but only up to 255 bytes where Kafka takes 4,096,
 since 1,024 commits share a log entry that a seal may have to wait behind.
+
+## What real clients found
+
+- A token whose scope is one topic can't list the root, so Kafka's tools showed it no topics and no lag. The gateway now asks the leader for the token's scope.
+- A consumer whose topic's file was replaced went on at its old offset, and so skipped the new file's first records.
+- A fetch from the middle of a batch sent the whole batch, under a header that counted only the wanted records. Our test of that case passed, since it used librdkafka,
+  which ignores the count. Java's client failed on such a batch, and franz-go skipped records in silence, which made three of its own tests hang. The suite now has Java start in mid-batch too.
