@@ -1,0 +1,43 @@
+# A sustained rate on flash
+
+**Chosen:** a crowd's commit groups begin at least 2 ms apart and get no filler ahead, and a segment is cleaned as soon as an eighth of it is live, if most of the log is dead.
+
+## The problem
+
+At 100 MB/s each byte appended cost 4.7 bytes written, and the logs grew for three minutes. A first ladder, with chunks of 16 MiB, was overloaded at 200 MB/s with a p99 of 1.5 s, while the virtual disk took only 550 to 690 MB/s.
+fio showed why: its rate over 5 s swung between 400 and 2,800 MB/s, and durable writes of 256 KiB made 381 MB/s. So the disk's slow spells bound the rate, and every needless byte counts.
+
+## Where the bytes went
+
+A group held about one record, and cost 7 kB besides. Half of the groups were short enough to be followed by 256 KiB of filler, which the next groups overwrote. Spacing groups out cut the servers' CPU by 13% by itself, and took the p50 from 2.8 to 4.6 ms.
+It would only slow a few writers that each wait for an answer, so it applies only while 48 files are being appended to at once. The two changes were timed together, and gave 3.2 bytes at 150 MB/s before cleaning began.
+
+## Why the logs can't be both small and written once
+
+Under Zipf's law with 300 files, the live share of a segment is (ln(1/x) - 1 + x) / 6.28, where x is its age as a share of the time in which the quietest file fills a chunk.
+
+| Cleaned when this much is live | x, which the log's size follows | Further bytes written for each byte appended |
+|---|---|---|
+| A sixteenth | 0.36 | 0.19 |
+| An eighth | 0.21 | 0.38 |
+| A quarter | 0.08 | 0.75 |
+
+An eighth is the most that a target of 3.6 allows. A second head for quiet files would shrink the log about 2.7 times, but would split each group in two, which costs about as many bytes as it saves. That was only reasoned.
+Cleaning also used to wait until a segment was a minute old, and stopped while appends were queueing. And a disk with 12 GB free kept only three files to recycle, where one round of cleaning frees about ten.
+
+## Runs with chunks of 16 MiB
+
+These are single runs of 20 or 25 s, on two VMs. In none had the log quite levelled off.
+
+| MB/s | p50, ms | p99, ms | Bytes written | Servers' CPU, s/GB |
+|---|---|---|---|---|
+| 100 | 4.5 | 151 | 3.37 | 33 |
+| 120 | 5.2 | 172 | 3.58 | 31 |
+| 150, on the other VM | 5.7 | 88 | 3.20 | 25 |
+
+The older code had a p99 of 10 to 45 ms at 100 MB/s on yet another VM, and **the two weren't run side by side, so a regression isn't ruled out.** BookKeeper, on the first VM, had 37 ms at 20 MB/s and 217 ms at 40.
+The cores were 85% idle, and no function of ours took over 2% of the rest. The largest server peaked at 532 MiB, over the target of 512.
+
+## A cold reader
+
+A read now has the kernel fetch all of its extents in a segment at once. `disk/cold-file-fast-undrained` made 841 MB/s on an idle machine. On a busy one it made about 300 both before and after, so the change's own gain is unproven.
