@@ -1852,3 +1852,9 @@ The story now compares the disks, and demands a reopening whenever the primary w
 
 **An independent check** read the change, without running it, and found it **as strict**. Seeds 0 to 3 always run, with the same faults and the same assertions about readers, and four runs must still reopen a seal, within twelve seeds.
 Whether a reopening is due is read from the disks at the power cut, and not from the coordinator's answer.
+
+## The simulator's checkers, with erasure coding
+
+`saved_on_three` now accepts nine durable pieces in place of three replicas, `same_bytes` judges reads from pieces, and the liveness phase waits for coding and looks for stray pieces.
+
+**An independent check** read these three changes, without running them, and found them **as strict** for chunks that are never coded. It didn't read the changes to the lab's read-back under retention.

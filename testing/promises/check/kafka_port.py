@@ -1,9 +1,13 @@
 """Records what unmodified Kafka clients send and get back while nodes fail, and judges that record."""
 import base64
 import collections
+import gzip
+import io
 import logging
 import random
 import signal
+import socket
+import struct
 import threading
 import time
 
@@ -318,3 +322,34 @@ def kafka_late_retry(p):
         retry_after(change)
         c.heal()
         assert until(c.whole, 90)
+
+
+def first_fetched_batch(node, topic, offset):
+    """Sends version 4 of Fetch. Returns the count in the first batch's header, and how many records that batch really has."""
+    request = struct.pack(">hhih4ibih", 1, 4, 0, -1, -1, 5000, 1, 1 << 20, 0, 1, len(topic)) + topic.encode()
+    request += struct.pack(">iiqi", 1, 0, offset, 1 << 20)
+    with socket.create_connection((node.ip, 9092), 30) as connection, connection.makefile("rb") as stream:
+        connection.sendall(struct.pack(">i", len(request)) + request)
+        batch = stream.read(int.from_bytes(stream.read(4), "big"))[48 + len(topic):]
+    length, magic, attributes, claimed = struct.unpack_from(">8xi4xb4xh34xi", batch)
+    assert magic == 2, "the reply has no batch where one was expected"
+    body, found = batch[61:12 + length], 0
+    records = io.BytesIO(gzip.decompress(body) if attributes & 7 else body)
+    while size := records.read(1):  # The length of a record of under 64 bytes is one byte, doubled.
+        records.read(size[0] // 2)
+        found += 1
+    return claimed, found
+
+
+@probe
+def kafka_mid_batch(p):
+    """librdkafka reads a batch to its end, but other clients go by the count in its header, and would miss records."""
+    clients = Clients(p)
+    for topic, codec in (("hot", "none"), ("big", "gzip")):
+        producer = Producer(clients.config | {"compression.type": codec, "linger.ms": 500})
+        for seq in range(20):
+            producer.produce(topic, payload("t", seq, 40), partition=0)
+        assert producer.flush(60) == 0
+        for offset in (0, 7, 19):
+            claimed, found = first_fetched_batch(clients.c.other_gateways[0], topic, offset)
+            p.expect(102, claimed == found, f"from {offset}, a batch ({codec}) has {found} records, but counts {claimed}")
