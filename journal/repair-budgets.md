@@ -108,3 +108,16 @@ about 280 in each sample to 6.
 
 While there are appends, surplus is now deleted under the budgets, at a third of its size. The longest append around the return went
 from 581 ms to 71 ms, and in a shorter variant from 200 ms to 21 ms. Retention and the trash aren't paced.
+
+## Rot on a busy host
+
+`rot.toml` failed in CI with one chunk whole on only two servers. It allows 17 s to find and mend 18 flipped bits. These runs were at a quarter of its load, on 32 cores with a load average of 55 to 120.
+
+| Runs | Appends' median latency | Time to repair |
+|---|---|---|
+| Ten | 35 to 84 ms | 7.0 to 15.9 s |
+| Three | About 300 ms | Over 17 s. Each was whole within a further 20 s |
+| Three of `444491b`, as a release build | 43 to 61 ms | 6.8 to 10.2 s. This code, as a test build, took 9.5 to 12.4 s beside them |
+
+The servers' logs show damage still being discovered for most of that time. The likely cause is that beside appends a scrub pauses for 30 times as long as each read took, and a busy host lengthens every read.
+Whether the gap to `444491b` comes from the build or from the code wasn't settled. Neither the scrubber nor the scenario has been changed.
