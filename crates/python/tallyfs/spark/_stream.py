@@ -5,6 +5,7 @@ Each batch is a range of numbers in each file, so a batch that is replayed from 
 
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import zip_longest
 from typing import Any, TypeVar
@@ -76,6 +77,8 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
     def partitions(self, start: Places, end: Places) -> list[InputPartition]:
         grown = {id for id, number in end.items() if number > start.get(id, 0)}
         files = [file for file in self._files() if file.id in grown]
+        if len(files) < len(grown):  # A walk can miss a file that is moved meanwhile.
+            files = [file for file in self._files() if file.id in grown]
         if (missing := grown - {file.id for file in files}) and not self.options.allow_gaps:
             raise NotFound(
                 f"this batch has records of the file with id {min(missing)}, which is no longer at {self.options.path}; "
@@ -95,7 +98,8 @@ class StreamReader(DataSourceStreamReader, SupportsTriggerAvailableNow):
     def _walk(self, path: str, entry: Entry) -> Iterator[_File]:
         if entry.is_directory:
             for child in self.fs.ls(path):
-                yield from self._walk(f"{path.rstrip('/')}/{child.name}", child)
+                with suppress(NotFound):  # A directory may be removed during the walk.
+                    yield from self._walk(f"{path.rstrip('/')}/{child.name}", child)
         elif entry.next_number is None:
             raise Invalid("a stream goes by numbers, which records have only after `tallyfs upgrade finalize`")
         else:
