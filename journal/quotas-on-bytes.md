@@ -19,3 +19,7 @@ The catalog refuses a grant for a file that is over a quota. When a heartbeat re
 - **Taking the capacity from the leader's heartbeats.** Just after an election, few disks have reported, so half of the capacity would be tiny and honest appenders would fail. The leader logs the capacity instead, and lowers it only when every disk has reported.
 - **Letting appenders wait, as they do when the cluster is full.** A user would see nothing for a minute. A quota is somebody's decision, and it doesn't pass by itself, so it fails at once.
 - **`Invalid`, as the quota on chunks gives.** The gateway turns that into 400, on which shippers drop their records.
+
+## What an independent check found
+
+The admin of a directory could remove it and make it again, and so shed its quota. Moving or removing a path that has a quota now needs the right that setting one does.

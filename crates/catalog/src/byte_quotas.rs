@@ -96,6 +96,21 @@ impl Catalog {
         })
     }
 
+    /// Refuses to move or remove a node that has a quota, unless the caller could clear that. It could otherwise make the path
+    /// again, with no quota.
+    pub(super) fn check_may_shed_quota(&self, node: FileId, path: &FilePath) -> Result<(), Refusal> {
+        match self.caller {
+            Some(token)
+                if self.byte_rules.on(node).is_some() && self.scope_of(token)? != FilePath::root() =>
+            {
+                Err(Refusal::Forbidden(format!(
+                    "{path} has a quota, so moving or removing it takes the admin right on /"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn check_bytes_of(&self, token: TokenId) -> Result<(), Refusal> {
         let describe = || (format!("token {token}, which made the file,"), "--bytes-per-token".to_owned());
         check(self.ledgers.bytes.used_by(Some(token)), self.byte_quota_per_token(), describe)

@@ -526,6 +526,7 @@ impl Catalog {
         if self.file(directory).is_some() {
             return Err(Refusal::NotADirectory(above));
         }
+        self.check_may_shed_quota(moving, from)?;
         self.namespace.check_move(moving, to)?;
         self.check_rule_is_known(moving, to, seen)?;
         match self.child(directory, name) {
@@ -559,6 +560,7 @@ impl Catalog {
 
     /// Moves a node to the trash. [`follow_changed_files`](Self::follow_changed_files) then ends the leases under it.
     fn move_to_trash(&mut self, id: FileId, path: &FilePath) -> Result<(), Refusal> {
+        self.check_may_shed_quota(id, path)?;
         let expires = self.uptime() + self.settings().trash_retention;
         let location = NodeLocation::Trash { path: path.clone(), removed: self.now(), expires };
         // Only a long path adds to what is used, and then whoever removes it is charged.

@@ -88,7 +88,7 @@ impl Quota {
                 is_changed = true;
             }
         }
-        let report = tokio::try_join!(client.call(&GetQuotas), byte_report(&client));
+        let report = reports(&client).await;
         let (QuotaReport { names, leases, chunks }, bytes) =
             if is_changed { after_change("the quotas were changed", report)? } else { report? };
         if global.json {
@@ -102,11 +102,12 @@ impl Quota {
     }
 }
 
-/// `None` until the cluster's upgrade is finalized.
-async fn byte_report(client: &Client) -> Result<Option<ByteReport>, client::Error> {
+/// There is no report of bytes until the cluster's upgrade is finalized.
+async fn reports(client: &Client) -> Result<(QuotaReport, Option<ByteReport>), client::Error> {
+    let counts = client.call(&GetQuotas).await?;
     match *client.stat("/").await?.usage {
-        Some(_) => client.call(&GetByteReport(Added)).await.map(Some),
-        None => Ok(None),
+        Some(_) => Ok((counts, Some(client.call(&GetByteReport(Added)).await?))),
+        None => Ok((counts, None)),
     }
 }
 

@@ -53,6 +53,13 @@ fn flood(path: Option<&'static str>, width: u32, at_quota: fn(&Cluster, protocol
                 matches!(cause, Error::OverQuota(_)) && reached_at.is_some(),
                 "after {acknowledged}: {cause}"
             );
+            let owner = cluster.client_of(cluster.create_token(Rights::ADMIN, "/greedy").await);
+            if quota.path.is_some() {
+                assert!(
+                    matches!(owner.remove("/greedy", true).await, Err(Error::Forbidden(_))),
+                    "it shed its quota"
+                );
+            }
             other.append("still served").await.unwrap().await.unwrap();
 
             let (mut reader, mut read) =
