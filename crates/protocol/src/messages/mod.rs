@@ -19,7 +19,7 @@
 //! | [`traffic`] | operator | coordinator | 701 |
 //! | [`recovery`] | operator | coordinator | 702… |
 //! | [`housekeeping`] | operator | coordinator | 720… |
-//! | [`topics`] | gateway | coordinator | 340… |
+//! | [`topics`] | gateway | coordinator | 270… |
 //! | [`width`] | operator | coordinator | 740… |
 //! | [`coding`] | several | chunkserver, coordinator | 320, 420…, 530, 670…, 745… |
 //! | [`changes`] | operator | coordinator | 750 |

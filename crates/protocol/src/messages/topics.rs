@@ -11,10 +11,10 @@ use crate::level::Added;
 use crate::{Addr, ClusterId, FileId, FilePath, Nonce, Rights};
 
 requests! {
-    340: OpenTopic => OpenedTopic, |it| Path(Rights::ANY, &it.path), reads 16 << 10;
-    341: CreateTopic => (), |it| Path(Rights::APPEND, &it.path), once creation;
-    342: AddPartitions => (), |it| Path(Rights::ADMIN, &it.path), once nonce;
-    343: RegisterGateway => GatewayList, |_| Gateway, repeatable "the leader forgets it within seconds";
+    270: OpenTopic => OpenedTopic, |it| Path(Rights::ANY, &it.path), reads 16 << 10;
+    271: CreateTopic => (), |it| Path(Rights::APPEND, &it.path), once creation;
+    272: AddPartitions => (), |it| Path(Rights::ADMIN, &it.path), once nonce;
+    273: RegisterGateway => GatewayList, |_| Gateway, repeatable "the leader forgets it within seconds";
 }
 
 /// The most partitions that a topic has.

@@ -65,6 +65,7 @@ const NOT_RUN: &[(&str, &str)] = &[
         "large/many-machines",
         "it takes over seven minutes, and has no faults but those that somebody makes by hand",
     ),
+    ("large/50000-clients", "it needs many machines"),
     ("speed/long-overload", "it takes over ten minutes, which is its purpose"),
 ];
 
