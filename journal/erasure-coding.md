@@ -63,3 +63,24 @@ before records that were acknowledged ahead of the backup. The search for such a
 ## Mistakes that the simulator found
 
 - The revision of a coding rule was numbered below that of a vacated name, but sorted above it, so a snapshot's parts came out of order. Four of the first 24 seeds stopped on that.
+- An independent reading suspected that a read kept its permit to decode while it waited 30 s for silent holders. A story confirmed it: eight reads of a chunk with four paused holders stalled
+  the degraded reads of another chunk on that server. A read now gives its permit back once every holder has been asked, and has had its time.
+
+## Speed
+
+[The guide](../docs/guide/coding.md#measured-costs) has the figures, from one benchmark and with no tuning or profile.
+
+| Goal | Result |
+|---|---|
+| At most 1.55 times the size | Met |
+| A healthy coded file reads at 80% of a replicated one's speed | Met. It was faster, perhaps because a reader's eight fetches go to six servers instead of one |
+| A degraded one reads at 40% | **Missed**: 20% to 31% in five runs. The sixth gave 52% only because its replicated reads were slow |
+| Coding keeps pace with appends, whose p99 stays within 50 ms | **Missed** at 300 MB/s. That load was badly chosen, since it overran the shared storage in two of six runs with no coding at all. But in the other four, coding raised the p99 from under 0.1 s to 0.9 s or more |
+
+Each missing cell is decoded by itself, so a stripe that lacks two data cells is fetched and decoded twice. Sharing one decoding among a stripe's reads is the first thing to try.
+Each server's queue sees only its own share of a shared device, which may be why it didn't protect the appends. That wasn't confirmed.
+
+## Two gaps in `fsck`
+
+It passed a pack that its writer had made wrongly, and skipped the chunks that only snapshots held. A check now unpacks each pack in the same pass that verifies its frame, and `fsck` goes through the snapshots
+after the files, leaving out the chunks that it has checked already.

@@ -94,6 +94,7 @@ impl PieceSet<'_> {
         let (mut running, mut asked) = (FuturesUnordered::new(), BTreeMap::new());
         let mut slow = pin!(runtime::sleep(self.slow_delay()));
         let (mut is_slow, mut permit) = (false, None);
+        let mut is_admitted = self.purpose != Purpose::Client;
         loop {
             let readable = cells.iter().flatten().count();
             if let Some(whole) = wanted.iter().map(|number| cells[number.index()].clone()).collect() {
@@ -104,7 +105,7 @@ impl PieceSet<'_> {
                 return Ok(self.decode(cells, wanted).await);
             }
             let needs_decoding = is_slow || !faults.is_empty() || direct_count < wanted.len();
-            let may_decode = needs_decoding && (permit.is_some() || self.purpose != Purpose::Client);
+            let may_decode = needs_decoding && is_admitted;
             let target_count = match (may_decode, is_slow) {
                 (false, _) => direct_count.saturating_sub(faults.len()),
                 (true, false) => DATA_PIECES,
@@ -131,9 +132,15 @@ impl PieceSet<'_> {
                 }
                 granted = self.server.coding.decoding_permits.acquire(), if needs_decoding && !may_decode => {
                     permit = granted.ok();
+                    is_admitted = true;
                     slow.set(runtime::sleep(self.slow_delay()));
                 }
-                () = &mut slow, if !is_slow && !running.is_empty() => is_slow = true,
+                () = &mut slow, if (!is_slow || permit.is_some()) && !running.is_empty() => {
+                    // Once every holder has had its time, a read that still waits for silent ones lets other reads decode.
+                    permit.take_if(|_| is_slow);
+                    is_slow = true;
+                    slow.set(runtime::sleep(self.slow_delay()));
+                }
             }
         }
     }

@@ -7,6 +7,7 @@ use client::{Client, ReadOptions, Start};
 use protocol::coding::PieceNumber;
 use protocol::level::Added;
 use protocol::messages::coding::{CheckPieces, CodingRule, GetCoding, SetCoding};
+use protocol::messages::data::Read;
 use protocol::messages::housekeeping::{Keep, Trim};
 use protocol::messages::kafka_batches::ListBatches;
 use protocol::messages::recovery::BeginBackup;
@@ -147,6 +148,40 @@ fn a_paused_holder_or_a_hung_disk_costs_a_reader_only_a_moment() {
         let began = runtime::now();
         assert_eq!(first_letter(&client, Start::Beginning).await, 'a');
         assert!(began.elapsed() < SECOND / 2, "it took {:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn reads_that_wait_for_four_silent_holders_do_not_hold_up_the_decoding_of_another_chunk() {
+    tell_on(twelve_servers(), async |cluster, client| {
+        let lost = append_and_code(cluster, &client, ALPHABET).await;
+        let holders = holders_of(cluster, lost);
+        let is_among =
+            |nodes: &[Rc<Node>], holder: &Holder| nodes.iter().any(|node| node.addr == holder.addr);
+        let chunks = client.locate(PATH).await.unwrap();
+        let degraded_without = |silent: &[Rc<Node>]| {
+            chunks.iter().find(|chunk| {
+                let is_first_silent = chunk.piece_holders().first().is_some_and(|it| is_among(silent, it.1));
+                is_first_silent && chunk.holders.iter().filter(|it| is_among(silent, it)).count() <= 3
+            })
+        };
+        let (silent, degraded) = holders.windows(4).find_map(|it| Some((it, degraded_without(it)?))).unwrap();
+        let holder =
+            degraded.holders.iter().find(|it| is_among(&holders, it) && !is_among(silent, it)).unwrap();
+        silent.iter().for_each(|server| server.machine.pause());
+
+        let connection = rpc::Connection::open(holder.addr.clone(), rpc::Identity::client());
+        let read = |handle| Read {
+            disk: holder.disk,
+            handle,
+            version: lost.lease.version,
+            position: 0,
+            length: 4000,
+        };
+        let _waiting = Vec::from_iter((0..8).map(|_| connection.send(&read(lost), &[])));
+        sleep(SECOND).await;
+        let ((), bytes) = connection.transfer(&read(degraded.handle), &[], 2 * SECOND).await.unwrap();
+        assert_eq!(bytes.len(), 4000);
     });
 }
 
