@@ -60,3 +60,6 @@ since 1,024 commits share a log entry that a seal may have to wait behind.
 - A consumer whose topic's file was replaced went on at its old offset, and so skipped the new file's first records.
 - A fetch from the middle of a batch sent the whole batch, under a header that counted only the wanted records. Our test of that case passed, since it used librdkafka,
   which ignores the count. Java's client failed on such a batch, and franz-go skipped records in silence, which made three of its own tests hang. The suite now has Java start in mid-batch too.
+
+After that fix, franz-go's `TestGroupETL` ran twice, on an unoptimized build and a busy machine. On two cores at the lowest priority, its two cooperative cases failed,
+because seven requests took over 10 s. On twelve cores it passed with no timeout. We take the first for starvation, but didn't prove that.
