@@ -1837,6 +1837,8 @@ The checker now excuses just that: a pool's missing record whose first copy was 
 **An independent check** read the change, without running it, and agrees that it is **looser**, by slightly more than is said above. The excuse doesn't ask whether the pool was told of the trim, as the guide promises,
 or whether any worker had claimed the first copy. So a pool that skipped such a record in silence would pass this rule. Lone consumers, and records whose first copy is still stored, are judged as before.
 
+The excuse has since been narrowed to pools in which a worker asked to go on past gaps.
+
 ## Repeats of Kafka's batches below a trim
 
 `never_false` lets a primary answer a resent record with a first offset that has since been trimmed. Kafka's batches are never marked as resent (K3), so it now allows the same for them. Native records are judged as before.
@@ -1844,6 +1846,8 @@ or whether any worker had claimed the first copy. So a pool that skipped such a 
 **An independent check** read the change, without running it. The rule is **as strict** for native records. For Kafka's it is **looser than the native rule**: it excuses a batch that is sent for the first time too, so it wouldn't notice a new batch that was acknowledged below a trim.
 The same commit made two changes that had no entry here. Unsecured seeds that leave 3 when divided by 5 gained Kafka's producers, so each of them is now a different run, with more clients. In those seeds, `read_once` no longer holds an unpacked native record
 to its exact size when it looks for overlaps. That is **looser**, though it is what seeds with packs already do.
+
+`never_false` now excuses a Kafka batch only if its chunk was complete before the batch was sent, so a first send is judged as a native one is.
 
 ## A reopened seal of a wide file
 

@@ -37,6 +37,8 @@ pub(crate) struct ReplicatedChunk {
     pub early: Vec<(usize, Bytes)>,
     /// The chunk's length up to the end of the last record that was acknowledged.
     pub acknowledged_bytes: usize,
+    /// When `bytes` last grew.
+    pub grown_at: Duration,
 }
 
 #[derive(Default)]

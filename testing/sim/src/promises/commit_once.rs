@@ -24,6 +24,8 @@ pub(crate) struct ConsumerHistory {
     last_opening: Duration,
     /// The numbers of each batch, and when it was asked for.
     batches: Vec<(std::ops::Range<RecordNumber>, Duration)>,
+    /// Some client has asked to go on past trimmed records. Until one does, the others are told of them, and stop.
+    has_allowed_gaps: bool,
 }
 
 fn id_of(record: &Record) -> RecordId {
@@ -36,6 +38,10 @@ fn number_of(record: &Record) -> RecordNumber {
 
 fn with_history<T>(cluster: &Cluster, key: ConsumerKey, work: impl FnOnce(&mut ConsumerHistory) -> T) -> T {
     work(cluster.history.borrow_mut().consumers.entry(key).or_default())
+}
+
+pub(crate) fn on_gaps_allowed(cluster: &Cluster, key: ConsumerKey) {
+    with_history(cluster, key, |history| history.has_allowed_gaps = true);
 }
 
 pub(crate) fn on_opening(cluster: &Cluster, key: ConsumerKey, began: Duration, is_shared: bool) {
@@ -127,7 +133,8 @@ fn was_left_to_a_trimmed_range(
     let file = &wire_state.files[&file];
     let trimmed_at = file.starts.range(first_end..).map(|(_, shown_at)| *shown_at).min();
     let Some((trimmed_at, number)) = trimmed_at.zip(file.numbers.number_of(offset)) else { return false };
-    history.batches.iter().any(|(numbers, asked)| numbers.contains(&number) && *asked <= trimmed_at)
+    history.has_allowed_gaps
+        && history.batches.iter().any(|(numbers, asked)| numbers.contains(&number) && *asked <= trimmed_at)
 }
 
 /// Judges a consumer that has reached the end of its file.

@@ -30,6 +30,7 @@ pub(crate) fn on_acknowledgement(
         "{record} is acknowledged at {offset} of lease {lease}, where no secondary has synced it",
     );
     chunk.acknowledged_bytes = chunk.acknowledged_bytes.max(position + header.frame_bytes());
+    let was_stored_before = chunk.grown_at < exchange.asked_at;
 
     let file = wire_state.file(lease.file);
     let was_removed = file.removed_at.is_some_and(|removed_at| removed_at < exchange.asked_at);
@@ -39,7 +40,9 @@ pub(crate) fn on_acknowledgement(
         lease.file
     );
     // W8. A resent record may be answered with its first offset, which can have been trimmed since.
-    let may_be_resent = header.kind != Kind::Record || header.pack.is_some_and(|pack| pack.is_kafka);
+    // Kafka's batches are never marked as resent (K3).
+    let may_be_resent =
+        header.kind != Kind::Record || (was_stored_before && header.pack.is_some_and(|pack| pack.is_kafka));
     let start =
         file.starts.iter().rfind(|(_, shown_at)| **shown_at < exchange.asked_at).map(|(start, _)| *start);
     require!(

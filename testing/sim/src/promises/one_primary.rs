@@ -84,6 +84,9 @@ pub(crate) fn on_batch(cluster: &Cluster, exchange: &Exchange, &Replicate { leas
             "chunk {handle} was written twice at {position}"
         );
         chunk.bytes.extend_from_slice(new);
+        if !new.is_empty() {
+            chunk.grown_at = cluster.world.now();
+        }
     }
 }
 

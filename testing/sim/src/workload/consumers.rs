@@ -48,6 +48,9 @@ impl Cluster {
     ) -> Result<(), Error> {
         let (random, is_shared) = (self.random(), options.shared);
         let key = (file.id, name_of(is_shared));
+        if options.allow_gaps {
+            commit_once::on_gaps_allowed(self, key);
+        }
         let mut asked = self.world.now();
         let mut consumer = client.consumer(key.1, &file.path, options).await?;
         let opened = (!is_shared).then(|| self.world.now());
