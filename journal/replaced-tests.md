@@ -1862,3 +1862,11 @@ Whether a reopening is due is read from the disks at the power cut, and not from
 `saved_on_three` now accepts nine durable pieces in place of three replicas, `same_bytes` judges reads from pieces, and the liveness phase waits for coding and looks for stray pieces.
 
 **An independent check** read these three changes, without running them, and found them **as strict** for chunks that are never coded. It didn't read the changes to the lab's read-back under retention.
+
+## Other changes that came with coding and with drains of one disk
+
+These have had no independent check.
+
+- The lab's check of replicas, and the simulator's `one_number`, accept nine sound pieces in place of three replicas. The lab's `corrupt` also damages pieces.
+- The simulator's nemesis sometimes drains one disk where it drained a server, so those seeds take other paths.
+- The story of a lost rack's pieces first demanded that 36 be taken back, and now demands 24, since a third of them had never been replaced.

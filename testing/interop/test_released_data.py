@@ -50,7 +50,9 @@ def has_fields(found, wanted):
 
 def check_names_and_rules(cluster, expected):
     assert [[it["path"], it.get("id"), it["created"]] for it in cluster.json("ls", "--recursive")] == expected["names"]
-    assert {what: [it["quota"], it["per_token"]] for what, it in cluster.json("quota").items()} == expected["quotas"]
+    quotas = {what: [it["quota"], it["per_token"]] for what, it in cluster.json("quota").items()}
+    assert quotas.pop("bytes", [None, None]) == [None, None], "an upgrade adds no limit"
+    assert quotas == expected["quotas"]
     for query, wanted in expected["queries"].items():
         assert has_fields(cluster.json(*query.split()), wanted), query
 

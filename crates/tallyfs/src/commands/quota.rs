@@ -3,7 +3,7 @@ use client::Client;
 use protocol::level::Added;
 use protocol::messages::quotas::{
     ByteLimit, ByteReport, GetByteReport, GetQuotas, QuotaReport, QuotaUsage, Resource, SetByteQuota,
-    SetQuota,
+    SetQuota, Usage,
 };
 use protocol::{FilePath, TokenId};
 use serde_json::{Value, json};
@@ -92,28 +92,36 @@ impl Quota {
         let (QuotaReport { names, leases, chunks }, bytes) =
             if is_changed { after_change("the quotas were changed", report)? } else { report? };
         if global.json {
-            return output::json(
-                &json!({ "names": describe(&names), "leases": describe(&leases), "chunks": describe(&chunks),
-                    "bytes": bytes.as_ref().map(describe_bytes) }),
-            );
+            let mut described = json!({ "names": describe(&names), "leases": describe(&leases), "chunks": describe(&chunks) });
+            if let Some((root, report)) = &bytes {
+                described["bytes"] = describe_bytes(root, report);
+            }
+            return output::json(&described);
         }
         let rows = rows("names", &names).chain(rows("leases", &leases)).chain(rows("chunks", &chunks));
-        output::listing(["WHAT", "OF", "USED", "QUOTA"], rows.chain(bytes.iter().flat_map(byte_rows)))
+        output::listing(
+            ["WHAT", "OF", "USED", "QUOTA"],
+            rows.chain(bytes.iter().flat_map(|(_, report)| byte_rows(report))),
+        )
     }
 }
 
-/// There is no report of bytes until the cluster's upgrade is finalized.
-async fn reports(client: &Client) -> Result<(QuotaReport, Option<ByteReport>), client::Error> {
+/// The root's usage and the report of bytes are missing until the cluster's upgrade is finalized.
+async fn reports(client: &Client) -> Result<(QuotaReport, Option<(Usage, ByteReport)>), client::Error> {
     let counts = client.call(&GetQuotas).await?;
     match *client.stat("/").await?.usage {
-        Some(_) => Ok((counts, Some(client.call(&GetByteReport(Added)).await?))),
+        Some(root) => Ok((counts, Some((root, client.call(&GetByteReport(Added)).await?)))),
         None => Ok((counts, None)),
     }
 }
 
-fn describe_bytes(ByteReport { per_token, per_token_bytes, top_tokens, paths }: &ByteReport) -> Value {
+fn describe_bytes(
+    root: &Usage,
+    ByteReport { per_token, per_token_bytes, top_tokens, paths }: &ByteReport,
+) -> Value {
     let percent = if let Some(ByteLimit::Percent(percent)) = per_token { Some(percent) } else { None };
     json!({
+        "used": root.charged_bytes(), "quota": root.quota_bytes,
         "per_token": per_token_bytes, "per_token_percent": percent, "top_tokens": describe_tokens(top_tokens),
         "paths": Value::from_iter(paths.iter().map(|(path, usage)| monitor::describe_usage(path, usage))),
     })
