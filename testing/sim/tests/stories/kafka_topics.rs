@@ -106,6 +106,19 @@ fn a_consumer_whose_topic_is_replaced_is_told_that_its_offset_is_gone() {
 }
 
 #[test]
+#[should_panic(expected = "it skipped the new file's first records")] // Known bug W240
+fn a_consumer_that_reconnects_as_its_topic_is_replaced_is_told_too() {
+    tell(async |_, client, [mut gateway, mut other]| {
+        gateway.produce_each("ab").await;
+        assert_eq!(gateway.consume(0, 2).await.unwrap(), "ab");
+        client.remove(PATH, false).await.unwrap();
+        client.appender(PATH).await.unwrap().append("z").await.unwrap().await.unwrap();
+        other.produce_each("ab").await;
+        assert!(other.consume(2, 3).await.is_err(), "it skipped the new file's first records");
+    });
+}
+
+#[test]
 fn deleting_records_drops_whole_chunks_and_nothing_from_the_offset_on() {
     tell(async |_, _, [mut gateway, mut other]| {
         let letters = "abcdefghijklmn";
