@@ -50,6 +50,8 @@ Now 512 are under way at a time, the busiest first, and a lease that a client as
 The first version allowed 128, which suited loopback. Between VMs a failover takes about 100 ms, so the leader ended only 1,200 leases a second, and a rack's took 12 s. By then the last ones had run out, and
 were skipped at their first failed fence though two replicas were about to answer. A fence now gets a second before its lease is skipped.
 
+With 512, it ended about 4,500 a second, and the busy files' leases within 0.4 s. [The stalls on those VMs](fifty-thousand-clients.md#rehearsals) still missed their targets, and no run compares them with the code before.
+
 A server that registers again still ends all its remaining leases in one entry, with no turns. Changing that would change the catalog's rules.
 
 On an overloaded machine the same scenario had also left 1,196 appends unanswered for good. Files that were sealed with no successor needed 700 grants a second. Clients' commands could be in flight only up to 1 ms of

@@ -53,4 +53,4 @@ A lease that couldn't be sealed was skipped only once it had run out, which a ne
 The wait is for a primary that may be running. So a lease is now skipped a second after its fence, if new processes have the addresses and the disks of its primary and of one other replica.
 
 Two restarted secondaries would be enough to stop acknowledgements. We didn't go that far, because a primary that is only cut off could still store records, which its seal might then keep, with times later than the next lease's.
-So a lease whose primary never boots still has to run out.
+So a lease whose primary never boots still has to run out. The gain wasn't measured on real processes.
