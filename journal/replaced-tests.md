@@ -1839,6 +1839,8 @@ or whether any worker had claimed the first copy. So a pool that skipped such a 
 
 The excuse has since been narrowed to pools in which a worker asked to go on past gaps.
 
+The independent check read that too. It is stricter than the first excuse, and still **looser** than the original rule, by that one case.
+
 ## Repeats of Kafka's batches below a trim
 
 `never_false` lets a primary answer a resent record with a first offset that has since been trimmed. Kafka's batches are never marked as resent (K3), so it now allows the same for them. Native records are judged as before.
@@ -1848,6 +1850,8 @@ The same commit made two changes that had no entry here. Unsecured seeds that le
 to its exact size when it looks for overlaps. That is **looser**, though it is what seeds with packs already do.
 
 `never_false` now excuses a Kafka batch only if its chunk was complete before the batch was sent, so a first send is judged as a native one is.
+
+The independent check read that too, and finds `never_false` now **as strict** for a first send.
 
 ## A reopened seal of a wide file
 
@@ -1865,8 +1869,12 @@ Whether a reopening is due is read from the disks at the power cut, and not from
 
 ## Other changes that came with coding and with drains of one disk
 
-These have had no independent check.
-
 - The lab's check of replicas, and the simulator's `one_number`, accept nine sound pieces in place of three replicas. The lab's `corrupt` also damages pieces.
 - The simulator's nemesis sometimes drains one disk where it drained a server, so those seeds take other paths.
 - The story of a lost rack's pieces first demanded that 36 be taken back, and now demands 24, since a third of them had never been replaced.
+
+**An independent check** read these changes, and ran none of them.
+
+- The two checks are **as strict** for replicated chunks, and a coded chunk must decode to the same records. The lab demands nine servers for it, but doesn't check that no rack has over three pieces.
+- The nemesis's change removes no assertion, but it is **a change of workload**. A server with several disks is drained or put into maintenance half as often as before.
+- The story's count is **looser**, and the old one was wrong. The rack had three of each chunk's pieces, and the eight survivors could replace only two. The story still waits for every chunk to be wholly coded.
