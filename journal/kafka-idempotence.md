@@ -55,3 +55,9 @@ A seal's finalizing usually waits 100 ms, to leave the disks to the next lease's
 
     cargo test --workspace --test stories kafka_produce
     cargo xtask sim replay 3    # seeds that leave 3 when divided by 5 have Kafka producers
+
+## What 640 seeds with Kafka's producers found
+
+- **Seed 28.** A trim passed a provisional chunk that a snapshot held. Its lease then counted as settled, but the search skipped the chunk for being provisional, and so found none of a producer's batches. The producer's next batch was refused, and a retry of its first would have been stored twice. The search now includes held chunks.
+- **Seed 363.** A trim dropped a skipped lease before its seal, with a batch that had been committed but never numbered. The retry was stored again, which is the stated limit for a producer that a trim has made the cluster forget. But the catalog didn't record that it had forgotten, so a later batch would have got the wrong error. It now does.
+- **Seeds 458 and 2638.** A gateway refused a batch for good, as if the upgrade weren't finalized. Any coordinator answers `GetLevel` with its own level, so a low answer is now checked with the leader.

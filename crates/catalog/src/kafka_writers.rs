@@ -75,6 +75,11 @@ impl KafkaWriters {
         }
     }
 
+    /// A lease has been trimmed away before its seal, so its last batches were never listed.
+    pub fn handle_dropped_lease(&mut self, file: FileId) {
+        self.files.get_mut(&file).into_iter().for_each(|it| it.has_forgotten = true);
+    }
+
     /// Drops some of what is known of a file that is being purged, and returns whether any is left.
     pub fn purge_some(&mut self, file: FileId) -> bool {
         let writers = self.writers.range((file, WriterId(0))..=(file, WriterId(u64::MAX)));
@@ -190,7 +195,9 @@ impl Catalog {
         let unfolded =
             self.kafka_writers.unfolded.range((file, ChunkIndex(0))..=(file, ChunkIndex(u32::MAX)));
         let rows = unfolded.filter_map(move |((_, index), _)| self.table.row(file, *index));
-        rows.filter(move |row| !self.is_provisional(row.handle(file)))
+        // A lease counts as settled once its provisional chunks are trimmed, though a snapshot may still hold them.
+        let held_below = self.end_of_held_chunks(file);
+        rows.filter(move |row| row.index < held_below || !self.is_provisional(row.handle(file)))
     }
 
     /// The files that have this many unfolded chunks, or one that was recorded this long ago.

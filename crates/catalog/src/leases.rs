@@ -305,6 +305,7 @@ impl Catalog {
 
     /// Forgets a skipped lease that has been trimmed away. Audits find whatever is left of its replicas.
     pub(super) fn drop_skipped_lease(&mut self, id: LeaseId) {
+        self.kafka_writers.handle_dropped_lease(id.file);
         self.raise_version(id.file);
         self.remove_lease(id, self.leases[id].lease.limit, Vec::new());
     }

@@ -10,7 +10,7 @@ use futures::future::Shared;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::TopicName;
 use parking_lot::Mutex;
-use protocol::level::{Added, Feature};
+use protocol::level::{Added, Feature, Level};
 use protocol::messages::tokens::GetReadScope;
 use protocol::messages::topics::{CreateTopic, OpenTopic, OpenedTopic, PARTITIONS_MAX};
 use protocol::messages::upgrade::GetLevel;
@@ -167,11 +167,22 @@ impl Topics {
 
     /// Records have numbers, and frames may hold Kafka's batches, only once the cluster's upgrade is finalized.
     pub async fn require_finalized(&self) -> Result<(), ResponseError> {
-        let ask = async || match self.client.call(&GetLevel).await {
+        let ask = async || match level_of_cluster(&self.client).await {
             Ok(level) if !level.has(Feature::Numbers) => Err(ResponseError::UnsupportedForMessageFormat),
             level => level.map(drop).map_err(|error| errors::for_topic(&error)),
         };
         self.finalized.get_or_try_init(ask).await.copied()
+    }
+}
+
+/// Any coordinator says its own level, which is too low until it has caught up. So only the leader is believed about a low one.
+async fn level_of_cluster(client: &Client) -> Result<Level, Error> {
+    if client.call(&GetLevel).await? == Level::NEWEST {
+        return Ok(Level::NEWEST);
+    }
+    match client.stat("/").await {
+        Ok(_) | Err(Error::Forbidden(_)) => client.call(&GetLevel).await,
+        Err(error) => Err(error),
     }
 }
 
