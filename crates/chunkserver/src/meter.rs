@@ -1,7 +1,6 @@
 //! Counting appends, for metrics and for the status page.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::FileId;
@@ -9,6 +8,7 @@ use protocol::messages::heartbeat::DiskHealth;
 use protocol::messages::traffic::{AppendTally, RecentAppends};
 use protocol::stats::ChunkserverStats;
 use runtime::Instant;
+use rustc_hash::FxHashMap;
 
 use crate::server::Server;
 
@@ -17,7 +17,7 @@ const BUSIEST_REPORTED: usize = 8;
 pub(crate) struct AppendMeter {
     total: AppendTally,
     recent: AppendTally,
-    recent_bytes: BTreeMap<FileId, u64>,
+    recent_bytes: FxHashMap<FileId, u64>,
     recent_since: Instant,
 }
 
@@ -37,7 +37,7 @@ impl AppendMeter {
     pub fn take_recent(&mut self, now: Instant) -> Option<Box<RecentAppends>> {
         let over = now - std::mem::replace(&mut self.recent_since, now);
         let mut busiest = Vec::from_iter(std::mem::take(&mut self.recent_bytes));
-        busiest.sort_by_key(|(_, bytes)| Reverse(*bytes));
+        busiest.sort_unstable_by_key(|&(file, bytes)| (Reverse(bytes), file));
         busiest.truncate(BUSIEST_REPORTED);
         let tally = std::mem::take(&mut self.recent);
         (!busiest.is_empty()).then(|| Box::new(RecentAppends { over, tally, busiest }))

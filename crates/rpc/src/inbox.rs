@@ -66,7 +66,8 @@ impl Inbox {
 
     /// Waits until this much is buffered. If it is cancelled, nothing is lost.
     pub async fn fill(&mut self, bytes: usize) -> io::Result<()> {
-        if self.buffer.capacity() < bytes {
+        // Reusing the buffer keeps it in the processor's cache. That fails if a slice of it is still held.
+        if self.buffer.capacity() < bytes && !self.buffer.try_reclaim(bytes - self.buffer.len()) {
             let mut larger = BytesMut::with_capacity(bytes + READ_AHEAD_BYTES);
             larger.extend_from_slice(&self.buffer);
             self.buffer = larger;
