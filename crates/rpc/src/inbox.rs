@@ -67,8 +67,8 @@ impl Inbox {
     /// Waits until this much is buffered. If it is cancelled, nothing is lost.
     pub async fn fill(&mut self, bytes: usize) -> io::Result<()> {
         // Reusing the buffer keeps it in the processor's cache. That fails if a slice of it is still held.
-        if self.buffer.capacity() < bytes && !self.buffer.try_reclaim(bytes - self.buffer.len()) {
-            let mut larger = BytesMut::with_capacity(bytes + READ_AHEAD_BYTES);
+        if self.buffer.capacity() < bytes && (runtime::knob!("RE", 1) == 0 || !self.buffer.try_reclaim(bytes - self.buffer.len())) {
+            let mut larger = BytesMut::with_capacity(bytes + (runtime::knob!("RA", 16) << 10));
             larger.extend_from_slice(&self.buffer);
             self.buffer = larger;
         }

@@ -27,7 +27,9 @@ pub fn submit(disk: &Arc<Disk>) {
 async fn write_groups(disk: Arc<Disk>, first: (GroupId, u64, GroupWrite)) {
     let mut next = Some(first);
     while let Some((id, call, write)) = next {
+        let began = runtime::now();
         let result = write.run(&disk).await;
+        std::thread::sleep(std::time::Duration::from_micros(runtime::knob!("PACE", 0) as u64).saturating_sub(began.elapsed()));
         let now = runtime::now();
         let evicted;
         (next, evicted) = disk.step(|state| {
