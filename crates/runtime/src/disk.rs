@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 
 use crate::host;
-pub use crate::linux::{on_thread_done, release_buffers};
+pub use crate::linux::{release_buffers, reuse_threads};
 
 /// A write under [`Mode::WriteDirect`] or [`Mode::WriteThrough`] begins and ends at multiples of this.
 pub const BLOCK_BYTES: usize = 4096;

@@ -4,6 +4,7 @@
 
 mod direct;
 mod disk;
+mod disk_threads;
 mod held_dirs;
 mod mounts;
 mod names;
@@ -18,7 +19,7 @@ use rand::TryRng;
 use rustix::time::{ClockId, clock_gettime};
 
 pub use self::direct::release_buffers;
-pub use self::disk::on_thread_done;
+pub use self::disk_threads::reuse_threads;
 use crate::{Clock, Host, Instant};
 
 pub(crate) struct Linux;
@@ -29,7 +30,7 @@ impl Host for Linux {
     }
 
     fn spawn_on_disk_thread(&self, task: BoxFuture<'static, ()>) {
-        disk::spawn_blocking(move || disk::block_on(task));
+        disk_threads::spawn(move || disk::block_on(task));
     }
 
     fn wake_later(&self, waker: &Waker) {

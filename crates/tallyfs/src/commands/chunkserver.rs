@@ -88,8 +88,8 @@ impl Chunkserver {
         let wanted = NonZero::<usize>::MIN.saturating_add(options.disks.len()).min(THREADS_MAX);
         let usual = std::thread::available_parallelism().map(|cores| cores.min(wanted));
         let mut builder = node::runtime_builder(self.node.threads.or(usual.ok()));
-        builder.thread_keep_alive(HEAP_INTERVAL).on_thread_park(collect_own_heap);
-        runtime::disk::on_thread_done(collect_own_heap);
+        builder.thread_keep_alive(Duration::ZERO).on_thread_park(collect_own_heap);
+        runtime::disk::reuse_threads(HEAP_INTERVAL, collect_own_heap);
         node::block_on_with(builder, serve(options))
     }
 }
@@ -117,8 +117,7 @@ async fn return_spare_memory() -> Infallible {
     }
 }
 
-/// Each thread has a heap of its own, whose free pages no other thread can give back. Work goes round all the disk
-/// threads that a burst has started, so none of them exits while the server is busy.
+/// Each thread has a heap of its own, whose free pages no other thread can give back.
 fn collect_own_heap() {
     thread_local! {
         static DUE: Cell<Instant> = const { Cell::new(Instant::BOOT) };
