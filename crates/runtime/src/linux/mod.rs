@@ -9,6 +9,7 @@ mod held_dirs;
 mod mounts;
 mod names;
 mod net;
+mod overflow;
 
 use std::pin::pin;
 use std::task::{Context, Waker};
@@ -20,13 +21,14 @@ use rustix::time::{ClockId, clock_gettime};
 
 pub use self::direct::release_buffers;
 pub use self::disk_threads::reuse_threads;
+pub use self::overflow::overflow_from;
 use crate::{Clock, Host, Instant};
 
 pub(crate) struct Linux;
 
 impl Host for Linux {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
+        overflow::spawn(task);
     }
 
     fn spawn_on_disk_thread(&self, task: BoxFuture<'static, ()>) {
@@ -39,7 +41,7 @@ impl Host for Linux {
     }
 
     fn worker_count(&self) -> usize {
-        tokio::runtime::Handle::current().metrics().num_workers()
+        overflow::worker_count()
     }
 
     fn random(&self) -> u64 {

@@ -4,9 +4,10 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use protocol::{Addr, Role};
 use runtime::Instant;
+use tokio::runtime::{Builder, Handle};
 
 use crate::exit::Exit;
 use crate::{Global, node, signals, units};
@@ -87,10 +88,18 @@ impl Chunkserver {
         // One thread alone holds a hot file back, and each further one costs CPU in waking the others.
         let wanted = NonZero::<usize>::MIN.saturating_add(options.disks.len()).min(THREADS_MAX);
         let usual = std::thread::available_parallelism().map(|cores| cores.min(wanted));
-        let mut builder = node::runtime_builder(self.node.threads.or(usual.ok()));
-        builder.thread_keep_alive(Duration::ZERO).on_thread_park(collect_own_heap);
+        let threads = self.node.threads.or(usual.ok()).unwrap_or(wanted);
+        let mut event_loop = node::runtime_builder(Some(NonZero::<usize>::MIN));
+        event_loop.thread_keep_alive(Duration::ZERO).on_thread_park(collect_own_heap);
         runtime::disk::reuse_threads(HEAP_INTERVAL, collect_own_heap);
-        node::block_on_with(builder, serve(options))
+        node::block_on_with(event_loop, async {
+            if threads.get() > 1 {
+                let mut overflow = Builder::new_multi_thread();
+                overflow.worker_threads(threads.get()).on_thread_park(collect_own_heap);
+                runtime::overflow_from(Handle::current(), &mut overflow).context("can't start threads")?;
+            }
+            serve(options).await
+        })
     }
 }
 
