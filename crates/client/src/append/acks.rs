@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use futures::future::{BoxFuture, Either, Shared};
@@ -29,15 +30,21 @@ pub struct Ack {
     /// The sequence number of its frame's first record.
     first: Sequence,
     outcome: Either<oneshot::Receiver<FrameOutcome>, SharedOutcome>,
+    /// Where to put the next sequence number when this is first awaited.
+    report_to: Option<Arc<AtomicU64>>,
 }
 
 impl Ack {
     pub(super) fn alone(sequence: Sequence, outcome: oneshot::Receiver<FrameOutcome>) -> Self {
-        Self { sequence, first: sequence, outcome: Either::Left(outcome) }
+        Self { sequence, first: sequence, outcome: Either::Left(outcome), report_to: None }
     }
 
     pub(super) fn in_pack(sequence: Sequence, first: Sequence, outcome: SharedOutcome) -> Self {
-        Self { sequence, first, outcome: Either::Right(outcome) }
+        Self { sequence, first, outcome: Either::Right(outcome), report_to: None }
+    }
+
+    pub(super) fn reporting_to(self, after_last_awaited: Arc<AtomicU64>) -> Self {
+        Self { report_to: Some(after_last_awaited), ..self }
     }
 
     /// The record's number among its writer's, from 0. Readers see it as
@@ -58,6 +65,9 @@ impl Ack {
     }
 
     fn poll_receipt(&mut self, context: &mut Context<'_>) -> Poll<FrameOutcome> {
+        if let Some(after_last_awaited) = self.report_to.take() {
+            after_last_awaited.store(self.sequence.0 + 1, Relaxed);
+        }
         let outcome = match &mut self.outcome {
             Either::Left(own) => Pin::new(own).poll(context).map(or_stopped),
             Either::Right(shared) => Pin::new(shared).poll(context),

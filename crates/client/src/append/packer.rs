@@ -2,6 +2,7 @@
 //!
 //! Adding a record to it takes no allocation, clock or other task. All of that is spent once for each frame.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -32,6 +33,9 @@ pub struct Packer {
     framing: Framing,
     linger: Option<Duration>,
     give_up_after: Duration,
+    /// The sequence number after the last record that was awaited while it had a frame to itself. If that is the next record's,
+    /// the program probably awaits each one. The record is then sent at once, which spares it a pack and a timer.
+    after_last_awaited: Arc<AtomicU64>,
     wake_timer: Notify,
     state: Mutex<State>,
 }
@@ -81,6 +85,7 @@ impl Packer {
             completed_frames: watch::Sender::new(0),
             linger: options.linger,
             give_up_after: options.give_up_after,
+            after_last_awaited: Arc::default(),
             wake_timer: Notify::new(),
             state: Mutex::default(),
         }
@@ -132,6 +137,11 @@ impl Packer {
             self.send(state, frame.finish(), deadline, &mut Some(ack))?;
             return Ok(Ack::alone(first, receiver));
         }
+        let is_predicted = first.0 > 0 && self.after_last_awaited.load(Relaxed) == first.0;
+        if is_predicted && self.may_send(state.closed_frames, *self.completed_frames.borrow()) {
+            self.send(state, frame.finish(), deadline, &mut Some(ack))?;
+            return Ok(Ack::alone(first, receiver).reporting_to(self.after_last_awaited.clone()));
+        }
         if self.sender.has_fatal_error() {
             return Err(self.sender.closing_cause(self.writer));
         }
@@ -142,6 +152,11 @@ impl Packer {
             runtime::spawn(self.clone().close_when_due());
         }
         Ok(Ack::in_pack(first, first, outcome))
+    }
+
+    /// Whether the writer would send its `nth` frame at once.
+    fn may_send(&self, nth: u64, completed_frames: u64) -> bool {
+        nth < completed_frames.saturating_add(self.sender.client.config().eager_requests.max(1) as u64)
     }
 
     /// Sends the open pack, if there is one. Gives the failure of any pack that the sender never took.
@@ -228,8 +243,7 @@ async fn outcome_of(
     mut outcome: oneshot::Receiver<FrameOutcome>,
 ) -> FrameOutcome {
     if let Some(packer) = packer.upgrade().filter(|packer| packer.linger.is_none()) {
-        let eager_frames = packer.sender.client.config().eager_requests.max(1) as u64;
-        let may_send = |completed: &u64| nth < completed.saturating_add(eager_frames);
+        let may_send = |completed: &u64| packer.may_send(nth, *completed);
         if !may_send(&packer.completed_frames.borrow()) {
             let mut completed = packer.completed_frames.subscribe();
             tokio::select! {
@@ -240,6 +254,9 @@ async fn outcome_of(
         }
         let state = &mut *packer.state.lock();
         if state.closed_frames == nth {
+            if state.open.as_ref().is_some_and(|open| open.first.0 + 1 == state.next_sequence) {
+                packer.after_last_awaited.store(state.next_sequence, Relaxed);
+            }
             packer.close(state);
         }
     }
