@@ -37,7 +37,9 @@ impl Pool {
     fn spawn(&'static self, job: Job) {
         let newest = self.idle().pop();
         match newest {
-            Some((_, thread)) => thread.send(job).expect("a thread that was taken off the stack waits for its job"),
+            Some((_, thread)) => {
+                thread.send(job).expect("a thread that was taken off the stack waits for its job")
+            }
             None => drop(tokio::task::spawn_blocking(|| self.work(job))),
         }
     }

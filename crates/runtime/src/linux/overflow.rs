@@ -127,7 +127,8 @@ mod tests {
 
     #[test]
     fn a_task_keeps_its_sockets_and_timers_as_it_moves_both_ways() {
-        let build = |name| Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
+        let build =
+            |name| Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
         let event_loop = build("loop").unwrap();
         let overflow = Builder::new_multi_thread().worker_threads(2).thread_name("overflow").build().unwrap();
         let threads = Threads { event_loop: event_loop.handle().clone(), overflow, load: Load::default() };

@@ -84,7 +84,7 @@ pub fn work(options: &Path) -> Result<()> {
         payloads,
         recorder,
         shared,
-        timer: Timer::start(),
+        timer: tokio.block_on(async { Timer::start() }),
         clock,
     });
     tokio.block_on(run_clients(context, &rates));
