@@ -244,13 +244,18 @@ async fn append_all(
 ) -> Result<Offsets, Failure> {
     let mut window = Window { offsets: vec![None; records.len()], runs: VecDeque::new(), failure: None };
     let limit = appender.max_record_bytes();
-    for (index, value) in records.iter().enumerate().filter(|(_, it)| it.len() <= limit) {
-        match queue(appender, attributes.on(value), value, deadline).await {
-            Ok(ack) => window.push(index, ack, deadline).await,
-            Err(failure) => window.failure = Some(failure),
+    let mut next = 0;
+    while let Some(value) = records.get(next).filter(|_| window.failure.is_none()) {
+        if value.len() > limit {
+            next += 1;
+            continue;
         }
-        if window.failure.is_some() {
-            break;
+        match queue(appender, &records[next..], attributes, deadline).await {
+            Ok((count, ack)) => {
+                window.push(next..next + count, ack, deadline).await;
+                next += count;
+            }
+            Err(failure) => window.failure = Some(failure),
         }
     }
     window.shrink_to(0, deadline).await;
@@ -266,17 +271,17 @@ struct Window {
 }
 
 impl Window {
-    async fn push(&mut self, index: usize, ack: Ack, deadline: Deadline) {
+    async fn push(&mut self, indices: Range<usize>, ack: Ack, deadline: Deadline) {
         // Requests share an appender, so another's records may come between this one's in a pack.
         let extends = |run: &Range<usize>, first: &Ack| {
-            run.end == index
+            run.end == indices.start
                 && first.is_packed_with(&ack)
                 && first.sequence() + run.len() as u64 == ack.sequence()
         };
         match self.runs.back_mut() {
-            Some((run, first)) if extends(run, first) => run.end += 1,
+            Some((run, first)) if extends(run, first) => run.end = indices.end,
             _ => {
-                self.runs.push_back((index..index + 1, ack));
+                self.runs.push_back((indices, ack));
                 self.shrink_to(WINDOW_RECORDS - 1, deadline).await;
                 tokio::task::consume_budget().await;
             }
@@ -299,18 +304,25 @@ impl Window {
     }
 }
 
+/// Queues one or more of the first `values` in one pack, and gives their count with the first one's ack.
+///
 /// Requests share an appender, and a record that times out fails it for them all. So a record isn't queued so near to its
 /// deadline that it could time out in a healthy cluster.
 async fn queue(
     appender: &Appender,
-    record: NewRecord<'_>,
-    value: &Bytes,
+    values: &[Bytes],
+    attributes: &Attributes,
     deadline: Deadline,
-) -> Result<Ack, Failure> {
+) -> Result<(usize, Ack), Failure> {
     let last_chance = deadline.nearly_due();
     if runtime::now() >= last_chance {
         return Err(overdue(appender, deadline));
     }
+    if let Some(packed) = appender.fill_pack(values.iter().map(|it| attributes.on(it)), Some(deadline.at)) {
+        return Ok(packed);
+    }
+    let value = &values[0];
+    let record = attributes.on(value);
     let reserved = match appender.try_reserve(record) {
         Some(reservation) => Ok(reservation),
         None => Box::pin(runtime::timeout_at(last_chance, appender.reserve(record)))
@@ -319,7 +331,7 @@ async fn queue(
     };
     let queued =
         reserved.and_then(|reservation| appender.submit(reservation, record, Some(value), Some(deadline.at)));
-    queued.map_err(|cause| explain(cause, deadline))
+    queued.map(|ack| (1, ack)).map_err(|cause| explain(cause, deadline))
 }
 
 /// But for a quota, an appender gives up for a transient cause only when a record times out.

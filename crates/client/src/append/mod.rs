@@ -265,6 +265,19 @@ impl Appender {
         Ok(ack)
     }
 
+    /// Adds as many of the records to the open pack as it and the queue have room for, at one lock for them all. Gives how
+    /// many it took, which have consecutive offsets, and the first one's `Ack`. It stops at a record that would wait or fail.
+    #[doc(hidden)]
+    pub fn fill_pack<'a>(
+        &self,
+        records: impl Iterator<Item = NewRecord<'a>>,
+        deadline: Option<runtime::Instant>,
+    ) -> Option<(usize, Ack)> {
+        let (chunk_size, level) = (self.chunk_size(), self.level());
+        let valid = records.take_while(|record| check_record(record, chunk_size, level).is_ok());
+        self.packer.fill(valid.map(|it| (it, it.appended_bytes() + PACKED_RECORD_OVERHEAD_BYTES)), deadline)
+    }
+
     /// Sends every record queued so far, and waits for their outcomes.
     ///
     /// # Errors

@@ -123,6 +123,38 @@ impl Packer {
         Ok(ack)
     }
 
+    /// Adds the first few of `records` to the open pack, if there is one. Each comes with the room that it needs.
+    pub fn fill<'a>(
+        &self,
+        records: impl Iterator<Item = (NewRecord<'a>, usize)>,
+        deadline: Option<Instant>,
+    ) -> Option<(usize, Ack)> {
+        let state = &mut *self.state.lock();
+        let open = state.open.as_mut()?;
+        let offered = self.room.available_permits().min(self.sender.client.config().pack_bytes);
+        let mut permit = self.room.try_acquire_many(offered.try_into().ok()?).ok()?;
+        let (mut count, mut used) = (0, 0);
+        for (record, room) in records {
+            if used + room > offered || !open.frame.try_push(&record) {
+                break;
+            }
+            count += 1;
+            used += room;
+        }
+        if count == 0 {
+            return None;
+        }
+        permit.split(used).expect("no more was used than was offered").forget();
+        open.ack.room += used as u32;
+        open.deadline = open.deadline.into_iter().chain(deadline).min();
+        let ack = Ack::in_pack(Sequence(state.next_sequence), open.first, open.outcome.clone());
+        state.next_sequence += count as u64;
+        if open.frame.is_full() {
+            self.close(state);
+        }
+        Some((count, ack))
+    }
+
     fn open(
         self: &Arc<Self>,
         state: &mut State,

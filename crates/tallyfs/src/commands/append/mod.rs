@@ -173,12 +173,15 @@ impl Feeder<'_> {
                 items = input.next() => items,
             };
             let Some(items) = items else { return Ok(()) };
-            for item in items {
-                let index = self.position - self.skipped.blank_lines;
+            let mut items = items.into_iter();
+            while let Some(item) = items.next() {
+                let index = self.next_index();
                 self.position += 1;
                 self.take(item, index)
                     .await
                     .with_context(|| format!("stopped at record {index}, counting from 0"))?;
+                let count = self.take_many(items.as_slice()).await;
+                items.by_ref().take(count).for_each(drop);
             }
             self.end_run().await;
         }
@@ -198,18 +201,38 @@ impl Feeder<'_> {
                 let key = attributes.as_ref().and_then(|it| it.key.as_deref()).or(self.key);
                 let headers = attributes.as_ref().map_or(&[][..], |it| &it.headers);
                 let ack = self.appender.append_record(NewRecord { key, headers, value: &value }).await?;
-                match &mut self.run {
-                    Some(run) if run.index + run.records == index && run.ack.is_packed_with(&ack) => {
-                        run.records += 1
-                    }
-                    _ => {
-                        self.end_run().await;
-                        self.run = Some(Run { index, records: 1, ack });
-                    }
-                }
+                self.add_run(Run { index, records: 1, ack }).await;
             }
         }
         Ok(())
+    }
+
+    /// Takes as many of the items at once as the open pack will, and gives their count.
+    async fn take_many(&mut self, items: &[Item]) -> usize {
+        let records = items.iter().map_while(|item| match item {
+            Item::Record(value, None) => Some(NewRecord { key: self.key, headers: &[], value }),
+            _ => None,
+        });
+        let Some((count, ack)) = self.appender.fill_pack(records, None) else { return 0 };
+        self.add_run(Run { index: self.next_index(), records: count as u64, ack }).await;
+        self.position += count as u64;
+        count
+    }
+
+    fn next_index(&self) -> u64 {
+        self.position - self.skipped.blank_lines
+    }
+
+    async fn add_run(&mut self, next: Run) {
+        match &mut self.run {
+            Some(run) if run.index + run.records == next.index && run.ack.is_packed_with(&next.ack) => {
+                run.records += next.records
+            }
+            _ => {
+                self.end_run().await;
+                self.run = Some(next);
+            }
+        }
     }
 
     async fn end_run(&mut self) {
