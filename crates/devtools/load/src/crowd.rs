@@ -19,6 +19,8 @@ use crate::{
 use crate::{Followers, Sizes, Timer, Window, Zipf};
 
 const OPENS_AT_ONCE: usize = 256;
+/// A writer that keeps this many records in flight stands for one that doesn't await each of them.
+const PIPELINED_MIN: usize = 1024;
 /// A record due in a window is still sent up to this long after its end.
 const SEND_TIMEOUT: Duration = Duration::from_secs(1);
 /// A record with no outcome this long after a window's end is left unanswered.
@@ -146,8 +148,16 @@ impl Crowd {
             let watcher = Watcher { writers: self.writers.clone(), window: window.clone(), sent_bytes_max };
             let mut given_up = given_up.clone();
             Task::spawn(async move {
+                let running = async {
+                    match pace {
+                        Pace::Closed if in_flight >= PIPELINED_MIN => {
+                            producer.run_pipelined(in_flight, &watcher).await
+                        }
+                        _ => producer.run(pace, in_flight, &watcher).await,
+                    }
+                };
                 tokio::select! {
-                    () = producer.run(pace, in_flight, &watcher) => {}
+                    () = running => {}
                     _ = given_up.changed() => {}
                 }
                 producer

@@ -1,6 +1,6 @@
 //! One source of records, which tells an observer of every send and every outcome.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -122,6 +122,65 @@ impl Producer {
                 Route::To(path) => flying.push(self.sender.deliver(record, path, observer)),
                 Route::Skip => tokio::task::yield_now().await,
                 Route::Stop => sending = false,
+            }
+        }
+    }
+
+    /// A closed loop for a producer that keeps to one file, and never retries. It awaits only its oldest record, and only once
+    /// `in_flight` are outstanding. That spares each record a future, which would cost more than appending it does.
+    pub async fn run_pipelined(&mut self, in_flight: usize, observer: &impl Observer) {
+        while let Some((record, path)) = self.next_to_send(observer).await {
+            // This opens the appender, if the last one has failed.
+            self.sender.deliver(record, path.clone(), observer).await;
+            if let Some(appender) = &*self.sender.lane(&path).lock_owned().await {
+                let attempt = Attempt { path, file: appender.file(), writer: appender.writer() };
+                self.pipeline(appender, &attempt, in_flight, observer).await;
+            }
+        }
+    }
+
+    /// Ends when the observer says so, or the appender fails.
+    async fn pipeline(
+        &mut self,
+        appender: &Appender,
+        attempt: &Attempt,
+        in_flight: usize,
+        observer: &impl Observer,
+    ) {
+        let mut flying = VecDeque::<(Record, Ack)>::new();
+        let mut room = in_flight;
+        while room > 0 {
+            match self.next_to_send(observer).await {
+                None => room = 0,
+                Some((record, _)) => {
+                    observer.sending(&record, attempt);
+                    match appender.append(self.sender.payloads.make(record.label, record.bytes)).await {
+                        Ok(ack) => flying.push_back((record, ack)),
+                        Err(error) => {
+                            observer.settled(&record, Some(attempt), Err(AppendError::Refused(error)));
+                            room = 0;
+                        }
+                    }
+                }
+            }
+            while flying.len() >= room
+                && let Some((record, ack)) = flying.pop_front()
+            {
+                let sequence = ack.sequence();
+                observer.settled(&record, Some(attempt), ack.await.map(|offset| (offset, sequence)));
+            }
+        }
+    }
+
+    async fn next_to_send(&mut self, observer: &impl Observer) -> Option<(Record, Arc<str>)> {
+        loop {
+            let record =
+                Record { label: self.next, bytes: self.sizes.draw(&mut self.rng), due: runtime::now() };
+            self.next.sequence += 1;
+            match observer.route(&record) {
+                Route::To(path) => return Some((record, path)),
+                Route::Skip => tokio::task::yield_now().await,
+                Route::Stop => return None,
             }
         }
     }

@@ -15,6 +15,9 @@ use crate::Record;
 const SHARDS: usize = 64;
 /// Bounds the generator's memory when an open loop offers more than the cluster takes.
 const MAX_PENDING_BYTES: u64 = 2_000_000_000;
+/// What all cores share is changed only in steps of these sizes, or it would limit the rate of small records.
+const UNIT_BYTES: u64 = 64 << 10;
+const HOT_ACK_RESOLUTION: Duration = Duration::from_micros(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A warm-up, and then the measured time.
@@ -28,7 +31,8 @@ pub struct Window {
     cut_short: AtomicBool,
     last_hot_ack: Moment,
     longest_hot_gap_ns: AtomicU64,
-    pending_bytes: AtomicU64,
+    /// The sum of the shards' pending bytes, each rounded down to a whole number of units.
+    pending_units: AtomicU64,
     shards: Vec<Mutex<Figures>>,
 }
 
@@ -46,6 +50,7 @@ pub struct Figures {
     pub pending: u64,
     pub errors: u64,
     pub first_error: Option<AppendError>,
+    pending_bytes: u64,
     latency_micros: Histogram<u64>,
 }
 
@@ -61,6 +66,7 @@ impl Figures {
             pending: 0,
             errors: 0,
             first_error: None,
+            pending_bytes: 0,
             latency_micros: Histogram::new(3).expect("three digits are allowed"),
         }
     }
@@ -84,7 +90,7 @@ impl Window {
             cut_short: AtomicBool::new(false),
             last_hot_ack: Moment::new(start + warmup),
             longest_hot_gap_ns: AtomicU64::new(0),
-            pending_bytes: AtomicU64::new(0),
+            pending_units: AtomicU64::new(0),
             shards: (0..SHARDS).map(|_| Mutex::new(Figures::new())).collect(),
         }
     }
@@ -137,10 +143,10 @@ impl Window {
     /// Whether a record is to be sent. One that isn't counts as unsent.
     pub(crate) fn admit(&self, record: &Record, too_late: bool) -> bool {
         let mut shard = self.shard(record).lock();
-        let admitted = !too_late && self.pending_bytes.load(Relaxed) < MAX_PENDING_BYTES;
+        let admitted = !too_late && self.pending_units.load(Relaxed) * UNIT_BYTES < MAX_PENDING_BYTES;
         if admitted {
             shard.pending += 1;
-            self.pending_bytes.fetch_add(record.bytes as u64, Relaxed);
+            self.add_pending_bytes(&mut shard, record.bytes as i64);
         } else {
             shard.unsent += 1;
         }
@@ -154,7 +160,7 @@ impl Window {
         }
         let mut shard = self.shard(record).lock();
         shard.pending -= 1;
-        self.pending_bytes.fetch_sub(record.bytes as u64, Relaxed);
+        self.add_pending_bytes(&mut shard, -(record.bytes as i64));
         if let Some(error) = error {
             shard.errors += 1;
             shard.first_error.get_or_insert(error);
@@ -169,7 +175,19 @@ impl Window {
         }
     }
 
+    fn add_pending_bytes(&self, shard: &mut Figures, bytes: i64) {
+        let units_before = shard.pending_bytes / UNIT_BYTES;
+        shard.pending_bytes = shard.pending_bytes.strict_add_signed(bytes);
+        let change = (shard.pending_bytes / UNIT_BYTES).wrapping_sub(units_before);
+        if change != 0 {
+            self.pending_units.fetch_add(change, Relaxed);
+        }
+    }
+
     fn note_hot_ack(&self, now: Instant) {
+        if now - self.last_hot_ack.get() < HOT_ACK_RESOLUTION {
+            return;
+        }
         let previous = self.last_hot_ack.advance_to(now);
         let gap_ns = (now - previous).as_nanos() as u64;
         if previous < self.until() && gap_ns > self.longest_hot_gap_ns.load(Relaxed) {
